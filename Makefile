@@ -1,0 +1,27 @@
+PYTHON ?= python3
+UV := .tools/bin/uv
+BIN := .venv/bin
+
+.PHONY: install demo test lint
+
+install: .venv/.installed
+
+$(UV):
+	$(PYTHON) -m venv .tools
+	.tools/bin/pip install --quiet uv==0.14.0
+
+.venv/.installed: pyproject.toml uv.lock | $(UV)
+	$(UV) sync --quiet --frozen --python $(PYTHON)
+	touch $@
+
+demo: install
+	$(BIN)/skywatch demo
+
+test: install
+	$(BIN)/pytest -q -m "not cluster" -n auto --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest -q -m cluster
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy

@@ -1,0 +1,1 @@
+"""Skywatch checks broadcast aircraft positions against what a crowd of receivers heard."""

@@ -1,0 +1,3 @@
+from skywatch.cli import main
+
+main(prog_name="skywatch")

@@ -1,0 +1,1 @@
+"""What every stage shares: errors, compilation, stored arrays and exact geometry."""

@@ -1,0 +1,86 @@
+"""Numba compilation, set up so that results are the same on every processor.
+
+Fast-math stays off, so LLVM neither fuses nor reorders floating-point operations. Code on the
+verdict path takes its transcendental functions from `skywatch.base.exact`, not from libm.
+"""
+
+import functools
+import hashlib
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeAlias, TypeVar, cast
+
+import numba
+from numba.core import caching
+from numpy.typing import NDArray
+
+Array: TypeAlias = NDArray[Any]
+Record: TypeAlias = Any
+"""One row of a structured array. Compiled code gets it by reference and may write to it."""
+
+_F = TypeVar("_F", bound=Callable[..., Any])
+_PACKAGE = Path(__file__).parents[1]
+_IMPORT = re.compile(r"^from skywatch((?:\.\w+)*) import (\([^)]*\)|.*)", re.MULTILINE)
+
+
+def jit(function: _F) -> _F:
+    """Compile a function that may allocate arrays."""
+    return cast(_F, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+
+
+def kernel(function: _F) -> _F:
+    """Compile a function that allocates nothing, and so needs no reference counting.
+
+    It may not create or return arrays, nor assign one slice to another.
+    """
+    return cast(_F, numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)(function))
+
+
+def inner(function: _F) -> _F:
+    """A `kernel` that only compiled code calls. It compiles faster, having no Python entry."""
+    options = {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+    return cast(_F, numba.extending.register_jitable(error_model="numpy", **options)(function))
+
+
+@functools.cache
+def _imports(source: Path) -> set[Path]:
+    found = set()
+    for dotted, names in _IMPORT.findall(source.read_text()):
+        parent = _PACKAGE.joinpath(*dotted.split("."))
+        found.add(parent.with_suffix(".py"))
+        found.update(parent / f"{name}.py" for name in re.findall(r"\w+", names))
+    return {path for path in found if path.is_file()}
+
+
+@functools.cache
+def _stamp(source: Path) -> str:
+    seen, queue = {source}, [source]
+    while queue:
+        fresh = _imports(queue.pop()) - seen
+        seen |= fresh
+        queue.extend(fresh)
+    return hashlib.sha256(b"".join(path.read_bytes() for path in sorted(seen))).hexdigest()
+
+
+class _StampedByImports:
+    """Numba's cache watches only a function's own file, and would keep stale callees."""
+
+    _py_file: str
+
+    def get_source_stamp(self) -> str:
+        return _stamp(Path(self._py_file))
+
+
+class _Chosen(_StampedByImports, caching.UserProvidedCacheLocator): ...  # type: ignore[misc]
+
+
+class _InTree(_StampedByImports, caching.InTreeCacheLocator): ...  # type: ignore[misc]
+
+
+class _PerUser(_StampedByImports, caching.UserWideCacheLocator): ...  # type: ignore[misc]
+
+
+numba.config.CACHE_LOCATOR_CLASSES = ",".join(
+    f"{__name__}.{locator.__name__}" for locator in (_Chosen, _InTree, _PerUser)
+)

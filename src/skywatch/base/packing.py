@@ -1,0 +1,82 @@
+"""The one encoding of stored values: MessagePack with NumPy arrays, under a named format.
+
+Arrays carry their dtype, so stored bytes describe themselves.
+"""
+
+import functools
+from collections.abc import Hashable
+from typing import Any, TypeVar, cast
+
+import msgspec
+import numpy as np
+from numpy.lib.format import descr_to_dtype, dtype_to_descr
+
+from skywatch.base.errors import FormatError
+
+_T = TypeVar("_T")
+_Described = str | list[Any]
+
+
+def pack(form: str, value: object) -> bytes:
+    """Encode a struct, dataclass, named tuple or dict. `form` is like "tick/1"."""
+    return form.encode() + b"\n" + _ENCODER.encode(value)
+
+
+def unpack(form: str, data: bytes, kind: type[_T]) -> _T:
+    """Decode what `pack` wrote. Arrays are aligned, writable copies."""
+    header = form.encode() + b"\n"
+    if data[: len(header)] != header:
+        found = bytes(data[:32]).partition(b"\n")[0]
+        raise FormatError(f"expected format {form}, found {found!r}")
+    try:
+        value: _T = _decoder(cast(Hashable, kind)).decode(memoryview(data)[len(header) :])
+    except (msgspec.DecodeError, ValueError, TypeError) as error:
+        raise FormatError(f"damaged {form}: {error}") from error
+    return value
+
+
+@functools.cache
+def _describe(dtype: np.dtype[Any]) -> bytes:
+    return msgspec.msgpack.encode([dtype_to_descr(dtype), dtype.isalignedstruct])
+
+
+@functools.lru_cache(maxsize=256)
+def _dtype(description: bytes) -> np.dtype[Any]:
+    descr, aligned = msgspec.msgpack.decode(description)
+    dtype = descr_to_dtype(_tupled(descr))
+    return _aligned(dtype) if aligned else dtype
+
+
+def _tupled(descr: _Described) -> Any:
+    if isinstance(descr, str):
+        return descr
+    return [(name, _tupled(inner), *map(tuple, shape)) for name, inner, *shape in descr]
+
+
+def _aligned(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    """Restore the flag that `descr` drops. Numba would compile afresh for a dtype without it."""
+    if dtype.subdtype:
+        return np.dtype((_aligned(dtype.subdtype[0]), dtype.subdtype[1]))
+    if not dtype.names:
+        return dtype
+    return np.dtype([(name, _aligned(dtype[name])) for name in dtype.names], align=True)
+
+
+def _encode_array(value: object) -> object:
+    if not isinstance(value, np.ndarray):
+        raise NotImplementedError(f"cannot pack {type(value)}")
+    flat = np.ascontiguousarray(value).reshape(-1)
+    return _describe(value.dtype), value.shape, flat.view(np.uint8).data
+
+
+def _decode_array(_kind: type, value: Any) -> object:
+    description, shape, data = value
+    return np.frombuffer(data, np.uint8).copy().view(_dtype(description)).reshape(shape)
+
+
+@functools.cache
+def _decoder(kind: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(kind, dec_hook=_decode_array)
+
+
+_ENCODER = msgspec.msgpack.Encoder(enc_hook=_encode_array)

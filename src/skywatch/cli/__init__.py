@@ -1,0 +1,41 @@
+"""The `skywatch` command. Each public module here is one subcommand, named `command`."""
+
+import importlib
+import pkgutil
+from typing import Any
+
+import click
+
+from skywatch.base.errors import SkywatchError
+
+
+class _Commands(click.Group):
+    """Imports a subcommand only when it is used, so that quick commands start quickly."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        modules = (module.name for module in pkgutil.iter_modules(__path__))
+        return sorted(name.rstrip("_") for name in modules if not name.startswith("_"))
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self.list_commands(ctx):
+            return None
+        module = "import_" if cmd_name == "import" else cmd_name
+        command: click.Command = importlib.import_module(f"{__name__}.{module}").command
+        return command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise
+        except (SkywatchError, OSError) as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=_Commands)
+@click.version_option(package_name="skywatch")
+def main() -> None:
+    """Detect spoofed aircraft positions with a crowd of receivers.
+
+    Skywatch is advisory. It is not certified surveillance.
+    """

@@ -1,0 +1,1 @@
+"""The pure engine: receptions, a model and the time in; verdicts and incidents out."""

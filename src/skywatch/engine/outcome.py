@@ -1,0 +1,86 @@
+"""What one tick of the engine decides."""
+
+from enum import IntEnum
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from skywatch.base.jit import Array
+
+
+class Verdict(IntEnum):
+    INSUFFICIENT_COVERAGE = 0
+    CLEAN = 1
+    SUSPECT = 2
+
+
+VERDICT = np.dtype(
+    [
+        ("time", "f8"),
+        ("lat", "f8"),  # NaN until it can be decoded
+        ("lon", "f8"),
+        ("body", "u8"),
+        ("head", "u4"),  # the aircraft is the low 24 bits
+        ("seq", "u4"),
+        ("incident", "u4"),  # the Unix second in which the open incident began; 0 if none
+        ("resolution_km", "f4"),  # NaN unless clean
+        ("route_lat", "f4"),  # the claim, or the best guess at it; the same in every revision
+        ("route_lon", "f4"),
+        ("route_true_lat", "f4"),  # where a suspect is heard, else NaN; the same in every revision
+        ("route_true_lon", "f4"),
+        ("true_lat", "f4"),  # where the crowd puts a suspect; NaN if unknown
+        ("true_lon", "f4"),
+        ("true_radius_km", "f4"),
+        ("used", "u2"),  # how many of the outcome's `receptions` are this verdict's
+        ("revision", "u1"),
+        ("verdict", "u1"),
+    ],
+    align=True,
+)
+
+LOST = np.dtype(
+    [("aircraft", "u4")]
+    + [(name, "f4") for name in ("route_lat", "route_lon", "route_true_lat", "route_true_lon")],
+    align=True,
+)
+"""An aircraft unheard for 10 s, routed as its last verdict was."""
+
+
+class IncidentChange(msgspec.Struct, frozen=True):
+    """An incident opened or closed, or its true position is worth telling again."""
+
+    incident: str
+    state: Literal["opened", "updated", "closed"]
+    aircraft: str
+    verdict_id: str
+    issued: float
+    time: float  # of that verdict's message
+    evidence: str  # in words for a controller
+    lat: float | None  # claimed
+    lon: float | None
+    true_lat: float | None
+    true_lon: float | None
+    true_radius_km: float | None
+    heard_lat: float  # always known: the true position, else the middle of those who heard
+    heard_lon: float
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    """Each aircraft's rows are in order. The order between aircraft means nothing."""
+
+    issued: float
+    model: str
+    verdicts: Array  # VERDICT
+    receptions: Array  # int64 ids: the first verdict's, then the second's, and so on
+    lost: Array  # LOST
+    incidents: list[IncidentChange]
+
+
+def verdict_id(aircraft: int, seq: int, revision: int, issued: float) -> str:
+    """The second of issue is part of the id, so that `replay` knows where to look."""
+    return f"{aircraft:06x}-{seq}-{revision}-{int(issued)}"
+
+
+def incident_id(aircraft: int, began: int) -> str:
+    return f"{aircraft:06x}-{began}"

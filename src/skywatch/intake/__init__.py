@@ -1,0 +1,1 @@
+"""Frames to receptions: the first stage of both live ingest and `score`."""

@@ -1,0 +1,61 @@
+"""The columns that enter the system, and the batch that the engine takes."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+
+TICK_S: Final = 0.1
+"""Ingest cuts batches at whole multiples of this, and the engine advances by it."""
+
+FRAME = np.dtype(
+    [
+        ("id", "i8"),  # in a recording, the row number
+        ("server_time", "f8"),
+        ("clock", "i8"),  # the raw 48-bit counter; 0 if there is none
+        ("receiver", "i4"),  # row in the model's sites; never reused
+        ("signal", "u1"),
+        ("length", "u1"),  # 2, 7 or 14
+        ("data", "u1", 14),
+    ],
+    align=True,
+)
+"""Any frame that a receiver sent."""
+
+RECEPTION = np.dtype(
+    [
+        ("id", "i8"),  # below 2**53, so that it survives JSON
+        ("server_time", "f8"),
+        ("clock", "i8"),
+        ("body", "u8"),  # the 56-bit ME field
+        ("head", "u4"),  # the first byte, then the 24-bit address; parity follows from the rest
+        ("receiver", "i4"),
+        ("lag_s", "f4"),  # how much longer than its feed's fastest this copy took; 0 if unknown
+        ("signal", "u1"),
+        ("flags", "u1"),
+    ],
+    align=True,
+)
+"""One receiver's copy of an airborne position message."""
+
+CLOCKED: Final = 1
+"""`clock` runs steadily against server time, so `lag_s` is known."""
+GPS_CLOCK: Final = 2
+"""`clock` is a Radarcape's second of the day and nanosecond, not a 12 MHz count."""
+BACKLOG: Final = 4
+"""The copy came in a burst after a stall. Unless it is CLOCKED, its age is unknown."""
+HEARSAY: Final = 8
+"""Not this site's own radio: an MLAT or UAT marker, or one of several merged radios."""
+
+BEAT = np.dtype([("since", "f8"), ("through", "f8"), ("receiver", "i4")], align=True)
+"""A receiver listened without a break over this span, and its copies from it are all delivered."""
+
+
+class Batch(NamedTuple):
+    receptions: Array  # RECEPTION, each receiver's in the order that it sent them
+    beats: Array  # BEAT
+
+
+def empty_batch() -> Batch:
+    return Batch(np.zeros(0, RECEPTION), np.zeros(0, BEAT))

@@ -1,0 +1,1 @@
+"""Believed traffic to new model versions."""

@@ -1,0 +1,1 @@
+"""The immutable model that verdicts are judged against."""
