@@ -1,0 +1,1 @@
+"""What runs where, and the machinery that starts, watches and administers it."""

@@ -1,0 +1,162 @@
+"""A cluster's configuration: its machines, their nodes, its logs and its credentials.
+
+A node reads it once, at start. When the layout changes, nodes are restarted one at a time.
+"""
+
+import ssl
+from enum import StrEnum
+from pathlib import Path
+from typing import Final, Literal, NamedTuple
+
+import msgspec
+
+from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.cluster.private import write_private
+
+CONFIG_FILE: Final = "cluster.json"
+LOOPBACK: Final = "127.0.0.1"
+
+Port = Literal["client", "route", "monitor", "feed", "relay", "api", "health"]
+
+
+class Role(StrEnum):
+    STORAGE = "storage"
+    INGEST = "ingest"
+    SCORER = "scorer"
+    CALIBRATOR = "calibrator"
+    LEARNER = "learner"
+    DISPATCHER = "dispatcher"
+    GATEWAY = "gateway"
+    ARCHIVER = "archiver"
+
+
+class Machine(msgspec.Struct, frozen=True):
+    name: str
+    host: str = LOOPBACK  # the name or address that others connect to
+
+
+class NodeSpec(msgspec.Struct, frozen=True):
+    """One process.
+
+    Nodes with the same role and index are a group on different machines: a shard's two scorers,
+    the calibrators, the learners, the dispatchers, the archivers. The first is the one that
+    should be active. Each storage, ingest and gateway node has an index of its own.
+    """
+
+    name: str
+    role: Role
+    index: int
+    machine: str
+    ports: dict[Port, int]
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """The part of the configuration that every machine shares."""
+
+    cluster_id: str
+    generation: int  # rises with each change
+    shards: int
+    machines: list[Machine]
+    nodes: list[NodeSpec]
+
+    def node(self, name: str) -> NodeSpec:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        known = ", ".join(node.name for node in self.nodes)
+        raise SkywatchError(f"there is no node named {name!r}; the nodes are {known}")
+
+    def with_role(self, role: Role) -> list[NodeSpec]:
+        return [node for node in self.nodes if node.role is role]
+
+    def group(self, role: Role, index: int = 0) -> list[NodeSpec]:
+        return [node for node in self.with_role(role) if node.index == index]
+
+    def address(self, node: NodeSpec, port: Port) -> str:
+        """The "host:port" that others connect to."""
+        host = next(machine.host for machine in self.machines if machine.name == node.machine)
+        return f"[{host}]:{node.ports[port]}" if ":" in host else f"{host}:{node.ports[port]}"
+
+    def addresses(self, role: Role, port: Port) -> list[str]:
+        return [self.address(node, port) for node in self.with_role(role)]
+
+
+class Tls(NamedTuple):
+    """PEM files: the cluster's own authority, and this machine's certificate and key."""
+
+    ca: Path
+    cert: Path
+    key: Path
+
+    def client_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(cafile=self.ca)
+        context.load_cert_chain(self.cert, self.key)
+        return context
+
+    def server_context(self, *, members_only: bool = False) -> ssl.SSLContext:
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=self.ca)
+        context.load_cert_chain(self.cert, self.key)
+        if members_only:
+            context.verify_mode = ssl.CERT_REQUIRED
+        return context
+
+
+class Config(msgspec.Struct, frozen=True, kw_only=True):
+    """What one folder runs: a whole cluster on loopback, or one machine of a spread one."""
+
+    format: Literal["cluster/1"] = "cluster/1"
+    folder: Path
+    layout: Layout
+    password: str  # for the storage nodes' clients and routes
+    machine: str | None = None  # None when the folder runs every machine
+    listen: str = LOOPBACK  # the address that nodes bind
+    data: Path = Path("data")  # relative to the folder, unless absolute
+    proxy_protocol: bool = False  # feeders' connections begin with a PROXY header
+
+    @property
+    def local_nodes(self) -> list[NodeSpec]:
+        return [node for node in self.layout.nodes if self.machine in (None, node.machine)]
+
+    @property
+    def tls(self) -> Tls | None:
+        """Required of all traffic between machines. None when everything is on loopback."""
+        if self.machine is None:
+            return None
+        return Tls(*(self.folder / "tls" / name for name in ("ca.pem", "cert.pem", "key.pem")))
+
+    @property
+    def public_tls(self) -> Tls | None:
+        """For operators and relaying feeders: the administrator's certificate, else our own."""
+        cert, key = self.folder / "tls/public-cert.pem", self.folder / "tls/public-key.pem"
+        return Tls(self.tls.ca, cert, key) if self.tls and cert.exists() else self.tls
+
+    @property
+    def api_urls(self) -> list[str]:
+        scheme = "https" if self.tls else "http"
+        return [f"{scheme}://{address}" for address in self.layout.addresses(Role.GATEWAY, "api")]
+
+    @property
+    def seed_model(self) -> Path | None:
+        """The `--model` folder, to start from while the cluster has published no model."""
+        path = self.folder / "model"
+        return path if path.is_dir() else None
+
+    def data_dir(self, node: NodeSpec) -> Path | None:
+        keeps_files = node.role in (Role.STORAGE, Role.ARCHIVER)
+        return self.folder / self.data / node.name if keeps_files else None
+
+    def save(self) -> None:
+        fields = msgspec.to_builtins(self, enc_hook=str)
+        del fields["folder"]  # so that the folder can be moved or copied
+        write_private(self.folder / CONFIG_FILE, msgspec.json.format(msgspec.json.encode(fields)))
+
+
+def load_config(folder: Path) -> Config:
+    path = folder / CONFIG_FILE
+    if not path.exists():
+        raise SkywatchError(f"{folder} holds no cluster: start one with `skywatch up`")
+    try:
+        fields = msgspec.json.decode(path.read_bytes(), type=dict) | {"folder": folder.resolve()}
+        return msgspec.convert(fields, Config, dec_hook=lambda _kind, value: Path(value))
+    except msgspec.DecodeError as error:
+        raise FormatError(f"{path}: {error}") from error

@@ -1,0 +1,66 @@
+"""What a role's `async def run(node)` is handed.
+
+`run` lasts as long as the node. It is cancelled on SIGTERM; if it raises, the process exits and is
+started again. A role's module may also have `def warm() -> None`, which calls its compiled code
+once, so that one process fills Numba's cache before any node starts.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from structlog.typing import FilteringBoundLogger
+
+from skywatch.cluster.config import Config, Layout, NodeSpec
+from skywatch.cluster.registry import Registry
+
+if TYPE_CHECKING:
+    from skywatch.log import Store
+
+Check = Callable[[], str | None]
+"""Says in a few words why the node is not at full strength now, or None if it is. Must be quick."""
+
+
+@dataclass
+class Node:
+    config: Config
+    spec: NodeSpec
+    store: "Store"  # connected
+    registry: Registry  # loaded, and kept current
+    log: FilteringBoundLogger  # never give it a UUID, a token or a receiver's position
+    facts: dict[str, float | str] = field(default_factory=dict)  # shown by `status`
+    _checks: list[Check] | None = None
+
+    @property
+    def name(self) -> str:
+        return self.spec.name
+
+    @property
+    def machine(self) -> str:
+        return self.spec.machine
+
+    @property
+    def layout(self) -> Layout:
+        return self.config.layout
+
+    @property
+    def group(self) -> list[NodeSpec]:
+        """This node and those that can stand in for it, the preferred one first."""
+        return self.layout.group(self.spec.role, self.spec.index)
+
+    @property
+    def data_dir(self) -> Path:
+        """This node's own folder. It may have been emptied, rolled back or damaged."""
+        path = self.config.data_dir(self.spec)
+        assert path is not None, f"a {self.spec.role} node keeps no files"
+        return path
+
+    def ready(self, *checks: Check) -> None:
+        """End the start-up. From now on the node is healthy whenever every check passes."""
+        self._checks = [*(self._checks or []), *checks]
+
+    def problems(self) -> list[str]:
+        if self._checks is None:
+            return ["starting"]
+        return [problem for check in self._checks if (problem := check())]

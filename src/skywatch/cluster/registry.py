@@ -1,0 +1,138 @@
+"""Who may feed and who may read: receivers, operators, tokens and settings.
+
+The registry is a log of changes that every node follows, so that none needs a restart. Feeders'
+UUIDs and operators' tokens are long random secrets, and only their SHA-256 digests are kept.
+"""
+
+import hashlib
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, Final
+
+import msgspec
+
+if TYPE_CHECKING:
+    from skywatch.model.sites import Sites
+
+from skywatch.cluster.config import Layout
+
+FORMAT: Final = "registry/1"
+COARSEST_RESOLUTION_KM: Final = 100.0
+
+
+class Receiver(msgspec.Struct, frozen=True, array_like=True):
+    """A row never changes its id or place: a receiver that moves is revoked and gets a new row."""
+
+    id: str
+    lat: float
+    lon: float
+    alt_m: float
+    uuid_digest: bytes | None  # None once revoked, or if it has no live feed
+
+
+class Webhook(msgspec.Struct, frozen=True):
+    url: str
+    secret: str  # "whsec_" and base64, as Standard Webhooks writes it
+
+
+class Operator(msgspec.Struct, frozen=True):
+    id: str
+    region: dict[str, Any]  # a GeoJSON Polygon or MultiPolygon
+    resolution_km: float = COARSEST_RESOLUTION_KM  # a coarser `clean` is insufficient coverage
+    webhooks: tuple[Webhook, ...] = ()
+    revoked: bool = False
+
+
+class Token(msgspec.Struct, frozen=True):
+    digest: bytes
+    operator: str
+    created: float
+    revoked: bool = False
+
+    @property
+    def id(self) -> str:
+        return self.digest[:6].hex()
+
+
+class Settings(msgspec.Struct, frozen=True):
+    retention_days: float | None = None  # None keeps everything
+
+
+class Change(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One entry of the registry's log. Each item adds or replaces."""
+
+    receivers: dict[int, Receiver] = {}  # by row, rising
+    operators: list[Operator] = []
+    tokens: list[Token] = []
+    settings: Settings | None = None
+    layout: Layout | None = None
+
+
+def uuid_digest(uuid: str) -> bytes:
+    return hashlib.sha256(uuid.lower().encode()).digest()
+
+
+def token_digest(token: str) -> bytes:
+    return hashlib.sha256(token.encode(errors="replace")).digest()
+
+
+class Registry:
+    """The sum of the changes applied so far."""
+
+    def __init__(self) -> None:
+        self.version = 0  # the number of changes applied
+        self.receivers: list[Receiver] = []  # by row
+        self.all_operators: dict[str, Operator] = {}  # in order of first appearance; none leaves
+        self.tokens: dict[bytes, Token] = {}
+        self.settings = Settings()
+        self.layout: Layout | None = None
+        self._rows: dict[bytes, int] = {}
+        self._listeners: list[Callable[[Change], None]] = []
+
+    @property
+    def operators(self) -> dict[str, Operator]:
+        """Those that are not revoked."""
+        return {name: each for name, each in self.all_operators.items() if not each.revoked}
+
+    def row_of(self, uuid: str) -> int | None:
+        """The receiver that a feeder's UUID names, unless it is unknown or revoked."""
+        return self._rows.get(uuid_digest(uuid))
+
+    def operator_of(self, token: str) -> Operator | None:
+        """The operator that a bearer token names, unless either is unknown or revoked."""
+        found = self.tokens.get(token_digest(token))
+        if found is None or found.revoked or self.all_operators[found.operator].revoked:
+            return None
+        return self.all_operators[found.operator]
+
+    def sites(self) -> "Sites":
+        """Every row, revoked ones too."""
+        from skywatch.model.sites import make_sites  # Numba, which most nodes do without
+
+        rows = self.receivers
+        places = ([row.lat for row in rows], [row.lon for row in rows], [row.alt_m for row in rows])
+        return make_sites([row.id for row in rows], *places)
+
+    def on_change(self, listener: Callable[[Change], None]) -> None:
+        """Call `listener` after each later change is applied."""
+        self._listeners.append(listener)
+
+    def apply(self, change: Change) -> None:
+        for row, receiver in change.receivers.items():
+            self._set_receiver(row, receiver)
+        self.all_operators.update((operator.id, operator) for operator in change.operators)
+        self.tokens.update((token.digest, token) for token in change.tokens)
+        self.settings = change.settings or self.settings
+        self.layout = change.layout or self.layout
+        self.version += 1
+        for listener in self._listeners:
+            listener(change)
+
+    def _set_receiver(self, row: int, receiver: Receiver) -> None:
+        if row == len(self.receivers):
+            self.receivers.append(receiver)
+        former = self.receivers[row].uuid_digest
+        if former is not None and self._rows.get(former) == row:
+            del self._rows[former]
+        self.receivers[row] = receiver
+        if receiver.uuid_digest is not None:
+            self._rows[receiver.uuid_digest] = row
