@@ -33,6 +33,7 @@ class Role(StrEnum):
 class Machine(msgspec.Struct, frozen=True):
     name: str
     host: str = LOOPBACK  # the name or address that others connect to
+    port: int = 0  # where a spread cluster's supervisor answers the other machines
 
 
 class NodeSpec(msgspec.Struct, frozen=True):
@@ -54,10 +55,18 @@ class Layout(msgspec.Struct, frozen=True):
     """The part of the configuration that every machine shares."""
 
     cluster_id: str
-    generation: int  # rises with each change
-    shards: int
+    version: int  # rises with each change
+    shard_counts: list[int]  # one for each generation of shards; the last is current
     machines: list[Machine]
     nodes: list[NodeSpec]
+
+    @property
+    def generation(self) -> int:
+        return len(self.shard_counts) - 1
+
+    @property
+    def shards(self) -> int:
+        return self.shard_counts[-1]
 
     def node(self, name: str) -> NodeSpec:
         for node in self.nodes:

@@ -19,12 +19,12 @@ def reception_log(ingest: int) -> str:
     return f"receptions-{ingest}"
 
 
-def shard_log(shard: int) -> str:
-    return f"shard-{shard}"
+def shard_log(generation: int, shard: int) -> str:
+    return f"shard-{generation}-{shard}"
 
 
-def checkpoint_log(shard: int) -> str:
-    return f"checkpoints-{shard}"
+def checkpoint_log(generation: int, shard: int) -> str:
+    return f"checkpoints-{generation}-{shard}"
 
 
 def logs_of(layout: Layout) -> list[LogSpec]:
@@ -36,7 +36,7 @@ def logs_of(layout: Layout) -> list[LogSpec]:
         LogSpec(ALERTS, layout.group(Role.DISPATCHER)),
         *(LogSpec(reception_log(node.index), [node]) for node in ingests),
         *(
-            LogSpec(name(shard), layout.group(Role.SCORER, shard))
+            LogSpec(name(layout.generation, shard), layout.group(Role.SCORER, shard))
             for shard in range(layout.shards)
             for name in (shard_log, checkpoint_log)
         ),

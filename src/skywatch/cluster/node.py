@@ -29,6 +29,7 @@ class Node:
     store: "Store"  # connected
     registry: Registry  # loaded, and kept current
     log: FilteringBoundLogger  # never give it a UUID, a token or a receiver's position
+    now: Callable[[], float]  # cluster time, to use in place of time.time()
     facts: dict[str, float | str] = field(default_factory=dict)  # shown by `status`
     _checks: list[Check] | None = None
 

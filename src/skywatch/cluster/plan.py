@@ -40,7 +40,7 @@ def plan(machines: Sequence[Machine], receivers: int, ports: PortSource) -> Layo
         placer.add_single(Role.GATEWAY, index)
     for role in _PAIRED:
         placer.add_pair(role, 0)
-    return Layout(secrets.token_hex(8), 1, shards, list(machines), placer.nodes)
+    return Layout(secrets.token_hex(8), 1, [shards], list(machines), placer.nodes)
 
 
 def _needed(receivers: int, each: int, least: int, most: int) -> int:

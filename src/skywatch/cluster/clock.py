@@ -1,0 +1,41 @@
+"""Cluster time: Unix seconds that never step, and that one machine's wrong clock cannot move.
+
+It is the machine's uptime plus an offset. The machine's supervisor steers the offset and shares it
+through a small mapped file, so all of a machine's nodes agree, also across their own restarts.
+"""
+
+import mmap
+import statistics
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Final
+
+SLEW_S_PER_S: Final = 0.001
+SKEW_ALARM_S: Final = 0.5
+
+
+def uptime() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class Clock:
+    def __init__(self, folder: Path) -> None:
+        path = folder / "run" / "clock"
+        path.parent.mkdir(exist_ok=True)
+        with path.open("a+b") as file:
+            file.truncate(8)
+            self._offset = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
+
+    def now(self) -> float:
+        return uptime() + self._offset[0]
+
+    def adopt(self, now: float) -> None:
+        """Set the time outright. Only for use before any node runs."""
+        self._offset[0] = now - uptime()
+
+    def steer(self, errors_s: Sequence[float], elapsed_s: float) -> None:
+        """Slew towards the median of the machines' wall clocks, each given as its lead over us."""
+        middle = (statistics.median_low(errors_s), statistics.median_high(errors_s))
+        limit = SLEW_S_PER_S * elapsed_s
+        self._offset[0] += max(-limit, min(limit, min(middle, key=abs)))
