@@ -1,0 +1,64 @@
+"""Which Mode S frames are airborne position messages, and their 14 bytes as two integers."""
+
+import numpy as np
+
+from skywatch.base.jit import Array, inner, kernel
+
+_GENERATOR = 0x1FFF409
+
+
+def _remainders() -> Array:
+    """The parity that each byte value adds at each of the 11 places before the parity field."""
+    table = np.zeros((11, 256), np.uint32)
+    remainder = np.arange(256, dtype=np.uint32) << 16
+    for place in reversed(range(11)):
+        for _ in range(8):
+            remainder = (remainder << 1) ^ ((remainder >> 23) * _GENERATOR)
+        table[place] = remainder
+    return table
+
+
+_REMAINDERS = _remainders()
+
+
+@inner
+def is_position_message(data: Array) -> bool:
+    """DF17, or DF18 from the aircraft itself (not TIS-B or ADS-R), with a good CRC."""
+    if data[0] >> 3 != 17 and data[0] != 18 << 3:
+        return False
+    type_code = data[4] >> 3
+    if not 9 <= type_code <= 22 or type_code == 19:
+        return False
+    return _parity(data) == big_endian(data, 11, 14)
+
+
+@inner
+def big_endian(data: Array, start: int, end: int) -> int:
+    value = 0
+    for place in range(start, end):
+        value = value << 8 | data[place]
+    return value
+
+
+@inner
+def _parity(data: Array) -> int:
+    parity = 0
+    for place in range(11):
+        parity ^= _REMAINDERS[place, data[place]]
+    return parity
+
+
+def frame_bytes(head: Array, body: Array) -> Array:
+    """The frames that receptions or verdicts came from, as rows of 14 bytes."""
+    frames = np.empty((len(head), 14), np.uint8)
+    frames[:, :4] = head.astype(">u4").view(np.uint8).reshape(-1, 4)
+    frames[:, 4:11] = body.astype(">u8").view(np.uint8).reshape(-1, 8)[:, 1:]
+    _add_parity(frames)
+    return frames
+
+
+@kernel
+def _add_parity(frames: Array) -> None:
+    for data in frames:
+        parity = _parity(data)
+        data[11], data[12], data[13] = parity >> 16, parity >> 8 & 0xFF, parity & 0xFF

@@ -1,0 +1,82 @@
+"""Follows when a receiver is listening, from the pace of its frames."""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Record, inner
+
+STEPS_PER_S: Final = 128.0
+"""Lags and spans are whole steps of this size, which keeps them small when stored."""
+
+_BEAT_EVERY_S = 0.45  # five ticks, with room for rounding
+_BREAK_GAPS = 12.0  # by chance, one gap in 160,000 is this many times the mean
+_SHORTEST_BREAK_S, _LONGEST_BREAK_S = 1.5, 10.0
+
+PACE = np.dtype(
+    [
+        ("since", "f8"),  # 0 while there is no span
+        ("through", "f8"),
+        ("told_through", "f8"),
+        ("told_at", "f8"),
+        ("arrived", "f8"),  # server time of the last frame
+        ("resumed", "f8"),  # server time of the first frame after the last silence
+        ("burst_s", "f4"),  # the frames since then, as seconds' worth at the earlier pace
+        ("gap_s", "f4"),  # the mean time between frames
+        ("gap_before_s", "f4"),
+        ("frames", "i4"),
+    ],
+    align=True,
+)
+
+
+@inner
+def note_arrival(pace: Record, time: float) -> None:
+    gap = time - pace.arrived
+    if gap > _break_s(pace) and pace.frames:
+        pace.resumed, pace.burst_s, pace.gap_before_s = time, 0.0, min(pace.gap_s, 0.4)
+    pace.burst_s += pace.gap_before_s
+    pace.arrived = time
+    pace.frames = min(pace.frames + 1, 200)
+    if pace.frames == 1:
+        pace.gap_s = _LONGEST_BREAK_S / _BREAK_GAPS
+    else:
+        pace.gap_s += (min(gap, _LONGEST_BREAK_S) - pace.gap_s) / pace.frames
+
+
+@inner
+def in_burst(pace: Record, time: float) -> bool:
+    """Far more frames than usual have followed a silence. It is a stall's only sign, unclocked."""
+    waited = time - pace.resumed
+    return bool(0.0 <= waited <= _LONGEST_BREAK_S and pace.burst_s > 1.0 + 3.0 * waited)
+
+
+@inner
+def extend_span(pace: Record, heard: float) -> None:
+    if pace.since == 0.0 or heard - pace.through > _break_s(pace):
+        pace.since = pace.through = heard
+    pace.through = max(pace.through, heard)
+
+
+@inner
+def end_span(pace: Record) -> None:
+    pace.since = 0.0
+
+
+@inner
+def tell_span(pace: Record, disorder_s: float, now: float, beat: Record) -> bool:
+    """Fill in a beat if one is due. It stops short of where frames may yet come out of order."""
+    if pace.since == 0.0 or now - pace.told_at < _BEAT_EVERY_S:
+        return False
+    beat.since = math.ceil(pace.since * STEPS_PER_S) / STEPS_PER_S
+    beat.through = math.floor((pace.through - disorder_s) * STEPS_PER_S) / STEPS_PER_S
+    if beat.through <= max(beat.since, pace.told_through):
+        return False
+    pace.told_through, pace.told_at = beat.through, now
+    return True
+
+
+@inner
+def _break_s(pace: Record) -> float:
+    return float(min(max(_BREAK_GAPS * pace.gap_s, _SHORTEST_BREAK_S), _LONGEST_BREAK_S))
