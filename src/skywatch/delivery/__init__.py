@@ -1,0 +1,1 @@
+"""Who is told what: regions, alerts, area events and webhooks."""

@@ -1,0 +1,42 @@
+"""An alert as it is saved, sent and tabulated."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+
+from skywatch.engine.outcome import IncidentChange
+
+
+class Alert(IncidentChange, frozen=True):
+    area_event: str | None
+
+
+class Delivery(msgspec.Struct, frozen=True):
+    """One alert, with its place in the sequence of each operator that it goes to."""
+
+    alert: Alert
+    seqs: dict[str, int]
+    repeat: bool = False  # made earlier, and sent now to operators who have joined the incident
+
+    def for_operator(self, operator: str) -> dict[str, Any]:
+        return {"seq": self.seqs[operator], **msgspec.structs.asdict(self.alert)}
+
+
+_TEXT = ("incident", "state", "aircraft", "verdict_id", "evidence", "area_event")
+_SCHEMA = pa.schema(
+    (name, pa.string() if name in _TEXT else pa.float64()) for name in Alert.__struct_fields__
+)
+
+
+def alert_table(deliveries: Iterable[Delivery], *, operators: bool = False) -> pa.Table:
+    """One row for each alert of a whole run. `operators` adds everyone who was ever sent it."""
+    audiences: dict[Alert, list[str]] = {}
+    for delivery in deliveries:
+        audiences.setdefault(delivery.alert, []).extend(delivery.seqs)
+    table = pa.Table.from_pylist([*map(msgspec.structs.asdict, audiences)], _SCHEMA)
+    if not operators:
+        return table
+    column = pa.array([*map(sorted, audiences.values())], pa.list_(pa.string()))
+    return table.append_column("operators", column)

@@ -1,0 +1,107 @@
+"""The operators' file: a GeoJSON FeatureCollection with one region for each operator."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import shapely
+from shapely.affinity import translate
+from shapely.geometry.base import BaseGeometry
+
+from skywatch.base.errors import InputError
+from skywatch.cluster.registry import COARSEST_RESOLUTION_KM, Operator
+
+MAX_ID_LENGTH = 100
+_CONTINENT_DEGREES = 90.0
+_WORLD = shapely.box(-180, -90, 180, 90)
+
+
+def read_operators(path: Path) -> list[Operator]:
+    """Regions come back split at the antimeridian. Features that share an `id` make one."""
+    try:
+        document = json.loads(path.read_bytes())
+    except ValueError as error:
+        raise InputError(f"{path}: not JSON: {error}") from error
+    if not isinstance(document, dict) or not isinstance(document.get("features"), list):
+        raise InputError(f"{path}: expected a GeoJSON FeatureCollection")
+    shapes: dict[str, list[BaseGeometry]] = {}
+    limits: dict[str, float] = {}
+    for number, feature in enumerate(document["features"], 1):
+        try:
+            name, limit_km = _properties(feature)
+            shapes.setdefault(name, []).append(_shape(feature.get("geometry")))
+            limits[name] = min(limit_km, limits.get(name, limit_km))
+        except InputError as error:
+            raise InputError(f"{path}: feature {number}: {error}") from error
+    return [
+        Operator(name, json.loads(shapely.to_geojson(_polygons(parts))), limits[name])
+        for name, parts in shapes.items()
+    ]
+
+
+def _properties(feature: Any) -> tuple[str, float]:
+    if not isinstance(feature, dict):
+        raise InputError("expected a GeoJSON Feature")
+    properties = feature.get("properties")
+    named = {k.lower(): v for k, v in properties.items()} if isinstance(properties, dict) else {}
+    value = named.get("id", feature.get("id"))
+    name = str(value).strip() if type(value) in (str, int) else ""
+    if not 0 < len(name) <= MAX_ID_LENGTH or not name.isprintable():
+        raise InputError(f"it needs the property `id`: 1 to {MAX_ID_LENGTH} printable characters")
+    limit_km = named.get("resolution_km")
+    if limit_km is None:
+        return name, COARSEST_RESOLUTION_KM
+    if type(limit_km) not in (int, float) or not 0 < limit_km <= COARSEST_RESOLUTION_KM:
+        raise InputError(f"`resolution_km` must be above 0 and at most {COARSEST_RESOLUTION_KM:g}")
+    return name, float(limit_km)
+
+
+def _shape(geometry: Any) -> BaseGeometry:
+    kind = geometry.get("type") if isinstance(geometry, dict) else None
+    if kind not in ("Polygon", "MultiPolygon"):
+        raise InputError(f"the geometry must be a Polygon or a MultiPolygon, not {kind}")
+    try:
+        polygons = [geometry["coordinates"]] if kind == "Polygon" else geometry["coordinates"]
+        shape = _polygons(
+            [_inside(outer) - _polygons([*map(_inside, holes)]) for outer, *holes in polygons]
+        )
+    except (KeyError, TypeError, ValueError, IndexError) as error:
+        raise InputError(f"a {kind} needs rings of 3 or more [lon, lat] positions") from error
+    if shape.is_empty:
+        raise InputError("the region has no area")
+    return shape
+
+
+def _inside(ring: list[list[float]]) -> BaseGeometry:
+    """What one ring encloses, within longitudes -180 to 180."""
+    lon, lat = np.array([position[:2] for position in [*ring, ring[0]]], float).T
+    if not ((np.abs(lat) <= 90) & (np.abs(lon) <= 360)).all():
+        raise InputError("a position is off the globe; the order is [lon, lat], in degrees")
+    if _crosses_antimeridian(lon, lat):
+        lon = np.unwrap(lon, period=360)
+        if abs(lon[-1] - lon[0]) > 180:  # the ring goes round a pole
+            lon, lat = np.r_[lon, lon[-1], lon[0]], np.r_[lat, [np.copysign(90, lat.mean())] * 2]
+    area = _polygons([shapely.make_valid(shapely.Polygon(np.c_[lon, lat]))])
+    return _polygons([translate(area, shift) & _WORLD for shift in (-360, 0, 360)])
+
+
+def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
+    """Whether edges that span over 180 degrees go the short way, as people who draw them mean.
+
+    RFC 7946 reads them the long way. So do we if they run from one side of the map to the other,
+    or if the ring winds as the RFC asks and even the short way would outgrow a continent.
+    """
+    steps = np.abs(np.diff(lon))
+    if steps.max() <= 180:
+        return False
+    as_written = shapely.LinearRing(np.c_[lon, lat])
+    vast = max(np.ptp(np.unwrap(lon, period=360)), np.ptp(lat)) > _CONTINENT_DEGREES
+    meant = (steps[steps > 180] == 360).all() or (vast and as_written.is_ccw)
+    return not (meant and as_written.is_simple)
+
+
+def _polygons(shapes: list[BaseGeometry]) -> BaseGeometry:
+    """The union, without the lines and points that cutting leaves behind."""
+    parts = shapely.get_parts(shapely.union_all(shapes))
+    return shapely.MultiPolygon([part for part in shapely.get_parts(parts) if part.area > 0])
