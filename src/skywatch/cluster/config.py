@@ -32,8 +32,11 @@ class Role(StrEnum):
 
 class Machine(msgspec.Struct, frozen=True):
     name: str
-    host: str = LOOPBACK  # the name or address that others connect to
-    port: int = 0  # where a spread cluster's supervisor answers the other machines
+    host: str  # the name or address that others connect to
+    port: int  # its supervisor's, and the first of the block that its nodes use
+
+    def address(self, port: int) -> str:
+        return f"[{self.host}]:{port}" if ":" in self.host else f"{self.host}:{port}"
 
 
 class NodeSpec(msgspec.Struct, frozen=True):
@@ -75,6 +78,13 @@ class Layout(msgspec.Struct, frozen=True):
         known = ", ".join(node.name for node in self.nodes)
         raise SkywatchError(f"there is no node named {name!r}; the nodes are {known}")
 
+    def machine(self, name: str) -> Machine:
+        for machine in self.machines:
+            if machine.name == name:
+                return machine
+        known = ", ".join(machine.name for machine in self.machines)
+        raise SkywatchError(f"there is no machine named {name!r}; the machines are {known}")
+
     def with_role(self, role: Role) -> list[NodeSpec]:
         return [node for node in self.nodes if node.role is role]
 
@@ -83,8 +93,7 @@ class Layout(msgspec.Struct, frozen=True):
 
     def address(self, node: NodeSpec, port: Port) -> str:
         """The "host:port" that others connect to."""
-        host = next(machine.host for machine in self.machines if machine.name == node.machine)
-        return f"[{host}]:{node.ports[port]}" if ":" in host else f"{host}:{node.ports[port]}"
+        return self.machine(node.machine).address(node.ports[port])
 
     def addresses(self, role: Role, port: Port) -> list[str]:
         return [self.address(node, port) for node in self.with_role(role)]

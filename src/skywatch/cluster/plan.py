@@ -3,11 +3,16 @@
 import math
 import secrets
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 from typing import Final
 
-from skywatch.cluster.config import Layout, Machine, NodeSpec, Port, Role
+from msgspec.structs import replace
 
+from skywatch.base.errors import InputError
+from skywatch.cluster.config import Layout, Machine, NodeSpec, Port, Role
+from skywatch.cluster.ports import BLOCK, unused_ports
+
+REPLICAS: Final = 3
 RECEIVERS_PER_INGEST: Final = 1400
 RECEIVERS_PER_SHARD: Final = 1400
 SHARDS_PER_MACHINE: Final = 2
@@ -20,27 +25,73 @@ _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
 }
 _PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER, Role.ARCHIVER)
 
-PortSource = Callable[[str], Iterator[int]]
-"""Gives the unused ports of the named machine, as the same iterator each time."""
 
-
-def plan(machines: Sequence[Machine], receivers: int, ports: PortSource) -> Layout:
+def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
     """Lay out a new cluster. Every job has a second node on another machine."""
     count = len(machines)
+    if count < REPLICAS:
+        raise InputError(f"a cluster needs at least {REPLICAS} machines, not {count}")
     ingests = _needed(receivers, RECEIVERS_PER_INGEST, 2, INGESTS_PER_MACHINE * count)
-    shards = _needed(receivers, RECEIVERS_PER_SHARD, 1, SHARDS_PER_MACHINE * count)
-    placer = _Placer(machines, ports)
-    for index, machine in enumerate(machines):
-        placer.add(Role.STORAGE, index, machine.name)
+    shards = shards or _needed(receivers, RECEIVERS_PER_SHARD, 1, SHARDS_PER_MACHINE * count)
+    placer = _Placer(machines, [])
+    for machine in machines:
+        placer.add_next(Role.STORAGE, machine.name)
+    for index in range(ingests):
+        placer.add_next(Role.INGEST, machines[index % count].name)
+    for index in range(min(ingests, count)):
+        placer.add_next(Role.GATEWAY, machines[-1 - index].name)
     for shard in range(shards):
         placer.add_pair(Role.SCORER, shard)
-    for index in range(ingests):
-        placer.add_single(Role.INGEST, index)
-    for index in range(min(ingests, count)):
-        placer.add_single(Role.GATEWAY, index)
     for role in _PAIRED:
         placer.add_pair(role, 0)
     return Layout(secrets.token_hex(8), 1, [shards], list(machines), placer.nodes)
+
+
+def with_machine(layout: Layout, machine: Machine) -> Layout:
+    """Add a machine that stores, ingests and serves. It takes on scorers at the next reshard."""
+    if any(other.name == machine.name for other in layout.machines):
+        raise InputError(f"there is already a machine named {machine.name}")
+    machines = [*layout.machines, machine]
+    placer = _Placer(machines, layout.nodes)
+    for role in (Role.STORAGE, Role.INGEST, Role.GATEWAY):
+        placer.add_next(role, machine.name)
+    return replace(layout, version=layout.version + 1, machines=machines, nodes=placer.nodes)
+
+
+def with_replacement(layout: Layout, machine: Machine) -> Layout:
+    """Give the nodes of the machine with the same name to this one."""
+    shift = machine.port - layout.machine(machine.name).port
+    nodes = [
+        replace(node, ports={name: port + shift for name, port in node.ports.items()})
+        if node.machine == machine.name
+        else node
+        for node in layout.nodes
+    ]
+    machines = [machine if other.name == machine.name else other for other in layout.machines]
+    return replace(layout, version=layout.version + 1, machines=machines, nodes=nodes)
+
+
+def with_shards(layout: Layout, shards: int) -> Layout:
+    """Begin a new generation of shards, spread over all the machines."""
+    others = [node for node in layout.nodes if node.role is not Role.SCORER]
+    placer = _Placer(layout.machines, others, reserved=layout.with_role(Role.SCORER))
+    for shard in range(shards):
+        placer.add_pair(Role.SCORER, shard)
+    counts = [*layout.shard_counts, shards]
+    return replace(layout, version=layout.version + 1, shard_counts=counts, nodes=placer.nodes)
+
+
+def check_apart(machines: Sequence[Machine]) -> None:
+    """Refuse machines that would run under one name, or compete for ports."""
+    for index, one in enumerate(machines):
+        for other in machines[:index]:
+            if one.name == other.name:
+                raise InputError(f"two machines are named {one.name}")
+            if one.host == other.host and abs(one.port - other.port) < BLOCK:
+                raise InputError(
+                    f"{other.name} and {one.name} share a host, so their ports must be "
+                    f"at least {BLOCK} apart"
+                )
 
 
 def _needed(receivers: int, each: int, least: int, most: int) -> int:
@@ -48,34 +99,40 @@ def _needed(receivers: int, each: int, least: int, most: int) -> int:
 
 
 class _Placer:
-    """Puts each node on the machine with the fewest of its role, then the fewest in all."""
-
-    def __init__(self, machines: Sequence[Machine], ports: PortSource) -> None:
-        self.nodes: list[NodeSpec] = []
-        self._machines = [machine.name for machine in machines]
-        self._ports = ports
+    def __init__(
+        self,
+        machines: Sequence[Machine],
+        nodes: Sequence[NodeSpec],
+        reserved: Sequence[NodeSpec] = (),
+    ) -> None:
+        self.nodes = list(nodes)
+        self._machines = {machine.name: machine for machine in machines}
+        self._reserved = reserved  # nodes on their way out, which still hold their ports
         self._active: Counter[tuple[Role, str]] = Counter()
 
-    def add(self, role: Role, index: int, machine: str, suffix: str = "") -> None:
-        ports = {port: next(self._ports(machine)) for port in _PORTS.get(role, ("health",))}
-        name = f"{role}-{suffix}" if role in _PAIRED else f"{role}-{index}{suffix}"
-        self.nodes.append(NodeSpec(name, role, index, machine, ports))
-
-    def add_single(self, role: Role, index: int) -> None:
-        self.add(role, index, self._emptiest(role, self._machines))
+    def add_next(self, role: Role, machine: str) -> None:
+        index = sum(node.role is role for node in self.nodes)
+        self._add(f"{role}-{index}", role, index, machine)
 
     def add_pair(self, role: Role, index: int) -> None:
-        fewest = min(self._active[role, name] for name in self._machines)
-        first = self._emptiest(role, [m for m in self._machines if self._active[role, m] == fewest])
+        """Spread the active nodes evenly, and each machine's standbys over the others."""
+        names = list(self._machines)
+        first = min(names, key=lambda name: (self._active[role, name], self._load(role, name)))
         self._active[role, first] += 1
-        self.add(role, index, first, "a")
-        after = self._machines.index(first) + 1
-        others = self._machines[after:] + self._machines[: after - 1]
-        self.add(role, index, self._emptiest(role, others), "b")
+        at = names.index(first)
+        second = min(names[at + 1 :] + names[:at], key=lambda name: self._load(role, name))
+        stem = f"{role}-{index}" if role is Role.SCORER else f"{role}-"
+        self._add(stem + "a", role, index, first)
+        self._add(stem + "b", role, index, second)
 
-    def _emptiest(self, role: Role, machines: Sequence[str]) -> str:
-        def load(machine: str) -> tuple[int, int]:
-            roles = [node.role for node in self.nodes if node.machine == machine]
-            return roles.count(role), len(roles)
+    def _add(self, name: str, role: Role, index: int, machine: str) -> None:
+        wanted = _PORTS.get(role, ("health",))
+        site = self._machines[machine]
+        sharing = {m.name for m in self._machines.values() if m.host == site.host}
+        neighbours = [node for node in (*self.nodes, *self._reserved) if node.machine in sharing]
+        ports = dict(zip(wanted, unused_ports(site, neighbours, len(wanted)), strict=True))
+        self.nodes.append(NodeSpec(name, role, index, machine, ports))
 
-        return min(machines, key=load)
+    def _load(self, role: Role, machine: str) -> tuple[int, int]:
+        roles = [node.role for node in self.nodes if node.machine == machine]
+        return roles.count(role), len(roles)

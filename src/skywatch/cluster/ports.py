@@ -1,0 +1,46 @@
+"""Each machine uses a block of consecutive ports, of which its supervisor holds the first."""
+
+import random
+import socket
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Final
+
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster.config import LOOPBACK, Machine, NodeSpec
+
+BLOCK: Final = 100
+_LOWEST: Final = 10_000
+
+
+def free_block() -> int:
+    """A block that is unused on loopback, and that outgoing connections will never borrow from.
+
+    A port in the kernel's ephemeral range could be taken while its node is down.
+    """
+    low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    firsts = list(range(_LOWEST, 65_536 - BLOCK, BLOCK))
+    random.shuffle(firsts)  # so that clusters that start together pick different blocks
+    firsts.sort(key=lambda first: first + BLOCK > low and first <= high)
+    for first in firsts:
+        if all(is_free(LOOPBACK, port) for port in range(first, first + BLOCK)):
+            return first
+    raise SkywatchError(f"found no {BLOCK} consecutive free ports on {LOOPBACK}")
+
+
+def is_free(host: str, port: int) -> bool:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        socket.create_server((host, port), family=family).close()
+    except OSError:
+        return False
+    return True
+
+
+def unused_ports(machine: Machine, nodes: Sequence[NodeSpec], count: int) -> list[int]:
+    """The lowest ports of a machine's block that none of its neighbours among `nodes` has."""
+    taken = {port for node in nodes for port in node.ports.values()}
+    free = [port for port in range(machine.port + 1, machine.port + BLOCK) if port not in taken]
+    if len(free) < count:
+        raise SkywatchError(f"machine {machine.name} has used all {BLOCK} of its ports")
+    return free[:count]
