@@ -1,0 +1,139 @@
+"""Streams that move to another gateway when theirs dies, freezes or falls behind."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncGenerator, Sequence
+from pathlib import Path
+from typing import Any, Literal
+
+import aiohttp
+import msgspec
+
+from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.client.events import Event, read_events
+from skywatch.cluster.private import write_private
+
+SILENCE_S = 1.5
+"""A gateway speaks twice a second, so one that is silent this long is frozen or unreachable."""
+RETRY_S = 0.2
+REQUEST_S = 15.0
+
+
+class RefusedError(SkywatchError):
+    """A gateway gave an answer that trying again would not change."""
+
+
+class _Cursor(msgspec.Struct, kw_only=True):
+    format: Literal["cursor/1"] = "cursor/1"
+    stream: str | None = None  # the cluster and operator that `last` belongs to
+    last: str | None = None  # an event id
+
+
+class Client:
+    def __init__(self, urls: Sequence[str], token: str, *, ca: Path | None = None) -> None:
+        """`ca` is a PEM file of authorities to trust in place of the system's."""
+        self._urls = [url.rstrip("/") for url in urls]
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._tls = ssl.create_default_context(cafile=ca) if ca else True
+
+    def verdicts(self, after: str | None = None) -> AsyncGenerator[Event, None]:
+        """`verdicts`, `lost` and `status` events, from now or from after an event id.
+
+        A `disconnected` event, whose data is the reason, marks each move to another gateway.
+        """
+        return self._stream("/v1/verdicts", _Cursor(last=after))
+
+    async def alerts(
+        self, cursor: Path | None = None, *, after: int | None = None
+    ) -> AsyncGenerator[dict[str, Any], None]:
+        """Alerts in order: after the cursor file's, else after `after`, else after the last ack.
+
+        An alert counts as handled, and the file moves past it, when the next is asked for. So only
+        an alert that was being handled when the program stopped is given again.
+        """
+        position = _Cursor(last=None if after is None else str(after))
+        if cursor and cursor.exists():
+            position = _load(cursor)
+        async with contextlib.aclosing(self._stream("/v1/alerts", position)) as events:
+            async for event in events:
+                if event.kind == "alert":
+                    yield event.data
+                    if cursor:
+                        write_private(cursor, msgspec.json.encode(position))
+
+    async def ack(self, seq: int) -> None:
+        """Move the operator's cursor on the cluster, where streams that bring none start."""
+        await self.request("POST", "/v1/alerts/ack", {"seq": seq})
+
+    async def request(self, method: str, path: str, body: object = None) -> Any:
+        """One JSON request, put to each gateway in turn until one answers it."""
+        async with self._session(aiohttp.ClientTimeout(REQUEST_S, sock_connect=SILENCE_S)) as http:
+            for url in self._urls:
+                try:
+                    async with http.request(method, url + path, json=body) as response:
+                        await _check(response)
+                        return await response.json(content_type=None)
+                except (aiohttp.ClientError, TimeoutError) as error:
+                    reason = _reason(url, error)
+        raise SkywatchError(f"no gateway answered; last was {reason}")
+
+    async def _stream(self, path: str, cursor: _Cursor) -> AsyncGenerator[Event, None]:
+        timeout = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S)
+        async with self._session(timeout) as http:
+            while True:
+                for url in self._urls:
+                    headers = {"Last-Event-ID": cursor.last} if cursor.last else {}
+                    try:
+                        async with http.get(url + path, headers=headers) as response:
+                            await _check(response)
+                            async for event in _until_stalled(response, cursor):
+                                yield event
+                        reason = f"{url}: the stream ended or stalled"
+                    except (aiohttp.ClientError, TimeoutError) as error:
+                        reason = _reason(url, error)
+                    yield Event("disconnected", cursor.last, msgspec.json.encode(reason))
+                await asyncio.sleep(RETRY_S)
+
+    def _session(self, timeout: aiohttp.ClientTimeout) -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(ssl=self._tls)
+        return aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout)
+
+
+async def _until_stalled(
+    response: aiohttp.ClientResponse, cursor: _Cursor
+) -> AsyncGenerator[Event, None]:
+    stream = response.headers.get("Skywatch-Stream")
+    if cursor.stream not in (None, stream):
+        raise RefusedError(f"the cursor belongs to {cursor.stream}, but this token reads {stream}")
+    cursor.stream, stalls = stream, 0
+    async for event in read_events(response.content.iter_any()):
+        cursor.last = event.id or cursor.last
+        if event.kind != "comment":
+            yield event
+        if event.kind in ("status", "comment"):
+            stalled = event.data["stalled"] if event.kind == "status" else event.raw == b"stalled"
+            stalls = stalls + 1 if stalled else 0
+            if stalls > 1:  # staying for two keeps a stall of the whole cluster from spinning us
+                return
+
+
+async def _check(response: aiohttp.ClientResponse) -> None:
+    if 400 <= response.status < 500 and response.status != 429:
+        raise RefusedError(f"{response.url}: {response.status} {(await response.text()).strip()}")
+    response.raise_for_status()
+
+
+def _reason(url: str, error: Exception) -> str:
+    if isinstance(
+        error, aiohttp.ClientSSLError | aiohttp.InvalidURL | aiohttp.NonHttpUrlClientError
+    ):
+        raise RefusedError(f"cannot use {url}: {error!r}") from error
+    return f"{url}: {str(error) or 'timed out'}"
+
+
+def _load(path: Path) -> _Cursor:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_Cursor)
+    except msgspec.DecodeError as error:
+        raise FormatError(f"{path} is not a cursor file: {error}") from error
