@@ -1,0 +1,1 @@
+"""The ingest node: feeders' connections in, a reception log out."""
