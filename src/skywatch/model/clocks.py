@@ -1,9 +1,52 @@
 """Each receiver's clock, as far as other aircraft vouch for it."""
 
+from enum import IntEnum
+
 import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
+
+
+class ClockState(IntEnum):
+    """Only CALIBRATED, RELOCATED and COASTING clocks are usable."""
+
+    UNHEARD = 0
+    LEARNING = 1
+    CALIBRATED = 2
+    RELOCATED = 3
+    COASTING = 4
+    JUMPED = 5
+    UNSTABLE = 6
+    ROUGH = 7
+    MISTIMED = 8
+    MOVING = 9
+
+    @property
+    def reason(self) -> str:
+        """What the state means, and what to fix, for the receiver's owner."""
+        return _REASONS[self]
+
+
+_REASONS = {
+    ClockState.UNHEARD: "No timestamped message that another receiver also heard has come lately.",
+    ClockState.LEARNING: "Waiting for enough aircraft that other receivers also hear.",
+    ClockState.CALIBRATED: "The clock agrees with the receivers around it.",
+    ClockState.RELOCATED: (
+        "The clock is good, but the antenna is not where it is registered. Correct its position."
+    ),
+    ClockState.COASTING: "Few aircraft have confirmed the clock lately, so it counts for less.",
+    ClockState.JUMPED: "The clock jumped or restarted. It should be back in a few seconds.",
+    ClockState.UNSTABLE: (
+        "The clock keeps jumping. Check the power supply and USB cable, and feed without a relay."
+    ),
+    ClockState.ROUGH: (
+        "The timestamps fit no steady clock at any one place. "
+        "Send one radio's own Beast output, live and unchanged."
+    ),
+    ClockState.MISTIMED: "Too many frames carry a wrong timestamp. Update the decoder.",
+    ClockState.MOVING: "The antenna seems to move. Only fixed receivers can be used.",
+}
 
 CLOCK = np.dtype(
     [
@@ -19,7 +62,7 @@ CLOCK = np.dtype(
         ("wander_m_s", "f4"),  # growth of that sigma since `vouched`
         ("island", "i4"),  # clocks compare only within an island; 0 means unusable
         ("share", "f4"),  # the share of this receiver's copies that calibration wants
-        ("state", "u1"),
+        ("state", "u1"),  # ClockState
     ],
     align=True,
 )
