@@ -1,0 +1,1 @@
+"""A seeded world of aircraft, receivers and spoofers. The detector never imports it."""

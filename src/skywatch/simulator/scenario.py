@@ -1,0 +1,138 @@
+"""What to simulate. Change a named scenario with `dataclasses.replace`."""
+
+from dataclasses import dataclass, replace
+from enum import IntEnum
+from pathlib import Path
+from typing import Literal
+
+
+class Spoof(IntEnum):
+    JUMP = 1  # a fixed offset of `size` km
+    AIRPORT = 2  # circling an airport about `size` km away
+    FROZEN = 3
+    DRAG = 4  # an offset that grows by `size` m/s
+    RECORDED = 5  # the claims of a really spoofed flight
+
+
+@dataclass(frozen=True)
+class Attack:
+    kind: Spoof
+    size: float = 0.0
+    entering: bool = False  # spoofed from the first message heard, so there is no jump to see
+    gap_s: float = 0.0  # silence before the first spoofed message, as in real spoofing
+
+    @property
+    def label(self) -> str:
+        size = {Spoof.JUMP: f" {self.size:g} km", Spoof.DRAG: f" {self.size:g} m/s"}
+        how = ", entering" if self.entering else ", after a gap" if self.gap_s else ""
+        return self.kind.name.lower() + size.get(self.kind, "") + how
+
+
+FAR_AIRPORT = Attack(Spoof.AIRPORT, 300)
+JUMPS = tuple(Attack(Spoof.JUMP, km) for km in (1, 2, 5, 10, 20, 50, 100, 200))
+MIXED = (
+    *JUMPS,
+    FAR_AIRPORT,
+    replace(FAR_AIRPORT, gap_s=40),
+    replace(FAR_AIRPORT, entering=True),
+    Attack(Spoof.FROZEN),
+    *(Attack(Spoof.DRAG, m_s) for m_s in (10, 20, 40)),
+    *(Attack(Spoof.JUMP, km, entering=True) for km in (2, 20, 200)),
+)
+
+
+@dataclass(frozen=True)
+class Jamming:
+    """The aircraft nearest one spot are all spoofed the same way, as receivers drop out."""
+
+    attack: Attack = FAR_AIRPORT
+    aircraft: int = 300
+    dropout: float = 0.15  # of all receivers: a third of them in one patch, the rest anywhere
+    after_s: float = 30.0  # from the end of `quiet_s`
+    lasts_s: float = 180.0
+
+
+@dataclass(frozen=True)
+class Scenario:
+    # The world. Runs that agree on all of this have the same receivers, and can share a model.
+    world_seed: int = 0
+    receivers: int = 400
+    copies: float = 6.0  # the mean for a message outside the hub; it sets the world's area
+    reliability: float = 0.55  # the chance that a message in range escapes garbling
+    centre: tuple[float, float] = (48.0, 10.0)
+    sites: Path | None = None  # LocaRDS sensors.csv, in place of invented sites
+    hub_receivers: int = 0  # of `receivers`
+    hub_copies: float = 11.0
+    operators: int = 4
+    clocks: Literal["real", "missing", "random", "rough", "useless"] = "real"  # useless: all three
+    gps_clocks: float = 0.08  # this and the next four are shares of the receivers
+    misplaced: float = 0.03
+    moving: float = 0.0
+    merged: float = 0.0
+    liars: float = 0.0  # half replay, half invent
+    fading_db: float = 4.0
+    timestamp_noise: float = 1.0  # times the usual
+    clock_wander: float = 1.0
+
+    # The run.
+    seed: int = 0
+    duration_s: int = 600
+    aircraft: int = 1500  # aloft at any moment
+    hub_aircraft: int = 0  # of `aircraft`
+    routes: Path | None = None  # trajectories as `traffic` saves them, in place of invented ones
+    spoofed_flight: Path | None = None  # the same format; flown by one of the aircraft
+    other_frames: float = 6.0  # for each position
+    quiet_s: float = 120.0  # before any attack, jamming or extra fault
+    attacks: tuple[Attack, ...] = ()  # taken in turn
+    attacks_per_minute: float = 45.0
+    attack_s: float = 120.0
+    jamming: Jamming | None = None
+    routine_faults: bool = True  # autogain, restarts and lost samples, at their real rates
+    faults_per_hour: float = 0.0  # for each receiver: extra restarts, clock jumps and gain steps
+
+
+_PEAK = Scenario(
+    receivers=4000,
+    aircraft=18_000,
+    copies=4.75,
+    hub_receivers=300,
+    hub_aircraft=900,
+    operators=40,
+    other_frames=0,
+    attacks=MIXED,
+)
+
+SCENARIOS = {
+    "honest": Scenario(),
+    "mixed": Scenario(attacks=MIXED),
+    "jamming": Scenario(jamming=Jamming()),
+    "sick": Scenario(
+        duration_s=840, faults_per_hour=12.5, liars=0.03, misplaced=0.05, moving=0.005, merged=0.01
+    ),
+    "hub": replace(_PEAK, hub_copies=50),
+    "peak": _PEAK,
+    "growth": replace(
+        _PEAK,
+        receivers=50_000,
+        aircraft=30_000,
+        copies=24.5,
+        hub_receivers=1500,
+        hub_copies=200,
+        operators=200,
+    ),
+    "demo": Scenario(
+        receivers=60,
+        aircraft=150,
+        copies=10,
+        operators=1,
+        duration_s=86_400,
+        quiet_s=35,
+        attacks=(
+            Attack(Spoof.JUMP, 20),
+            FAR_AIRPORT,
+            Attack(Spoof.JUMP, 2),
+            Attack(Spoof.DRAG, 40),
+        ),
+        attacks_per_minute=3,
+    ),
+}

@@ -1,0 +1,84 @@
+"""Mode S frames as a transponder builds them (ICAO Annex 10 volume IV, and Doc 9871 for CPR).
+
+A frame is `head`, its first four bytes, then a 56-bit `body` if it is long, then the parity.
+"""
+
+import math
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+
+DF17, DF18 = 0x8D, 0x90
+FOOT_M = 0.3048
+
+
+def _parity_of_byte(byte: int) -> int:
+    remainder = byte << 16
+    for _ in range(8):
+        remainder = (remainder << 1) ^ (0x1FFF409 if remainder & 0x800000 else 0)
+    return remainder
+
+
+_PARITY = np.array([_parity_of_byte(byte) for byte in range(256)])
+_ZONE_EDGES = np.degrees(
+    np.arccos(np.sqrt((1 - np.cos(np.pi / 30)) / (1 - np.cos(2 * np.pi / np.arange(59, 1, -1)))))
+)
+"""The latitudes at which the number of longitude zones falls by one, from 59."""
+
+
+@inner
+def _altitude_code(alt_m: float) -> int:
+    steps = min(max(int((alt_m / FOOT_M + 1000) / 25 + 0.5), 0), 2047)
+    return (steps >> 4) << 5 | 0x10 | steps & 0xF
+
+
+@inner
+def position_body(type_code: int, lat: float, lon: float, alt_m: float, odd: int) -> int:
+    zone = 360.0 / (60 - odd)
+    y = math.floor(2**17 * lat / zone + 0.5)
+    sent_lat = abs(y * zone / 2**17)
+    zones = 59
+    while zones > 1 and sent_lat >= _ZONE_EDGES[59 - zones]:
+        zones -= 1
+    x = math.floor(2**17 * lon * max(zones - odd, 1) / 360.0 + 0.5)
+    cpr = odd << 34 | (y & 0x1FFFF) << 17 | x & 0x1FFFF
+    return type_code << 51 | _altitude_code(alt_m) << 36 | cpr
+
+
+@inner
+def write_frame(frame: Record, head: int, body: int, overlay: int) -> None:
+    """Fill in a FRAME's bytes. Replies to radars `overlay` their address on the parity."""
+    size = 11 if head >> 31 else 4
+    parity = 0
+    for i in range(size):
+        byte = (head >> (24 - 8 * i) if i < 4 else body >> (80 - 8 * i)) & 0xFF
+        frame.data[i] = byte
+        parity = (parity << 8 & 0xFFFFFF) ^ _PARITY[parity >> 16 ^ byte]
+    for i in range(3):
+        frame.data[size + i] = (parity ^ overlay) >> (16 - 8 * i) & 0xFF
+    frame.length = size + 3
+
+
+@inner
+def write_other_frame(frame: Record, address: int, key: int) -> None:
+    """One of the frames that share the channel with positions. Its contents are arbitrary."""
+    choice, bits = key % 10, key >> 8
+    if choice < 3:  # all-call reply
+        write_frame(frame, 0x5D << 24 | address, 0, 0)
+    elif choice < 6:  # collision avoidance, or altitude reply
+        write_frame(frame, (0x02 if choice < 5 else 0x20) << 24 | bits & 0x1FBF | 0x10, 0, address)
+    elif choice < 7:  # Comm-B reply
+        write_frame(frame, 0xA0 << 24 | bits & 0x1FBF | 0x10, bits, address)
+    elif choice < 9:  # velocity
+        write_frame(frame, DF17 << 24 | address, 0x99 << 48 | bits & 0x05FF_BFE0_0400, 0)
+    else:  # operational status
+        write_frame(frame, DF17 << 24 | address, 0xF8_2100_0200_49B8, 0)
+
+
+@kernel
+def write_positions(frames: Array, addresses: Array, places: Array, odd: Array) -> None:
+    """Give each FRAME a DF17 position. A row of `places` is latitude, longitude and metres."""
+    for i in range(len(frames)):
+        body = position_body(11, places[i, 0], places[i, 1], places[i, 2], odd[i])
+        write_frame(frames[i], DF17 << 24 | addresses[i], body, 0)
