@@ -1,0 +1,121 @@
+"""Corrects all clocks together from one second's messages.
+
+A message says only how its receivers differ, so a clock corrected alone takes on its neighbours'
+errors, and an error that is smooth across the map would hardly shrink. So the second's offsets are
+solved jointly, by conjugate gradients, and each is then a measurement for its own clock's filter.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.learning.clocks.consensus import Consensus, expected
+from skywatch.learning.clocks.tracks import VOUCHERS, WANDER_M2_S3, correct
+
+_ITERATIONS: Final = 6
+_DAMPING: Final = 0.1  # keeps patterns that one second barely shows from being guessed at
+_LASTING_M: Final = 40.0  # aircraft errors persist, so a second's mean is never better than this
+_COMPANY_S: Final = 15.0
+
+TERM = np.dtype(
+    [
+        ("time", "f8"),
+        ("late_m", "f4"),
+        ("weight", "f4"),
+        # A message's part of the normal matrix is diag(weight) less the outer products of these.
+        ("a", "f4"),
+        ("b", "f4"),
+        ("c", "f4"),
+        ("receiver", "i4"),
+        ("count", "i4"),  # terms in the same message
+    ],
+    align=True,
+)
+UNKNOWN = np.dtype(
+    [(name, "f8") for name in ("late_m", "residual", "direction", "product", "diagonal", "time")],
+    align=True,
+)
+
+
+@inner
+def add_terms(terms: Array, count: int, witnesses: Array, fit: Consensus, time: float) -> int:
+    """Append a message's equations, with its time of sending and position error eliminated."""
+    mean = 1.0 / math.sqrt(fit.weight)
+    ee = math.sqrt(fit.covariance.ee)
+    en = fit.covariance.en / ee
+    nn = math.sqrt(max(fit.covariance.nn - en * en, 0.0))
+    for witness in witnesses:
+        if witness.agrees:
+            term, weight = terms[count], witness.weight
+            de, dn = witness.east - fit.east, witness.north - fit.north
+            term.time, term.receiver, term.count = time, witness.receiver, fit.agreeing
+            term.late_m = witness.sent_m - expected(fit, witness.east, witness.north)[0]
+            term.weight, term.a = weight, weight * mean
+            term.b, term.c = weight * (ee * de + en * dn), weight * nn * dn
+            count += 1
+    return count
+
+
+@kernel
+def adjust(tracks: Array, terms: Array, unknowns: Array) -> None:
+    """Solve for how late each clock runs, into zeroed `unknowns`, and correct the tracks."""
+    for term in terms:
+        unknown = unknowns[term.receiver]
+        information = max(term.weight - term.a**2 - term.b**2 - term.c**2, 1e-12)
+        unknown.diagonal += information
+        unknown.time += information * term.time
+        unknown.residual += term.weight * term.late_m
+    _solve(terms, unknowns)
+    for receiver in range(len(tracks)):
+        if tracks[receiver].island and unknowns[receiver].diagonal > 0.0:
+            _apply(tracks[receiver], unknowns[receiver])
+
+
+@inner
+def _solve(terms: Array, unknowns: Array) -> None:
+    previous = math.inf
+    for _ in range(_ITERATIONS):
+        size = 1e-30
+        for u in unknowns:
+            size += u.residual * u.residual / (u.diagonal + 1e-9)
+        for u in unknowns:
+            u.direction = u.residual / (u.diagonal + 1e-9) + size / previous * u.direction
+            u.product = (_DAMPING * u.diagonal + 1e-9) * u.direction
+        _multiply(terms, unknowns)
+        curvature = 1e-30
+        for u in unknowns:
+            curvature += u.direction * u.product
+        for u in unknowns:
+            u.late_m += size / curvature * u.direction
+            u.residual -= size / curvature * u.product
+        previous = size
+
+
+@inner
+def _multiply(terms: Array, unknowns: Array) -> None:
+    first = 0
+    while first < len(terms):
+        message = terms[first : first + terms[first].count]
+        a = b = c = 0.0
+        for term in message:
+            direction = unknowns[term.receiver].direction
+            a, b, c = a + term.a * direction, b + term.b * direction, c + term.c * direction
+        for term in message:
+            u = unknowns[term.receiver]
+            u.product += term.weight * u.direction - term.a * a - term.b * b - term.c * c
+        first += len(message)
+
+
+@inner
+def _apply(track: Record, unknown: Record) -> None:
+    time = unknown.time / unknown.diagonal
+    if time - track.vouched[VOUCHERS - 1] > _COMPANY_S:
+        return  # one or two aircraft alone could lead the clock anywhere
+    variance_m2 = 2.0 / unknown.diagonal + _LASTING_M**2
+    correct(track, time, unknown.late_m, variance_m2)
+    # Corrections that keep one sign mean a clock that wanders faster than its filter follows.
+    track.lag_m += (unknown.late_m - track.lag_m) * 0.15 * _LASTING_M**2 / variance_m2
+    wanted = WANDER_M2_S3 * (1.0 + (track.lag_m / _LASTING_M) ** 4)
+    track.wander_m2_s3 += (min(wanted, 400.0 * WANDER_M2_S3) - track.wander_m2_s3) * 0.05

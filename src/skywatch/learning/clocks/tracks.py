@@ -1,0 +1,113 @@
+"""What is known of one clock: a line from its readings to island time, under a Kalman filter.
+
+Times that are compared between receivers are in metres of light travel.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.geo import LIGHT_M_S
+from skywatch.base.jit import Array, Record, inner
+
+VOUCHERS: Final = 3
+"""So many different aircraft must confirm a clock. Each is then judged on the word of two more."""
+
+MAX_NOISE_M: Final = 500.0
+MIN_NOISE_M: Final = 15.0
+WANDER_M2_S3: Final = 0.05
+"""The random walk of a rate. It gives 70 ns after 30 s, as a worse than average dongle shows."""
+
+_LONGEST_WAIT_S: Final = 24.0
+
+TRACK = np.dtype(
+    [
+        # The line, as in CLOCK, and its covariance at the Unix time `anchored`.
+        *((name, "f8") for name in ("reading_s", "island_s", "rate", "anchored", "x", "y", "z")),
+        ("offset_m2", "f8"),
+        ("cross_m2_s", "f8"),
+        ("rate_m2_s2", "f8"),
+        ("wander_m2_s3", "f8"),
+        ("noise_m2", "f8"),
+        ("since", "f8"),  # copies sent earlier belong to an older line
+        ("island", "i8"),  # 0 without a line; larger islands have lower numbers
+        ("link", "i8"),  # parent in a forest of the clocks that have lately agreed
+        # Its health.
+        ("vouched", "f8", VOUCHERS),  # when each of `vouchers` last agreed, latest first
+        ("vouchers", "u4", VOUCHERS),
+        ("accuser", "u4"),  # the last aircraft that disagreed
+        ("accused_m", "f8"),  # and by how much
+        ("watched", "f8"),  # the latest message that was checked
+        ("early", "f8"),  # evidence, in nats, of a step either way or of nonsense
+        ("late", "f8"),
+        ("wild", "f8"),
+        ("outliers", "f8"),  # running share of copies that were far out
+        ("checks", "f8"),  # how many copies the noise has been learned from
+        ("lag_m", "f8"),  # running mean of the corrections
+        ("faults", "f8"),  # recent lost lines, fading
+        ("moves", "f8"),  # recent changes of site, fading
+        ("failures", "i8"),  # fits refused in a row
+        ("tries", "i8"),  # fits tried in this second
+        ("due", "f8"),  # no new fit before this time
+        ("borders", "?"),  # it shared a message with a larger island
+        ("queued", "?"),
+        # Its samples.
+        ("prompted", "i8"),  # prompt copies since the last publication
+        ("latest", "i8"),  # serial number of its last copy in the window
+        ("heard", "f8"),
+        ("share", "f8"),
+    ],
+    align=True,
+)
+
+
+def new_tracks(places: Array, first: int) -> Array:
+    tracks = np.zeros(len(places), TRACK)
+    for axis in "xyz":
+        tracks[axis] = places[axis]
+    tracks["link"] = first + np.arange(len(places))
+    tracks["share"] = 1.0
+    tracks["since"] = tracks["heard"] = tracks["vouched"] = tracks["due"] = -np.inf
+    return tracks
+
+
+@inner
+def line_variance_m2(track: Record, time: float) -> float:
+    ahead_s = time - track.anchored
+    growth = track.rate_m2_s2 + track.wander_m2_s3 * abs(ahead_s) / 3.0
+    return float(track.offset_m2 + ahead_s * (2.0 * track.cross_m2_s + ahead_s * growth))
+
+
+@inner
+def correct(track: Record, time: float, late_m: float, variance_m2: float) -> None:
+    """Take in a measurement that the line ran `late_m` late at this time."""
+    if time > track.anchored:
+        _advance(track, time)
+    ahead_s = time - track.anchored
+    with_offset = track.offset_m2 + ahead_s * track.cross_m2_s
+    with_rate = track.cross_m2_s + ahead_s * track.rate_m2_s2
+    total = with_offset + ahead_s * with_rate + variance_m2
+    track.island_s -= with_offset / total * late_m / LIGHT_M_S
+    track.rate -= with_rate / total * late_m / LIGHT_M_S
+    track.offset_m2 -= with_offset * with_offset / total
+    track.cross_m2_s -= with_offset * with_rate / total
+    track.rate_m2_s2 -= with_rate * with_rate / total
+
+
+@inner
+def _advance(track: Record, time: float) -> None:
+    step_s = time - track.anchored
+    track.offset_m2 = line_variance_m2(track, time)
+    track.cross_m2_s += step_s * (track.rate_m2_s2 + track.wander_m2_s3 * step_s / 2.0)
+    track.rate_m2_s2 += track.wander_m2_s3 * step_s
+    reading_s = track.reading_s + step_s
+    track.island_s += (reading_s - track.reading_s) * track.rate
+    track.reading_s, track.anchored = reading_s, time
+
+
+@inner
+def lose(track: Record, time: float) -> None:
+    """Give up the line. The more often that happens, the longer the next must be seen to hold."""
+    track.island, track.since = 0, time
+    track.due = time + min(2.0 * 2.0**track.faults, _LONGEST_WAIT_S)
+    track.faults += 1.0

@@ -1,0 +1,139 @@
+"""Checks each new message against the clocks as they stand, before it can change them."""
+
+import math
+from typing import Final
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.learning.clocks.adjust import add_terms
+from skywatch.learning.clocks.consensus import (
+    OUTLIER_SIGMAS,
+    Consensus,
+    against_others,
+    agree,
+    gather,
+)
+from skywatch.learning.clocks.islands import link
+from skywatch.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose
+from skywatch.learning.clocks.window import Window, copy_at, is_kept, message_at
+
+_STEP_M: Final = 300.0  # the smallest step looked for: a microsecond
+_ALARM_NATS: Final = 11.0
+_MOST_NATS: Final = 3.0  # from one copy, so that it takes four to raise the alarm
+_TELLING_M: Final = 250.0  # the others must fix the time this well for a copy to vouch
+_STALE_S: Final = 1.0
+_RESTART_S: Final = 10.0  # a counter this far from server time needs no peers to convict it
+
+
+@kernel
+def watch(window: Window, tracks: Array, first: int, witnesses: Array, terms: Array) -> int:
+    """Check the messages from serial number `first` on. Returns how many `terms` they gave."""
+    count, last = 0, window.written[0].messages
+    for serial in range(max(first, last - len(window.messages)), last):
+        message = message_at(window, serial)
+        island = _largest_island(window, tracks, message) if is_kept(window, message.first) else 0
+        while island:
+            present = witnesses[: gather(window, tracks, message, island, -1, witnesses)]
+            if len(present) >= 2:
+                fit = agree(message, present, not message.doubted)
+                if fit.agreeing:
+                    _judge(tracks, message, present, fit)
+                    count = add_terms(terms, count, present, fit, message.time)
+            island = _next_island(window, tracks, message, island)
+    return count
+
+
+@inner
+def _largest_island(window: Window, tracks: Array, message: Record) -> int:
+    for serial in range(message.first, message.first + message.count):
+        copy = copy_at(window, serial)
+        track = tracks[copy.receiver]
+        if track.island and message.time > track.since:
+            slip_s = copy.reading_s - track.reading_s - (message.time - track.anchored)
+            if abs(slip_s) > _RESTART_S:
+                track.wild += _MOST_NATS
+                _sound_alarm(track, message.time)
+    return _next_island(window, tracks, message, 0)
+
+
+@inner
+def _next_island(window: Window, tracks: Array, message: Record, after: int) -> int:
+    found = 0
+    for serial in range(message.first, message.first + message.count):
+        track = tracks[copy_at(window, serial).receiver]
+        if track.island > after:
+            track.borders |= after > 0
+            found = min(found, track.island) if found else track.island
+    return found
+
+
+@inner
+def _judge(tracks: Array, message: Record, witnesses: Array, fit: Consensus) -> None:
+    partner = -1
+    for witness in witnesses:
+        track = tracks[witness.receiver]
+        late_m, variance_m2 = against_others(fit, witness)
+        if not witness.agrees:
+            _accuse(track, message, late_m, variance_m2, fit)
+        elif variance_m2 < _TELLING_M**2 + 3.0 * track.noise_m2:
+            _weigh_step(track, message, late_m, variance_m2)
+            _learn_noise(track, late_m, variance_m2)
+            _vouch(track, message)
+            partner = link(tracks, witness.receiver, partner)
+        _sound_alarm(track, message.time)
+
+
+@inner
+def _accuse(
+    track: Record, message: Record, late_m: float, variance_m2: float, fit: Consensus
+) -> None:
+    """Count an outlier. A step shows as the same error from one aircraft after another."""
+    if message.aircraft != track.accuser:
+        same = (late_m - track.accused_m) ** 2 < 2.0 * OUTLIER_SIGMAS * variance_m2
+        track.wild += _MOST_NATS * (1.5 if same else 1.0 if fit.agreeing > 3 else 0.3)
+        if abs(late_m) < 3.0 * _STEP_M:
+            _weigh_step(track, message, late_m, variance_m2)
+            track.wild += _MOST_NATS / 2.0
+    track.accuser, track.accused_m = message.aircraft, late_m
+    if fit.agreeing > 2:
+        track.outliers += (1.0 - track.outliers) / 128.0
+        _learn_noise(track, late_m, variance_m2)
+
+
+@inner
+def _weigh_step(track: Record, message: Record, late_m: float, variance_m2: float) -> None:
+    """Page's cumulative sums. A copy that comes late may date from before the step."""
+    if message.time < track.watched - _STALE_S or message.aircraft == track.vouchers[0]:
+        return
+    track.watched = max(track.watched, message.time)
+    step_m = max(_STEP_M, 2.0 * math.sqrt(track.noise_m2))
+    late = step_m * (late_m - step_m / 2.0) / variance_m2
+    early = step_m * (-late_m - step_m / 2.0) / variance_m2
+    track.late = max(track.late + min(max(late, -_MOST_NATS), _MOST_NATS), 0.0)
+    track.early = max(track.early + min(max(early, -_MOST_NATS), _MOST_NATS), 0.0)
+    track.wild = max(track.wild - _MOST_NATS / 2.0, 0.0)
+
+
+@inner
+def _learn_noise(track: Record, late_m: float, variance_m2: float) -> None:
+    """Nudge the noise by its part in the surprise. Outliers count, up to a cap, as heavy tails."""
+    part = track.noise_m2 / variance_m2
+    track.checks = min(track.checks + part, 100.0)
+    surprise = min(late_m * late_m / variance_m2, OUTLIER_SIGMAS**2) - 1.0
+    track.noise_m2 = max(track.noise_m2 * (1.0 + part * surprise / track.checks), MIN_NOISE_M**2)
+
+
+@inner
+def _vouch(track: Record, message: Record) -> None:
+    track.outliers -= track.outliers / 128.0
+    aircraft, time = message.aircraft, max(message.time, track.vouched[0])
+    for place in range(VOUCHERS):
+        aircraft, track.vouchers[place] = track.vouchers[place], aircraft
+        time, track.vouched[place] = track.vouched[place], time
+        if aircraft == message.aircraft:
+            break
+
+
+@inner
+def _sound_alarm(track: Record, time: float) -> None:
+    if track.island and max(track.early, track.late, track.wild) > _ALARM_NATS:
+        lose(track, max(time, track.watched))

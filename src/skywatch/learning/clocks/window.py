@@ -1,0 +1,122 @@
+"""The last half minute or so of samples, in rings whose size depends only on the receivers."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.geo import Point, dot, east_north_up
+from skywatch.base.jit import Array, Record, inner, kernel
+
+MAX_COPIES: Final = 16
+"""A message with more copies is dealt into several, which bounds the cost of a robust fit."""
+
+_COPIES_PER_RECEIVER: Final = 512
+
+MESSAGE = np.dtype(
+    [
+        *((name, "f8") for name in ("time", "x", "y", "z")),
+        ("first", "i8"),  # serial number of its first copy
+        ("east_m_s", "f4"),
+        ("north_m_s", "f4"),
+        ("aircraft", "u4"),
+        ("count", "u1"),
+        ("doubted", "?"),
+    ],
+    align=True,
+)
+READING = np.dtype(
+    [
+        ("reading_s", "f8"),
+        ("previous", "i8"),  # serial number of the same receiver's copy before this one
+        ("message", "i4"),  # row in `messages`
+        ("receiver", "i4"),
+    ],
+    align=True,
+)
+_CURSOR = np.dtype([("messages", "i8"), ("copies", "i8")], align=True)
+
+
+class Window(NamedTuple):
+    messages: Array  # MESSAGE
+    copies: Array  # READING
+    written: Array  # one row: the next serial numbers
+
+
+def capacity(receivers: int) -> int:
+    """How many copies to keep. A power of two, so that a mask turns a serial number into a row."""
+    return 1 << (max(receivers, 512) * _COPIES_PER_RECEIVER - 1).bit_length()
+
+
+def empty_window(receivers: int) -> Window:
+    size = capacity(receivers)
+    written = np.zeros(1, _CURSOR)
+    written["copies"] = 2 * size  # so that serial number 0, meaning none, is long overwritten
+    return Window(np.zeros(size // 2, MESSAGE), np.zeros(size, READING), written)
+
+
+@inner
+def copy_at(window: Window, serial: int) -> Record:
+    return window.copies[serial & (len(window.copies) - 1)]
+
+
+@inner
+def message_at(window: Window, serial: int) -> Record:
+    return window.messages[serial & (len(window.messages) - 1)]
+
+
+@inner
+def is_kept(window: Window, serial: int) -> bool:
+    """Whether this copy, and the rest of its message, are still there."""
+    return bool(window.written[0].copies - serial <= len(window.copies) - MAX_COPIES)
+
+
+@inner
+def point_of(place: Record) -> Point:
+    return place.x, place.y, place.z
+
+
+@kernel
+def store(window: Window, tracks: Array, samples: Array, copies: Array, prompt: bool) -> None:
+    """Keep the copies that have a timestamp, if their message has at least two."""
+    for sample in samples:
+        parts = (sample.count + MAX_COPIES - 1) // MAX_COPIES
+        for part in range(parts):
+            dealt = copies[sample.first + part : sample.first + sample.count : parts]
+            timed = 0
+            for copy in dealt:
+                timed += _is_timed(copy, tracks)
+            if timed >= 2:
+                _store_message(window, sample, timed)
+                _store_copies(window, tracks, dealt, sample.claim.time, prompt)
+
+
+@inner
+def _is_timed(copy: Record, tracks: Array) -> bool:
+    return bool(np.isfinite(copy.reading_s) and copy.receiver < len(tracks))
+
+
+@inner
+def _store_message(window: Window, sample: Record, count: int) -> None:
+    cursor, claim = window.written[0], sample.claim
+    message = message_at(window, cursor.messages)
+    cursor.messages += 1
+    message.time, message.x, message.y, message.z = claim.time, claim.x, claim.y, claim.z
+    message.first, message.count = cursor.copies, count
+    message.aircraft, message.doubted = sample.aircraft, sample.doubted
+    east, north, _ = east_north_up(point_of(claim))
+    velocity = sample.velocity[0], sample.velocity[1], sample.velocity[2]
+    message.east_m_s, message.north_m_s = dot(velocity, east), dot(velocity, north)
+
+
+@inner
+def _store_copies(window: Window, tracks: Array, copies: Array, time: float, prompt: bool) -> None:
+    cursor = window.written[0]
+    for copy in copies:
+        if _is_timed(copy, tracks):
+            track, kept = tracks[copy.receiver], copy_at(window, cursor.copies)
+            kept.reading_s, kept.receiver = copy.reading_s, copy.receiver
+            kept.message = (cursor.messages - 1) & (len(window.messages) - 1)
+            kept.previous, track.latest = track.latest, cursor.copies
+            track.heard = max(track.heard, time)
+            track.prompted += prompt
+            cursor.copies += 1
