@@ -11,7 +11,6 @@ import numpy as np
 from skywatch.base.geo import LIGHT_M_S, Point, distance_m, dot, east_north_up, moved
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.learning.clocks.consensus import WITNESS, agree, expected, gather, located, sight
-from skywatch.learning.clocks.islands import link
 from skywatch.learning.clocks.line import MARK, MAX_MARKS, Line, fit_line, fit_site
 from skywatch.learning.clocks.tracks import MAX_NOISE_M, VOUCHERS, WANDER_M2_S3
 from skywatch.learning.clocks.window import MAX_COPIES, Window, copy_at, is_kept, point_of
@@ -322,9 +321,9 @@ def _adopt(window: Window, track: Record, line: Line, serial: int, island: int) 
 def _merge(
     window: Window, tracks: Array, receiver: int, line: Line, serial: int, into: int
 ) -> None:
-    """Move a whole island onto the time scale of another, in which `line` fits one of its clocks."""
+    """Move a whole island onto the time of another, in which `line` fits one of its clocks."""
     bridge, copy = tracks[receiver], copy_at(window, serial)
-    island, message = bridge.island, window.messages[copy.message]
+    island = bridge.island
     pivot_s = bridge.island_s + (copy.reading_s - bridge.reading_s) * bridge.rate
     stretch = (1.0 + line.rate_m_s / LIGHT_M_S) / bridge.rate
     for track in tracks:

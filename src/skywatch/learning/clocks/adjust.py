@@ -14,8 +14,8 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.learning.clocks.consensus import Consensus, expected
 from skywatch.learning.clocks.tracks import VOUCHERS, WANDER_M2_S3, correct
 
-_ITERATIONS: Final = 6
-_DAMPING: Final = 0.1  # keeps patterns that one second barely shows from being guessed at
+_ITERATIONS: Final = 40
+_DAMPING: Final = 0.002  # keeps patterns that one second barely shows from being guessed at
 _LASTING_M: Final = 40.0  # aircraft errors persist, so a second's mean is never better than this
 _COMPANY_S: Final = 15.0
 
