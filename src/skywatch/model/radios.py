@@ -1,13 +1,45 @@
-"""Each receiver's radio and feed: how strongly it hears, and how late it reports."""
+"""Each receiver's radio and feed: how strongly it hears, how late it reports, and its health."""
+
+from enum import IntEnum
+from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, Record, inner
+
+
+class RadioState(IntEnum):
+    """Every state after TRUSTED is a quarantine: the receiver is no witness for or against."""
+
+    LEARNING = 0
+    TRUSTED = 1
+    GAIN_CHANGED = 2
+    DEAF = 3
+    MISPLACED = 4
+    UNCORROBORATED = 5
+
+
+ADVICE: Final = {
+    RadioState.LEARNING: "Too few aircraft have been compared with other receivers so far.",
+    RadioState.TRUSTED: "What it hears agrees with other receivers.",
+    RadioState.GAIN_CHANGED: "Its signal levels just changed, and are being measured again. "
+    "This takes seconds. If it happens often, set a fixed gain.",
+    RadioState.DEAF: "It is connected, but misses aircraft that it used to hear. "
+    "Check the antenna, the cable, the gain and any range or altitude filter.",
+    RadioState.MISPLACED: "It reports aircraft that are below the horizon of its registered site. "
+    "Check the site's latitude and longitude. A moving receiver or a relayed feed cannot be used.",
+    RadioState.UNCORROBORATED: "It reports aircraft that none of the receivers near them hear. "
+    "Send only live frames from this site's own radio, without aggressive error correction.",
+}
+"""What each state means, in words for the receiver's volunteer."""
 
 RADIO = np.dtype(
     [
+        ("steady_since", "f8"),  # Unix time of its last gain step; 0 if none is recent
         ("delay_s", "f4"),  # usual `server_time - lag_s` of its copies, less the time of sending
         ("delay_spread_s", "f4"),  # one sigma of that; infinite until it is learned
+        ("gain_db", "f4"),  # dBFS of an average transponder 100 km away; NaN until it is learned
+        ("slope_db", "f4"),  # how much weaker at ten times the range
         ("state", "u1"),
     ],
     align=True,
@@ -17,4 +49,18 @@ RADIO = np.dtype(
 def unknown_radios(count: int) -> Array:
     radios = np.zeros(count, RADIO)
     radios["delay_spread_s"] = np.inf
+    radios["gain_db"] = np.nan
+    radios["slope_db"] = 10.0  # real receivers show 7 to 12, since weak copies are not decoded
     return radios
+
+
+def remap(radios: Array, old_rows: Array) -> Array:
+    """The radios of another receiver list, given each one's row in the old list, or -1."""
+    carried = np.append(radios, unknown_radios(1))[old_rows]
+    carried["steady_since"] = 0.0  # the model may be loaded at an earlier time
+    return carried
+
+
+@inner
+def is_witness(radio: Record) -> bool:
+    return bool(radio.state <= RadioState.TRUSTED.value)

@@ -1,0 +1,72 @@
+"""Which of a receiver's cells and rings a place is in, and what it should hear from there."""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.exact import atan2_degrees, log
+from skywatch.base.geo import Point
+from skywatch.base.jit import Record, inner
+from skywatch.engine.fingerprint.crowd import RADIO_EARTH_KM
+from skywatch.model.cells import BAND_FLOORS_DEG, FIRST_RING_KM, RINGS, RINGS_PER_DECADE, SECTORS
+
+_FARTHEST_KM: Final = 1023
+_DECADES: Final = np.array([log(max(km + 0.5, 5) / 100) / log(10) for km in range(1024)])
+_RING: Final = np.floor((_DECADES - log(FIRST_RING_KM / 100) / log(10)) * RINGS_PER_DECADE).astype(
+    np.int8
+)
+
+_STEPS_PER_DEG: Final = 20
+_LOWEST_DEG: Final = float(BAND_FLOORS_DEG[0])
+_BAND_STEPS: Final = np.round((BAND_FLOORS_DEG - _LOWEST_DEG) * _STEPS_PER_DEG)
+_BAND: Final = (np.searchsorted(_BAND_STEPS, np.arange(256), "right") - 1).astype(np.int8)
+
+_QUARTER: Final = SECTORS // 4
+_SECTOR: Final = np.array(
+    [atan2_degrees(step + 0.5, 256.5 - step) * _QUARTER // 90 for step in range(257)], np.int8
+)
+"""The sector within a quadrant, by east / (east + north) in 256ths."""
+
+
+@inner
+def range_km(mast: Record, point: Point) -> float:
+    x, y, z = point[0] - mast.x, point[1] - mast.y, point[2] - mast.z
+    return max(math.sqrt(x * x + y * y + z * z) * 0.001, 0.1)
+
+
+@inner
+def decades(km: float) -> float:
+    """The base-10 logarithm of a range in units of 100 km."""
+    return float(_DECADES[min(int(km), _FARTHEST_KM)])
+
+
+@inner
+def ring_of(km: float, shift: int) -> int:
+    return min(max(int(_RING[min(int(km), _FARTHEST_KM)]) + shift, 0), RINGS - 1)
+
+
+@inner
+def band_of(mast: Record, km: float, height_km: float) -> int:
+    """The band of elevation, or -1 below the horizon."""
+    rise = (height_km - mast.height_km) / km - km * (0.5 / RADIO_EARTH_KM) + mast.dip
+    if height_km < mast.height_km + 0.3:  # from a hill, or near the ground, the nearest are below
+        rise = max(rise, 0.3 / km - km * (0.5 / RADIO_EARTH_KM))
+    steps = (rise * (180 / math.pi) - _LOWEST_DEG) * _STEPS_PER_DEG
+    return int(_BAND[min(int(steps), 255)]) if steps >= 0 else -1
+
+
+@inner
+def sector_of(mast: Record, point: Point) -> int:
+    x, y, z = point[0] - mast.x, point[1] - mast.y, point[2] - mast.z
+    east = x * mast.east_x + y * mast.east_y
+    north = x * mast.north_x + y * mast.north_y + z * mast.north_z
+    sector = int(_SECTOR[int(256 * abs(east) / (abs(east) + abs(north) + 1.0))])
+    sector = sector if north >= 0 else 2 * _QUARTER - 1 - sector
+    return sector if east >= 0 else SECTORS - 1 - sector
+
+
+@inner
+def expected_db(radio: Record, km: float) -> float:
+    """The level of an average transponder at this range, by the receiver's gain and slope."""
+    return float(radio.gain_db - radio.slope_db * decades(km))
