@@ -1,0 +1,42 @@
+"""Where the storage servers are, and the credentials that they ask for."""
+
+import ssl
+from pathlib import Path
+from typing import Final, NamedTuple, Protocol
+
+ACCOUNT: Final = "skywatch"  # owns the streams; also the name of its one user
+SYSTEM: Final = "system"  # may ask the servers about themselves
+
+
+class Server(NamedTuple):
+    machine: str  # also the server's name
+    host: str
+    port: int
+    route_port: int
+
+
+class Tls(Protocol):
+    """The cluster's authority and this machine's certificate, for mutual TLS."""
+
+    @property
+    def ca(self) -> Path: ...
+    @property
+    def cert(self) -> Path: ...
+    @property
+    def key(self) -> Path: ...
+    def client_context(self) -> ssl.SSLContext: ...
+    def server_context(self, *, members_only: bool) -> ssl.SSLContext: ...
+
+
+class Access(NamedTuple):
+    servers: tuple[Server, ...]
+    password: str
+    tls: Tls | None = None
+    listen: str = "127.0.0.1"  # the address that this machine's server binds
+
+    def server(self, machine: str) -> Server:
+        return next(server for server in self.servers if server.machine == machine)
+
+
+def address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

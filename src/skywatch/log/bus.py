@@ -1,0 +1,81 @@
+"""Messages that are not stored. Any of them may be lost, repeated or overtaken."""
+
+import asyncio
+import secrets
+from abc import ABC, abstractmethod
+from collections import deque
+from contextlib import AbstractAsyncContextManager
+from typing import Final, NamedTuple, Self
+
+MESSAGE_BYTES: Final = 8 << 20
+INBOX_MESSAGES: Final = 4096
+INBOX_BYTES: Final = 64 << 20
+
+
+class Message(NamedTuple):
+    subject: str
+    data: bytes
+    reply: str = ""  # the subject to answer on
+
+
+class Inbox:
+    """A subscription's messages. When it is full, the oldest are dropped."""
+
+    def __init__(self) -> None:
+        self._messages: deque[Message] = deque()
+        self._bytes = 0
+        self._arrived = asyncio.Event()
+
+    def put(self, message: Message) -> None:
+        self._messages.append(message)
+        self._bytes += len(message.data)
+        while len(self._messages) > INBOX_MESSAGES or self._bytes > INBOX_BYTES:
+            self._pop()
+        self._arrived.set()
+
+    def drain(self) -> list[Message]:
+        return [self._pop() for _ in range(len(self._messages))]
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Message:
+        while not self._messages:
+            self._arrived.clear()
+            await self._arrived.wait()
+        return self._pop()
+
+    def _pop(self) -> Message:
+        message = self._messages.popleft()
+        self._bytes -= len(message.data)
+        return message
+
+
+class Bus(ABC):
+    """With `redundant`, two servers are used at once: repeats are the rule, but a failure of one
+    server or of one link causes no pause. Otherwise it causes a pause of about half a second.
+    """
+
+    @property
+    @abstractmethod
+    def connected(self) -> bool:
+        """Whether this process can reach a server that can reach another."""
+
+    @abstractmethod
+    async def publish(
+        self, subject: str, data: bytes, *, reply: str = "", redundant: bool = False
+    ) -> None:
+        """Never waits for the network."""
+
+    @abstractmethod
+    def subscribe(
+        self, subject: str, *, redundant: bool = False
+    ) -> AbstractAsyncContextManager[Inbox]:
+        """In a subject, `*` stands for one word between dots, and a final `>` for any number."""
+
+    async def request(self, subject: str, data: bytes, timeout_s: float) -> bytes:
+        """The first answer. Raises TimeoutError if there is none."""
+        reply = f"reply.{secrets.token_hex(8)}"
+        async with asyncio.timeout(timeout_s), self.subscribe(reply) as inbox:
+            await self.publish(subject, data, reply=reply)
+            return (await anext(inbox)).data

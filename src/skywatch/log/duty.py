@@ -1,0 +1,134 @@
+"""Which of several nodes writes a log. Fencing keeps it safe; this only keeps it quick and calm."""
+
+import asyncio
+import struct
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from typing import Final, NamedTuple
+
+from skywatch.log.bus import Bus, Inbox
+from skywatch.log.log import Log
+from skywatch.log.writer import Fenced, Writer
+
+# Time is counted in beats that this process has lived through, not read from a clock, so a standby
+# that wakes from a freeze does not mistake its own absence for the writer's.
+BEAT_S: Final = 0.1
+SILENT_BEATS: Final = 10  # before a standby takes over
+RANK_BEATS: Final = 3  # more for each rank after the first standby's
+SETTLED_BEATS: Final = 30  # ready for this long before taking the duty back
+SECURE_BEATS: Final = 300  # a turn this long shows that the node is fit
+LONGEST_PENALTY: Final = 16
+STALLED_S: Final = 3.0  # a writer that cannot write stops its heartbeat
+
+_BEAT: Final = struct.Struct("<QB")
+
+
+class _Beat(NamedTuple):
+    epoch: int
+    rank: int
+
+
+class Duty:
+    """One node's claim to a log. Rank 0 is preferred, and takes the duty back once it is `ready`.
+
+    while True:
+        async with duty.turn() as writer:
+            ...
+    """
+
+    def __init__(
+        self, bus: Bus, log: Log, rank: int, ready: Callable[[], bool] = lambda: True
+    ) -> None:
+        self._bus = bus
+        self._log = log
+        self._rank = rank
+        self._ready = ready
+        self._subject = f"duty.{log.name}"
+        self._epoch = 0  # the highest heard of
+        self._penalty = 1  # grows while turns are short, so that rivals cannot duel
+        self._silent = 0
+        self._settled = 0
+        self.active = False
+
+    @asynccontextmanager
+    async def turn(self) -> AsyncIterator[Writer]:
+        """Stand by, then take over. When deposed, the body is cancelled and the block ends."""
+        async with self._bus.subscribe(self._subject, redundant=True) as inbox:
+            writer = await self._stand_by(inbox)
+            self._epoch = max(self._epoch, writer.epoch)
+            self._penalty = min(2 * self._penalty, LONGEST_PENALTY)
+            try:
+                async with asyncio.timeout(None) as term:
+                    beating = asyncio.create_task(self._beat(writer, inbox, term))
+                    self.active = True
+                    try:
+                        yield writer
+                    finally:
+                        self.active = False
+                        beating.cancel()
+            except* Fenced:
+                pass
+            except* TimeoutError:
+                if not term.expired():
+                    raise
+
+    async def _stand_by(self, inbox: Inbox) -> Writer:
+        self._silent = self._settled = 0
+        attempt: asyncio.Task[Writer] | None = None
+        try:
+            while not (attempt and attempt.done()):
+                self._listen(inbox)
+                if self._is_due():
+                    attempt = attempt or asyncio.create_task(self._take_over())
+                    await asyncio.wait([attempt], timeout=BEAT_S)
+                    continue
+                if attempt:
+                    attempt.cancel()
+                    attempt = None
+                await asyncio.sleep(BEAT_S)
+            return attempt.result()
+        finally:
+            if attempt:
+                attempt.cancel()
+
+    async def _take_over(self) -> Writer:
+        # Fencing one lane while the other has no leader would leave the log with no writer at all.
+        await self._log.last()
+        return await self._log.take_over()
+
+    def _listen(self, inbox: Inbox) -> None:
+        beat = self._newest(inbox)
+        self._silent = 0 if beat or not self._bus.connected else self._silent + 1
+        outranked = beat is not None and beat.rank <= self._rank
+        fit = self._bus.connected and self._ready()
+        self._settled = self._settled + 1 if fit and not outranked else 0
+
+    def _newest(self, inbox: Inbox) -> _Beat | None:
+        """The latest writer's heartbeat, if one has come. Deposed writers' do not count."""
+        beat = max((_Beat(*_BEAT.unpack(message.data)) for message in inbox.drain()), default=None)
+        if beat is None or beat.epoch < self._epoch:
+            return None
+        self._epoch = beat.epoch
+        return beat
+
+    def _is_due(self) -> bool:
+        # With no writer known, as at a cluster's start, the preferred node gets a head start.
+        places = max(self._rank - 1, 0) if self._epoch else self._rank
+        patience = SILENT_BEATS + RANK_BEATS * places
+        if self._silent >= patience * max(self._penalty // 2, 1):
+            return True
+        return self._silent < RANK_BEATS and self._settled >= SETTLED_BEATS * self._penalty
+
+    async def _beat(self, writer: Writer, inbox: Inbox, term: asyncio.Timeout) -> None:
+        heartbeat, beats = _BEAT.pack(writer.epoch, self._rank), 0
+        while not writer.fenced and self._epoch == writer.epoch:
+            if writer.stalled_s < STALLED_S:
+                await self._bus.publish(self._subject, heartbeat, redundant=True)
+            await asyncio.sleep(BEAT_S)
+            beat = self._newest(inbox)
+            beats += 1
+            # Being relieved by a better-ranked node that can be heard is no duel.
+            if beats == SECURE_BEATS or (beat and beat.rank < self._rank):
+                self._penalty = 1
+        writer.fenced = True
+        term.reschedule(0)

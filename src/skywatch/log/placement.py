@@ -1,0 +1,70 @@
+"""Keeping a log's lane leaders apart from each other and from its writer.
+
+Then no one machine's death leaves the log waiting for an election. Safety never depends on this.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from itertools import product
+from typing import Any, NamedTuple, Self
+
+from skywatch.log.jetstream import call
+from skywatch.log.links import Links
+from skywatch.log.writer import Writer
+
+_BEHIND_RECORDS = 10  # a replica of a busy lane is always a record or two behind
+_SILENT_NS = 2_500_000_000  # a replica answers a heartbeat every second
+
+
+class Group(NamedTuple):
+    """A lane's replicas, as its leader sees them."""
+
+    leader: str
+    current: list[str]  # the followers that have caught up
+    behind: list[str]
+
+    @classmethod
+    def of(cls, info: dict[str, Any] | None) -> Self | None:
+        cluster = (info or {}).get("cluster", {})
+        if not cluster.get("leader"):
+            return None
+        group = cls(cluster["leader"], [], [])
+        for peer in cluster.get("replicas", []):
+            heard = 0 < peer.get("active", 0) < _SILENT_NS and not peer.get("offline")
+            close = peer.get("current") or 0 < peer.get("lag", 0) <= _BEHIND_RECORDS
+            (group.current if heard and close else group.behind).append(peer["name"])
+        return group
+
+
+def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
+    """Which lane to move, and where, for a writer on `machine`. None if no move would help."""
+
+    def cost(leaders: tuple[str, ...]) -> tuple[int, int, int]:
+        # Leaders together stall the log if that machine dies. One beside the writer stalls only a
+        # takeover, and with two machines left, one more death ends the majority anyway.
+        moves = sum(new != group.leader for new, group in zip(leaders, groups, strict=True))
+        return -len(set(leaders)), leaders.count(machine), moves
+
+    best = min(product(*([group.leader, *group.current] for group in groups)), key=cost)
+    moves = ((lane, new) for lane, new in enumerate(best) if new != groups[lane].leader)
+    return next(moves, None)
+
+
+async def improve(links: Links, writer: Writer, machine: str) -> bool:
+    """Move at most one leader. True if the leaders were found in their places."""
+    lanes = list(writer.lanes)
+    infos = await asyncio.gather(*(call(links, f"STREAM.INFO.{lane.name}") for lane in lanes))
+    groups = [group for info in infos if (group := Group.of(info))]
+    if len(groups) < len(lanes):
+        return False
+    if not (move := next_move(groups, machine)):
+        return True
+    lane, leader = lanes[move[0]], move[1]
+    head = await lane.find(None)
+    if head and head.record.epoch > writer.epoch:
+        writer.fenced = True  # an idle writer would not find out, and would undo its heir's moves
+    elif head:
+        writer.prefer(lanes[move[0] - 1])
+        request = {"placement": {"preferred": leader}}
+        await call(links, f"STREAM.LEADER.STEPDOWN.{lane.name}", request)
+    return False

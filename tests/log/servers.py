@@ -1,0 +1,90 @@
+"""Three real storage nodes on loopback.
+
+async def test_something(servers):  # from tests.log.servers import servers
+    async with Store.connect(servers.access, "a") as store:
+        ...
+"""
+
+import asyncio
+import pickle
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from skywatch.log import Access, Server, Store
+
+_SERVE = """
+import asyncio, pickle, sys
+from skywatch.log.storage import serve
+asyncio.run(serve(*pickle.load(sys.stdin.buffer)))
+"""
+
+
+def free_ports(count):
+    with ExitStack() as stack:
+        sockets = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
+        ]
+        return [listener.getsockname()[1] for listener in sockets]
+
+
+class Servers:
+    def __init__(self, folder, machines="abc", tls=None):
+        self.folder = folder
+        ports = iter(free_ports(2 * len(machines)))
+        servers = tuple(Server(name, "127.0.0.1", next(ports), next(ports)) for name in machines)
+        self.access = Access(servers, "a password", tls)
+        self.processes = {}
+
+    def __enter__(self):
+        self.start(*(server.machine for server in self.access.servers))
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.processes)
+
+    def data_dir(self, machine):
+        return self.folder / machine
+
+    def start(self, *machines):
+        for machine in machines:
+            with (self.folder / f"{machine}.log").open("ab") as output:
+                process = subprocess.Popen(
+                    [sys.executable, "-c", _SERVE],
+                    stdin=subprocess.PIPE,
+                    stdout=output,
+                    stderr=output,
+                )
+            with process.stdin:
+                pickle.dump((self.access, machine, self.data_dir(machine)), process.stdin)
+            self.processes[machine] = process
+
+    def kill(self, *machines):
+        processes = [self.processes.pop(machine) for machine in machines]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+
+    def freeze(self, machine):
+        self.processes[machine].send_signal(signal.SIGSTOP)
+
+    def thaw(self, machine):
+        self.processes[machine].send_signal(signal.SIGCONT)
+
+    async def healthy(self, timeout_s=120):
+        async with Store.connect(self.access) as store:
+            deadline = asyncio.get_running_loop().time() + timeout_s
+            while not (health := await store.health()).ok:
+                assert asyncio.get_running_loop().time() < deadline, health.problems
+                await asyncio.sleep(0.2)
+
+
+@pytest.fixture
+def servers(tmp_path):
+    with Servers(tmp_path) as started:
+        yield started
