@@ -7,7 +7,7 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.intake.clock import is_marker, is_time
 from skywatch.intake.frames import big_endian, is_position_message
-from skywatch.intake.lag import LIVE_S, TRACK, follow, is_racing, reading_s
+from skywatch.intake.lag import LIVE_S, NO_EPOCH, TRACK, follow, is_racing, lag_of
 from skywatch.intake.records import BACKLOG, BEAT, CLOCKED, GPS_CLOCK, HEARSAY, RECEPTION, Batch
 from skywatch.intake.spans import (
     PACE,
@@ -18,8 +18,6 @@ from skywatch.intake.spans import (
     note_arrival,
     tell_span,
 )
-
-_NO_CLOCK = -1
 
 
 class Intake:
@@ -48,6 +46,10 @@ class Intake:
         self._make_room(receiver + 1)
         self._paces["since"][receiver] = 0.0
 
+    def interrupted(self) -> None:
+        """Start a new span for every receiver."""
+        self._paces["since"] = 0.0
+
     def merged_receivers(self, now: float) -> list[int]:
         """The receivers whose stream holds several radios."""
         return np.flatnonzero(self._tracks["merged_until"] > now).tolist()
@@ -67,7 +69,7 @@ def _shows_listening(frame: Record) -> bool:
 @kernel
 def _follow_streams(frames: Array, tracks: Array, paces: Array, epochs: Array) -> None:
     for row, frame in enumerate(frames):
-        epochs[row] = _NO_CLOCK
+        epochs[row] = NO_EPOCH
         if not _shows_listening(frame):
             continue
         track, pace = tracks[frame.receiver], paces[frame.receiver]
@@ -102,11 +104,11 @@ def _judge(frame: Record, track: Record, pace: Record, epoch: int) -> tuple[floa
     time = frame.server_time
     if time < track.merged_until:
         return 0.0, HEARSAY
-    if epoch != _NO_CLOCK and is_racing(track):
+    if epoch != NO_EPOCH and is_racing(track):
         return 0.0, BACKLOG
-    if epoch != track.epoch:
-        return 0.0, BACKLOG if in_burst(pace, time) else 0
-    lag_s = max(time - reading_s(track, frame.clock) - track.floor, 0.0)
+    lag_s = lag_of(track, frame.clock, time, epoch)
+    if math.isnan(lag_s):
+        return 0.0, BACKLOG if in_burst(pace) else 0
     flags = CLOCKED | (GPS_CLOCK if track.gps else 0) | (BACKLOG if lag_s > LIVE_S else 0)
     return math.floor(lag_s * STEPS_PER_S + 0.5) / STEPS_PER_S, flags
 

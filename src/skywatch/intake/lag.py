@@ -25,7 +25,10 @@ from skywatch.intake.clock import COUNTS_PER_S, gps_seconds
 LIVE_S: Final = 2.5
 """The most lag that batching and the network explain. More than this is a backlog."""
 
+NO_EPOCH: Final = -1
+
 _OLDEST_STRAY_S = 30.0  # a frame out of order by more than this is from another clock
+_YOUNG_S, _UNSTEADY_HOLD_S = 10.0, 30.0
 _DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
 _JUMP_BACK_S = 0.3
 _PAUSE_S, _LONG_PAUSE_S = 2.0, 5.0
@@ -35,11 +38,17 @@ _DAY_S = 86_400.0
 TRACK = np.dtype(
     [
         ("floor", "f8"),
+        ("former_floor", "f8"),
+        ("adopted", "f8"),  # server time at which the floor was adopted
         ("seen", "f8"),  # server time of the last frame on the floor
         ("newest", "f8"),  # the highest clock reading on the floor
         ("run_floor", "f8"),
         ("run_since", "f8"),  # when the run began, or last caught up
+        ("run_mark", "f8"),  # its floor then
         ("merged_until", "f8"),
+        ("unsteady_until", "f8"),
+        ("changed", "f8"),  # server time at which the clock last moved
+        ("clock", "i8"),
         ("probe_time", "f8"),  # a past frame, to measure the clock's rate from
         ("probe_clock", "i8"),
         ("mean_lag_s", "f4"),
@@ -47,6 +56,7 @@ TRACK = np.dtype(
         ("gained_s", "f4"),  # how far the clock has lately outrun the server's
         ("returns", "f4"),  # rises with each return to another floor, and falls with each frame
         ("epoch", "i4"),  # names the floor; 0 until there is one
+        ("former_epoch", "i4"),
         ("run_epoch", "i4"),  # what the run will be named if it becomes the floor
         ("run_frames", "i4"),
         ("run_went_back", "?"),
@@ -60,9 +70,13 @@ TRACK = np.dtype(
 @inner
 def follow(track: Record, clock: int, time: float) -> int:
     """Take in one frame. Returns the epoch of the floor that explains it, now or once confirmed."""
+    if clock != track.clock:
+        track.clock, track.changed = clock, time
+    elif time - track.changed > _JUMP_BACK_S:
+        return NO_EPOCH
     if time - track.probe_time >= 0.5:
         _check_format(track, clock, time)
-    seconds = reading_s(track, clock)
+    seconds = _reading_s(track, clock)
     lag = time - seconds - track.floor
     usual = min(0.15 + 3.0 * track.mean_lag_s, LIVE_S)
     track.returns = max(track.returns - 0.05, 0.0)
@@ -73,7 +87,16 @@ def follow(track: Record, clock: int, time: float) -> int:
 
 
 @inner
-def reading_s(track: Record, clock: int) -> float:
+def lag_of(track: Record, clock: int, time: float, epoch: int) -> float:
+    """The lag of a frame that `follow` has lately taken, or NaN if its clock does not tell."""
+    if time < track.unsteady_until or epoch not in (track.epoch, track.former_epoch):
+        return math.nan
+    floor = track.floor if epoch == track.epoch else track.former_floor
+    return float(max(time - _reading_s(track, clock) - floor, 0.0))
+
+
+@inner
+def _reading_s(track: Record, clock: int) -> float:
     return gps_seconds(clock) if track.gps else clock * (1.0 / COUNTS_PER_S)
 
 
@@ -99,19 +122,22 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     offset = time - seconds
     from_run = offset - track.run_floor
     went_back = seconds < track.newest
-    draining = lag > 0.0 and from_run < 0.0 and not went_back and not track.run_went_back
-    if track.run_frames and (abs(from_run) <= LIVE_S or draining):
+    queued = track.epoch > 0 and lag > 0.0 and not went_back and not track.run_went_back
+    if track.run_frames and (abs(from_run) <= LIVE_S or (queued and from_run < 0.0)):
         track.run_frames += 1
         track.run_floor = min(track.run_floor, offset)
-        if from_run < -_JUMP_BACK_S and not track.run_went_back:
-            track.run_since = time
+        if queued and offset < track.run_mark - _JUMP_BACK_S:
+            track.run_since, track.run_mark = time, offset
     else:
         if abs(from_run) <= LIVE_S < abs(lag) and (went_back or lag < 0.0):
             _count_return(track, time)
-        track.run_floor, track.run_since, track.run_frames = offset, time, 1
+        if queued and track.run_frames > 2 and track.seen - track.adopted < _YOUNG_S:
+            track.epoch, track.unsteady_until = 0, time + _UNSTEADY_HOLD_S  # it just runs slow
+        track.run_floor = track.run_mark = offset
+        track.run_since, track.run_frames = time, 1
         track.run_went_back = went_back
         track.run_epoch += 1
-    if _run_is_floor(track, time):
+    if _run_is_floor(track, offset, time):
         _adopt_run(track, seconds, time)
         return int(track.epoch)
     if track.epoch and lag > 0.0 and _is_delay(track, lag):
@@ -128,7 +154,7 @@ def _is_delay(track: Record, lag: float) -> bool:
 
 
 @inner
-def _run_is_floor(track: Record, time: float) -> bool:
+def _run_is_floor(track: Record, offset: float, time: float) -> bool:
     rise, lasted = track.run_floor - track.floor, time - track.run_since
     if track.run_frames < 2:
         return False
@@ -136,16 +162,18 @@ def _run_is_floor(track: Record, time: float) -> bool:
         return True
     if track.run_went_back:
         return bool(rise > _OLDEST_STRAY_S or (track.run_frames > 2 and lasted >= _JUMP_BACK_S))
-    return bool(lasted >= (_PAUSE_S if rise <= LIVE_S else _LONG_PAUSE_S))
+    level = offset - track.run_floor < _JUMP_BACK_S  # else a queue is still growing
+    return bool(level and lasted >= (_PAUSE_S if rise <= LIVE_S else _LONG_PAUSE_S))
 
 
 @inner
 def _adopt_run(track: Record, seconds: float, time: float) -> None:
     if not track.epoch:
         track.mean_lag_s = LIVE_S / 3.0
+    track.former_floor, track.former_epoch = track.floor, track.epoch
     track.floor, track.run_floor = track.run_floor, track.floor
     track.epoch, track.run_frames = track.run_epoch, 0
-    track.seen, track.newest = time, seconds
+    track.adopted, track.seen, track.newest = time, time, seconds
 
 
 @inner
@@ -167,9 +195,9 @@ def _check_format(track: Record, clock: int, time: float) -> None:
             wrong = abs((clock - track.probe_clock) / COUNTS_PER_S - elapsed) < LIVE_S
         else:
             step = gps_seconds(clock) - gps_seconds(track.probe_clock)
-            wrong = 0.5 * elapsed < step < elapsed + LIVE_S
+            wrong = 0.5 * elapsed < step < 1.5 * elapsed
         if wrong and track.format_doubted:
             track.gps, track.epoch, track.run_frames = not track.gps, 0, 0
-            track.gained_s = track.returns = track.merged_until = 0.0
+            track.gained_s = track.returns = track.merged_until = track.unsteady_until = 0.0
         track.format_doubted = wrong and not track.format_doubted
     track.probe_clock, track.probe_time = clock, time

@@ -10,6 +10,7 @@ from skywatch.base.jit import Record, inner
 STEPS_PER_S: Final = 128.0
 """Lags and spans are whole steps of this size, which keeps them small when stored."""
 
+_BURST_S = 1.0
 _BEAT_EVERY_S = 0.45  # five ticks, with room for rounding
 _BREAK_GAPS = 12.0  # by chance, one gap in 160,000 is this many times the mean
 _SHORTEST_BREAK_S, _LONGEST_BREAK_S = 1.5, 10.0
@@ -21,10 +22,9 @@ PACE = np.dtype(
         ("told_through", "f8"),
         ("told_at", "f8"),
         ("arrived", "f8"),  # server time of the last frame
-        ("resumed", "f8"),  # server time of the first frame after the last silence
-        ("burst_s", "f4"),  # the frames since then, as seconds' worth at the earlier pace
+        ("burst_s", "f4"),  # seconds' worth of frames beyond twice the pace before a silence
         ("gap_s", "f4"),  # the mean time between frames
-        ("gap_before_s", "f4"),
+        ("gap_before_s", "f4"),  # the same before the silence; 0 once any burst is over
         ("frames", "i4"),
     ],
     align=True,
@@ -35,8 +35,12 @@ PACE = np.dtype(
 def note_arrival(pace: Record, time: float) -> None:
     gap = time - pace.arrived
     if gap > _break_s(pace) and pace.frames:
-        pace.resumed, pace.burst_s, pace.gap_before_s = time, 0.0, min(pace.gap_s, 0.4)
-    pace.burst_s += pace.gap_before_s
+        pace.burst_s, pace.gap_before_s = 0.0, min(pace.gap_s, 0.4)
+    elif pace.burst_s < 2.0 * gap:
+        pace.burst_s = pace.gap_before_s = 0.0
+    else:
+        pace.burst_s -= 2.0 * gap
+    pace.burst_s = min(pace.burst_s + pace.gap_before_s, 2.0 * _BURST_S)
     pace.arrived = time
     pace.frames = min(pace.frames + 1, 200)
     if pace.frames == 1:
@@ -46,10 +50,9 @@ def note_arrival(pace: Record, time: float) -> None:
 
 
 @inner
-def in_burst(pace: Record, time: float) -> bool:
+def in_burst(pace: Record) -> bool:
     """Far more frames than usual have followed a silence. It is a stall's only sign, unclocked."""
-    waited = time - pace.resumed
-    return bool(0.0 <= waited <= _LONGEST_BREAK_S and pace.burst_s > 1.0 + 3.0 * waited)
+    return bool(pace.burst_s > _BURST_S)
 
 
 @inner
