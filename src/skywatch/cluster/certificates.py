@@ -1,0 +1,92 @@
+"""A cluster's own certificate authority, and the certificate of each machine."""
+
+import datetime
+import ipaddress
+from pathlib import Path
+from typing import Final, NamedTuple, Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from skywatch.cluster.config import Machine, Tls
+from skywatch.cluster.private import write_private
+
+LIFETIME: Final = datetime.timedelta(days=3650)
+_BACKDATING: Final = datetime.timedelta(days=1)  # for machines whose clocks are behind
+_AUTHORITY_KEY: Final = "ca-key.pem"
+_PEM: Final = serialization.Encoding.PEM
+
+
+class Authority(NamedTuple):
+    certificate: x509.Certificate
+    key: ec.EllipticCurvePrivateKey
+
+    @classmethod
+    def create(cls, cluster_id: str) -> Self:
+        key, name = _new_key(), _name(f"Skywatch cluster {cluster_id}")
+        usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+        draft = (
+            _draft(name, key, name)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(usage, critical=True)  # signs certificates and revocation lists only
+        )
+        return cls(draft.sign(key, hashes.SHA256()), key)
+
+    @classmethod
+    def read(cls, tls: Tls) -> Self:
+        pem = tls.ca.with_name(_AUTHORITY_KEY).read_bytes()
+        key = serialization.load_pem_private_key(pem, None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        return cls(x509.load_pem_x509_certificate(tls.ca.read_bytes()), key)
+
+    def enrol(self, machine: Machine, tls: Tls) -> None:
+        """Write a machine's files. Each gets the authority, so that any can enrol the next."""
+        key = _new_key()
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        draft = (
+            _draft(_name(machine.name), key, self.certificate.subject)
+            .add_extension(x509.SubjectAlternativeName([_host_name(machine.host)]), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .add_extension(issuer, critical=False)
+        )
+        write_private(tls.cert, draft.sign(self.key, hashes.SHA256()).public_bytes(_PEM))
+        write_private(tls.ca, self.certificate.public_bytes(_PEM))
+        _write_key(tls.key, key)
+        _write_key(tls.ca.with_name(_AUTHORITY_KEY), self.key)
+
+
+def _new_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def _write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
+    plain = serialization.NoEncryption()
+    write_private(path, key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, plain))
+
+
+def _name(common: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common)])
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _draft(
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, issuer: x509.Name
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return x509.CertificateBuilder(
+        issuer_name=issuer,
+        subject_name=subject,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=now - _BACKDATING,
+        not_valid_after=now + LIFETIME,
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)

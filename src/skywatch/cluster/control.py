@@ -1,0 +1,81 @@
+"""How a command reaches the supervisor of its folder. It imports little, to start quickly."""
+
+import http.client
+import json
+from pathlib import Path
+from typing import Final
+
+import psutil
+
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.health import ClusterStatus, NodeHealth, node_status
+
+import msgspec
+
+STATUS_TIMEOUT_S: Final = 4.0
+_SUPERVISOR: Final = "supervisor"
+
+
+class NoAnswerError(SkywatchError):
+    """The supervisor is not running, or is frozen."""
+
+
+def ask(config: Config, method: str, path: str, timeout_s: float) -> bytes:
+    host, port = config.local_host, config.own_machine.port
+    if config.tls:
+        context = config.tls.client_context()
+        context.check_hostname = False  # we reach our own machine by another name than others do
+        connection: http.client.HTTPConnection = http.client.HTTPSConnection(
+            host, port, timeout=timeout_s, context=context
+        )
+    else:
+        connection = http.client.HTTPConnection(host, port, timeout=timeout_s)
+    try:
+        connection.request(method, path, headers={"Authorization": f"Bearer {config.password}"})
+        response = connection.getresponse()
+        body = response.read()
+    except (OSError, http.client.HTTPException) as error:
+        raise NoAnswerError(f"the cluster in {config.folder} does not answer: {error}") from error
+    finally:
+        connection.close()
+    if response.status != http.client.OK:
+        raise SkywatchError(body.decode())
+    return body
+
+
+def read_status(config: Config) -> ClusterStatus:
+    """Ask the supervisor. Failing that, list the processes that it last had."""
+    try:
+        answer = ask(config, "GET", "/cluster", STATUS_TIMEOUT_S)
+    except SkywatchError as error:
+        pids, unknown = _living_pids(config.folder), NodeHealth(["unknown"])
+        nodes = [node_status(config, n, pids.get(n.name), unknown) for n in config.layout.nodes]
+        return ClusterStatus(
+            ready=False,
+            problems=[str(error)],
+            alarms=[],
+            feed=config.layout.addresses(Role.INGEST, "feed"),
+            relay=config.layout.addresses(Role.INGEST, "relay"),
+            api=config.api_urls,
+            nodes=nodes,
+            machines=[],
+        )
+    return msgspec.json.decode(answer, type=ClusterStatus)
+
+
+def record_pids(folder: Path, pids: dict[str, int]) -> None:
+    draft = folder / "run" / "pids.new"
+    draft.write_text(json.dumps(pids | {_SUPERVISOR: psutil.Process().pid}))
+    draft.replace(draft.with_suffix(".json"))
+
+
+def _living_pids(folder: Path) -> dict[str, int]:
+    """Only the supervisor's own children, since any other process may have reused a number."""
+    try:
+        pids: dict[str, int] = json.loads((folder / "run" / "pids.json").read_text())
+        children = psutil.Process(pids[_SUPERVISOR]).children()
+        living = {child.pid for child in children if child.status() != psutil.STATUS_ZOMBIE}
+    except (OSError, ValueError, psutil.Error):
+        return {}
+    return {name: pid for name, pid in pids.items() if pid in living}

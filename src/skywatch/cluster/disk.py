@@ -1,0 +1,29 @@
+"""How long until the data disk is full, at the rate that it has been filling."""
+
+import shutil
+from collections import deque
+from pathlib import Path
+from typing import Final
+
+SAMPLE_EVERY_S: Final = 10.0
+WINDOW_S: Final = 6 * 3600.0
+ALARM_DAYS: Final = 7.0
+
+
+class DiskWatch:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._samples: deque[tuple[float, int]] = deque(maxlen=int(WINDOW_S / SAMPLE_EVERY_S))
+
+    def free_bytes(self) -> int:
+        return shutil.disk_usage(self._folder).free
+
+    def sample(self, now: float) -> None:
+        if not self._samples or now - self._samples[-1][0] >= SAMPLE_EVERY_S:
+            self._samples.append((now, self.free_bytes()))
+
+    def days_until_full(self) -> float | None:
+        if len(self._samples) < 2:
+            return None
+        (began, was_free), (ended, free) = self._samples[0], self._samples[-1]
+        return free / (was_free - free) * (ended - began) / 86_400 if free < was_free else None

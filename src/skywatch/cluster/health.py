@@ -1,0 +1,61 @@
+"""What nodes and supervisors say about themselves.
+
+A problem means that the cluster could not take another failure at full speed. An alarm needs an
+administrator's attention, but costs no verdict yet.
+"""
+
+import msgspec
+
+from skywatch.cluster.config import Config, NodeSpec
+
+
+class NodeHealth(msgspec.Struct):
+    problems: list[str]
+    facts: dict[str, float | str] = {}
+    registry_version: int | None = None
+
+
+class NodeStatus(NodeHealth, kw_only=True):
+    name: str
+    role: str
+    machine: str
+    pid: int | None
+    data_dir: str | None
+
+
+class MachineStatus(msgspec.Struct, kw_only=True):
+    name: str
+    nodes: list[NodeStatus]
+    problems: list[str] = []
+    layout_version: int = 0  # the newest that all of its nodes run
+    clock_skew_s: float | None = None  # its wall clock's lead over cluster time
+    disk_free_bytes: int | None = None
+    days_until_full: float | None = None  # None unless the disk is filling
+
+
+class Clocks(msgspec.Struct):
+    wall: float
+    cluster: float | None  # None until the machine has set it
+
+
+class ClusterStatus(msgspec.Struct, kw_only=True):
+    ready: bool
+    problems: list[str]
+    alarms: list[str]
+    feed: list[str]
+    relay: list[str]
+    api: list[str]
+    nodes: list[NodeStatus]
+    machines: list[MachineStatus]
+
+
+def node_status(config: Config, spec: NodeSpec, pid: int | None, health: NodeHealth) -> NodeStatus:
+    data_dir = config.data_dir(spec) if spec in config.local_nodes else None
+    return NodeStatus(
+        name=spec.name,
+        role=spec.role,
+        machine=spec.machine,
+        pid=pid,
+        data_dir=data_dir and str(data_dir),
+        **msgspec.structs.asdict(health),
+    )

@@ -1,0 +1,27 @@
+"""Each role's module. Run as a program, this compiles the code that the named role needs."""
+
+import importlib
+import sys
+from types import ModuleType
+from typing import Final
+
+from skywatch.cluster.config import Role
+
+_MODULES: Final = {
+    Role.STORAGE: "log.storage",
+    Role.INGEST: "ingest.node",
+    Role.SCORER: "scoring.scorer",
+    Role.CALIBRATOR: "scoring.calibrator",
+    Role.LEARNER: "scoring.learner",
+    Role.DISPATCHER: "delivery.node",
+    Role.GATEWAY: "gateway.node",
+    Role.ARCHIVER: "archive.node",
+}
+
+
+def module_of(role: Role) -> ModuleType:
+    return importlib.import_module(f"skywatch.{_MODULES[role]}")
+
+
+if __name__ == "__main__":
+    getattr(module_of(Role(sys.argv[1])), "warm", lambda: None)()
