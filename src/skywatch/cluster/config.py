@@ -16,11 +16,12 @@ from skywatch.cluster.private import write_private
 CONFIG_FILE: Final = "cluster.json"
 LOOPBACK: Final = "127.0.0.1"
 
-Port = Literal["client", "route", "monitor", "feed", "relay", "api", "health"]
+Port = Literal["client", "route", "feed", "relay", "api", "health"]
 
 
 class Role(StrEnum):
     STORAGE = "storage"
+    KEEPER = "keeper"
     INGEST = "ingest"
     SCORER = "scorer"
     CALIBRATOR = "calibrator"
@@ -44,7 +45,7 @@ class NodeSpec(msgspec.Struct, frozen=True):
 
     Nodes with the same role and index are a group on different machines: a shard's two scorers,
     the calibrators, the learners, the dispatchers, the archivers. The first is the one that
-    should be active. Each storage, ingest and gateway node has an index of its own.
+    should be active. Each node of another role has an index of its own.
     """
 
     name: str
@@ -134,6 +135,16 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def local_nodes(self) -> list[NodeSpec]:
         return [node for node in self.layout.nodes if self.machine in (None, node.machine)]
+
+    @property
+    def own_machine(self) -> Machine:
+        """Machines that share a folder share its supervisor, and so its address."""
+        return self.layout.machine(self.machine) if self.machine else self.layout.machines[0]
+
+    @property
+    def local_host(self) -> str:
+        """Where this machine's own commands find it."""
+        return {"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.listen, self.listen)
 
     @property
     def tls(self) -> Tls | None:

@@ -13,9 +13,9 @@ from typing import TYPE_CHECKING
 from structlog.typing import FilteringBoundLogger
 
 from skywatch.cluster.config import Config, Layout, NodeSpec
-from skywatch.cluster.registry import Registry
 
 if TYPE_CHECKING:
+    from skywatch.cluster.access import StoredRegistry
     from skywatch.log import Store
 
 Check = Callable[[], str | None]
@@ -27,7 +27,7 @@ class Node:
     config: Config
     spec: NodeSpec
     store: "Store"  # connected
-    registry: Registry  # loaded, and kept current
+    registry: "StoredRegistry"  # loaded, and kept current
     log: FilteringBoundLogger  # never give it a UUID, a token or a receiver's position
     now: Callable[[], float]  # cluster time, to use in place of time.time()
     facts: dict[str, float | str] = field(default_factory=dict)  # shown by `status`

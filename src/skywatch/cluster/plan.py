@@ -19,7 +19,7 @@ SHARDS_PER_MACHINE: Final = 2
 INGESTS_PER_MACHINE: Final = 3
 
 _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
-    Role.STORAGE: ("client", "route", "monitor"),
+    Role.STORAGE: ("client", "route"),
     Role.INGEST: ("feed", "relay", "health"),
     Role.GATEWAY: ("api", "health"),
 }
@@ -36,6 +36,7 @@ def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None)
     placer = _Placer(machines, [])
     for machine in machines:
         placer.add_next(Role.STORAGE, machine.name)
+        placer.add_next(Role.KEEPER, machine.name)
     for index in range(ingests):
         placer.add_next(Role.INGEST, machines[index % count].name)
     for index in range(min(ingests, count)):
@@ -53,7 +54,7 @@ def with_machine(layout: Layout, machine: Machine) -> Layout:
         raise InputError(f"there is already a machine named {machine.name}")
     machines = [*layout.machines, machine]
     placer = _Placer(machines, layout.nodes)
-    for role in (Role.STORAGE, Role.INGEST, Role.GATEWAY):
+    for role in (Role.STORAGE, Role.KEEPER, Role.INGEST, Role.GATEWAY):
         placer.add_next(role, machine.name)
     return replace(layout, version=layout.version + 1, machines=machines, nodes=placer.nodes)
 

@@ -65,6 +65,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     tokens: list[Token] = []
     settings: Settings | None = None
     layout: Layout | None = None
+    listed: dict[str, bytes | None] = {}  # see `Registry.listed`; None if it has left its file
 
 
 def uuid_digest(uuid: str) -> bytes:
@@ -85,6 +86,7 @@ class Registry:
         self.tokens: dict[bytes, Token] = {}
         self.settings = Settings()
         self.layout: Layout | None = None
+        self.listed: dict[str, bytes | None] = {}  # a digest of each item in `up`'s last files
         self._rows: dict[bytes, int] = {}
         self._listeners: list[Callable[[Change], None]] = []
 
@@ -123,6 +125,7 @@ class Registry:
         self.tokens.update((token.digest, token) for token in change.tokens)
         self.settings = change.settings or self.settings
         self.layout = change.layout or self.layout
+        self.listed.update(change.listed)
         self.version += 1
         for listener in self._listeners:
             listener(change)

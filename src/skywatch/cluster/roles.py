@@ -9,6 +9,7 @@ from skywatch.cluster.config import Role
 
 _MODULES: Final = {
     Role.STORAGE: "log.storage",
+    Role.KEEPER: "cluster.keeper",
     Role.INGEST: "ingest.node",
     Role.SCORER: "scoring.scorer",
     Role.CALIBRATOR: "scoring.calibrator",

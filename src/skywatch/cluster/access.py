@@ -1,0 +1,103 @@
+"""Reaching a cluster's storage, and the registry that it holds."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from typing import Final, Self
+
+from skywatch.base.errors import SkywatchError
+from skywatch.base.packing import pack, unpack
+from skywatch.cluster import logs
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.registry import FORMAT, Change, Registry
+from skywatch.log import Conflict, Entry, Ledger, Store
+from skywatch.log.access import Access, Server, Tls
+
+COMMAND_WAIT_S: Final = 30.0
+"""Longer than the storage nodes need to elect new leaders."""
+
+
+def access_of(config: Config) -> Access:
+    layout = config.layout
+    servers = tuple(
+        Server(n.machine, layout.machine(n.machine).host, n.ports["client"], n.ports["route"])
+        for n in layout.with_role(Role.STORAGE)
+    )
+    return Access(servers, config.password, config.tls and Tls(*config.tls))
+
+
+class StoredRegistry(Registry):
+    """A registry whose version is the number of the last ledger entry applied to it."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        super().__init__()
+        self._ledger = ledger
+        self._refreshing = asyncio.Lock()
+        self._begun = self._completed = 0  # counts of refreshes
+
+    @classmethod
+    async def open(cls, store: Store) -> Self:
+        """Load what any one storage node has, so that a node can start during an election."""
+        registry = cls(await store.ledger(logs.REGISTRY))
+        await registry.read_through(await registry._ledger.last_hint())
+        return registry
+
+    async def follow(self) -> None:
+        async for entry in self._ledger.follow(self.version + 1):
+            self._take(entry)
+
+    async def refresh(self) -> None:
+        """Catch up with all that was committed before this call. Waits while there is no majority.
+
+        Callers that arrive during one refresh share the next.
+        """
+        begun_before = self._begun
+        async with self._refreshing:
+            if self._completed > begun_before:
+                return
+            self._begun += 1
+            await self.read_through(await self._ledger.last())
+            self._completed = self._begun
+
+    async def edit(self, propose: Callable[[Registry], Change]) -> Change:
+        """Commit a change, working it out afresh if another was committed first."""
+        while True:
+            await self.refresh()
+            change, version = propose(self), self.version
+            if change == Change():
+                return change
+            with contextlib.suppress(Conflict):
+                number = await self._ledger.append(pack(FORMAT, change), after=version)
+                await self.read_through(number)
+                return change
+
+    async def read_through(self, last: int) -> None:
+        if last > self.version:
+            async for entry in self._ledger.read(self.version + 1, last):
+                self._take(entry)
+
+    def _take(self, entry: Entry) -> None:
+        if entry.number > self.version:
+            self.apply(unpack(FORMAT, entry.data, Change))
+
+
+@contextlib.asynccontextmanager
+async def connect(config: Config) -> AsyncIterator[tuple[Store, StoredRegistry]]:
+    """For commands: the store and the current registry, or an error if there is no majority."""
+    async with Store.connect(access_of(config), config.machine) as store:
+        async with majority_answers(config):
+            registry = await StoredRegistry.open(store)
+            await registry.refresh()
+        yield store, registry
+
+
+@contextlib.asynccontextmanager
+async def majority_answers(config: Config) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(COMMAND_WAIT_S):
+            yield
+    except TimeoutError as error:
+        raise SkywatchError(
+            f"no majority of the storage nodes answered in {COMMAND_WAIT_S:g} s; "
+            f"see `skywatch status --dir {config.folder}`"
+        ) from error

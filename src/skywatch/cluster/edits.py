@@ -1,0 +1,133 @@
+"""Works out the change to the registry that an administrator's request amounts to."""
+
+import hashlib
+import secrets
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from skywatch.base.errors import InputError
+from skywatch.cluster.registry import Change, Operator, Receiver, Registry, Token, token_digest
+
+_Item = TypeVar("_Item", Receiver, Operator)
+
+
+def from_files(
+    registry: Registry, receivers: Sequence[Receiver], operators: Sequence[Operator]
+) -> Change:
+    """Apply what differs in the files since they were last given.
+
+    So a restart with the same files undoes nothing that a command has added or revoked since.
+    """
+    new_receivers, gone_receivers, listed = _differences(registry, "receiver:", receivers)
+    new_operators, gone_operators, also_listed = _differences(registry, "operator:", operators)
+    revoked = revoke_operators(registry, gone_operators)
+    return Change(
+        receivers=_receiver_rows(registry, new_receivers, gone_receivers),
+        operators=[*revoked.operators, *put_operators(registry, new_operators).operators],
+        tokens=revoked.tokens,
+        listed=listed | also_listed,
+    )
+
+
+def put_receivers(registry: Registry, receivers: Sequence[Receiver]) -> Change:
+    return Change(receivers=_receiver_rows(registry, receivers, ()))
+
+
+def revoke_receivers(registry: Registry, ids: Collection[str]) -> Change:
+    _require("receiver", ids, {receiver.id for receiver in registry.receivers})
+    return Change(receivers=_receiver_rows(registry, (), ids))
+
+
+def put_operators(registry: Registry, operators: Iterable[Operator]) -> Change:
+    """An operator keeps its webhooks when its region changes."""
+    known = registry.operators
+    merged = (replace(o, webhooks=known[o.id].webhooks) if o.id in known else o for o in operators)
+    return Change(operators=[each for each in merged if each != known.get(each.id)])
+
+
+def revoke_operators(registry: Registry, ids: Collection[str]) -> Change:
+    """Tokens and webhooks go too, so that they do not come back if the id is used again."""
+    _require("operator", ids, registry.all_operators)
+    tokens = (token for token in registry.tokens.values() if not token.revoked)
+    return Change(
+        operators=[replace(registry.all_operators[id], revoked=True, webhooks=()) for id in ids],
+        tokens=[replace(token, revoked=True) for token in tokens if token.operator in ids],
+    )
+
+
+def operator_named(registry: Registry, name: str) -> Operator:
+    _require("operator", [name], registry.operators)
+    return registry.operators[name]
+
+
+def new_token() -> str:
+    return f"skw_{secrets.token_urlsafe(32)}"
+
+
+def add_token(registry: Registry, operator: str, token: str, now: float) -> Change:
+    return Change(tokens=[Token(token_digest(token), operator_named(registry, operator).id, now)])
+
+
+def revoke_token(registry: Registry, token_or_id: str) -> Change:
+    digest = token_digest(token_or_id)
+    found = [t for t in registry.tokens.values() if t.id == token_or_id or t.digest == digest]
+    if not found:
+        raise InputError("there is no such token; `skywatch operators list` shows their ids")
+    return Change(tokens=[replace(token, revoked=True) for token in found])
+
+
+def _require(kind: str, wanted: Iterable[str], known: Collection[str]) -> None:
+    if unknown := [name for name in wanted if name not in known]:
+        raise InputError(f"there is no {kind} with the id {unknown[0]!r}")
+
+
+def _differences(
+    registry: Registry, prefix: str, items: Sequence[_Item]
+) -> tuple[list[_Item], list[str], Mapping[str, bytes | None]]:
+    """The items that are new or changed, the ids that are gone, and the digests to record."""
+    digests = {
+        prefix + item.id: hashlib.sha256(msgspec.msgpack.encode(item)).digest()[:8]
+        for item in items
+    }
+    fresh = {key: digest for key, digest in digests.items() if digest != registry.listed.get(key)}
+    before = (key for key, digest in registry.listed.items() if digest and key.startswith(prefix))
+    gone = [key for key in before if key not in digests]
+    return (
+        [item for item in items if prefix + item.id in fresh],
+        [key.removeprefix(prefix) for key in gone],
+        {**fresh, **dict.fromkeys(gone)},
+    )
+
+
+def _receiver_rows(
+    registry: Registry, put: Sequence[Receiver], revoke: Iterable[str]
+) -> dict[int, Receiver]:
+    rows = list(registry.receivers)
+    row_of = {receiver.id: row for row, receiver in enumerate(rows)}
+    for name in revoke:
+        rows[row_of[name]] = _revoked(rows[row_of[name]])
+    for receiver in put:
+        row = row_of.get(receiver.id)
+        if row is not None and _revoked(rows[row]) == _revoked(receiver):
+            rows[row] = receiver
+            continue
+        if row is not None:
+            rows[row] = _revoked(rows[row])
+        rows.append(receiver)
+    _require_own_uuids(rows)
+    old = registry.receivers
+    return {row: new for row, new in enumerate(rows) if row >= len(old) or new != old[row]}
+
+
+def _revoked(receiver: Receiver) -> Receiver:
+    return replace(receiver, uuid_digest=None)
+
+
+def _require_own_uuids(rows: Iterable[Receiver]) -> None:
+    owners: dict[bytes, str] = {}
+    for row in rows:
+        if row.uuid_digest and owners.setdefault(row.uuid_digest, row.id) != row.id:
+            raise InputError(f"receivers {owners[row.uuid_digest]} and {row.id} have one UUID")

@@ -1,0 +1,82 @@
+"""Runs a folder's nodes, and moves them to each new layout without losing a job."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Callable, Iterable
+from typing import Final
+
+import structlog
+from msgspec.structs import replace
+
+from skywatch.cluster.config import Config, Layout, Role
+from skywatch.cluster.control import record_pids
+from skywatch.cluster.processes import Child, run_module
+
+_START_ORDER: Final = (Role.SCORER, Role.CALIBRATOR, Role.LEARNER, Role.INGEST)
+"""The roles with the most to compile go first."""
+_log = structlog.get_logger()
+
+
+class Supervisor:
+    def __init__(self, config: Config, *, restart: bool) -> None:
+        self.config = config
+        self.children: dict[str, Child] = {}
+        self.layout_version = config.layout.version  # the newest that every child runs
+        self._restart = restart
+
+    def start_role(self, role: Role) -> None:
+        for node in self.config.local_nodes:
+            if node.role is role:
+                self._start(node.name)
+
+    async def compile_and_start(self, roles: Iterable[Role]) -> None:
+        """Fill Numba's cache once for each role, rather than once in each of its nodes."""
+        cores = asyncio.Semaphore(len(os.sched_getaffinity(0)))
+        local = {node.role for node in self.config.local_nodes}
+        wanted = [role for role in dict.fromkeys([*_START_ORDER, *roles]) if role in local]
+
+        async def compile_role(role: Role) -> None:
+            log_file = self.config.folder / "logs" / f"compile-{role}.log"
+            async with cores:
+                if await run_module(["skywatch.cluster.roles", role], log_file):
+                    _log.warning("compiling failed", role=role, log=str(log_file))
+
+        await asyncio.gather(*map(compile_role, wanted))
+        for role in wanted:
+            self.start_role(role)
+
+    async def move_to(self, layout: Layout, settle: Callable[[str], asyncio.Future[None]]) -> None:
+        """Restart the nodes one at a time, awaiting `settle(name)` after each.
+
+        Storage nodes stay up, since they learn of new peers from the peers themselves.
+        """
+        self.config = replace(self.config, layout=layout)
+        self.config.save()
+        nodes = {node.name: node for node in self.config.local_nodes}
+        for name in self.children.keys() - nodes.keys():
+            await self.children.pop(name).stop()
+        for name, node in nodes.items():
+            if name in self.children and node.role is Role.STORAGE:
+                continue
+            if name in self.children:
+                await self.children[name].stop()
+            self._start(name)
+            await settle(name)
+        self.layout_version = layout.version
+
+    async def stop(self) -> None:
+        """Storage goes last, so that the others can save what they hold."""
+        storage = {node.name for node in self.config.layout.with_role(Role.STORAGE)}
+        for last in (False, True):
+            group = [c for c in self.children.values() if (c.name in storage) == last]
+            await asyncio.gather(*(child.stop() for child in group))
+
+    def _start(self, name: str) -> None:
+        folder = self.config.folder
+        self.children[name] = Child(name, folder, restart=self._restart, changed=self._record_pids)
+
+    def _record_pids(self) -> None:
+        pids = {name: child.pid for name, child in self.children.items() if child.pid}
+        with contextlib.suppress(OSError):  # a full disk must not stop a node from starting
+            record_pids(self.config.folder, pids)
