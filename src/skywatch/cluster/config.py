@@ -142,6 +142,11 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return self.layout.machine(self.machine) if self.machine else self.layout.machines[0]
 
     @property
+    def other_machines(self) -> list[Machine]:
+        """Those with supervisors of their own."""
+        return [m for m in self.layout.machines if self.machine not in (None, m.name)]
+
+    @property
     def local_host(self) -> str:
         """Where this machine's own commands find it."""
         return {"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.listen, self.listen)

@@ -5,20 +5,21 @@ import json
 from pathlib import Path
 from typing import Final
 
+import msgspec
 import psutil
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster.config import Config, Role
-from skywatch.cluster.health import ClusterStatus, NodeHealth, node_status
-
-import msgspec
+from skywatch.cluster.config import Config
+from skywatch.cluster.health import (
+    ClusterStatus,
+    MachineStatus,
+    NodeHealth,
+    cluster_status,
+    node_status,
+)
 
 STATUS_TIMEOUT_S: Final = 4.0
 _SUPERVISOR: Final = "supervisor"
-
-
-class NoAnswerError(SkywatchError):
-    """The supervisor is not running, or is frozen."""
 
 
 def ask(config: Config, method: str, path: str, timeout_s: float) -> bytes:
@@ -36,7 +37,7 @@ def ask(config: Config, method: str, path: str, timeout_s: float) -> bytes:
         response = connection.getresponse()
         body = response.read()
     except (OSError, http.client.HTTPException) as error:
-        raise NoAnswerError(f"the cluster in {config.folder} does not answer: {error}") from error
+        raise SkywatchError(f"the cluster in {config.folder} does not answer: {error}") from error
     finally:
         connection.close()
     if response.status != http.client.OK:
@@ -51,16 +52,8 @@ def read_status(config: Config) -> ClusterStatus:
     except SkywatchError as error:
         pids, unknown = _living_pids(config.folder), NodeHealth(["unknown"])
         nodes = [node_status(config, n, pids.get(n.name), unknown) for n in config.layout.nodes]
-        return ClusterStatus(
-            ready=False,
-            problems=[str(error)],
-            alarms=[],
-            feed=config.layout.addresses(Role.INGEST, "feed"),
-            relay=config.layout.addresses(Role.INGEST, "relay"),
-            api=config.api_urls,
-            nodes=nodes,
-            machines=[],
-        )
+        machine = MachineStatus(name=config.own_machine.name, nodes=nodes)
+        return cluster_status(config, [str(error)], [], [machine])
     return msgspec.json.decode(answer, type=ClusterStatus)
 
 

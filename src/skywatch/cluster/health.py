@@ -6,13 +6,13 @@ administrator's attention, but costs no verdict yet.
 
 import msgspec
 
-from skywatch.cluster.config import Config, NodeSpec
+from skywatch.cluster.config import Config, NodeSpec, Role
 
 
 class NodeHealth(msgspec.Struct):
     problems: list[str]
     facts: dict[str, float | str] = {}
-    registry_version: int | None = None
+    registry_version: int = 0
 
 
 class NodeStatus(NodeHealth, kw_only=True):
@@ -23,9 +23,9 @@ class NodeStatus(NodeHealth, kw_only=True):
     data_dir: str | None
 
 
-class MachineStatus(msgspec.Struct, kw_only=True):
+class MachineStatus(msgspec.Struct, kw_only=True, omit_defaults=True):
     name: str
-    nodes: list[NodeStatus]
+    nodes: list[NodeStatus] = []
     problems: list[str] = []
     layout_version: int = 0  # the newest that all of its nodes run
     clock_skew_s: float | None = None  # its wall clock's lead over cluster time
@@ -58,4 +58,20 @@ def node_status(config: Config, spec: NodeSpec, pid: int | None, health: NodeHea
         pid=pid,
         data_dir=data_dir and str(data_dir),
         **msgspec.structs.asdict(health),
+    )
+
+
+def cluster_status(
+    config: Config, problems: list[str], alarms: list[str], machines: list[MachineStatus]
+) -> ClusterStatus:
+    nodes = [node for machine in machines for node in machine.nodes]
+    return ClusterStatus(
+        ready=not problems,
+        problems=problems,
+        alarms=alarms,
+        feed=config.layout.addresses(Role.INGEST, "feed"),
+        relay=config.layout.addresses(Role.INGEST, "relay"),
+        api=config.api_urls,
+        nodes=sorted(nodes, key=lambda node: node.machine),
+        machines=[msgspec.structs.replace(machine, nodes=[]) for machine in machines],
     )

@@ -18,6 +18,8 @@ _MODULES: Final = {
     Role.GATEWAY: "gateway.node",
     Role.ARCHIVER: "archive.node",
 }
+COMPILED: Final = (Role.SCORER, Role.CALIBRATOR, Role.LEARNER, Role.INGEST, Role.ARCHIVER)
+"""The roles whose modules may have a `warm`, the slowest to compile first."""
 
 
 def module_of(role: Role) -> ModuleType:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import Final
 
 import structlog
@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.control import record_pids
 from skywatch.cluster.processes import Child, run_module
+from skywatch.cluster.roles import COMPILED
 
-_START_ORDER: Final = (Role.SCORER, Role.CALIBRATOR, Role.LEARNER, Role.INGEST)
-"""The roles with the most to compile go first."""
+_BLIND_TO_LAYOUT: Final = (Role.STORAGE, Role.KEEPER, Role.INGEST)
 _log = structlog.get_logger()
 
 
@@ -27,14 +27,12 @@ class Supervisor:
 
     def start_role(self, role: Role) -> None:
         for node in self.config.local_nodes:
-            if node.role is role:
+            if node.role is role and node.name not in self.children:
                 self._start(node.name)
 
-    async def compile_and_start(self, roles: Iterable[Role]) -> None:
+    async def compile(self) -> None:
         """Fill Numba's cache once for each role, rather than once in each of its nodes."""
         cores = asyncio.Semaphore(len(os.sched_getaffinity(0)))
-        local = {node.role for node in self.config.local_nodes}
-        wanted = [role for role in dict.fromkeys([*_START_ORDER, *roles]) if role in local]
 
         async def compile_role(role: Role) -> None:
             log_file = self.config.folder / "logs" / f"compile-{role}.log"
@@ -42,28 +40,27 @@ class Supervisor:
                 if await run_module(["skywatch.cluster.roles", role], log_file):
                     _log.warning("compiling failed", role=role, log=str(log_file))
 
-        await asyncio.gather(*map(compile_role, wanted))
-        for role in wanted:
-            self.start_role(role)
+        await asyncio.gather(*map(compile_role, COMPILED))
 
-    async def move_to(self, layout: Layout, settle: Callable[[str], asyncio.Future[None]]) -> None:
-        """Restart the nodes one at a time, awaiting `settle(name)` after each.
+    def adopt(self, layout: Layout) -> None:
+        """Save a newer layout, for the nodes that start from now on."""
+        if layout.version > self.config.layout.version:
+            self.config = replace(self.config, layout=layout)
+            self.config.save()
 
-        Storage nodes stay up, since they learn of new peers from the peers themselves.
-        """
-        self.config = replace(self.config, layout=layout)
-        self.config.save()
+    async def renew(self, settle: Callable[[str], Awaitable[None]]) -> None:
+        """Bring the nodes onto the adopted layout one at a time, awaiting `settle` after each."""
         nodes = {node.name: node for node in self.config.local_nodes}
-        for name in self.children.keys() - nodes.keys():
-            await self.children.pop(name).stop()
         for name, node in nodes.items():
-            if name in self.children and node.role is Role.STORAGE:
-                continue
             if name in self.children:
+                if node.role in _BLIND_TO_LAYOUT:
+                    continue
                 await self.children[name].stop()
             self._start(name)
             await settle(name)
-        self.layout_version = layout.version
+        for name in self.children.keys() - nodes.keys():
+            await self.children.pop(name).stop()
+        self.layout_version = self.config.layout.version
 
     async def stop(self) -> None:
         """Storage goes last, so that the others can save what they hold."""

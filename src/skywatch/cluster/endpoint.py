@@ -1,0 +1,84 @@
+"""The supervisor's port: for commands, for the other machines, and for monitoring."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import AsyncIterator
+from typing import Final
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from skywatch.cluster.metrics import metrics_page
+from skywatch.cluster.survey import Survey
+
+DYING_S: Final = 1.0
+"""How long a process that was killed a moment ago may take to be seen dead."""
+
+
+class _Handlers:
+    def __init__(self, survey: Survey) -> None:
+        self._survey = survey
+
+    async def clocks(self, _request: web.Request) -> web.Response:
+        return _json(self._survey.timekeeper.read())
+
+    async def machine(self, _request: web.Request) -> web.Response:
+        return _json(await self._survey.machine())
+
+    async def cluster(self, request: web.Request) -> web.Response:
+        self._require_password(request)
+        return _json(await self._survey.cluster())
+
+    async def health(self, _request: web.Request) -> web.Response:
+        status = await self._survey.cluster()
+        return web.Response(
+            text="\n".join(status.problems) or "ready", status=200 if status.ready else 503
+        )
+
+    async def metrics(self, _request: web.Request) -> web.Response:
+        page = await metrics_page(self._survey)
+        return web.Response(body=page, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def start(self, request: web.Request) -> web.Response:
+        self._require_password(request)
+        child = self._survey.supervisor.children.get(name := request.match_info["name"])
+        if child is None:
+            raise web.HTTPConflict(text=f"the cluster is still starting, and will start {name}")
+        starts = child.starts
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DYING_S):
+                while child.starts == starts:
+                    child.start()
+                    await asyncio.sleep(0.01)
+        if child.pid is None:
+            raise web.HTTPConflict(text=f"{name} did not start: see logs/{name}.log")
+        outcome = "is running already" if child.starts == starts else "started"
+        return web.Response(text=f"{name} {outcome}, pid {child.pid}")
+
+    def _require_password(self, request: web.Request) -> None:
+        expected = f"Bearer {self._survey.supervisor.config.password}".encode()
+        given = request.headers.get("Authorization", "").encode(errors="replace")
+        if not secrets.compare_digest(given, expected):
+            raise web.HTTPUnauthorized(text="another cluster holds this one's ports")
+
+
+def _json(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+@contextlib.asynccontextmanager
+async def endpoint(survey: Survey) -> AsyncIterator[None]:
+    config, handlers, app = survey.supervisor.config, _Handlers(survey), web.Application()
+    for name in ("clocks", "machine", "cluster", "health", "metrics"):
+        app.router.add_get(f"/{name}", getattr(handlers, name))
+    app.router.add_post("/start/{name}", handlers.start)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        tls = config.tls and config.tls.server_context(members_only=True)
+        await web.TCPSite(runner, config.listen, config.own_machine.port, ssl_context=tls).start()
+        yield
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,186 @@
+"""The foreground process of `up` and `serve`: starts a folder's nodes, and looks after them."""
+
+import asyncio
+import contextlib
+import fcntl
+import resource
+import signal
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from pathlib import Path
+from typing import Any, Final
+
+import structlog
+
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster import logs
+from skywatch.cluster.access import StoredRegistry, access_of
+from skywatch.cluster.clock import uptime
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.disk import DiskWatch
+from skywatch.cluster.endpoint import endpoint
+from skywatch.cluster.health import MachineStatus
+from skywatch.cluster.peers import Peers
+from skywatch.cluster.ports import is_free
+from skywatch.cluster.registry import Change, Registry
+from skywatch.cluster.supervisor import Supervisor
+from skywatch.cluster.survey import Survey, alarms_of
+from skywatch.cluster.timekeeper import Timekeeper
+from skywatch.log import Store
+
+HANDOVER_S: Final = 15.0
+"""How long the last supervisor of the folder, and its nodes, may take to let go."""
+SETTLE_S: Final = 60.0
+WATCH_EVERY_S: Final = 10.0
+
+Proposal = Callable[[Registry], Change]
+_log = structlog.get_logger()
+
+
+@contextlib.contextmanager
+def claim(folder: Path) -> Iterator[None]:
+    """Be the only supervisor of a folder."""
+    for each in (folder, folder / "run", folder / "logs"):
+        each.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with (folder / "run" / "lock").open("a") as lock:
+
+        def locked() -> bool:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return True
+            return False
+
+        _insist(locked, f"a cluster is already running in {folder}")
+        yield
+
+
+def _insist(condition: Callable[[], bool], complaint: str) -> None:
+    deadline = uptime() + HANDOVER_S
+    while not condition():
+        if uptime() > deadline:
+            raise SkywatchError(complaint)
+        time.sleep(0.1)
+
+
+def run_host(config: Config, proposal: Proposal, *, restart: bool) -> None:
+    """Run until SIGINT, SIGTERM or SIGHUP. `proposal` is committed to the registry at start."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    ports = [port for node in config.local_nodes for port in node.ports.values()]
+    for port in (config.own_machine.port, *ports):
+        complaint = f"cannot listen on port {port} of {config.listen}, which this cluster uses"
+        _insist(lambda port=port: is_free(config.listen, port), complaint)  # type: ignore[misc]
+    run_until_signalled(_host(config, proposal, restart))
+
+
+def run_until_signalled(work: Coroutine[Any, Any, None]) -> None:
+    async def main() -> None:
+        task = asyncio.create_task(work)
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if number is not signal.SIGHUP or signal.getsignal(number) is not signal.SIG_IGN:
+                loop = asyncio.get_running_loop()
+                loop.add_signal_handler(number, lambda: task.cancelling() or task.cancel())
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    try:
+        asyncio.run(main())
+    except* SkywatchError as errors:
+        raise errors.exceptions[0] from None
+
+
+async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
+    supervisor = Supervisor(config, restart=restart)
+    data = config.folder / config.data
+    data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    async with (
+        Peers.open(config) as peers,
+        Store.connect(access_of(config), config.machine) as store,
+    ):
+        timekeeper = Timekeeper(lambda: supervisor.config, peers)
+        survey = Survey(supervisor, peers, store, timekeeper, DiskWatch(data))
+        try:
+            async with endpoint(survey), asyncio.TaskGroup() as tasks:
+                await _start(survey, proposal, tasks)
+        finally:
+            _log.info("stopping")
+            await supervisor.stop()
+
+
+async def _start(survey: Survey, proposal: Proposal, tasks: asyncio.TaskGroup) -> None:
+    _log.info("starting", folder=str(survey.supervisor.config.folder))
+    survey.supervisor.start_role(Role.STORAGE)
+    tasks.create_task(_watch(survey))
+    compiling = tasks.create_task(survey.supervisor.compile())
+    await survey.timekeeper.set()
+    tasks.create_task(survey.timekeeper.steer())
+    registry = await StoredRegistry.open(survey.store)
+    await registry.edit(proposal)
+    tasks.create_task(registry.follow())
+    if registry.layout:
+        survey.supervisor.adopt(registry.layout)
+    await _create_logs(survey)
+    await compiling
+    for role in Role:
+        survey.supervisor.start_role(role)
+    survey.supervisor.layout_version = survey.supervisor.config.layout.version
+    survey.registry = registry
+    tasks.create_task(_announce(survey))
+    await _follow_layout(survey, registry)
+
+
+async def _create_logs(survey: Survey) -> None:
+    for spec in logs.logs_of(survey.supervisor.config.layout):
+        if spec.writers:
+            await survey.store.log(spec.name)
+
+
+async def _announce(survey: Survey) -> None:
+    while not (status := await survey.cluster()).ready:
+        await asyncio.sleep(1)
+    _log.info("ready", feed=status.feed, api=status.api)
+
+
+async def _watch(survey: Survey) -> None:
+    """Sample the disk, and log each alarm once a minute while it lasts."""
+    while True:
+        for _ in range(6):
+            survey.disk.sample(uptime())
+            await asyncio.sleep(WATCH_EVERY_S)
+        for alarm in alarms_of(await survey.machine()):
+            _log.warning("alarm", alarm=alarm)
+
+
+async def _follow_layout(survey: Survey, registry: Registry) -> None:
+    supervisor, changed = survey.supervisor, asyncio.Event()
+    registry.on_change(lambda _change: changed.set())
+    while True:
+        changed.clear()
+        layout = registry.layout
+        if layout is None or layout.version <= supervisor.layout_version:
+            await changed.wait()
+            continue
+        _log.info("moving to a new layout", version=layout.version)
+        supervisor.adopt(layout)
+        survey.store.update(access_of(supervisor.config))
+        await _wait_for_turn(survey)
+        await supervisor.renew(lambda name: _settle(survey, name))
+
+
+async def _wait_for_turn(survey: Survey) -> None:
+    """Machines restart their nodes in turn, so that a job never loses both of its nodes."""
+    config = survey.supervisor.config
+    for machine in config.layout.machines[: config.layout.machines.index(config.own_machine)]:
+        while True:
+            status = await survey.peers.ask_machine(machine, "/machine", MachineStatus)
+            if status is None or status.layout_version >= config.layout.version:
+                break
+            await asyncio.sleep(0.5)
+
+
+async def _settle(survey: Survey, name: str) -> None:
+    spec = survey.supervisor.config.layout.node(name)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(SETTLE_S):
+            while (await survey.node(spec)).problems:
+                await asyncio.sleep(0.25)

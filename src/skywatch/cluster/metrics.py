@@ -1,0 +1,59 @@
+"""One Prometheus page for a machine: its own figures, and its nodes' with a `node` label."""
+
+import asyncio
+from collections.abc import Iterable, Iterator
+
+from prometheus_client import Metric, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.parser import text_string_to_metric_families
+from prometheus_client.registry import Collector
+
+from skywatch.cluster.health import ClusterStatus
+from skywatch.cluster.survey import Survey
+
+
+class _Page(Collector):
+    def __init__(self, families: Iterable[Metric]) -> None:
+        self._families = {family.name: family for family in families}
+
+    def add(self, node: str, text: str) -> None:
+        for family in text_string_to_metric_families(text):
+            empty = Metric(family.name, family.documentation, family.type)
+            self._families.setdefault(family.name, empty).samples += [
+                sample._replace(labels=sample.labels | {"node": node}) for sample in family.samples
+            ]
+
+    def collect(self) -> Iterable[Metric]:
+        return self._families.values()
+
+
+async def metrics_page(survey: Survey) -> bytes:
+    nodes = [node for node in survey.supervisor.config.local_nodes if "health" in node.ports]
+    status, texts = await asyncio.gather(
+        survey.cluster(), asyncio.gather(*(survey.peers.ask_node(n, "/metrics") for n in nodes))
+    )
+    page = _Page(_own_figures(survey, status))
+    for node, text in zip(nodes, texts, strict=True):
+        page.add(node.name, (text or b"").decode())
+    return generate_latest(page)
+
+
+def _own_figures(survey: Survey, status: ClusterStatus) -> Iterator[Metric]:
+    machine = status.machines[0]
+    for name, meaning, value in (
+        ("ready", "1 if the cluster could take another failure at full speed", status.ready),
+        ("alarms", "Alarms in the whole cluster", len(status.alarms)),
+        ("clock_skew_seconds", "The wall clock's lead over cluster time", machine.clock_skew_s),
+        ("disk_free_bytes", "Free space on the data disk", machine.disk_free_bytes),
+        ("disk_days_until_full", "At the recent rate of filling", machine.days_until_full),
+    ):
+        if value is not None:
+            yield GaugeMetricFamily(f"skywatch_{name}", meaning, value)
+    healthy = GaugeMetricFamily("skywatch_node_healthy", "1 if it has no problem", labels=["node"])
+    for node in status.nodes:
+        if node.name in survey.supervisor.children:
+            healthy.add_metric([node.name], not node.problems)
+    starts = CounterMetricFamily("skywatch_node_starts", "Processes started", labels=["node"])
+    for child in survey.supervisor.children.values():
+        starts.add_metric([child.name], child.starts)
+    yield from (healthy, starts)

@@ -1,0 +1,102 @@
+"""Asks every node, machine and replica how it is. Nothing is cached, so no answer is stale."""
+
+import asyncio
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import msgspec
+
+from skywatch.cluster.clock import SKEW_ALARM_S
+from skywatch.cluster.config import Machine, NodeSpec, Role
+from skywatch.cluster.disk import ALARM_DAYS, DiskWatch
+from skywatch.cluster.health import (
+    ClusterStatus,
+    MachineStatus,
+    NodeHealth,
+    NodeStatus,
+    cluster_status,
+    node_status,
+)
+from skywatch.cluster.peers import Peers
+from skywatch.cluster.registry import Registry
+from skywatch.cluster.supervisor import Supervisor
+from skywatch.cluster.timekeeper import Timekeeper
+from skywatch.log import Store
+
+
+@dataclass
+class Survey:
+    supervisor: Supervisor
+    peers: Peers
+    store: Store
+    timekeeper: Timekeeper
+    disk: DiskWatch
+    registry: Registry | None = None  # None until the start-up has brought it up to date
+
+    async def cluster(self) -> ClusterStatus:
+        config = self.supervisor.config
+        storage, machines = await asyncio.gather(
+            self.store.health(),
+            asyncio.gather(self.machine(), *map(self._other, config.other_machines)),
+        )
+        nodes = [node for machine in machines for node in machine.nodes]
+        problems = [
+            *(f"{m.name}: {problem}" for m in machines for problem in m.problems),
+            *(f"{node.name}: {problem}" for node in nodes for problem in node.problems),
+            *(f"storage: {problem}" for problem in storage.problems),
+        ]
+        alarms = [alarm for machine in machines for alarm in alarms_of(machine)]
+        return cluster_status(config, problems, alarms, list(machines))
+
+    async def machine(self) -> MachineStatus:
+        config, clocks = self.supervisor.config, self.timekeeper.read()
+        return MachineStatus(
+            name=config.machine or "this machine",
+            nodes=await asyncio.gather(*map(self.node, config.local_nodes)),
+            problems=self._own_problems(),
+            layout_version=self.supervisor.layout_version,
+            clock_skew_s=clocks.cluster and clocks.wall - clocks.cluster,
+            disk_free_bytes=self.disk.free_bytes(),
+            days_until_full=self.disk.days_until_full(),
+        )
+
+    async def node(self, spec: NodeSpec) -> NodeStatus:
+        health, child = await self._health(spec), self.supervisor.children.get(spec.name)
+        if child is None or child.pid is None:
+            health = NodeHealth(["stopped" if child else "not started yet"])
+        return node_status(self.supervisor.config, spec, child.pid if child else None, health)
+
+    async def _health(self, spec: NodeSpec) -> NodeHealth:
+        if spec.role is Role.STORAGE:  # the store answers for these
+            return NodeHealth([])
+        version = self.registry.version if self.registry else 0
+        body = await self.peers.ask_node(spec, "/health")
+        if body is None:
+            return NodeHealth(["does not answer"])
+        health = msgspec.json.decode(body, type=NodeHealth)
+        if health.registry_version < version:
+            health.problems.append("its registry is behind")
+        return health
+
+    def _own_problems(self) -> list[str]:
+        if self.registry is None:
+            return ["starting"]
+        if self.registry.layout and self.registry.layout.version > self.supervisor.layout_version:
+            return ["moving to a new layout"]
+        return []
+
+    async def _other(self, machine: Machine) -> MachineStatus:
+        if status := await self.peers.ask_machine(machine, "/machine", MachineStatus):
+            return status
+        config = self.supervisor.config
+        specs = [node for node in config.layout.nodes if node.machine == machine.name]
+        nodes = [node_status(config, spec, None, NodeHealth([])) for spec in specs]
+        return MachineStatus(name=machine.name, nodes=nodes, problems=["does not answer"])
+
+
+def alarms_of(machine: MachineStatus) -> Iterator[str]:
+    skew_s, days = machine.clock_skew_s, machine.days_until_full
+    if skew_s is not None and abs(skew_s) > SKEW_ALARM_S:
+        yield f"{machine.name}: its clock is {skew_s:+.1f} s from cluster time"
+    if days is not None and days < ALARM_DAYS:
+        yield f"{machine.name}: its disk will be full in {days:.1f} days"

@@ -1,0 +1,62 @@
+"""Sets this machine's share of cluster time, and keeps it near the machines' median wall clock."""
+
+import asyncio
+import statistics
+import time
+from collections.abc import Callable
+from typing import Final
+
+from skywatch.cluster.clock import SKEW_ALARM_S, Clock, uptime
+from skywatch.cluster.config import Config, Machine
+from skywatch.cluster.health import Clocks
+from skywatch.cluster.peers import Peers
+
+EVERY_S: Final = 1.0
+WAIT_FOR_UMPIRE_S: Final = 30.0
+LONGEST_ROUND_TRIP_S: Final = 0.5
+
+
+class Timekeeper:
+    def __init__(self, config: Callable[[], Config], peers: Peers) -> None:
+        self._config = config
+        self._peers = peers
+        self._clock = Clock(config().folder)
+        self._is_set = False
+
+    def read(self) -> Clocks:
+        return Clocks(time.time(), self._clock.now() if self._is_set else None)
+
+    async def set(self) -> None:
+        """Take the time of machines that are running already, or else agree on one."""
+        began = uptime()
+        while True:
+            offsets = await self._offsets()
+            running = [each.cluster for each in offsets if each.cluster is not None]
+            walls = [each.wall for each in offsets]
+            agreed = len(walls) > 2 or (len(walls) == 2 and abs(walls[0] - walls[1]) < SKEW_ALARM_S)
+            waited = len(walls) == 2 and uptime() - began > WAIT_FOR_UMPIRE_S
+            if running or agreed or waited or self._config().machine is None:
+                self._clock.adopt(uptime() + statistics.median_low(running or walls))
+                self._is_set = True
+                return
+            await asyncio.sleep(EVERY_S / 4)
+
+    async def steer(self) -> None:
+        while True:
+            await asyncio.sleep(EVERY_S)
+            offsets, own = await self._offsets(), self._clock.now() - uptime()
+            self._clock.steer([each.wall - own for each in offsets], EVERY_S)
+
+    async def _offsets(self) -> list[Clocks]:
+        """The clocks of every machine that answers, this one's too, less this one's uptime."""
+        answers = await asyncio.gather(*map(self._offset, self._config().other_machines))
+        return [Clocks(time.time() - uptime(), None), *filter(None, answers)]
+
+    async def _offset(self, machine: Machine) -> Clocks | None:
+        asked = uptime()
+        clocks = await self._peers.ask_machine(machine, "/clocks", Clocks)
+        round_trip_s = uptime() - asked
+        if clocks is None or round_trip_s > LONGEST_ROUND_TRIP_S:
+            return None
+        middle = asked + round_trip_s / 2
+        return Clocks(clocks.wall - middle, clocks.cluster and clocks.cluster - middle)
