@@ -101,3 +101,18 @@ async def majority_answers(config: Config) -> AsyncIterator[None]:
             f"no majority of the storage nodes answered in {COMMAND_WAIT_S:g} s; "
             f"see `skywatch status --dir {config.folder}`"
         ) from error
+
+
+def current_registry(config: Config) -> Registry:
+    return commit(config, lambda _registry: Change())
+
+
+def commit(config: Config, propose: Callable[[Registry], Change]) -> Registry:
+    """Make one change from a command, and return the registry that results."""
+
+    async def run() -> Registry:
+        async with connect(config) as (_store, registry), majority_answers(config):
+            await registry.edit(propose)
+            return registry
+
+    return asyncio.run(run())

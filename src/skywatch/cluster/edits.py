@@ -1,15 +1,26 @@
 """Works out the change to the registry that an administrator's request amounts to."""
 
+import base64
 import hashlib
 import secrets
-from collections.abc import Collection, Iterable, Mapping, Sequence
+import urllib.parse
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
-from skywatch.cluster.registry import Change, Operator, Receiver, Registry, Token, token_digest
+from skywatch.cluster.config import Layout
+from skywatch.cluster.registry import (
+    Change,
+    Operator,
+    Receiver,
+    Registry,
+    Token,
+    Webhook,
+    token_digest,
+)
 
 _Item = TypeVar("_Item", Receiver, Operator)
 
@@ -75,8 +86,35 @@ def revoke_token(registry: Registry, token_or_id: str) -> Change:
     digest = token_digest(token_or_id)
     found = [t for t in registry.tokens.values() if t.id == token_or_id or t.digest == digest]
     if not found:
-        raise InputError("there is no such token; `skywatch operators list` shows their ids")
+        raise InputError("there is no such token; `skywatch tokens list` shows their ids")
     return Change(tokens=[replace(token, revoked=True) for token in found])
+
+
+def new_webhook(url: str) -> Webhook:
+    address = urllib.parse.urlsplit(url)
+    if address.scheme not in ("http", "https") or not address.hostname:
+        raise InputError(f"{url!r} is not an http or https address")
+    return Webhook(url, f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}")
+
+
+def put_webhook(registry: Registry, name: str, webhook: Webhook) -> Change:
+    operator = operator_named(registry, name)
+    others = [hook for hook in operator.webhooks if hook.url != webhook.url]
+    return Change(operators=[replace(operator, webhooks=(*others, webhook))])
+
+
+def remove_webhook(registry: Registry, name: str, url: str) -> Change:
+    operator = operator_named(registry, name)
+    others = tuple(hook for hook in operator.webhooks if hook.url != url)
+    if others == operator.webhooks:
+        raise InputError(f"{name} has no webhook at {url}")
+    return Change(operators=[replace(operator, webhooks=others)])
+
+
+def rearrange(registry: Registry, change: Callable[[Layout], Layout]) -> Change:
+    if registry.layout is None:
+        raise InputError("the cluster is still starting")
+    return Change(layout=change(registry.layout))
 
 
 def _require(kind: str, wanted: Iterable[str], known: Collection[str]) -> None:

@@ -41,12 +41,12 @@ class Clocks(msgspec.Struct):
 class ClusterStatus(msgspec.Struct, kw_only=True):
     ready: bool
     problems: list[str]
-    alarms: list[str]
-    feed: list[str]
-    relay: list[str]
-    api: list[str]
-    nodes: list[NodeStatus]
-    machines: list[MachineStatus]
+    alarms: list[str] = []
+    feed: list[str] = []
+    relay: list[str] = []
+    api: list[str] = []
+    nodes: list[NodeStatus] = []
+    machines: list[MachineStatus] = []
 
 
 def node_status(config: Config, spec: NodeSpec, pid: int | None, health: NodeHealth) -> NodeStatus:

@@ -50,9 +50,8 @@ def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None)
 
 def with_machine(layout: Layout, machine: Machine) -> Layout:
     """Add a machine that stores, ingests and serves. It takes on scorers at the next reshard."""
-    if any(other.name == machine.name for other in layout.machines):
-        raise InputError(f"there is already a machine named {machine.name}")
     machines = [*layout.machines, machine]
+    check_apart(machines)
     placer = _Placer(machines, layout.nodes)
     for role in (Role.STORAGE, Role.KEEPER, Role.INGEST, Role.GATEWAY):
         placer.add_next(role, machine.name)
@@ -69,6 +68,7 @@ def with_replacement(layout: Layout, machine: Machine) -> Layout:
         for node in layout.nodes
     ]
     machines = [machine if other.name == machine.name else other for other in layout.machines]
+    check_apart(machines)
     return replace(layout, version=layout.version + 1, machines=machines, nodes=nodes)
 
 

@@ -1,0 +1,48 @@
+"""Options that the administrator's commands share."""
+
+import re
+from pathlib import Path
+from typing import Any, Final
+
+import click
+
+from skywatch.cluster.config import Machine, load_config
+from skywatch.cluster.ports import BLOCK
+
+DEFAULT_PORT: Final = 7400
+FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+FOLDER = click.Path(file_okay=False, path_type=Path)
+
+folder_option = click.option(
+    "--dir", "folder", type=FOLDER, required=True, help="The cluster's folder."
+)
+config_option = click.option(
+    "--dir",
+    "config",
+    type=FOLDER,
+    required=True,
+    callback=lambda _context, _option, folder: load_config(folder),
+    help="The cluster's folder.",
+)
+model_option = click.option(
+    "--model",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="A model saved by `score`, for a new cluster to start from.",
+)
+restart_option = click.option(
+    "--restart/--no-restart", default=True, help="Whether to restart a node that dies."
+)
+
+
+class MachineType(click.ParamType):
+    name = "NAME=HOST[:PORT]"
+    _FORM = re.compile(r"([a-z0-9][a-z0-9-]*)=(?:\[([0-9a-f:]+)\]|([a-z0-9_.-]+))(?::(\d+))?")
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        match = self._FORM.fullmatch(value.lower())
+        if not match:
+            self.fail(f"{value!r} is not {self.name}, such as m1=10.0.0.1", param, ctx)
+        port = int(match[4] or DEFAULT_PORT)
+        if not 0 < port <= 65_536 - BLOCK:
+            self.fail(f"{BLOCK} ports from {port} on do not exist", param, ctx)
+        return Machine(match[1], match[2] or match[3], port)

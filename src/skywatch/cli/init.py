@@ -1,0 +1,46 @@
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from skywatch.cli._cluster import FILE, FOLDER, MachineType, model_option
+from skywatch.cluster import edits, folders, plan
+from skywatch.cluster.config import Machine
+from skywatch.cluster.inputs import receivers_in
+from skywatch.cluster.registry import Registry
+from skywatch.delivery.operators import read_operators
+from skywatch.model.model import Model
+
+
+@click.command()
+@click.argument(
+    "machines", nargs=-1, required=True, type=MachineType(), metavar="NAME=HOST[:PORT]..."
+)
+@click.option("--out", type=FOLDER, required=True, help="Gets one folder for each machine.")
+@click.option("--receivers", "receivers_file", type=FILE, required=True, help="CSV.")
+@click.option("--operators", "operators_file", type=FILE, required=True, help="GeoJSON.")
+@model_option
+@click.option("--shards", type=click.IntRange(1), help="By default, sized from the receivers.")
+def command(
+    machines: list[Machine],
+    out: Path,
+    receivers_file: Path,
+    operators_file: Path,
+    model: Path | None,
+    shards: int | None,
+) -> None:
+    """Write the configuration and credentials of a cluster of three or more machines.
+
+    HOST is the name or address by which the others reach a machine. It uses up to 100 ports from
+    PORT on (7400 by default).
+    """
+    receivers, operators = receivers_in(receivers_file), read_operators(operators_file)
+    if model:
+        Model.load(model)
+    plan.check_apart(machines)
+    layout = plan.plan(machines, len(receivers), shards)
+    seed = replace(edits.from_files(Registry(), receivers, operators), layout=layout)
+    for config in folders.spread_folders(out, layout, seed):
+        if model:
+            folders.copy_model(model, config.folder)
+        click.echo(folders.next_step(config))

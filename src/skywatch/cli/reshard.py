@@ -1,0 +1,21 @@
+import click
+
+from skywatch.cli._cluster import config_option
+from skywatch.cluster import edits, plan
+from skywatch.cluster.access import commit
+from skywatch.cluster.config import Config
+
+
+@click.command()
+@click.argument("shards", type=click.IntRange(1))
+@config_option
+def command(shards: int, config: Config) -> None:
+    """Change the number of scorer shards, and spread them over all the machines.
+
+    Every aircraft keeps its order and its incident.
+    """
+    commit(
+        config,
+        lambda registry: edits.rearrange(registry, lambda old: plan.with_shards(old, shards)),
+    )
+    click.echo("The nodes are restarting in turn. `skywatch status` is ready once they are done.")

@@ -1,0 +1,48 @@
+import functools
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from skywatch.base.errors import InputError
+from skywatch.cli._cluster import FOLDER, config_option, restart_option
+from skywatch.cluster.config import Config
+from skywatch.cluster.folders import first_registry
+from skywatch.cluster.host import claim, run_host
+from skywatch.cluster.log_format import configure_logging
+
+
+@click.command()
+@config_option
+@click.option("--listen", help="The address to bind, if not the one that others connect to.")
+@click.option("--data", type=FOLDER, help="Where to keep the data, if not in the folder.")
+@click.option(
+    "--proxy-protocol/--no-proxy-protocol",
+    default=None,
+    help="Feeders come through a load balancer that sends PROXY headers.",
+)
+@restart_option
+def command(
+    config: Config,
+    listen: str | None,
+    data: Path | None,
+    proxy_protocol: bool | None,
+    restart: bool,
+) -> None:
+    """Run one machine of a cluster, from the folder that `init` wrote for it.
+
+    The folder remembers --listen, --data and --proxy-protocol.
+    """
+    if config.machine is None:
+        raise InputError(f"{config.folder} holds a whole cluster: start it with `skywatch up`")
+    configure_logging(machine=config.machine)
+    with claim(config.folder):
+        chosen = replace(
+            config,
+            listen=listen or config.listen,
+            data=data.resolve() if data else config.data,
+            proxy_protocol=config.proxy_protocol if proxy_protocol is None else proxy_protocol,
+        )
+        if chosen != config:
+            chosen.save()
+        run_host(chosen, functools.partial(first_registry, chosen), restart=restart)

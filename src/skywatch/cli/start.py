@@ -1,0 +1,36 @@
+import click
+
+from skywatch.base.errors import InputError
+from skywatch.cli._cluster import config_option
+from skywatch.cluster.config import Config, NodeSpec, Role
+from skywatch.cluster.control import ask
+
+_TIMEOUT_S = 30.0
+
+
+@click.command()
+@click.argument("name")
+@config_option
+@click.option(
+    "--trust-disk",
+    is_flag=True,
+    help="Vouch that a storage node's data is not an old copy, so that it need not wait for both "
+    "of its peers. If it is an old copy, saved data can be lost.",
+)
+def command(name: str, config: Config, trust_disk: bool) -> None:
+    """Start a stopped node again, with whatever its data folder now holds."""
+    node = config.layout.node(name)
+    if node not in config.local_nodes:
+        raise InputError(f"{name} runs on {node.machine}: start it there")
+    if trust_disk:
+        _trust(config, node)
+    click.echo(ask(config, "POST", f"/start/{name}", _TIMEOUT_S))
+
+
+def _trust(config: Config, node: NodeSpec) -> None:
+    from skywatch.log.gate import trust  # slow to import, and rarely needed
+
+    data_dir = config.data_dir(node)
+    if node.role is not Role.STORAGE or data_dir is None:
+        raise InputError("--trust-disk is for storage nodes")
+    trust(data_dir)

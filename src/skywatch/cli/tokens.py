@@ -1,0 +1,34 @@
+from datetime import UTC, datetime
+
+import click
+
+from skywatch.cli._cluster import config_option
+from skywatch.cluster import edits
+from skywatch.cluster.access import commit, current_registry
+from skywatch.cluster.config import Config
+from skywatch.cluster.display import print_table
+
+
+@click.group()
+def command() -> None:
+    """List or revoke the tokens that `skywatch token` made."""
+
+
+@command.command("list")
+@config_option
+def list_(config: Config) -> None:
+    """Show the tokens in force."""
+    rows = (
+        (token.id, token.operator, f"{datetime.fromtimestamp(token.created, UTC):%F %R} UTC")
+        for token in current_registry(config).tokens.values()
+        if not token.revoked
+    )
+    print_table(("id", "operator", "made"), rows)
+
+
+@command.command()
+@click.argument("token")
+@config_option
+def revoke(token: str, config: Config) -> None:
+    """Revoke a token, given whole or by its id."""
+    commit(config, lambda registry: edits.revoke_token(registry, token))

@@ -1,0 +1,42 @@
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from skywatch.cli._cluster import FILE, folder_option, model_option, restart_option
+from skywatch.cluster import edits, folders
+from skywatch.cluster.host import claim, run_host
+from skywatch.cluster.inputs import receivers_in
+from skywatch.cluster.log_format import configure_logging
+from skywatch.cluster.registry import Change, Registry
+from skywatch.delivery.operators import read_operators
+from skywatch.model.model import Model
+
+
+@click.command()
+@folder_option
+@click.option("--receivers", "receivers_file", type=FILE, required=True, help="CSV.")
+@click.option("--operators", "operators_file", type=FILE, required=True, help="GeoJSON.")
+@model_option
+@restart_option
+def command(
+    folder: Path, receivers_file: Path, operators_file: Path, model: Path | None, restart: bool
+) -> None:
+    """Run a whole cluster on this machine, until Ctrl-C.
+
+    Starting again on the same folder carries on with its data, and applies what has changed in the
+    two files.
+    """
+    configure_logging()
+    receivers, operators = receivers_in(receivers_file), read_operators(operators_file)
+    with claim(folder):
+        if model:
+            Model.load(model)
+            folders.copy_model(model, folder)
+        config = folders.local_folder(folder, len(receivers))
+
+        def proposal(registry: Registry) -> Change:
+            change = edits.from_files(registry, receivers, operators)
+            return change if registry.layout else replace(change, layout=config.layout)
+
+        run_host(config, proposal, restart=restart)

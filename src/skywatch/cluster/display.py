@@ -1,0 +1,53 @@
+"""Tables for an administrator at a terminal."""
+
+from collections.abc import Iterable, Sequence
+
+from rich.console import Console
+from rich.filesize import decimal
+from rich.table import Table
+
+from skywatch.cluster.health import ClusterStatus, MachineStatus, NodeStatus
+
+_console = Console(markup=False, highlight=False, emoji=False)
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    table = Table(*headers, box=None, pad_edge=False)
+    for column in table.columns:
+        column.overflow = "fold"
+    for row in rows:
+        table.add_row(*("" if cell is None else str(cell) for cell in row))
+    _console.print(table)
+
+
+def print_status(status: ClusterStatus) -> None:
+    if status.nodes:
+        print_table(("machine", "node", "pid", "state", ""), map(_node_row, status.nodes))
+        _console.print()
+        print_table(("", "free disk", "full in", "clock skew"), map(_machine_row, status.machines))
+        _console.print(f"\nfeed  {'  '.join(status.feed)}\napi   {'  '.join(status.api)}\n")
+    for alarm in status.alarms:
+        _console.print(f"Alarm: {alarm}", style="yellow")
+    if status.ready:
+        _console.print("Ready: the cluster could take a failure at full speed.", style="green")
+    else:
+        _console.print("Not ready:", *status.problems, sep="\n  ", style="red")
+
+
+def _node_row(node: NodeStatus) -> Sequence[object]:
+    facts = dict(node.facts)
+    duty = facts.pop("duty", "up" if node.pid else "unknown")
+    details = (f"{k} {v:,.6g}" if isinstance(v, float) else f"{k} {v}" for k, v in facts.items())
+    return node.machine, node.name, node.pid, "; ".join(node.problems) or duty, ", ".join(details)
+
+
+def _machine_row(machine: MachineStatus) -> Sequence[object]:
+    free, days, skew_s = machine.disk_free_bytes, machine.days_until_full, machine.clock_skew_s
+    if free is None:
+        return machine.name, "unknown"
+    return (
+        machine.name,
+        decimal(free),
+        "not filling" if days is None else f"{days:,.1f} days",
+        None if skew_s is None else f"{skew_s:+.3f} s",
+    )
