@@ -34,7 +34,7 @@ restart_option = click.option(
 )
 
 
-class MachineType(click.ParamType):
+class MachineType(click.ParamType[Machine]):
     name = "NAME=HOST[:PORT]"
     _FORM = re.compile(r"([a-z0-9][a-z0-9-]*)=(?:\[([0-9a-f:]+)\]|([a-z0-9_.-]+))(?::(\d+))?")
 

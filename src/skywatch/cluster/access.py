@@ -11,7 +11,7 @@ from skywatch.cluster import logs
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.registry import FORMAT, Change, Registry
 from skywatch.log import Conflict, Entry, Ledger, Store
-from skywatch.log.access import Access, Server, Tls
+from skywatch.log.access import Access, Server
 
 COMMAND_WAIT_S: Final = 30.0
 """Longer than the storage nodes need to elect new leaders."""
@@ -23,7 +23,7 @@ def access_of(config: Config) -> Access:
         Server(n.machine, layout.machine(n.machine).host, n.ports["client"], n.ports["route"])
         for n in layout.with_role(Role.STORAGE)
     )
-    return Access(servers, config.password, config.tls and Tls(*config.tls))
+    return Access(servers, config.password, config.tls, config.listen)
 
 
 class StoredRegistry(Registry):

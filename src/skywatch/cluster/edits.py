@@ -4,7 +4,7 @@ import base64
 import hashlib
 import secrets
 import urllib.parse
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -124,7 +124,7 @@ def _require(kind: str, wanted: Iterable[str], known: Collection[str]) -> None:
 
 def _differences(
     registry: Registry, prefix: str, items: Sequence[_Item]
-) -> tuple[list[_Item], list[str], Mapping[str, bytes | None]]:
+) -> tuple[list[_Item], list[str], dict[str, bytes | None]]:
     """The items that are new or changed, the ids that are gone, and the digests to record."""
     digests = {
         prefix + item.id: hashlib.sha256(msgspec.msgpack.encode(item)).digest()[:8]

@@ -56,7 +56,7 @@ def node_status(config: Config, spec: NodeSpec, pid: int | None, health: NodeHea
         role=spec.role,
         machine=spec.machine,
         pid=pid,
-        data_dir=data_dir and str(data_dir),
+        data_dir=str(data_dir) if data_dir else None,
         **msgspec.structs.asdict(health),
     )
 

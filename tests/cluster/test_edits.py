@@ -1,0 +1,98 @@
+import pytest
+
+from skywatch.base.errors import InputError
+from skywatch.base.packing import pack, unpack
+from skywatch.cluster import edits
+from skywatch.cluster.registry import FORMAT, Change, Operator, Receiver, Registry, uuid_digest
+
+REGION = {"type": "Polygon", "coordinates": [[[0, 0], [1, 0], [1, 1], [0, 0]]]}
+NORTH, SOUTH = Operator("north", REGION), Operator("south", REGION)
+
+
+def receiver(name, lat=50.0, uuid=None):
+    return Receiver(name, lat, 8.0, 100.0, uuid_digest(uuid or f"uuid-{name}"))
+
+
+def commit(registry, edit, *arguments):
+    stored = pack(FORMAT, edit(registry, *arguments))
+    registry.apply(unpack(FORMAT, stored, Change))
+    return stored
+
+
+FILES = [receiver("a"), receiver("b")], [NORTH, SOUTH]
+
+
+@pytest.fixture
+def registry():
+    registry = Registry()
+    commit(registry, edits.from_files, *FILES)
+    return registry
+
+
+def test_the_same_files_change_nothing(registry):
+    assert edits.from_files(registry, *FILES) == Change()
+
+
+def test_a_restart_undoes_no_command(registry):
+    commit(registry, edits.revoke_receivers, ["a"])
+    commit(registry, edits.revoke_operators, ["south"])
+    commit(registry, edits.put_receivers, [receiver("c")])
+    commit(registry, edits.from_files, *FILES)
+    assert [registry.row_of(f"uuid-{name}") for name in "abc"] == [None, 1, 2]
+    assert list(registry.operators) == ["north"]
+
+
+def test_what_leaves_a_file_is_revoked_and_may_come_back(registry):
+    commit(registry, edits.from_files, [receiver("b")], [NORTH])
+    assert (registry.row_of("uuid-a"), list(registry.operators)) == (None, ["north"])
+    commit(registry, edits.from_files, *FILES)
+    assert (registry.row_of("UUID-A"), len(registry.operators)) == (0, 2)
+
+
+def test_a_receiver_that_moves_gets_a_new_row(registry):
+    commit(registry, edits.put_receivers, [receiver("a", lat=51.0)])
+    assert registry.row_of("uuid-a") == 2
+    assert [(row.id, row.lat) for row in registry.receivers] == [("a", 50), ("b", 50), ("a", 51)]
+
+
+def test_two_receivers_may_swap_uuids_but_not_share_one(registry):
+    swapped = [receiver("a", uuid="uuid-b"), receiver("b", uuid="uuid-a")]
+    commit(registry, edits.put_receivers, swapped)
+    assert (registry.row_of("uuid-a"), registry.row_of("uuid-b")) == (1, 0)
+    with pytest.raises(InputError, match="receivers b and c have one UUID"):
+        edits.put_receivers(registry, [receiver("c", uuid="uuid-a")])
+
+
+def test_a_token_is_stored_hashed_and_can_be_revoked(registry):
+    token = edits.new_token()
+    assert token.encode() not in commit(registry, edits.add_token, "north", token, 0.0)
+    assert registry.operator_of(token) == NORTH
+    assert registry.operator_of(token + "x") is None
+    (stored,) = registry.tokens.values()
+    commit(registry, edits.revoke_token, stored.id)
+    assert registry.operator_of(token) is None
+
+
+def test_tokens_and_webhooks_do_not_return_with_an_operators_id(registry):
+    commit(registry, edits.add_token, "north", "secret", 0.0)
+    commit(registry, edits.put_webhook, "north", edits.new_webhook("https://example.org/hook"))
+    commit(registry, edits.revoke_operators, ["north"])
+    commit(registry, edits.put_operators, [NORTH])
+    assert registry.operator_of("secret") is None
+    assert registry.operators["north"].webhooks == ()
+
+
+def test_a_new_limit_keeps_the_webhooks(registry):
+    webhook = edits.new_webhook("https://example.org/hook")
+    commit(registry, edits.put_webhook, "north", webhook)
+    commit(registry, edits.from_files, FILES[0], [Operator("north", REGION, 5.0), SOUTH])
+    assert registry.operators["north"] == Operator("north", REGION, 5.0, (webhook,))
+
+
+def test_unknown_names_are_reported(registry):
+    with pytest.raises(InputError, match="no operator with the id 'east'"):
+        edits.add_token(registry, "east", "secret", 0.0)
+    with pytest.raises(InputError, match="no receiver with the id 'z'"):
+        edits.revoke_receivers(registry, ["z"])
+    with pytest.raises(InputError, match="not an http or https address"):
+        edits.new_webhook("example.org/hook")

@@ -1,0 +1,83 @@
+from collections import Counter
+
+import pytest
+
+from skywatch.base.errors import InputError
+from skywatch.cluster.config import Machine, Role
+from skywatch.cluster.plan import plan, with_machine, with_replacement, with_shards
+
+
+def machines(count):
+    return [Machine(f"m{index}", f"10.0.0.{index}", 7400) for index in range(count)]
+
+
+def loopback():
+    return [Machine(name, "127.0.0.1", 12000) for name in "abc"]
+
+
+def addresses(layout):
+    return [layout.address(node, port) for node in layout.nodes for port in node.ports]
+
+
+SIZES = [(loopback(), 1), (loopback(), 4000), (loopback(), 50_000), (machines(12), 50_000)]
+
+
+@pytest.mark.parametrize(("hosts", "receivers"), SIZES)
+def test_every_job_survives_the_loss_of_any_machine(hosts, receivers):
+    layout = plan(hosts, receivers)
+    for dead in hosts:
+        left = [node for node in layout.nodes if node.machine != dead.name]
+        assert {node.role for node in left} == set(Role)
+        assert {n.index for n in left if n.role is Role.SCORER} == set(range(layout.shards))
+
+
+@pytest.mark.parametrize(("hosts", "receivers"), SIZES)
+def test_names_and_addresses_are_unique(hosts, receivers):
+    layout = plan(hosts, receivers)
+    assert len({node.name for node in layout.nodes}) == len(layout.nodes)
+    assert len(set(addresses(layout))) == len(addresses(layout))
+
+
+def test_a_dead_machines_shards_go_to_different_machines():
+    layout = plan(machines(12), 50_000)
+    pairs = [tuple(n.machine for n in layout.group(Role.SCORER, s)) for s in range(layout.shards)]
+    assert set(Counter(active for active, _ in pairs).values()) == {2}
+    assert len(set(pairs)) == len(pairs)
+
+
+def test_adding_a_machine_moves_nothing_until_the_reshard():
+    before = plan(machines(3), 4000)
+    grown = with_machine(before, machines(4)[3])
+    assert grown.nodes[: len(before.nodes)] == before.nodes
+    after = with_shards(grown, 4)
+    assert (after.version, after.generation, after.shards) == (3, 1, 4)
+    assert len({after.group(Role.SCORER, shard)[0].machine for shard in range(4)}) == 4
+
+
+def test_new_scorers_avoid_the_ports_of_those_they_replace():
+    before = plan(loopback(), 4000)
+    after = with_shards(before, 5)
+    assert not {*before.addresses(Role.SCORER, "health")} & {
+        *after.addresses(Role.SCORER, "health")
+    }
+
+
+def test_a_replacement_takes_the_same_nodes_to_its_own_address():
+    before = plan(machines(3), 10)
+    after = with_replacement(before, Machine("m1", "10.9.9.9", 9000))
+    assert [node.name for node in after.nodes] == [node.name for node in before.nodes]
+    assert after.addresses(Role.STORAGE, "client") == [
+        "10.0.0.0:7401",
+        "10.9.9.9:9001",
+        "10.0.0.2:7401",
+    ]
+
+
+def test_impossible_layouts_are_refused():
+    with pytest.raises(InputError, match="at least 3"):
+        plan(machines(2), 10)
+    layout = plan(machines(3), 10)
+    with pytest.raises(InputError, match="two machines are named m1"):
+        with_machine(layout, Machine("m1", "elsewhere", 7400))
+    with pytest.raises(InputError, match="100 apart"):
+        with_machine(layout, Machine("m9", "10.0.0.1", 7450))
