@@ -1,0 +1,158 @@
+"""The ingest role: reads feeders, and commits an entry to its reception log every tick.
+
+It takes feeders only while it can record. Otherwise it keeps what it has read, and closes its
+port and its connections, so that feeders try another node.
+"""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Callable
+from typing import Final
+
+from prometheus_client import Gauge
+
+from skywatch.cluster.logs import reception_log
+from skywatch.cluster.node import Node
+from skywatch.ingest.cutter import Cutter, tick_before
+from skywatch.ingest.door import MOST_HANDSHAKES, Door
+from skywatch.ingest.entry import Header, decode_header, first_id_of
+from skywatch.ingest.recorder import Cut, Recorder
+from skywatch.ingest.slices import publish_slices
+from skywatch.ingest.sweep import SWEEP_S, Feeders
+from skywatch.intake.frames import frame_bytes
+from skywatch.intake.records import TICK_S
+from skywatch.log import Writer
+
+FAREWELL_S: Final = 1.0
+"""How long feeders that were sent away have to finish sending and hang up."""
+LAST_COMMIT_S: Final = 5.0
+
+_SWEEP_LEAD_S = 0.015  # a sweep starts this long before a tick, so that it ends within it
+
+FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
+
+
+def warm() -> None:
+    cutter = Cutter(0.0)
+    cutter.add([], 1.0, behind=False)
+    if batch := cutter.cut(2.0):
+        frame_bytes(batch.receptions["head"], batch.receptions["body"])
+
+
+async def run(node: Node) -> None:
+    warm()
+    log = await node.store.log(reception_log(node.spec.index))
+    writer = await log.take_over()
+    if writer.last:
+        last = decode_header((await log.get(writer.last)).data)
+    else:
+        last = Header(0.0, 0.0, first_id_of(node.spec.index), 0)
+    await _Ingest(node, writer, last).run()
+
+
+class _Ingest:
+    def __init__(self, node: Node, writer: Writer, last: Header) -> None:
+        self._node = node
+        self._writer = writer
+        self._feeders = Feeders()
+        self._cutter = Cutter(last.through)
+        self._recorder = Recorder(self._commit, last, node.layout.shards)
+        self._door = Door(
+            node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
+        )
+        self._open = False
+        node.registry.on_change(lambda _change: self._feeders.close(self._is_revoked))
+        FEEDERS.set_function(lambda: len(self._feeders))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            work = [group.create_task(self._read()), group.create_task(self._recorder.run())]
+            self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
+            try:
+                while True:
+                    await self._take_feeders()
+            except asyncio.CancelledError:
+                if not any(task.done() for task in work):
+                    await self._drain()
+                raise
+
+    def _problem(self) -> str | None:
+        if (ahead_s := self._cutter.through - self._node.now()) > 1.0:
+            return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
+        return self._recorder.problem()
+
+    async def _take_feeders(self) -> None:
+        """From when the node can record until it cannot."""
+        await _until(lambda: not self._problem() and self._recorded_within(1.0))
+        address = self._node.config.listen, self._node.spec.ports["feed"]
+        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+        listener = socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
+        serving = asyncio.create_task(self._door.serve(listener))
+        self._open = True
+        self._node.log.info("taking feeders")
+        try:
+            await _until(lambda: self._problem() or serving.done())
+        finally:
+            self._open = False
+            serving.cancel()
+        self._node.log.error("refusing feeders", reason=self._problem())
+        await self._send_feeders_away()
+
+    async def _send_feeders_away(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FAREWELL_S):
+                await asyncio.sleep(SWEEP_S)  # for handshakes under way
+                self._feeders.send_away()
+                await _until(lambda: not self._feeders)
+        self._sweep()
+        self._feeders.close()
+
+    async def _drain(self) -> None:
+        await self._send_feeders_away()
+        end = tick_before(self._node.now()) + 1.5 * TICK_S
+        try:
+            async with asyncio.timeout(LAST_COMMIT_S):
+                await _until(lambda: self._recorder.recorded.through >= end)
+        except TimeoutError:
+            self._node.log.error("stopping with receptions that could not be recorded")
+
+    def _recorded_within(self, seconds: float) -> bool:
+        return self._recorder.recorded.through >= self._node.now() - seconds
+
+    def _admit(self, connection: socket.socket, receiver: int, received: bytes) -> None:
+        self._cutter.intake.reconnected(receiver)
+        self._feeders.add(connection, receiver, received)
+        if not self._open and self._problem():
+            self._sweep()
+            self._feeders.close(lambda each: each == receiver)
+
+    def _is_revoked(self, receiver: int) -> bool:
+        return self._node.registry.receivers[receiver].uuid_digest is None
+
+    async def _read(self) -> None:
+        now = self._node.now
+        while True:
+            await asyncio.sleep(SWEEP_S - (now() + _SWEEP_LEAD_S) % SWEEP_S)
+            self._sweep()
+            if (wait_s := TICK_S - now() % TICK_S) < SWEEP_S / 2:
+                await asyncio.sleep(wait_s + 0.001)
+            else:
+                await asyncio.sleep(0.002)  # timers fire up to 1 ms early
+            if (batch := self._cutter.cut(now())) is not None:
+                self._recorder.add(Cut(self._cutter.through, batch))
+                self._node.facts["feeders"] = len(self._feeders)
+
+    def _sweep(self) -> None:
+        chunks = self._feeders.sweep()
+        self._cutter.add(chunks, self._node.now(), self._feeders.behind)
+
+    async def _commit(self, payload: bytes) -> None:
+        number = await self._writer.append(payload)
+        node = self._node
+        await publish_slices(node.store.bus, node.spec.index, node.layout.shards, number, payload)
+
+
+async def _until(condition: Callable[[], object]) -> None:
+    while not condition():
+        await asyncio.sleep(SWEEP_S)

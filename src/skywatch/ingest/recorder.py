@@ -1,0 +1,76 @@
+"""Commits each tick's batch to the reception log, and holds those that are waiting."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import Final, NamedTuple
+
+from prometheus_client import Counter
+
+from skywatch.ingest.entry import Header, encode_entry, join, numbered
+from skywatch.intake.records import Batch
+
+STALLED_TICKS: Final = 20
+"""One commit this slow means no majority. Ticks, not seconds: a frozen node cuts none."""
+MOST_WAITING: Final = 2_000_000
+"""Receptions (80 MB). Beyond this, the log is too slow for the load."""
+
+_ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
+
+RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
+
+
+class Cut(NamedTuple):
+    through: float
+    batch: Batch
+    relayed: bytes = b""
+
+
+class Recorder:
+    def __init__(self, append: Callable[[bytes], Awaitable[None]], last: Header, shards: int):
+        self.recorded = last
+        self._append = append
+        self._shards = shards
+        self._cuts: deque[Cut] = deque()
+        self._waiting = 0  # receptions cut and not yet committed
+        self._ticks_waited = 0
+        self._changed = asyncio.Event()
+
+    def add(self, cut: Cut) -> None:
+        if self._cuts and not any(map(len, self._cuts[-1].batch)):
+            self._cuts.pop()  # it was only a watermark, and this is a later one
+        self._cuts.append(cut)
+        self._waiting += len(cut.batch.receptions)
+        self._ticks_waited += 1
+        self._changed.set()
+
+    def problem(self) -> str | None:
+        if self._ticks_waited > STALLED_TICKS:
+            return "cannot record: no majority of storage nodes takes its writes"
+        if self._waiting > MOST_WAITING:
+            return "cannot record as fast as feeders send"
+        return None
+
+    async def run(self) -> None:
+        while True:
+            while not self._cuts:
+                self._changed.clear()
+                await self._changed.wait()
+            header, payload = self._next_entry()
+            await self._append(payload)
+            self.recorded = header
+            self._waiting -= header.count
+            self._ticks_waited = 0
+            RECORDED.inc(header.count)
+
+    def _next_entry(self) -> tuple[Header, bytes]:
+        cuts = [self._cuts.popleft()]
+        count = len(cuts[0].batch.receptions)
+        while self._cuts and count < _ENTRY_RECEPTIONS:
+            cuts.append(self._cuts.popleft())
+            count += len(cuts[-1].batch.receptions)
+        first_id = self.recorded.first_id + self.recorded.count
+        header = Header(self.recorded.through, cuts[-1].through, first_id, count, cuts[-1].relayed)
+        receptions = numbered(join([cut.batch.receptions for cut in cuts]), first_id)
+        beats = join([cut.batch.beats for cut in cuts])
+        return header, encode_entry(header, Batch(receptions, beats), self._shards)

@@ -1,0 +1,134 @@
+"""Reads all feeders' sockets in one sweep, and parses what they sent in one call.
+
+An event loop would wake for every flush of every feeder. Between sweeps, the kernel's socket
+buffers hold the bytes instead, and TCP slows any feeder that sends more than a sweep takes.
+"""
+
+import contextlib
+import select
+import socket
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, kernel
+from skywatch.intake.beast import SHORTEST_FRAME_BYTES, parse_into
+from skywatch.intake.records import FRAME
+
+SWEEP_S: Final = 0.05
+MOST_READ_BYTES: Final = 16 * 1024
+"""From one connection in one sweep: 320 KiB a second, five times what a radio can decode."""
+CONNECTIONS_PER_RECEIVER: Final = 4
+"""A further one closes the oldest, which is usually a dead connection that nobody closed."""
+
+_LEAST_READ_BYTES = 4 * 1024
+_SWEEP_BYTES = 4 * 1024 * 1024  # shared out when many connections have data
+
+
+@dataclass(slots=True)
+class Stream:
+    """One connection's Beast bytes."""
+
+    receiver: int
+    tail: bytes = b""  # read but not yet parsed
+
+
+Chunk = tuple[Stream, bytes]
+
+
+class Feeders:
+    """The connections that have named themselves."""
+
+    def __init__(self) -> None:
+        self.behind = False  # the last sweep left some bytes unread
+        self._poller = select.epoll()
+        self._open: dict[int, tuple[socket.socket, Stream]] = {}
+        self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
+        self._early: list[Chunk] = []
+
+    def __len__(self) -> int:
+        return len(self._open)
+
+    def receivers(self) -> list[int]:
+        return [receiver for receiver, files in self._by_receiver.items() if files]
+
+    def add(self, connection: socket.socket, receiver: int, received: bytes) -> None:
+        """Take over a non-blocking socket, and the bytes that came along with its UUID."""
+        files = self._by_receiver[receiver]
+        if len(files) == CONNECTIONS_PER_RECEIVER:
+            self._close(files[0])
+        stream = Stream(receiver)
+        files.append(connection.fileno())
+        self._open[connection.fileno()] = connection, stream
+        self._poller.register(connection, select.EPOLLIN)
+        self._early.append((stream, received))
+
+    def sweep(self) -> list[Chunk]:
+        """What has arrived since the last sweep, as at most one chunk for each stream."""
+        chunks, self._early = self._early, []
+        ready = self._poller.poll(0, len(self._open) + 1)
+        if chunks:
+            fresh = {id(stream) for stream, _ in chunks}
+            ready = [event for event in ready if id(self._open[event[0]][1]) not in fresh]
+        size = min(max(_SWEEP_BYTES // (len(ready) + 1), _LEAST_READ_BYTES), MOST_READ_BYTES)
+        self.behind = bool(chunks)
+        for file, _ in ready:
+            connection, stream = self._open[file]
+            try:
+                data = connection.recv(size)
+            except BlockingIOError:
+                continue
+            except OSError:
+                data = b""
+            if not data:
+                self._close(file)
+                continue
+            chunks.append((stream, data))
+            if len(data) == size:
+                self.behind = True
+        return chunks
+
+    def send_away(self) -> None:
+        """Tell every feeder that we are closing, and go on reading what each has already sent."""
+        for connection, _ in self._open.values():
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_WR)
+
+    def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
+        for file, (_, stream) in list(self._open.items()):
+            if which(stream.receiver):
+                self._close(file)
+
+    def _close(self, file: int) -> None:
+        connection, stream = self._open.pop(file)
+        self._by_receiver[stream.receiver].remove(file)
+        self._poller.unregister(file)
+        connection.close()
+
+
+def parse_chunks(chunks: list[Chunk], server_time: float) -> Array:
+    """The FRAMEs in the chunks. Each stream keeps its unfinished frame for next time."""
+    pieces = [stream.tail + data for stream, data in chunks]
+    sizes = np.fromiter(map(len, pieces), np.int64, len(pieces))
+    receivers = np.array([stream.receiver for stream, _ in chunks], np.int32)
+    data = np.frombuffer(bytearray().join(pieces), np.uint8)
+    frames = np.zeros(len(data) // SHORTEST_FRAME_BYTES + 1, FRAME)
+    count = _parse_pieces(data, sizes, receivers, server_time, frames)
+    for (stream, _), piece, used in zip(chunks, pieces, sizes.tolist(), strict=True):
+        stream.tail = piece[used:]
+    return frames[:count]
+
+
+@kernel
+def _parse_pieces(data: Array, sizes: Array, receivers: Array, time: float, frames: Array) -> int:
+    """Replaces each piece's size with the number of its bytes that were used."""
+    start = count = 0
+    for piece, size in enumerate(sizes):
+        found, sizes[piece] = parse_into(data[start : start + size], frames[count:])
+        for frame in frames[count : count + found]:
+            frame.receiver, frame.server_time = receivers[piece], time
+        start, count = start + size, count + found
+    return count
