@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -31,8 +31,22 @@ class _Cursor(msgspec.Struct, kw_only=True):
 
 
 class Client:
-    def __init__(self, urls: Sequence[str], token: str, *, ca: Path | None = None) -> None:
-        """`ca` is a PEM file of authorities to trust in place of the system's."""
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        *,
+        ca: Path | None = None,
+        on_trouble: Callable[[str | None], None] = lambda _trouble: None,
+    ) -> None:
+        """`ca` is a PEM file of authorities to trust in place of the system's.
+
+        `on_trouble` is told why when a stream stops being live, and None when it becomes live.
+        """
+        if not urls:
+            raise ValueError("a client needs at least one gateway")
+        self._on_trouble = on_trouble
+        self._live: bool | None = None
         self._urls = [url.rstrip("/") for url in urls]
         self._headers = {"Authorization": f"Bearer {token}"}
         self._tls = ssl.create_default_context(cafile=ca) if ca else True
@@ -87,35 +101,44 @@ class Client:
                     try:
                         async with http.get(url + path, headers=headers) as response:
                             await _check(response)
-                            async for event in _until_stalled(response, cursor):
+                            async for event in self._until_stalled(response, cursor):
                                 yield event
                         reason = f"{url}: the stream ended or stalled"
                     except (aiohttp.ClientError, TimeoutError) as error:
                         reason = _reason(url, error)
+                    self._note(reason)
                     yield Event("disconnected", cursor.last, msgspec.json.encode(reason))
                 await asyncio.sleep(RETRY_S)
+
+    async def _until_stalled(
+        self, response: aiohttp.ClientResponse, cursor: _Cursor
+    ) -> AsyncGenerator[Event, None]:
+        stream = response.headers.get("Skywatch-Stream")
+        if cursor.stream not in (None, stream):
+            raise RefusedError(f"the cursor is for {cursor.stream}, but this token reads {stream}")
+        cursor.stream, stalls = stream, 0
+        async for event in read_events(response.content.iter_any()):
+            cursor.last = event.id or cursor.last
+            if event.kind == "comment":
+                stalled = delayed = event.raw == b"stalled"
+            else:
+                yield event
+                if event.kind != "status":
+                    continue
+                stalled, delayed = event.data["stalled"], event.data["delayed"]
+            self._note("the gateway is behind" if delayed else None)
+            stalls = stalls + 1 if stalled else 0
+            if stalls > 1:  # staying for two keeps a stall of the whole cluster from spinning us
+                return
+
+    def _note(self, trouble: str | None) -> None:
+        if self._live != (trouble is None):
+            self._live = trouble is None
+            self._on_trouble(trouble)
 
     def _session(self, timeout: aiohttp.ClientTimeout) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(ssl=self._tls)
         return aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout)
-
-
-async def _until_stalled(
-    response: aiohttp.ClientResponse, cursor: _Cursor
-) -> AsyncGenerator[Event, None]:
-    stream = response.headers.get("Skywatch-Stream")
-    if cursor.stream not in (None, stream):
-        raise RefusedError(f"the cursor belongs to {cursor.stream}, but this token reads {stream}")
-    cursor.stream, stalls = stream, 0
-    async for event in read_events(response.content.iter_any()):
-        cursor.last = event.id or cursor.last
-        if event.kind != "comment":
-            yield event
-        if event.kind in ("status", "comment"):
-            stalled = event.data["stalled"] if event.kind == "status" else event.raw == b"stalled"
-            stalls = stalls + 1 if stalled else 0
-            if stalls > 1:  # staying for two keeps a stall of the whole cluster from spinning us
-                return
 
 
 async def _check(response: aiohttp.ClientResponse) -> None:

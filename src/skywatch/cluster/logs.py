@@ -8,6 +8,9 @@ REGISTRY: Final = "registry"
 CALIBRATION: Final = "calibration"
 CELLS: Final = "cells"
 ALERTS: Final = "alerts"
+ACKS: Final = "acks"  # a ledger, as are the next two
+MARKS: Final = "marks"
+WEBHOOKS: Final = "webhooks"
 
 
 class LogSpec(NamedTuple):

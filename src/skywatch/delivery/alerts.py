@@ -1,7 +1,7 @@
 """An alert as it is saved, sent and tabulated."""
 
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 import pyarrow as pa
@@ -11,6 +11,13 @@ from skywatch.engine.outcome import IncidentChange
 
 class Alert(IncidentChange, frozen=True):
     area_event: str | None
+
+    @classmethod
+    def of(cls, change: IncidentChange, area_event: str | None) -> Self:
+        """Where it is heard is blurred, since with one witness that is a volunteer's home."""
+        lat, lon = round(change.heard_lat, 1), round(change.heard_lon, 1)
+        blurred = msgspec.structs.replace(change, heard_lat=lat, heard_lon=lon)
+        return cls(**msgspec.structs.asdict(blurred), area_event=area_event)
 
 
 class Delivery(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ Its invariants:
 from collections.abc import Iterable
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from skywatch.delivery.alerts import Alert, Delivery
 from skywatch.delivery.areas import regroup
@@ -41,7 +41,7 @@ class Dispatcher(msgspec.Struct):
             self._send(alert, self._audience(alert, audiences)) for alert in self._alerts(outcome)
         ]
         for name, audience in audiences.items():
-            incident = self.open.get(name) or self.closed.get(name)
+            incident = self.find(name)
             if incident and (joined := audience.difference(incident.operators)):
                 missed = dict.fromkeys([incident.opened, incident.latest])
                 deliveries += [self._send(alert, joined, repeat=True) for alert in missed]
@@ -51,7 +51,7 @@ class Dispatcher(msgspec.Struct):
         """Take in a delivery that this dispatcher or an earlier one made."""
         alert, name = delivery.alert, delivery.alert.incident
         self.seqs |= delivery.seqs
-        incident = self.open.get(name) or self.closed.get(name)
+        incident = self.find(name)
         if incident is None:
             incident = self.open[name] = Incident(alert, alert, [])
         if alert.state == "opened":
@@ -63,6 +63,9 @@ class Dispatcher(msgspec.Struct):
             self._forget(before=alert.issued - REMEMBER_CLOSED_S)
             self.closed[name] = self.open.pop(name)
 
+    def find(self, name: str) -> Incident | None:
+        return self.open.get(name) or self.closed.get(name)
+
     def _alerts(self, outcome: Outcome) -> Iterable[Alert]:
         """The engine's changes, then updates for other incidents whose area event they alter."""
         if not outcome.incidents:
@@ -73,7 +76,7 @@ class Dispatcher(msgspec.Struct):
             if name in self.closed or (known is None) != (change.state == "opened"):
                 continue
             event = events.pop(name, known.latest.area_event if known else None)
-            yield Alert(**asdict(change), area_event=event)
+            yield Alert.of(change, event)
         for name, event in events.items():
             if name in self.open:
                 latest = self.open[name].latest
@@ -87,7 +90,7 @@ class Dispatcher(msgspec.Struct):
         latest = {name: incident.latest for name, incident in self.open.items()}
         for name, change in moved.items():
             event = latest[name].area_event if name in latest else None
-            latest[name] = Alert(**asdict(change), area_event=event)
+            latest[name] = Alert.of(change, event)
         return regroup(latest, moved)
 
     def _audience(self, alert: Alert, audiences: dict[str, set[str]]) -> Iterable[str]:

@@ -1,0 +1,30 @@
+import asyncio
+
+import click
+
+from skywatch.cli._operator import with_client
+from skywatch.client import Client
+from skywatch.client.asterix import data_blocks
+
+
+@click.command()
+@click.argument("host")
+@click.argument("port", type=click.IntRange(1, 65535))
+@click.option("--sac", type=click.IntRange(0, 255), required=True, help="System area code.")
+@click.option(
+    "--sic", type=click.IntRange(0, 255), required=True, help="System identification code."
+)
+@with_client
+async def command(client: Client, host: str, port: int, sac: int, sic: int) -> None:
+    """Send an operator's verdicts to HOST PORT over UDP, as ASTERIX CAT021 edition 2.7.
+
+    The reports are advisory: Skywatch is not certified surveillance.
+    """
+    loop = asyncio.get_running_loop()
+    sender, _ = await loop.create_datagram_endpoint(
+        asyncio.DatagramProtocol, remote_addr=(host, port)
+    )
+    async for event in client.verdicts():
+        if event.kind == "verdicts":
+            for block in data_blocks(event.data, sac, sic):
+                sender.sendto(block)

@@ -1,0 +1,1 @@
+"""The operator API. A gateway holds nothing that the logs do not."""

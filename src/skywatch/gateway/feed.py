@@ -1,0 +1,126 @@
+"""The last seconds of every shard's log, read once for all of a gateway's clients."""
+
+import asyncio
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import NamedTuple
+
+import msgspec
+
+from skywatch.cluster.logs import shard_log
+from skywatch.delivery.shards import Position, read_generation
+from skywatch.gateway.encoding import Audience, encode_verdicts
+from skywatch.log import Store
+from skywatch.scoring.tick import Tick
+
+KEEP_TICKS = 150
+KEEP_BYTES = 64 << 20
+"""Of decoded ticks, over all shards. A client that is further behind reads the logs itself."""
+STALL_S = 2.0
+
+
+class Share(NamedTuple):
+    """One operator's part of one tick."""
+
+    number: int
+    through: float  # no reception up to this time is still to reach the shard
+    verdicts: bytes  # JSON objects with commas between them
+    lost: bytes  # a JSON array, or empty
+
+
+class Page:
+    """A tick, encoded only if someone asks, and then for everyone who is about to."""
+
+    def __init__(self, number: int, tick: Tick) -> None:
+        self.number, self.tick = number, tick
+        self.through = tick.progress.complete_through
+        self.size = tick.outcome.verdicts.nbytes + tick.outcome.receptions.nbytes
+        self._verdicts: dict[Audience, bytes] = {}
+
+    def share(self, audience: Audience, others: Iterable[Audience] = ()) -> Share:
+        outcome, routes = self.tick.outcome, self.tick.routes
+        if audience not in self._verdicts:
+            new = {audience, *others}.difference(self._verdicts)
+            rows = {each: routes.verdicts.of(each.operator) for each in new}
+            self._verdicts |= encode_verdicts(outcome, rows)
+        lost = b""
+        if audience.operator in routes.lost.operators:
+            aircraft = outcome.lost["aircraft"][routes.lost.of(audience.operator)].tolist()
+            lost = msgspec.json.encode([f"{address:06x}" for address in aircraft])
+        return Share(self.number, self.through, self._verdicts[audience], lost)
+
+
+class Ring:
+    """Consecutive pages of one shard, ending with entry `last`."""
+
+    def __init__(self, last: int, keep_bytes: int) -> None:
+        self.pages: deque[Page] = deque()
+        self.last = last
+        self._room = keep_bytes
+
+    def add(self, page: Page) -> None:
+        self.pages.append(page)
+        self.last = page.number
+        self._room -= page.size
+        while len(self.pages) > KEEP_TICKS or (self._room < 0 and len(self.pages) > 1):
+            self._room += self.pages.popleft().size
+
+    def covers(self, after: int) -> bool:
+        return after >= self.last - len(self.pages)
+
+    def after(self, number: int) -> list[Page]:
+        return list(islice(reversed(self.pages), max(self.last - number, 0)))[::-1]
+
+    def through(self, number: int) -> float:
+        """A time that the shard had surely reached by that entry; 0 if none is known."""
+        back = max(self.last - number, 0) + 1
+        return self.pages[-back].through if back <= len(self.pages) else 0.0
+
+
+class Feed:
+    def __init__(self, store: Store, now: Callable[[], float]) -> None:
+        self.store, self.now = store, now
+        self.audiences: Counter[Audience] = Counter()  # of the streams that are open
+        self.generation = 0
+        self.rings: list[Ring] = []
+        self._floor = Position(0, [])
+
+    async def find_end(self, shard_counts: list[int]) -> Position:
+        """Returns where `follow` should start: a little earlier, for clients that resume."""
+        for generation, shards in reversed(list(enumerate(shard_counts))):
+            ends = await asyncio.gather(*(self._end(generation, s) for s in range(shards)))
+            if any(ends):
+                break
+        self._floor = Position(generation, ends)
+        start = Position(generation, [max(end - KEEP_TICKS, 0) for end in ends])
+        self._begin(start)
+        return start
+
+    async def follow(self, start: Position) -> None:
+        while True:
+            start = await read_generation(self.store, start, self._take)
+            self._begin(start)
+            self._floor = start
+
+    def end(self) -> Position:
+        ends = zip(self.rings, self._floor.numbers, strict=True)
+        return Position(self.generation, [max(ring.last, floor) for ring, floor in ends])
+
+    def stalled(self) -> bool:
+        """Whether some shard has stopped, or this gateway no longer hears from it in time."""
+        now = self.now()
+        return any(
+            not ring.pages or abs(now - ring.pages[-1].tick.progress.issued) > STALL_S
+            for ring in self.rings
+        )
+
+    async def _end(self, generation: int, shard: int) -> int:
+        return await (await self.store.log(shard_log(generation, shard))).last_hint()
+
+    def _begin(self, start: Position) -> None:
+        self.generation = start.generation
+        self.rings = [Ring(number, KEEP_BYTES // len(start.numbers)) for number in start.numbers]
+
+    async def _take(self, shard: int, number: int, tick: Tick) -> None:
+        self.rings[shard].add(Page(number, tick))

@@ -1,0 +1,152 @@
+"""`/v1/incidents`: those that stand, those that are past, and what people made of them."""
+
+import asyncio
+import math
+import sys
+from contextlib import aclosing
+from typing import Annotated, Any
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import asdict
+
+from skywatch.delivery.alerts import Alert
+from skywatch.gateway import geojson
+from skywatch.gateway.gateway import (
+    GATEWAY,
+    Gateway,
+    json_response,
+    patience,
+    read_body,
+    read_query,
+)
+from skywatch.gateway.marks import Mark, Remark
+
+MAX_ALERTS = 20_000
+"""One request reads no more than this many."""
+REPLAY_S = 120.0
+
+_INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
+_Time = Annotated[float, msgspec.Meta(ge=0)]
+
+routes = web.RouteTableDef()
+
+
+class _Window(msgspec.Struct, forbid_unknown_fields=True):
+    since: _Time | None = None
+    until: _Time = math.inf
+
+
+class _Replay(msgspec.Struct):
+    verdict_id: str
+
+
+@routes.get(r"/v1/incidents{geojson:(\.geojson)?}")
+async def incidents(request: web.Request) -> web.Response:
+    gateway = request.app[GATEWAY]
+    operator, window = (await gateway.operator(request)).id, read_query(request, _Window)
+    head: dict[str, Any] = {"time": gateway.node.now(), "delayed": gateway.alerts_stalled()}
+    if window == _Window():
+        state = gateway.alerts.state
+        known = [*state.closed.values(), *state.open.values()]
+        latest = [incident.latest for incident in known if operator in incident.operators]
+    else:
+        async with patience():
+            latest, head["next"] = await _history(gateway, operator, window)
+    summaries = [_summary(gateway, operator, alert) for alert in latest]
+    if request.match_info["geojson"]:
+        return geojson.response(head, summaries)
+    return json_response(head | {"incidents": summaries})
+
+
+@routes.get(_INCIDENT)
+async def incident(request: web.Request) -> web.Response:
+    gateway, operator, alerts = await _find(request)
+    return json_response(_summary(gateway, operator, alerts[-1]) | {"alerts": alerts})
+
+
+@routes.put(_INCIDENT + "/mark")
+async def mark(request: web.Request) -> web.Response:
+    gateway, operator, alerts = await _find(request)
+    remark, name = await read_body(request, Remark), alerts[0].incident
+    async with patience():
+        await gateway.marks.put(
+            Mark(**asdict(remark), operator=operator, incident=name, time=gateway.node.now())
+        )
+    return json_response(_summary(gateway, operator, alerts[-1]))
+
+
+@routes.post(_INCIDENT + "/replay")
+async def replay(request: web.Request) -> web.Response:
+    """In a process of its own, one at a time, so that it cannot hold up the streams."""
+    gateway, _, alerts = await _find(request)
+    verdict_id = (await read_body(request, _Replay)).verdict_id
+    if verdict_id not in {alert.verdict_id for alert in alerts}:
+        raise web.HTTPNotFound(text="none of this incident's alerts names that verdict")
+    folder = str(gateway.node.config.folder)
+    async with patience(REPLAY_S), gateway.replaying:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "skywatch", "replay", "--dir", folder, verdict_id),
+            stdout=asyncio.subprocess.PIPE,
+        )
+        try:
+            output, _ = await process.communicate()
+        finally:
+            if process.returncode is None:
+                process.kill()
+    if not output:
+        raise web.HTTPServiceUnavailable(
+            text="the replay could not run; the gateway's log says why"
+        )
+    return json_response({"identical": process.returncode == 0, "verdict": msgspec.Raw(output)})
+
+
+def _summary(gateway: Gateway, operator: str, latest: Alert) -> dict[str, Any]:
+    mark = gateway.marks.get(operator, latest.incident)
+    remark = asdict(Remark(mark.mark, mark.note) if mark else Remark(None))
+    return asdict(latest) | remark | {"began": _began(latest.incident)}
+
+
+def _began(incident: str) -> int:
+    return int(incident.partition("-")[2])
+
+
+async def _history(
+    gateway: Gateway, operator: str, window: _Window
+) -> tuple[list[Alert], float | None]:
+    """Each incident's last alert in the window and, if there is more, the time to go on from."""
+    latest: dict[str, Alert] = {}
+    count = 0
+    async with aclosing(gateway.alerts.between(operator, window.since or 0, window.until)) as found:
+        async for delivery in found:
+            latest[delivery.alert.incident] = delivery.alert
+            if (count := count + 1) >= MAX_ALERTS and not delivery.repeat:
+                return [*latest.values()], delivery.alert.issued
+    return [*latest.values()], None
+
+
+async def _find(request: web.Request) -> tuple[Gateway, str, list[Alert]]:
+    """The alerts that the asking operator was sent of an incident. Others' incidents are 404."""
+    gateway = request.app[GATEWAY]
+    operator, name = (await gateway.operator(request)).id, request.match_info["incident"]
+    async with patience():
+        if not (alerts := await _alerts_of(gateway, operator, name)):
+            await gateway.alerts.catch_up()
+            alerts = await _alerts_of(gateway, operator, name)
+    if not alerts:
+        raise web.HTTPNotFound(text="this operator was sent no such incident")
+    return gateway, operator, alerts
+
+
+async def _alerts_of(gateway: Gateway, operator: str, name: str) -> list[Alert]:
+    alerts, count = [], 0
+    async with aclosing(gateway.alerts.between(operator, _began(name) - 1, math.inf)) as found:
+        async for delivery in found:
+            if delivery.alert.incident == name:
+                alerts.append(delivery.alert)
+            if (count := count + 1) >= MAX_ALERTS or (alerts and alerts[-1].state == "closed"):
+                break
+    known = gateway.alerts.state.find(name)
+    if known and operator in known.operators:
+        return [*dict.fromkeys([known.opened, *alerts, known.latest])]
+    return alerts

@@ -1,0 +1,46 @@
+"""The gateway node."""
+
+import asyncio
+
+from aiohttp import web
+
+from skywatch.cluster.logs import ACKS, ALERTS, MARKS
+from skywatch.cluster.node import Node
+from skywatch.delivery.cursors import Cursors
+from skywatch.delivery.saved import SavedAlerts
+from skywatch.gateway.app import make_app
+from skywatch.gateway.feed import Feed
+from skywatch.gateway.gateway import Gateway
+from skywatch.gateway.marks import Marks
+
+
+async def run(node: Node) -> None:
+    async with asyncio.TaskGroup() as group:
+        gateway = await open_gateway(node, group)
+        runner = web.AppRunner(
+            make_app(gateway), access_log=None, handler_cancellation=True, shutdown_timeout=0.1
+        )
+        await runner.setup()
+        try:
+            tls = node.config.public_tls
+            port, context = node.spec.ports["api"], tls.server_context() if tls else None
+            await web.TCPSite(runner, node.config.listen, port, ssl_context=context).start()
+            node.ready(
+                lambda: "a shard's verdicts are not arriving" if gateway.feed.stalled() else None,
+                lambda: "alerts are not arriving" if gateway.alerts_stalled() else None,
+            )
+            await asyncio.Future()
+        finally:
+            await runner.cleanup()
+
+
+async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
+    """Find where the logs end, and follow them in `group`. Until then nothing can be answered."""
+    store = node.store
+    feed = Feed(store, node.now)
+    start = await feed.find_end((node.registry.layout or node.layout).shard_counts)
+    alerts = await SavedAlerts.load(await store.log(ALERTS))
+    marks = Marks(await store.ledger(MARKS))
+    for following in (feed.follow(start), alerts.follow(), marks.follow()):
+        group.create_task(following)
+    return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks)

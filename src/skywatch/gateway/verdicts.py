@@ -1,0 +1,151 @@
+"""One client's verdict stream. It pulls from the feed, so a slow client queues nothing."""
+
+import asyncio
+import math
+from collections.abc import Iterator
+from contextlib import aclosing
+
+import msgspec
+
+from skywatch.cluster.logs import shard_log
+from skywatch.gateway.encoding import Audience
+from skywatch.gateway.events import HEARTBEAT_S, Place, event
+from skywatch.gateway.feed import Feed, Page, Ring, Share
+from skywatch.scoring.tick import decode_tick
+
+DELAYED_S = 2.25
+"""Of the 5 s, a message's first copy may spend 2 on its way and the engine half of one waiting."""
+POLL_S = 0.1
+_BUSY_POLL_S = 0.002
+_EVENT_BYTES = 128 << 10
+"""An event ends, and so does a shard's turn, with the tick that takes it past this."""
+_READ_AHEAD_TICKS = 8
+
+
+def is_delayed(feed: Feed, lag_s: float) -> bool:
+    return abs(lag_s) > DELAYED_S or feed.stalled()
+
+
+class _Backlog:
+    """Reads one shard's log for one client, until the feed's ring or a seal is reached."""
+
+    def __init__(self, stream: "VerdictStream", shard: int) -> None:
+        self.shares: asyncio.Queue[Share] = asyncio.Queue(_READ_AHEAD_TICKS)
+        self.task = asyncio.create_task(self._read(stream, shard))
+
+    async def _read(self, stream: "VerdictStream", shard: int) -> int:
+        """Returns the next generation's number of shards after a seal, else 0."""
+        position = stream.place.position
+        log = await stream.feed.store.log(shard_log(position.generation, shard))
+        async with aclosing(log.follow(position.numbers[shard] + 1)) as entries:
+            while True:
+                entry = await anext(entries)
+                tick = decode_tick(entry.data)
+                if tick.progress.successors:
+                    return tick.progress.successors
+                await self.shares.put(Page(entry.number, tick).share(stream.audience))
+                if stream.ring(shard, entry.number):
+                    return 0
+                await asyncio.sleep(0)  # live clients get a turn between any two ticks
+
+
+class VerdictStream:
+    def __init__(self, feed: Feed, audience: Audience, place: Place) -> None:
+        self.feed, self.audience, self.place = feed, audience, place
+        self.pause_s = POLL_S  # until the next poll
+        self._backlogs: dict[int, _Backlog] = {}
+        self._sealed: dict[int, int] = {}
+        self._through = [
+            ring.through(number) if (ring := self.ring(shard, number)) else 0.0
+            for shard, number in enumerate(place.position.numbers)
+        ]
+        self._opened = feed.now()
+        self._status_due, self._delayed = -math.inf, False
+        feed.audiences[audience] += 1
+
+    def close(self) -> None:
+        self.feed.audiences[self.audience] -= 1
+        self.feed.audiences = +self.feed.audiences
+        for backlog in self._backlogs.values():
+            backlog.task.cancel()
+
+    def ring(self, shard: int, after: int) -> Ring | None:
+        """The feed's ring, if it has or will have everything after that entry."""
+        if self.place.position.generation != self.feed.generation:
+            return None
+        return self.feed.rings[shard] if self.feed.rings[shard].covers(after) else None
+
+    def poll(self) -> bytes:
+        """Whole events: all that is new, up to a limit, then a status if one is due.
+
+        Raises `Trimmed` if the log no longer holds what comes next.
+        """
+        self.pause_s = POLL_S
+        events = b"".join(self._events()) + self._status()
+        if len(self._sealed) == len(self._through):
+            self.place.position = self.place.position.successor(self._sealed[0])
+            self._through = [min(self._through)] * self._sealed[0]
+            self._sealed.clear()
+        return events
+
+    def _events(self) -> Iterator[bytes]:
+        place, parts = self.place, list[bytes]()
+        for shard in range(len(self._through)):
+            room = _EVENT_BYTES
+            for share in self._shares(shard):
+                if share.verdicts and shard not in place.verdicts_sent:
+                    parts.append(share.verdicts)
+                if share.lost:
+                    place.verdicts_sent.add(shard)
+                    yield self._flush(parts)
+                place.verdicts_sent.discard(shard)
+                place.position.numbers[shard], self._through[shard] = share.number, share.through
+                if share.lost:
+                    yield event(b"lost", place.id(), share.lost)
+                if (room := room - len(share.verdicts)) < 0:
+                    self.pause_s = _BUSY_POLL_S
+                    break
+            if sum(map(len, parts)) > _EVENT_BYTES:
+                yield self._flush(parts)
+        yield self._flush(parts)
+
+    def _flush(self, parts: list[bytes]) -> bytes:
+        if not parts:
+            return b""
+        data = b"[%b]" % b",".join(parts)
+        parts.clear()
+        return event(b"verdicts", self.place.id(), data)
+
+    def _shares(self, shard: int) -> Iterator[Share]:
+        if backlog := self._backlogs.get(shard):
+            while not backlog.shares.empty():
+                self.pause_s = _BUSY_POLL_S
+                yield backlog.shares.get_nowait()
+            if not backlog.task.done():
+                return
+            if successors := self._backlogs.pop(shard).task.result():
+                self._sealed[shard] = successors
+        if shard in self._sealed:
+            return
+        number = self.place.position.numbers[shard]
+        if ring := self.ring(shard, number):
+            for page in ring.after(number):
+                yield page.share(self.audience, self.feed.audiences)
+        else:
+            self._backlogs[shard] = _Backlog(self, shard)
+
+    def _status(self) -> bytes:
+        """Counts from what this client has been sent, which may be less than the gateway has."""
+        now, through = self.feed.now(), min(self._through)
+        lag_s = now - (through or self._opened)
+        delayed = not through or is_delayed(self.feed, lag_s)
+        if now < self._status_due and delayed == self._delayed:
+            return b""
+        self._status_due, self._delayed = now + HEARTBEAT_S - POLL_S, delayed
+        status = {
+            "delayed": delayed,
+            "lag_s": round(max(lag_s, 0.0), 3),
+            "stalled": self.feed.stalled(),
+            "time": round(now, 3),
+        }
+        return event(b"status", self.place.id(), msgspec.json.encode(status))
