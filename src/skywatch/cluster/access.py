@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from typing import Final, Self
 
 from skywatch.base.errors import SkywatchError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import logs
 from skywatch.cluster.config import Config, Role
-from skywatch.cluster.registry import FORMAT, Change, Registry
+from skywatch.cluster.registry import FORMAT, Change, Proposal, Registry
 from skywatch.log import Conflict, Entry, Ledger, Store
 from skywatch.log.access import Access, Server
 
@@ -59,7 +59,7 @@ class StoredRegistry(Registry):
             await self.read_through(await self._ledger.last())
             self._completed = self._begun
 
-    async def edit(self, propose: Callable[[Registry], Change]) -> Change:
+    async def edit(self, propose: Proposal) -> Change:
         """Commit a change, working it out afresh if another was committed first."""
         while True:
             await self.refresh()
@@ -107,7 +107,7 @@ def current_registry(config: Config) -> Registry:
     return commit(config, lambda _registry: Change())
 
 
-def commit(config: Config, propose: Callable[[Registry], Change]) -> Registry:
+def commit(config: Config, propose: Proposal) -> Registry:
     """Make one change from a command, and return the registry that results."""
 
     async def run() -> Registry:

@@ -13,27 +13,22 @@ from typing import Any, Final
 import structlog
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster import logs
-from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.disk import DiskWatch
 from skywatch.cluster.endpoint import endpoint
-from skywatch.cluster.health import MachineStatus
+from skywatch.cluster.layouts import follow_layouts
 from skywatch.cluster.peers import Peers
 from skywatch.cluster.ports import is_free
-from skywatch.cluster.registry import Change, Registry
+from skywatch.cluster.registry import Proposal
 from skywatch.cluster.supervisor import Supervisor
 from skywatch.cluster.survey import Survey, alarms_of
 from skywatch.cluster.timekeeper import Timekeeper
-from skywatch.log import Store
 
 HANDOVER_S: Final = 15.0
 """How long the last supervisor of the folder, and its nodes, may take to let go."""
-SETTLE_S: Final = 60.0
 WATCH_EVERY_S: Final = 10.0
 
-Proposal = Callable[[Registry], Change]
 _log = structlog.get_logger()
 
 
@@ -90,49 +85,24 @@ def run_until_signalled(work: Coroutine[Any, Any, None]) -> None:
 
 
 async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
-    supervisor = Supervisor(config, restart=restart)
-    data = config.folder / config.data
+    _log.info("starting", folder=str(config.folder))
+    supervisor, data = Supervisor(config, restart=restart), config.folder / config.data
     data.mkdir(mode=0o700, parents=True, exist_ok=True)
-    async with (
-        Peers.open(config) as peers,
-        Store.connect(access_of(config), config.machine) as store,
-    ):
+    async with Peers.open(config) as peers:
         timekeeper = Timekeeper(lambda: supervisor.config, peers)
-        survey = Survey(supervisor, peers, store, timekeeper, DiskWatch(data))
+        survey = Survey(supervisor, peers, timekeeper, DiskWatch(data))
         try:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:
-                await _start(survey, proposal, tasks)
+                supervisor.start_role(Role.STORAGE)
+                compiled = tasks.create_task(supervisor.compile())
+                tasks.create_task(_watch(survey))
+                await timekeeper.set()
+                tasks.create_task(timekeeper.steer())
+                tasks.create_task(_announce(survey))
+                await follow_layouts(survey, proposal, compiled)
         finally:
             _log.info("stopping")
             await supervisor.stop()
-
-
-async def _start(survey: Survey, proposal: Proposal, tasks: asyncio.TaskGroup) -> None:
-    _log.info("starting", folder=str(survey.supervisor.config.folder))
-    survey.supervisor.start_role(Role.STORAGE)
-    tasks.create_task(_watch(survey))
-    compiling = tasks.create_task(survey.supervisor.compile())
-    await survey.timekeeper.set()
-    tasks.create_task(survey.timekeeper.steer())
-    registry = await StoredRegistry.open(survey.store)
-    await registry.edit(proposal)
-    tasks.create_task(registry.follow())
-    if registry.layout:
-        survey.supervisor.adopt(registry.layout)
-    await _create_logs(survey)
-    await compiling
-    for role in Role:
-        survey.supervisor.start_role(role)
-    survey.supervisor.layout_version = survey.supervisor.config.layout.version
-    survey.registry = registry
-    tasks.create_task(_announce(survey))
-    await _follow_layout(survey, registry)
-
-
-async def _create_logs(survey: Survey) -> None:
-    for spec in logs.logs_of(survey.supervisor.config.layout):
-        if spec.writers:
-            await survey.store.log(spec.name)
 
 
 async def _announce(survey: Survey) -> None:
@@ -149,38 +119,3 @@ async def _watch(survey: Survey) -> None:
             await asyncio.sleep(WATCH_EVERY_S)
         for alarm in alarms_of(await survey.machine()):
             _log.warning("alarm", alarm=alarm)
-
-
-async def _follow_layout(survey: Survey, registry: Registry) -> None:
-    supervisor, changed = survey.supervisor, asyncio.Event()
-    registry.on_change(lambda _change: changed.set())
-    while True:
-        changed.clear()
-        layout = registry.layout
-        if layout is None or layout.version <= supervisor.layout_version:
-            await changed.wait()
-            continue
-        _log.info("moving to a new layout", version=layout.version)
-        supervisor.adopt(layout)
-        survey.store.update(access_of(supervisor.config))
-        await _wait_for_turn(survey)
-        await supervisor.renew(lambda name: _settle(survey, name))
-
-
-async def _wait_for_turn(survey: Survey) -> None:
-    """Machines restart their nodes in turn, so that a job never loses both of its nodes."""
-    config = survey.supervisor.config
-    for machine in config.layout.machines[: config.layout.machines.index(config.own_machine)]:
-        while True:
-            status = await survey.peers.ask_machine(machine, "/machine", MachineStatus)
-            if status is None or status.layout_version >= config.layout.version:
-                break
-            await asyncio.sleep(0.5)
-
-
-async def _settle(survey: Survey, name: str) -> None:
-    spec = survey.supervisor.config.layout.node(name)
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(SETTLE_S):
-            while (await survey.node(spec)).problems:
-                await asyncio.sleep(0.25)

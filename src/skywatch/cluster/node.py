@@ -64,4 +64,4 @@ class Node:
     def problems(self) -> list[str]:
         if self._checks is None:
             return ["starting"]
-        return [problem for check in self._checks if (problem := check())]
+        return [problem for check in (*self._checks, self.store.problem) if (problem := check())]

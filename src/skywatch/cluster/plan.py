@@ -2,7 +2,6 @@
 
 import math
 import secrets
-from collections import Counter
 from collections.abc import Sequence
 from typing import Final
 
@@ -109,7 +108,7 @@ class _Placer:
         self.nodes = list(nodes)
         self._machines = {machine.name: machine for machine in machines}
         self._reserved = reserved  # nodes on their way out, which still hold their ports
-        self._active: Counter[tuple[Role, str]] = Counter()
+        self._pairs: list[tuple[Role, str, str]] = []  # the active machine, then the standby
 
     def add_next(self, role: Role, machine: str) -> None:
         index = sum(node.role is role for node in self.nodes)
@@ -118,10 +117,14 @@ class _Placer:
     def add_pair(self, role: Role, index: int) -> None:
         """Spread the active nodes evenly, and each machine's standbys over the others."""
         names = list(self._machines)
-        first = min(names, key=lambda name: (self._active[role, name], self._load(role, name)))
-        self._active[role, first] += 1
+        firsts = [first for (kind, first, _) in self._pairs if kind is role]
+        first = min(names, key=lambda name: (firsts.count(name), self._load(role, name)))
         at = names.index(first)
-        second = min(names[at + 1 :] + names[:at], key=lambda name: self._load(role, name))
+        second = min(
+            names[at + 1 :] + names[:at],
+            key=lambda name: (self._pairs.count((role, first, name)), self._load(role, name)),
+        )
+        self._pairs.append((role, first, second))
         stem = f"{role}-{index}" if role is Role.SCORER else f"{role}-"
         self._add(stem + "a", role, index, first)
         self._add(stem + "b", role, index, second)

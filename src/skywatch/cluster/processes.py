@@ -81,16 +81,16 @@ async def _keep_output(output: asyncio.StreamReader, path: Path) -> None:
 
 
 class Child:
-    """One node's process, started again when it dies or, without `restart`, when asked."""
+    """One node's process, started again after it ends if `restarts` says so, or else when asked."""
 
     def __init__(
-        self, name: str, folder: Path, *, restart: bool, changed: Callable[[], None]
+        self, name: str, folder: Path, restarts: Callable[[], bool], changed: Callable[[], None]
     ) -> None:
         self.name = name
         self.pid: int | None = None
         self.starts = 0
         self._folder = folder
-        self._restart = restart
+        self._restarts = restarts
         self._changed = changed
         self._asked = asyncio.Event()
         self._task = asyncio.create_task(self._keep_running())
@@ -111,7 +111,7 @@ class Child:
             brief = loop.time() - began < LONGEST_RESTART_WAIT_S
             wait_s = min(2 * wait_s + 0.1, LONGEST_RESTART_WAIT_S) if brief else 0.0
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._asked.wait(), wait_s if self._restart else None)
+                await asyncio.wait_for(self._asked.wait(), wait_s if self._restarts() else None)
 
     async def _run_once(self) -> None:
         log_file = self._folder / "logs" / f"{self.name}.log"

@@ -139,3 +139,7 @@ class Registry:
         self.receivers[row] = receiver
         if receiver.uuid_digest is not None:
             self._rows[receiver.uuid_digest] = row
+
+
+Proposal = Callable[[Registry], Change]
+"""Works out a change from the registry as it stands."""

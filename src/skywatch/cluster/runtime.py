@@ -19,7 +19,6 @@ from skywatch.cluster.config import LOOPBACK, Config, NodeSpec, Role, load_confi
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.log_format import configure_logging
 from skywatch.cluster.node import Node
-from skywatch.cluster.registry import Change
 from skywatch.cluster.roles import module_of
 from skywatch.log import Store, storage
 
@@ -31,17 +30,11 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
     async with Store.connect(access_of(config), spec.machine) as store:
         registry = await StoredRegistry.open(store)
         await registry.read_through(1)
-        registry.on_change(lambda change: _follow_servers(store, config, change))
         node = Node(config, spec, store, registry, _log, Clock(config.folder).now)
         async with _health_server(node), asyncio.TaskGroup() as tasks:
             tasks.create_task(registry.follow())
             await role.run(node)
             raise RuntimeError("the role returned")
-
-
-def _follow_servers(store: Store, config: Config, change: Change) -> None:
-    if change.layout and change.layout.version > config.layout.version:
-        store.update(access_of(msgspec.structs.replace(config, layout=change.layout)))
 
 
 @contextlib.asynccontextmanager
@@ -74,6 +67,7 @@ async def _main(config: Config, spec: NodeSpec) -> None:
     if data_dir:
         data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     if spec.role is Role.STORAGE:
+        assert data_dir
         await storage.serve(access_of(config), spec.machine, data_dir)
     else:
         await run_node(config, spec)

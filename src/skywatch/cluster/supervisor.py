@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 from collections.abc import Awaitable, Callable
-from typing import Final
 
 import structlog
 from msgspec.structs import replace
@@ -14,7 +13,6 @@ from skywatch.cluster.control import record_pids
 from skywatch.cluster.processes import Child, run_module
 from skywatch.cluster.roles import COMPILED
 
-_BLIND_TO_LAYOUT: Final = (Role.STORAGE, Role.KEEPER, Role.INGEST)
 _log = structlog.get_logger()
 
 
@@ -42,18 +40,25 @@ class Supervisor:
 
         await asyncio.gather(*map(compile_role, COMPILED))
 
-    def adopt(self, layout: Layout) -> None:
-        """Save a newer layout, for the nodes that start from now on."""
-        if layout.version > self.config.layout.version:
-            self.config = replace(self.config, layout=layout)
-            self.config.save()
+    def start_all(self) -> None:
+        for role in Role:
+            self.start_role(role)
+        self.layout_version = self.config.layout.version
+
+    def adopt(self, layout: Layout | None) -> bool:
+        """Save the layout, for the nodes that start from now on, if it is a newer one."""
+        if layout is None or layout.version <= self.config.layout.version:
+            return False
+        self.config = replace(self.config, layout=layout)
+        self.config.save()
+        return True
 
     async def renew(self, settle: Callable[[str], Awaitable[None]]) -> None:
         """Bring the nodes onto the adopted layout one at a time, awaiting `settle` after each."""
         nodes = {node.name: node for node in self.config.local_nodes}
         for name, node in nodes.items():
             if name in self.children:
-                if node.role in _BLIND_TO_LAYOUT:
+                if node.role is Role.STORAGE:  # it learns of new peers from the peers
                     continue
                 await self.children[name].stop()
             self._start(name)
@@ -70,8 +75,18 @@ class Supervisor:
             await asyncio.gather(*(child.stop() for child in group))
 
     def _start(self, name: str) -> None:
-        folder = self.config.folder
-        self.children[name] = Child(name, folder, restart=self._restart, changed=self._record_pids)
+        self.children[name] = Child(
+            name, self.config.folder, lambda: self._restarts(name), self._record_pids
+        )
+
+    def _restarts(self, name: str) -> bool:
+        """A storage node that its keeper stopped, to mend it, did not die: it always comes back."""
+        specs = (node for node in self.config.local_nodes if node.name == name)
+        for data_dir in filter(None, map(self.config.data_dir, specs)):
+            with contextlib.suppress(OSError):
+                (data_dir / "restart-wanted").unlink()
+                return True
+        return self._restart
 
     def _record_pids(self) -> None:
         pids = {name: child.pid for name, child in self.children.items() if child.pid}

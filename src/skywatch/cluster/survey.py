@@ -28,22 +28,22 @@ from skywatch.log import Store
 class Survey:
     supervisor: Supervisor
     peers: Peers
-    store: Store
     timekeeper: Timekeeper
     disk: DiskWatch
+    store: Store | None = None  # None until connected
     registry: Registry | None = None  # None until the start-up has brought it up to date
 
     async def cluster(self) -> ClusterStatus:
         config = self.supervisor.config
         storage, machines = await asyncio.gather(
-            self.store.health(),
+            self._storage_problems(),
             asyncio.gather(self.machine(), *map(self._other, config.other_machines)),
         )
         nodes = [node for machine in machines for node in machine.nodes]
         problems = [
             *(f"{m.name}: {problem}" for m in machines for problem in m.problems),
             *(f"{node.name}: {problem}" for node in nodes for problem in node.problems),
-            *(f"storage: {problem}" for problem in storage.problems),
+            *storage,
         ]
         alarms = [alarm for machine in machines for alarm in alarms_of(machine)]
         return cluster_status(config, problems, alarms, list(machines))
@@ -77,6 +77,9 @@ class Survey:
         if health.registry_version < version:
             health.problems.append("its registry is behind")
         return health
+
+    async def _storage_problems(self) -> list[str]:
+        return (await self.store.health()).problems if self.store else ["connecting to storage"]
 
     def _own_problems(self) -> list[str]:
         if self.registry is None:
