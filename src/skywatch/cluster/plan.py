@@ -22,7 +22,7 @@ _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
     Role.INGEST: ("feed", "relay", "health"),
     Role.GATEWAY: ("api", "health"),
 }
-_PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER, Role.ARCHIVER)
+_PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
 
 
 def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
@@ -44,6 +44,7 @@ def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None)
         placer.add_pair(Role.SCORER, shard)
     for role in _PAIRED:
         placer.add_pair(role, 0)
+    placer.add_archivers()
     return Layout(secrets.token_hex(8), 1, [shards], list(machines), placer.nodes)
 
 
@@ -128,6 +129,12 @@ class _Placer:
         stem = f"{role}-{index}" if role is Role.SCORER else f"{role}-"
         self._add(stem + "a", role, index, first)
         self._add(stem + "b", role, index, second)
+
+    def add_archivers(self) -> None:
+        """Three, since a segment counts as archived only once two machines hold it."""
+        emptiest = sorted(self._machines, key=lambda name: self._load(Role.ARCHIVER, name))
+        for letter, machine in zip("abc", emptiest, strict=False):
+            self._add(f"{Role.ARCHIVER}-{letter}", Role.ARCHIVER, 0, machine)
 
     def _add(self, name: str, role: Role, index: int, machine: str) -> None:
         wanted = _PORTS.get(role, ("health",))
