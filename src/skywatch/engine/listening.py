@@ -3,6 +3,7 @@
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.intake.records import BEAT
 
 SPAN = np.dtype([("since", "f8"), ("through", "f8")], align=True)
 
@@ -19,6 +20,13 @@ class Listening:
         if missing > 0:
             self.spans = np.append(self.spans, np.zeros(missing, SPAN))
         _extend(self.spans, beats)
+
+    def merge(self, spans: Array) -> None:
+        """Take in another table."""
+        beats = np.zeros(len(spans), BEAT)
+        beats["since"], beats["through"] = spans["since"], spans["through"]
+        beats["receiver"] = np.arange(len(spans))
+        self.update(beats, len(spans))
 
 
 @kernel

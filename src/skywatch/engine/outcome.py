@@ -35,6 +35,9 @@ VERDICT = np.dtype(
         ("used", "u2"),  # how many of the outcome's `receptions` are this verdict's
         ("revision", "u1"),
         ("verdict", "u1"),
+        ("witnesses", "u1"),  # receivers that heard the track in its last few seconds
+        ("unexpected", "u1"),  # those of them that are out of reach of the claim
+        ("missing", "u1"),  # listening receivers that should have heard the claim, and did not
     ],
     align=True,
 )

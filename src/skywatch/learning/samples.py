@@ -17,14 +17,14 @@ SAMPLE = np.dtype(
         ("steady_s", "f4"),  # how long the track has run without a jump
         ("clean_s", "f4"),  # how long it has been clean; 0 if it is not
         ("resolution_km", "f4"),  # infinite unless clean
-        ("doubted", "?"),  # it began with a jump or has evidence against it, but is not suspect
+        ("doubted", "?"),  # it began with a jump, has evidence against it, or has an incident
     ],
     align=True,
 )
 
 
 class Samples(NamedTuple):
-    """Decoded messages with two or more copies, from aircraft that have no open incident."""
+    """Decoded messages with two or more copies, from aircraft with no incident or `doubted`."""
 
     messages: Array  # SAMPLE
     copies: Array  # COPY
@@ -35,3 +35,4 @@ class Lessons(NamedTuple):
 
     prompt: Samples  # sent with the first verdict, and thinned to each clock's `share`
     settled: Samples  # sent once late copies are in, with every copy: a few for each aircraft
+    tallies: Array  # TALLY: who heard a track and who did not, over a few seconds

@@ -1,0 +1,121 @@
+"""The engine. It has no sockets, disks or clocks: the cluster, `score` and `replay` all run it."""
+
+from collections.abc import Iterable
+from typing import Self
+
+import numpy as np
+
+from skywatch.base.errors import FormatError
+from skywatch.base.jit import Array
+from skywatch.engine import snapshot as snapshots
+from skywatch.engine.context import feeds_of, new_output, new_work
+from skywatch.engine.fingerprint.crowd import crowd_of
+from skywatch.engine.fingerprint.panel import new_scratch
+from skywatch.engine.grouping import group
+from skywatch.engine.listening import Listening
+from skywatch.engine.outcome import Outcome
+from skywatch.engine.roster import Roster
+from skywatch.engine.snapshot import Keep, Snapshot
+from skywatch.engine.visit import Tick, visit_due
+from skywatch.engine.wording import describe
+from skywatch.intake.records import Batch
+from skywatch.learning.samples import Lessons, Samples
+from skywatch.model.model import ENGINE_VERSION, Model
+
+
+def _everything(addresses: Array) -> Array:
+    return np.ones(len(addresses), bool)
+
+
+class Engine:
+    def __init__(self) -> None:
+        self.listening = Listening()
+        self._roster = Roster()
+        self._model: Model | None = None
+        self._scratch = new_scratch()
+        self._work = new_work(0)
+        self._out = new_output(0, 0, 0)
+
+    def tick(
+        self, batch: Batch, model: Model, now: float, issued: float
+    ) -> tuple[Outcome, Lessons]:
+        """Take in a batch and judge what is ready.
+
+        All input up to `now` has been given, but for stalled feeds. `issued` is the wall clock.
+        """
+        self._use(model)
+        self.listening.update(batch.beats, len(model.clocks))
+        roster, receptions = self._roster, batch.receptions
+        if len(receptions):
+            slots = roster.slots_for(np.ascontiguousarray(receptions["head"]))
+            roster.reserve(len(receptions), len(receptions))
+            group(roster.sky, receptions, slots, self._feeds, now)
+        self._make_room()
+        tick = Tick(
+            float(now), float(issued), model.sites.places, model.clocks, self._feeds,
+            self.listening.spans, self._crowd, self._scratch,
+        )  # fmt: skip
+        visit_due(roster.sky, tick, self._work, self._out)
+        roster.release_gone()
+        return self._collect(model, issued)
+
+    @property
+    def due(self) -> float:
+        """The next time at which a tick with no input could have something to say."""
+        return float(self._roster.sky.due.min(initial=np.inf))
+
+    @property
+    def unsettled(self) -> int:
+        """How many messages may still get a verdict or a revision."""
+        sky = self._roster.sky
+        return len(sky.messages) - int(sky.free[0]["messages"])
+
+    def snapshot(self) -> Snapshot:
+        return snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans)
+
+    @classmethod
+    def restore(cls, parts: Iterable[Snapshot], keep: Keep = _everything) -> Self:
+        """An engine for the kept aircraft of one or more shards' snapshots."""
+        engine = cls()
+        for part in parts:
+            if part.engine != ENGINE_VERSION:
+                raise FormatError(
+                    f"engine {ENGINE_VERSION} cannot run engine {part.engine}'s state"
+                )
+            snapshots.restore(engine._roster, part, keep)
+            engine.listening.merge(part.spans)
+        return engine
+
+    @classmethod
+    def from_ledger(cls, ledger: Array) -> Self:
+        """An engine with no evidence, which carries on every `seq` and incident."""
+        engine = cls()
+        engine._roster.resume(ledger)
+        return engine
+
+    def _use(self, model: Model) -> None:
+        if model is not self._model:
+            self._model, self._feeds, self._crowd = model, feeds_of(model), crowd_of(model)
+            if len(self._work.seen) < len(model.clocks):
+                self._work = new_work(len(model.clocks))
+
+    def _make_room(self) -> None:
+        sky = self._roster.sky
+        sizes = len(sky.due), len(sky.messages), len(sky.copies)
+        if sizes != (len(self._out.lost), len(self._out.prompt), len(self._out.prompt_copies)):
+            self._out = new_output(*sizes)
+        self._out.counts.view(np.int64)[:] = 0
+
+    def _collect(self, model: Model, issued: float) -> tuple[Outcome, Lessons]:
+        verdicts, receptions, lost, changes, *samples, tallies = (
+            _copied(rows[:count])
+            for rows, count in zip(self._out[:-1], self._out.counts[0].tolist(), strict=True)
+        )
+        incidents = [describe(row, issued) for row in changes]
+        outcome = Outcome(issued, model.version, verdicts, receptions, lost, incidents)
+        return outcome, Lessons(Samples(*samples[:2]), Samples(*samples[2:]), tallies)
+
+
+def _copied(rows: Array) -> Array:
+    """As bytes, since NumPy copies records a field at a time."""
+    return rows.view(np.uint8).copy().view(rows.dtype)

@@ -1,0 +1,187 @@
+"""Copies to messages, and each message's time of sending.
+
+Copies of one message have the same bytes, but a frozen or hovering aircraft sends the same bytes
+twice. Time cannot tell the two cases apart, since feeds run seconds late. So equal bytes are one
+message until a single receiver reports them twice, which proves that the aircraft is repeating.
+Only then does time decide.
+"""
+
+import math
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.engine.context import UNKNOWN_SPREAD_S
+from skywatch.engine.position import cpr
+from skywatch.engine.state import BLANK_MESSAGE, MAX_COPIES, MAX_OPEN, NONE, REMEMBERED, Sky
+from skywatch.intake.clock import clock_seconds, is_marker
+from skywatch.intake.records import BACKLOG, CLOCKED, HEARSAY
+
+UNKNOWN_AGE_S = 5.0
+"""The spread of a copy from a clockless backlog."""
+
+_SAME_S = 0.2  # half the least interval between two messages
+_ECHO_S = 0.1  # some decoders report one reception two or three times
+_REPEATING_S = 10.0
+_LONGEST_BATCH_S = 0.6
+
+
+@kernel
+def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -> None:
+    for row in range(len(receptions)):
+        reception = receptions[row]
+        if is_marker(reception.clock):
+            continue  # a relayed result, not a transmission
+        delay_s, spread_s, share = 0.0, UNKNOWN_SPREAD_S, 0.0
+        known = reception.receiver < len(feeds)
+        if known:
+            feed = feeds[reception.receiver]
+            delay_s, spread_s, share = feed.delay_s, feed.spread_s, feed.share
+        if reception.flags & (BACKLOG | CLOCKED) == BACKLOG:
+            spread_s = UNKNOWN_AGE_S
+        sent = reception.server_time - reception.lag_s - delay_s
+        aircraft = sky.aircraft[slots[row]]
+        index = _match(aircraft, sky.messages, sky.copies, reception, sent, spread_s)
+        if index == NONE:
+            if aircraft.open == MAX_OPEN or _is_late_copy(aircraft, reception, sent):
+                continue
+            index = _open(aircraft, sky.messages, sky.free[0], reception, now)
+        message = sky.messages[index]
+        _join(message, sky.copies, sky.free[0], reception, known)
+        message.share = max(message.share, share)
+        if not message.judged:
+            sky.due[slots[row]] = 0.0
+        # A long lag may be a clock that jumped back, so any prompt copy is believed first.
+        doubt_s = reception.lag_s if reception.lag_s > _LONGEST_BATCH_S else 0.0
+        rank = reception.server_time - delay_s + 2.0 * spread_s + doubt_s
+        if rank < message.rank and not message.placed:
+            message.rank, message.claim.time, message.spread_s = rank, sent, spread_s
+
+
+@inner
+def gather(message: Record, copies: Array, heard: Array, seen: Array, gatherings: Array) -> int:
+    """Put the message's witnesses in `heard`: one copy for each known receiver's own radio."""
+    gatherings[0] += 1
+    count, index = 0, message.copies
+    while index != NONE:
+        copy = copies[index]
+        if not copy.flags & HEARSAY and seen[copy.receiver] != gatherings[0]:
+            seen[copy.receiver] = gatherings[0]
+            heard[count] = copy
+            count += 1
+        index = copy.next
+    return count
+
+
+@inner
+def close(aircraft: Record, messages: Array, copies: Array, free: Record, index: int) -> None:
+    """Give back a message that is already out of its aircraft's list, but remember its bytes."""
+    message = messages[index]
+    aircraft.remembered[aircraft.settled % REMEMBERED] = _digest(message.body)
+    aircraft.settled += 1
+    aircraft.open -= 1
+    last = message.copies
+    while copies[last].next != NONE:
+        last = copies[last].next
+    copies[last].next, free.copy = free.copy, message.copies
+    message.older, free.message = free.message, index
+    free.copies += message.count
+    free.messages += 1
+
+
+@inner
+def _match(
+    aircraft: Record,
+    messages: Array,
+    copies: Array,
+    reception: Record,
+    sent: float,
+    spread_s: float,
+) -> int:
+    best, best_apart_s = NONE, math.inf
+    index = aircraft.newest
+    while index != NONE:
+        message = messages[index]
+        if message.body == np.int64(reception.body) and message.head == reception.head:
+            apart_s = abs(sent - message.claim.time)
+            if apart_s < _SAME_S and sent - aircraft.repeated > _REPEATING_S:
+                return int(index)
+            earlier_s = _since_own_copy_s(message, copies, reception)
+            if earlier_s < _ECHO_S:
+                return int(index)
+            if earlier_s < math.inf:
+                aircraft.repeated = sent
+            elif apart_s < best_apart_s:
+                best, best_apart_s = index, apart_s
+        index = message.older
+    if best != NONE and sent - aircraft.repeated < _REPEATING_S:
+        # Feeds err on the late side, so only a copy much later than every match is a new message.
+        match = messages[best]
+        allowed_s = _SAME_S + 1.5 * (spread_s + match.spread_s)
+        if best_apart_s > allowed_s and not reception.flags & HEARSAY:
+            return NONE
+    return best
+
+
+@inner
+def _since_own_copy_s(message: Record, copies: Array, reception: Record) -> float:
+    """How long ago this receiver first reported the message. Infinite if it has not."""
+    index = NONE if reception.flags & HEARSAY else message.copies
+    while index != NONE:
+        copy = copies[index]
+        if copy.receiver == reception.receiver:
+            by_clock_s = abs(clock_seconds(reception.clock, reception.flags) - copy.reading_s)
+            by_server_s = abs(reception.server_time - reception.lag_s - copy.heard)
+            return float(by_server_s if math.isnan(by_clock_s) else by_clock_s)
+        index = copy.next
+    return math.inf
+
+
+@inner
+def _is_late_copy(aircraft: Record, reception: Record, sent: float) -> bool:
+    """Whether these bytes were settled already, and the aircraft has moved on since."""
+    body = np.int64(reception.body)
+    digest, matches = _digest(body), 0
+    for place in range(REMEMBERED):
+        matches += aircraft.remembered[place] == digest
+    if not matches or sent - aircraft.repeated < _REPEATING_S:
+        return False
+    standing_still = cpr.position_bits(aircraft.last_body[cpr.is_odd(body)] ^ body) == 0
+    return bool(reception.flags & BACKLOG or not standing_still)
+
+
+@inner
+def _open(aircraft: Record, messages: Array, free: Record, reception: Record, now: float) -> int:
+    index: int = free.message
+    free.message = messages[index].older
+    free.messages -= 1
+    messages[index] = BLANK_MESSAGE[0]
+    message = messages[index]
+    message.body, message.head, message.arrived = reception.body, reception.head, now
+    message.older, aircraft.newest = aircraft.newest, index
+    aircraft.open += 1
+    return index
+
+
+@inner
+def _join(message: Record, copies: Array, free: Record, reception: Record, known: bool) -> None:
+    if message.count == MAX_COPIES:
+        return
+    index = free.copy
+    copy = copies[index]
+    free.copy = copy.next
+    free.copies -= 1
+    copy.id, copy.receiver, copy.signal = reception.id, reception.receiver, reception.signal
+    copy.flags = reception.flags if known else reception.flags | HEARSAY
+    copy.reading_s = clock_seconds(reception.clock, reception.flags)
+    copy.heard, copy.lag_s = reception.server_time - reception.lag_s, reception.lag_s
+    copy.next, message.copies = message.copies, index
+    message.count += 1
+    if not copy.flags & HEARSAY:
+        message.witness = reception.receiver if message.witness == NONE else message.witness
+        message.corroborated |= message.witness != reception.receiver
+
+
+@inner
+def _digest(body: int) -> np.uint32:
+    return np.uint32(body * 0x2545F4914F6CDD1D >> 32)

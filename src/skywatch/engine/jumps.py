@@ -1,0 +1,123 @@
+"""The fast path: the claim jumped, so did the aircraft?
+
+A jump names two places, the claim and where the old track was heading. Choosing between two named
+places takes far less evidence than finding an error of unknown size, and a bad clock cannot fake
+it, since it would have to fit the old track. So two messages convict. One never does, because
+honest transponders send the odd wild position.
+"""
+
+import math
+
+from skywatch.base.geo import Point, dot, moved, to_lat_lon
+from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.context import Reason, Work
+from skywatch.engine.fingerprint.crowd import Crowd
+from skywatch.engine.fingerprint.jump import compare
+from skywatch.engine.grouping import gather
+from skywatch.engine.position import motion
+from skywatch.engine.position.tracks import decode_on
+from skywatch.engine.state import NONE, Sky
+from skywatch.engine.timing import ranges as rg
+from skywatch.engine.timing import window
+from skywatch.engine.timing.steady import LATENCY_S, height_error_m
+
+_TESTED_S = 12.0  # after which the old track's prediction says too little
+_LEAST_JUMP_M = 650.0
+_MESSAGE_CHI2 = 6.0
+_TOTAL_CHI2 = 24.0
+_FINGERPRINT_LLR = 8.0
+
+
+@inner
+def abandoned_track(tracks: Array, message: Record) -> int:
+    """The established track that this message has just jumped from, if any."""
+    best, latest = NONE, message.claim.time - _TESTED_S
+    if message.track != NONE:
+        own = tracks[message.track]
+        if not own.jumped or own.began < latest or own.clean_since:
+            return NONE
+    for which in range(2):
+        track = tracks[which]
+        if which != message.track and track.corroborated >= 4 and track.motion.time > latest:
+            best, latest = which, track.motion.time
+    return best
+
+
+@inner
+def test(
+    sky: Sky, work: Work, clocks: Array, crowd: Crowd, old: Record, count: int
+) -> tuple[int, int]:
+    """Weigh every open message since the old track's last. Returns a `Reason`, and their count."""
+    messages = timed = compared = 0
+    total_chi2 = total_llr = 0.0
+    for place in range(count):
+        message = sky.messages[work.open[place]]
+        time = message.claim.time
+        if not message.placed or time <= old.motion.time:
+            continue
+        # An undecoded claim is tested at its nearest reading. If that is false, all of them are.
+        claim = message.claim
+        decoded = message.track != NONE
+        here = (claim.x, claim.y, claim.z) if decoded else decode_on(old, message.body)[2]
+        if not motion.miss_m(old.motion, here, time) > _LEAST_JUMP_M:
+            continue
+        messages += 1
+        witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
+        loaded = rg.load(work.ranges, work.heard, witnesses, clocks, time)
+        chi2 = _prefers_old(work.ranges, loaded, old, message, here)
+        timed += chi2 > _MESSAGE_CHI2
+        total_chi2 += max(min(chi2, _TOTAL_CHI2), -_TOTAL_CHI2)
+        if decoded and witnesses >= 2:
+            there = expected_claim(old, time, work.claims[0])
+            total_llr += compare(work.heard, witnesses, claim, there, crowd)
+            compared += 1
+    if timed >= 2 and total_chi2 > _TOTAL_CHI2:
+        return Reason.JUMP_TIMING.value, messages
+    if compared >= 3 and total_llr / compared > _FINGERPRINT_LLR and total_chi2 >= 0.0:
+        return Reason.JUMP_FINGERPRINT.value, messages
+    return Reason.NONE.value, messages
+
+
+@inner
+def expected_claim(old: Record, time: float, claim: Record) -> Record:
+    """Fill `claim` with where the old track would be."""
+    point = motion.predict(old.motion, time)
+    claim.time, claim.alt_m = time, old.alt_m
+    claim.x, claim.y, claim.z = point
+    claim.lat, claim.lon = to_lat_lon(point)
+    return claim
+
+
+@inner
+def expected(old: Record, message: Record) -> tuple[Point, float]:
+    """Where the old track puts the aircraft, and the radius of that in metres."""
+    time = message.claim.time
+    there = motion.predict(old.motion, time + LATENCY_S)
+    return there, motion.reach_m(old.motion, time, message.spread_s)
+
+
+@inner
+def _prefers_old(ranges: Array, count: int, old: Record, message: Record, here: Point) -> float:
+    """The chi-square by which the old track beats the claim, without its best witness."""
+    if count < 3:
+        return 0.0
+    time = message.claim.time
+    height_m = height_error_m(message.body)
+    speed = motion.velocity(old.motion)
+    unsure_m2 = dot(speed, speed) * message.spread_s * message.spread_s
+    prior_m2 = window.HONEST_M2 + motion.prediction_m2(old.motion, time) + unsure_m2
+    there = motion.predict(old.motion, time + LATENCY_S)
+    rg.aim(ranges, count, there, height_m)
+    count = rg.drop_outliers(ranges, count, prior_m2)
+    old_fits = count >= 3 and rg.fits(rg.total(ranges, count)[0], prior_m2)
+    sums, centre = rg.total(ranges, count)
+    for index in range(count):
+        rest = rg.add(sums, rg.share(ranges, index, centre), -1.0)
+        ranges[index].rival_chi2 = rg.solve(rest, prior_m2)[2]
+    rg.aim(ranges, count, moved(here, speed, LATENCY_S), height_m)
+    sums, centre = rg.total(ranges, count)
+    least = math.inf
+    for index in range(count):
+        rest = rg.add(sums, rg.share(ranges, index, centre), -1.0)
+        least = min(least, rg.solve(rest, window.HONEST_M2)[2] - ranges[index].rival_chi2)
+    return least if old_fits else min(least, 0.0) if rg.fits(sums, window.HONEST_M2) else 0.0

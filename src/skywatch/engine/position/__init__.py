@@ -1,0 +1,1 @@
+"""What a message claims: its decoded position, and the track that it continues."""

@@ -1,0 +1,90 @@
+"""A constant-velocity Kalman filter over one track's claims. It says what would be a jump."""
+
+import math
+
+import numpy as np
+
+from skywatch.base.geo import Point, dot, minus, moved
+from skywatch.base.jit import Record, inner
+
+MOTION = np.dtype(
+    [
+        (name, "f8")
+        for name in (
+            *("time", "x", "y", "z", "vx", "vy", "vz"),
+            *("place_m2", "cross_m2_s", "speed_m2_s2"),  # covariance, the same on every axis
+            "strain_m",  # how far recent claims have been from their predictions
+        )
+    ],
+    align=True,
+)
+
+_MANOEUVRE_M2_S3 = 8.0
+_CLAIM_NOISE_M = 30.0
+_UNKNOWN_SPEED_M_S = 150.0
+_HONEST_STEP_M = 350.0  # a navigation update or a second of latency
+_HARD_TURN_M_S2 = 2.0
+
+
+@inner
+def start(motion: Record, point: Point, time: float) -> None:
+    motion.time = time
+    motion.x, motion.y, motion.z = point
+    motion.place_m2 = _CLAIM_NOISE_M * _CLAIM_NOISE_M
+    motion.speed_m2_s2 = _UNKNOWN_SPEED_M_S * _UNKNOWN_SPEED_M_S
+
+
+@inner
+def velocity(motion: Record) -> Point:
+    return motion.vx, motion.vy, motion.vz
+
+
+@inner
+def predict(motion: Record, time: float) -> Point:
+    return moved((motion.x, motion.y, motion.z), velocity(motion), time - motion.time)
+
+
+@inner
+def prediction_m2(motion: Record, time: float) -> float:
+    dt = abs(time - motion.time)
+    growth = motion.speed_m2_s2 + _MANOEUVRE_M2_S3 * dt / 3.0
+    return float(motion.place_m2 + dt * (2.0 * motion.cross_m2_s + dt * growth))
+
+
+@inner
+def miss_m(motion: Record, point: Point, time: float) -> float:
+    """How far a claim is from the prediction, over the ground."""
+    miss = minus(point, predict(motion, time))
+    up = dot(miss, point)
+    return math.sqrt(max(dot(miss, miss) - up * up / dot(point, point), 0.0))
+
+
+@inner
+def reach_m(motion: Record, time: float, spread_s: float) -> float:
+    """The largest miss that is not a jump."""
+    dt = time - motion.time
+    sigma_m = math.sqrt(prediction_m2(motion, time) + _claim_m2(motion, spread_s))
+    return float(_HONEST_STEP_M + 4.0 * sigma_m + 0.5 * _HARD_TURN_M_S2 * dt * dt)
+
+
+@inner
+def update(motion: Record, point: Point, time: float, spread_s: float) -> None:
+    dt = max(time - motion.time, 0.0)
+    place_m2 = prediction_m2(motion, time)
+    cross = motion.cross_m2_s + dt * (motion.speed_m2_s2 + _MANOEUVRE_M2_S3 * dt / 2.0)
+    weight = 1.0 / (place_m2 + _claim_m2(motion, spread_s))
+    motion.strain_m = max(miss_m(motion, point, time), 0.8 * motion.strain_m)
+    predicted = predict(motion, time)
+    miss = minus(point, predicted)
+    motion.x, motion.y, motion.z = moved(predicted, miss, place_m2 * weight)
+    motion.vx, motion.vy, motion.vz = moved(velocity(motion), miss, cross * weight)
+    motion.speed_m2_s2 += _MANOEUVRE_M2_S3 * dt - cross * cross * weight
+    motion.cross_m2_s = cross * (1.0 - place_m2 * weight)
+    motion.place_m2 = place_m2 * (1.0 - place_m2 * weight)
+    motion.time = time
+
+
+@inner
+def _claim_m2(motion: Record, spread_s: float) -> float:
+    speed2 = dot(velocity(motion), velocity(motion)) + motion.speed_m2_s2
+    return float(_CLAIM_NOISE_M * _CLAIM_NOISE_M + speed2 * spread_s * spread_s)

@@ -1,0 +1,142 @@
+"""Puts each message on the track that it continues, or starts one.
+
+A message continues a track if, decoded near it, it lands where the track was heading. Any other
+message is a stray. Two strays of opposite parity start a track, so a pair never straddles a jump.
+"""
+
+import math
+
+from skywatch.base.geo import Point, distance_m, to_point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.position import cpr, motion
+from skywatch.engine.state import NONE
+
+GAP_S = 10.0
+"""A track unheard for this long starts again with no evidence."""
+
+_FORGOTTEN_S = 40.0
+_PAIR_S = 10.0
+_USUAL_HEIGHT_M = 6000.0
+
+
+@inner
+def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_track: Array) -> None:
+    """Decode a message and set its track. Messages must come in order."""
+    message = messages[index]
+    claim = message.claim
+    message.placed = True
+    claim.time = max(claim.time, aircraft.last_time + 0.001)
+    which, lat, lon, point = _continued(tracks, message)
+    if which == NONE:
+        lat, lon = _decode_stray(aircraft, tracks, messages, message)
+        odd = cpr.is_odd(message.body)
+        aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
+        if math.isnan(lat):
+            return
+        which = 0 if _worth(tracks[0], claim.time) <= _worth(tracks[1], claim.time) else 1
+        point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
+        _restart(aircraft, tracks, which, point, claim.time, blank_track)
+        tracks[which].alt_m = _USUAL_HEIGHT_M
+        tracks[which].jumped = _is_live(tracks[1 - which], claim.time)
+    elif claim.time - tracks[which].motion.time > GAP_S:
+        alt_m = tracks[which].alt_m
+        _restart(aircraft, tracks, which, point, claim.time, blank_track)
+        tracks[which].alt_m = alt_m
+    else:
+        motion.update(tracks[which].motion, point, claim.time, message.spread_s)
+    track = tracks[which]
+    track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
+    track.messages += 1
+    track.corroborated += message.corroborated
+    claim.lat, claim.lon, claim.alt_m = lat, lon, track.alt_m
+    claim.x, claim.y, claim.z = point
+    message.track, message.generation = which, track.generation
+
+
+@inner
+def decode_on(track: Record, body: int) -> tuple[float, float, Point]:
+    lat, lon = cpr.decode_near(body, track.lat, track.lon)
+    if math.isnan(lat):
+        return lat, lon, (math.nan, math.nan, math.nan)
+    return lat, lon, to_point(lat, lon, _height_m(body, track.alt_m))
+
+
+@inner
+def track_of(tracks: Array, message: Record) -> int:
+    """The message's track, unless that has since been replaced."""
+    if message.track != NONE and tracks[message.track].generation == message.generation:
+        return int(message.track)
+    return NONE
+
+
+@inner
+def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point]:
+    time = message.claim.time
+    best, least = (NONE, math.nan, math.nan, (0.0, 0.0, 0.0)), math.inf
+    for which in range(2):
+        track = tracks[which]
+        if _is_live(track, time):
+            lat, lon, point = decode_on(track, message.body)
+            miss_m = motion.miss_m(track.motion, point, time)
+            reach_m = motion.reach_m(track.motion, time, message.spread_s)
+            # The surer track wins, or an abandoned one's widening reach would steal messages.
+            if miss_m < reach_m and miss_m + reach_m < least:
+                best, least = (which, lat, lon, point), miss_m + reach_m
+    return best
+
+
+@inner
+def _decode_stray(
+    aircraft: Record, tracks: Array, messages: Array, message: Record
+) -> tuple[float, float]:
+    """Pair with the nearest stray in time: the last one judged, or one that is still waiting."""
+    other = 1 - cpr.is_odd(message.body)
+    partner, apart_s = aircraft.loose_body[other], message.claim.time - aircraft.loose_time[other]
+    index = aircraft.newest
+    while index != NONE:
+        waiting = messages[index]
+        away_s = abs(waiting.claim.time - message.claim.time)
+        useful = not waiting.placed and cpr.is_odd(waiting.body) == other and away_s < apart_s
+        if useful and _continued(tracks, waiting)[0] == NONE:
+            partner, apart_s = waiting.body, away_s
+        index = waiting.older
+    if apart_s > _PAIR_S:
+        return math.nan, math.nan
+    lat, lon = cpr.decode_pair(message.body, partner)
+    if math.isnan(lat):
+        return lat, lon
+    # Unrelated messages also decode as a pair, but most then lie too far apart for one aircraft.
+    partner_lat, partner_lon = cpr.decode_near(partner, lat, lon)
+    if math.isnan(partner_lat):
+        return math.nan, math.nan
+    reach_m = 300.0 + 400.0 * (apart_s + 2.0 * message.spread_s)
+    if distance_m(to_point(lat, lon, 0.0), to_point(partner_lat, partner_lon, 0.0)) > reach_m:
+        return math.nan, math.nan
+    return lat, lon
+
+
+@inner
+def _restart(
+    aircraft: Record, tracks: Array, which: int, point: Point, time: float, blank_track: Array
+) -> None:
+    tracks[which] = blank_track[0]
+    aircraft.generations += 1
+    tracks[which].generation, tracks[which].began = aircraft.generations, time
+    motion.start(tracks[which].motion, point, time)
+
+
+@inner
+def _is_live(track: Record, time: float) -> bool:
+    return bool(track.generation and time - track.motion.time < _FORGOTTEN_S)
+
+
+@inner
+def _worth(track: Record, time: float) -> float:
+    """Seconds of credit. A lone receiver's inventions cannot push out a corroborated track."""
+    return float(min(track.corroborated, 10) - min(time - track.motion.time, 1e3))
+
+
+@inner
+def _height_m(body: int, otherwise_m: float) -> float:
+    alt_m = cpr.altitude_m(body)
+    return otherwise_m if math.isnan(alt_m) else alt_m

@@ -1,0 +1,143 @@
+"""Storage for the sky: a slot for each aircraft being heard, and pools of messages and copies."""
+
+import numpy as np
+
+from skywatch.base.jit import Array, kernel
+from skywatch.engine.copies import COPY
+from skywatch.engine.incidents import LEAST_OFFSET_KM
+from skywatch.engine.ledger import LEDGER
+from skywatch.engine.state import AIRCRAFT, FREE, GONE, MESSAGE, NONE, TRACK, Sky
+
+
+class Roster:
+    def __init__(self) -> None:
+        self.sky = Sky(
+            aircraft=np.zeros(0, AIRCRAFT),
+            tracks=np.zeros((0, 2), TRACK),
+            addresses=np.zeros(0, np.int32),
+            due=np.zeros(0),
+            messages=np.zeros(0, MESSAGE),
+            copies=np.zeros(0, COPY),
+            free=np.zeros(1, FREE),
+        )
+        self._index = np.full(1, NONE, np.int32)  # open addressing, from address to slot
+        self._absent: dict[int, int] = {}  # the next seq of every aircraft that has no slot
+
+    def slots_for(self, heads: Array) -> Array:
+        """Each reception's slot. Admits new aircraft."""
+        slots = np.empty(len(heads), np.int32)
+        if _look_up(self._index, self.sky.addresses, heads, slots):
+            self.admit(np.unique(heads[slots == NONE] & 0xFFFFFF))
+            _look_up(self._index, self.sky.addresses, heads, slots)
+        return slots
+
+    def admit(self, addresses: Array) -> Array:
+        slots = np.flatnonzero(self.sky.addresses == NONE)[: len(addresses)]
+        if len(slots) < len(addresses):
+            self._add_slots(len(addresses) - len(slots) + len(self.sky.due) // 4)
+            return self.admit(addresses)
+        fresh = np.zeros(len(slots), AIRCRAFT)
+        fresh["newest"], fresh["lost"] = NONE, True
+        fresh["next_seq"] = [self._absent.pop(address, 1) for address in addresses.tolist()]
+        self.sky.aircraft[slots], self.sky.tracks[slots] = fresh, np.zeros(1, TRACK)
+        self.sky.addresses[slots], self.sky.due[slots] = addresses, 0.0
+        _fill_index(self._index, self.sky.addresses)
+        return slots
+
+    def release_gone(self) -> None:
+        sky = self.sky
+        slots = np.flatnonzero(sky.due == GONE)
+        if len(slots):
+            seqs = sky.aircraft["next_seq"][slots]
+            self._absent.update(zip(sky.addresses[slots].tolist(), seqs.tolist(), strict=True))
+            sky.addresses[slots], sky.due[slots] = NONE, np.inf
+            _fill_index(self._index, sky.addresses)
+
+    def reserve(self, messages: int, copies: int) -> None:
+        """Make sure that this many more fit in the pools."""
+        sky, free = self.sky, self.sky.free[0]
+        if free["messages"] < messages:
+            self.sky = sky._replace(
+                messages=_grown(sky.messages, "older", free, "message", messages)
+            )
+        if free["copies"] < copies:
+            self.sky = self.sky._replace(copies=_grown(sky.copies, "next", free, "copy", copies))
+
+    def ledger(self) -> Array:
+        slots = np.flatnonzero(self.sky.addresses != NONE)
+        aircraft = self.sky.aircraft
+        rows = np.zeros(len(slots) + len(self._absent), LEDGER)
+        present, absent = rows[: len(slots)], rows[len(slots) :]
+        present["aircraft"] = self.sky.addresses[slots]
+        for name in ("next_seq", "last_time", "last_issued"):
+            present[name] = aircraft[name][slots]
+        present["incident"] = aircraft["incident"]["began"][slots]
+        present["offset_km"] = aircraft["incident"]["offset_km"][slots]
+        absent["aircraft"], absent["next_seq"] = list(self._absent), list(self._absent.values())
+        return rows
+
+    def resume(self, ledger: Array) -> None:
+        """Carry on from ledger rows of aircraft that have no slot."""
+        seqs = zip(ledger["aircraft"].tolist(), ledger["next_seq"].tolist(), strict=True)
+        self._absent.update(seqs)
+        recent = ledger[ledger["last_time"] > 0]
+        slots = self.admit(recent["aircraft"])
+        aircraft = self.sky.aircraft
+        aircraft["last_time"][slots] = aircraft["last_heard"][slots] = recent["last_time"]
+        aircraft["last_issued"][slots] = recent["last_issued"]
+        aircraft["incident"]["began"][slots] = recent["incident"]
+        aircraft["incident"]["offset_km"][slots] = np.maximum(recent["offset_km"], LEAST_OFFSET_KM)
+        for name in aircraft.dtype["route"].names:
+            aircraft["route"][name][slots] = np.nan
+
+    def _add_slots(self, count: int) -> None:
+        sky = self.sky
+        self.sky = sky._replace(
+            aircraft=_extended(sky.aircraft, count),
+            tracks=_extended(sky.tracks, count),
+            addresses=np.append(sky.addresses, np.full(count, NONE, np.int32)),
+            due=np.append(sky.due, np.full(count, np.inf)),
+        )
+        self._index = np.empty(1 << (3 * len(self.sky.due)).bit_length(), np.int32)
+
+
+def _extended(rows: Array, count: int) -> Array:
+    longer = np.zeros((len(rows) + count, *rows.shape[1:]), rows.dtype)
+    longer[: len(rows)].view(np.uint8)[:] = rows.view(np.uint8)
+    return longer
+
+
+def _grown(pool: Array, link: str, free: Array, head: str, needed: int) -> Array:
+    """The pool with at least `needed` more rows, which join its free list."""
+    added = needed + len(pool) // 4
+    grown = _extended(pool, added)
+    grown[link][len(pool) :] = np.arange(len(pool) + 1, len(grown) + 1)
+    grown[link][-1], free[head] = free[head], len(pool)
+    free["messages" if head == "message" else "copies"] += added
+    return grown
+
+
+@kernel
+def _look_up(index: Array, addresses: Array, heads: Array, slots: Array) -> int:
+    unknown, mask = 0, len(index) - 1
+    for row in range(len(heads)):
+        address = heads[row] & 0xFFFFFF
+        place = address * 0x9E3779B1 >> 16 & mask
+        while index[place] != NONE and addresses[index[place]] != address:
+            place = place + 1 & mask
+        slots[row] = index[place]
+        unknown += index[place] == NONE
+    return unknown
+
+
+@kernel
+def _fill_index(index: Array, addresses: Array) -> None:
+    mask = len(index) - 1
+    for place in range(len(index)):
+        index[place] = NONE
+    for slot in range(len(addresses)):
+        if addresses[slot] != NONE:
+            place = addresses[slot] * 0x9E3779B1 >> 16 & mask
+            while index[place] != NONE:
+                place = place + 1 & mask
+            index[place] = slot

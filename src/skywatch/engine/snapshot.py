@@ -1,0 +1,98 @@
+"""The engine's whole state as plain arrays, from which any set of its aircraft can be restored."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array, kernel
+from skywatch.engine.copies import COPY
+from skywatch.engine.roster import Roster
+from skywatch.engine.state import MESSAGE, NONE, Sky
+
+Keep = Callable[[Array], Array]
+"""Takes aircraft addresses, and returns a mask of those to keep."""
+
+
+class Snapshot(NamedTuple):
+    engine: str  # the version that wrote it. Any other can use only the ledger.
+    ledger: Array  # LEDGER: the aircraft below, in order, then those that are not being heard
+    spans: Array
+    aircraft: Array
+    due: Array
+    has_track: Array  # by aircraft and 0 or 1
+    tracks: Array
+    messages: Array  # each aircraft's in turn, newest first
+    copies: Array  # each message's in turn, newest first
+
+
+def take(roster: Roster, engine: str, spans: Array) -> Snapshot:
+    sky, free = roster.sky, roster.sky.free[0]
+    slots = np.flatnonzero(sky.addresses != NONE)
+    messages = np.zeros(len(sky.messages) - free["messages"], MESSAGE)
+    copies = np.zeros(len(sky.copies) - free["copies"], COPY)
+    _flatten(sky, slots, messages, copies)
+    has_track = sky.tracks["generation"][slots] != 0
+    rows, columns = np.nonzero(has_track)
+    tracks = np.take(sky.tracks.reshape(-1), 2 * slots[rows] + columns)
+    aircraft = np.take(sky.aircraft, slots)
+    return Snapshot(
+        engine, roster.ledger(), spans.copy(), aircraft, sky.due[slots], has_track, tracks,
+        messages, copies,
+    )  # fmt: skip
+
+
+def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
+    kept = keep(snapshot.ledger["aircraft"])
+    present = len(snapshot.aircraft)
+    roster.resume(snapshot.ledger[present:][kept[present:]])
+    kept = kept[:present]
+    kept_messages = np.repeat(kept, snapshot.aircraft["open"])
+    messages = snapshot.messages[kept_messages]
+    copies = snapshot.copies[np.repeat(kept_messages, snapshot.messages["count"])]
+    slots = roster.admit(snapshot.ledger["aircraft"][:present][kept])
+    roster.reserve(len(messages), len(copies))
+    sky = roster.sky
+    sky.aircraft[slots], sky.due[slots] = snapshot.aircraft[kept], snapshot.due[kept]
+    rows, columns = np.nonzero(snapshot.has_track[kept])
+    sky.tracks[slots[rows], columns] = snapshot.tracks[kept[np.nonzero(snapshot.has_track)[0]]]
+    _link(sky, slots, messages, copies)
+
+
+@kernel
+def _flatten(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
+    message_count = copy_count = 0
+    for slot in slots:
+        message = sky.aircraft[slot].newest
+        while message != NONE:
+            copy = sky.messages[message].copies
+            while copy != NONE:
+                copies[copy_count] = sky.copies[copy]
+                copies[copy_count].next, copy = 0, sky.copies[copy].next  # links pack badly
+                copy_count += 1
+            messages[message_count] = sky.messages[message]
+            flat, message = messages[message_count], sky.messages[message].older
+            flat.older = flat.copies = 0
+            message_count += 1
+
+
+@kernel
+def _link(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
+    """The reverse of `_flatten`, from the far end, so that each row links to the one before."""
+    free, message_count, copy_count = sky.free[0], len(messages), len(copies)
+    for place in range(len(slots) - 1, -1, -1):
+        aircraft = sky.aircraft[slots[place]]
+        aircraft.newest = NONE
+        for _ in range(aircraft.open):
+            message_count -= 1
+            index, free.message = free.message, sky.messages[free.message].older
+            sky.messages[index] = messages[message_count]
+            message = sky.messages[index]
+            message.older, aircraft.newest, message.copies = aircraft.newest, index, NONE
+            for _ in range(message.count):
+                copy_count -= 1
+                index, free.copy = free.copy, sky.copies[free.copy].next
+                sky.copies[index] = copies[copy_count]
+                sky.copies[index].next, message.copies = message.copies, index
+    free.messages -= len(messages)
+    free.copies -= len(copies)

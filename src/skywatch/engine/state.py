@@ -1,0 +1,137 @@
+"""The engine's memory, as rows that compiled code updates in place.
+
+Nothing here is shared between aircraft but storage. That is what lets a replay run one aircraft
+alone, and lets shards be split and merged.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.engine.copies import CLAIM
+from skywatch.engine.fingerprint.evidence import FINGERPRINT
+from skywatch.engine.position.motion import MOTION
+from skywatch.engine.timing.window import WINDOW
+
+NONE: Final = -1
+"""The end of a list, or no track."""
+GONE: Final = -1.0
+"""The `due` of an aircraft whose slot can be freed."""
+
+MAX_OPEN: Final = 1024
+"""Unsettled messages of one aircraft: eight minutes of backlog at once. More take no `seq`."""
+MAX_COPIES: Final = 1024
+"""Copies of one message that the engine looks at."""
+REMEMBERED: Final = 64
+"""Settled messages of one aircraft whose late copies are still recognised."""
+
+ROUTE = np.dtype([(name, "f4") for name in ("lat", "lon", "true_lat", "true_lon")], align=True)
+
+MESSAGE = np.dtype(
+    [
+        ("body", "i8"),
+        ("older", "i4"),  # the aircraft's previous open message, in order of arrival
+        ("copies", "i4"),  # the newest copy
+        ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
+        ("spread_s", "f4"),  # one sigma of `claim.time`
+        ("share", "f4"),  # the most that calibration wants of any of its copies
+        ("witness", "i4"),  # the first receiver to hear it with its own radio
+        ("count", "u2"),
+        ("corroborated", "?"),  # another receiver did too
+        ("judged", "?"),
+        ("claim", CLAIM),  # all but the time is NaN until it is decoded
+        ("arrived", "f8"),
+        ("placed", "?"),
+        ("track", "i1"),
+        ("verdict", "u1"),
+        ("count_judged", "u2"),
+        ("generation", "u4"),  # of that track
+        ("head", "u4"),
+        ("seq", "u4"),
+        ("route", ROUTE),
+    ],
+    align=True,
+)
+
+TRUTH = np.dtype(
+    [(name, "f8") for name in ("time", "dx", "dy", "dz", "radius_m")], align=True
+)  # where the crowd put the aircraft, less where it claimed to be; time 0 if it has not
+
+TRACK = np.dtype(
+    [
+        ("motion", MOTION),
+        *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
+        ("generation", "u4"),  # 0 for a free track; renewed whenever evidence is discarded
+        ("messages", "u4"),
+        ("corroborated", "u4"),
+        ("jumped", "?"),
+        ("reason", "u1"),  # a `Reason`, while `convicted` stands
+        ("convicted", "f8"),  # when evidence last showed that the claim is false
+        ("clean_since", "f8"),
+        ("timing_against", "f8"),
+        ("timing_resolution_m", "f8"),
+        ("misfit_s", "f8"),  # for how long arrival times have contradicted the claim
+        ("misfit_m", "f8"),  # the least error that would explain that
+        ("truth", TRUTH),
+        ("window", WINDOW),
+        ("fingerprint", FINGERPRINT),
+    ],
+    align=True,
+)
+"""A run of claims with no jump in it. An address has two, since addresses get borrowed."""
+
+INCIDENT = np.dtype(
+    [
+        ("began", "u4"),  # 0 if none is open
+        ("offset_km", "f4"),
+        ("clean_s", "f4"),
+        ("told_radius_km", "f4"),
+        ("told", "f8"),
+        ("clean_at", "f8"),
+    ],
+    align=True,
+)
+
+AIRCRAFT = np.dtype(
+    [
+        ("newest", "i4"),  # open message
+        ("open", "i4"),
+        ("repeated", "f8"),  # when it was last seen to send the same bytes twice
+        ("last_time", "f8"),  # of the last verdict's message
+        ("last_spread_s", "f8"),
+        ("last_issued", "f8"),
+        ("last_heard", "f8"),
+        ("last_body", "i8", 2),  # by parity
+        ("loose_body", "i8", 2),  # the last message of each parity that joined no track
+        ("loose_time", "f8", 2),
+        ("next_seq", "u4"),
+        ("generations", "u4"),
+        ("settled", "u4"),
+        ("lost", "?"),
+        ("route", ROUTE),
+        ("incident", INCIDENT),
+        ("remembered", "u4", REMEMBERED),
+    ],
+    align=True,
+)
+
+FREE = np.dtype([(name, "i8") for name in ("message", "copy", "messages", "copies")], align=True)
+"""The heads of the two free lists, and their lengths."""
+
+
+class Sky(NamedTuple):
+    aircraft: Array  # AIRCRAFT, by slot
+    tracks: Array  # TRACK, by slot and 0 or 1
+    addresses: Array  # by slot; NONE for a free slot
+    due: Array  # by slot: when it next needs a visit
+    messages: Array  # MESSAGE pool
+    copies: Array  # COPY pool
+    free: Array  # one FREE
+
+
+BLANK_MESSAGE = np.zeros(1, MESSAGE)
+BLANK_MESSAGE["copies"] = BLANK_MESSAGE["witness"] = BLANK_MESSAGE["track"] = NONE
+BLANK_MESSAGE["rank"] = np.inf
+for _name in CLAIM.names or ():
+    BLANK_MESSAGE["claim"][_name] = np.nan

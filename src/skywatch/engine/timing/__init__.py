@@ -1,0 +1,1 @@
+"""Evidence from arrival times, on clocks that other aircraft vouch for."""

@@ -1,0 +1,113 @@
+"""A track's timing evidence over the last few seconds.
+
+The window keeps the fading total of its messages' sums, and what each receiver added to it. Every
+conclusion is the weakest of those reached with one receiver left out, so no single receiver can
+make a track look either right or wrong.
+"""
+
+import math
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.timing import ranges as rg
+
+_LINKS = 10
+
+WINDOW = np.dtype(
+    [
+        ("time", "f8"),
+        ("messages", "f8"),  # faded count
+        ("sums", "f8", (1 + _LINKS, 7)),  # the total, then each receiver's share
+        ("receivers", "i4", 1 + _LINKS),  # plus one, so that 0 is a free row
+    ],
+    align=True,
+)
+
+HONEST_M2 = 110.0**2
+"""How far an honest claim is from the truth: navigation error, and uncertain latency."""
+
+MEMORY_S = 3.0
+_LASTING_SHARE = 0.35  # of a range's error variance: the part that averaging cannot remove
+_LOUDEST_CHI2 = 40.0  # a message counts for at most this much for each degree of freedom
+_GROSS_CHI2 = 14.0
+_FREE_M2 = 3e4**2
+
+
+@inner
+def absorb(window: Record, ranges: Array, count: int, time: float) -> None:
+    fade = 1.0 / (1.0 + max(time - window.time, 0.0) / (2.0 * MEMORY_S))
+    fade *= fade
+    window.time, window.messages = time, window.messages * fade + 1.0
+    for row in range(1 + _LINKS):
+        for column in range(7):
+            window.sums[row, column] *= fade
+    sums, centre = rg.total(ranges, count)
+    loudness = min(1.0, _LOUDEST_CHI2 * sums[6] / (sums[5] + 1e-9))
+    _add(window, 0, sums, loudness)
+    taken = 0
+    for index in range(min(count, _LINKS)):
+        row = _row_for(window, ranges[index].receiver + 1, taken)
+        taken |= 1 << row
+        _add(window, row, rg.share(ranges, index, centre), loudness)
+
+
+@inner
+def assess(window: Record) -> tuple[float, float]:
+    """How strongly the window speaks against the claim (1 is decisive), and what it rules out."""
+    inflation = 1.0 + (window.messages - 1.0) * _LASTING_SHARE
+    whole = _row(window, 0)
+    against, resolution_m = math.inf, 0.0
+    for row in range(1, 1 + _LINKS):
+        if not window.receivers[row]:
+            continue
+        sums = rg.add(whole, _row(window, row), -1.0)
+        if sums[6] < 0.9:
+            return 0.0, math.inf
+        east, north, free_chi2 = rg.solve(sums, _FREE_M2)
+        scatter = inflation * max(1.0, free_chi2 / sums[6])
+        honest_chi2 = rg.solve(sums, HONEST_M2 / scatter)[2]
+        shifted = (honest_chi2 - free_chi2) / (25.0 * scatter)
+        against = min(against, max(shifted, honest_chi2 / (_GROSS_CHI2 * (sums[6] + 1.0))))
+        blur_m = math.sqrt(rg.blur_m2(sums) * scatter)
+        resolution_m = max(resolution_m, math.sqrt(east * east + north * north) + 2.5 * blur_m)
+    return against, resolution_m
+
+
+@inner
+def offset(window: Record) -> tuple[float, float, float]:
+    """Where the aircraft is, east and north of its claim, and the 95% radius. For small offsets."""
+    sums = _row(window, 0)
+    east, north, chi2 = rg.solve(sums, _FREE_M2)
+    scatter = (1.0 + (window.messages - 1.0) * _LASTING_SHARE) * max(1.0, chi2 / sums[6])
+    return east, north, 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
+
+
+@inner
+def _row_for(window: Record, receiver: int, taken: int) -> int:
+    """The receiver's row. A newcomer replaces whoever matters least, and is not `taken`."""
+    for row in range(1, 1 + _LINKS):
+        if window.receivers[row] == receiver:
+            return row
+    spare, least = 1, math.inf
+    for row in range(1, 1 + _LINKS):
+        matters = window.sums[row, 5] + window.sums[row, 6]
+        if matters < least and not taken >> row & 1:
+            spare, least = row, matters
+    window.receivers[spare] = receiver
+    for column in range(7):
+        window.sums[spare, column] = 0.0
+    return spare
+
+
+@inner
+def _row(window: Record, row: int) -> rg.Sums:
+    s = window.sums
+    return s[row, 0], s[row, 1], s[row, 2], s[row, 3], s[row, 4], s[row, 5], s[row, 6]
+
+
+@inner
+def _add(window: Record, row: int, sums: rg.Sums, loudness: float) -> None:
+    for column in range(6):
+        window.sums[row, column] += loudness * sums[column]
+    window.sums[row, 6] += sums[6]

@@ -1,0 +1,1 @@
+"""`skywatch score`: the whole pipeline over recordings, in one process."""
