@@ -184,6 +184,6 @@ def _list_sites(rng: np.random.Generator, radios: Array) -> None:
     error_m = np.where(wrong, log_uniform(rng, 500, 500e3, count), usual_m)
     listed = towards(radios["lat"], radios["lon"], rng.uniform(0, math.tau, count), error_m)
     rounded = wrong & (rng.random(count) < 0.2)
-    listed = np.where(rounded, np.round([radios["lat"], radios["lon"]]), listed)
-    radios["listed_lat"], radios["listed_lon"] = np.round(listed, 6)
+    typed = np.where(rounded, np.round([radios["lat"], radios["lon"]]), np.round(listed, 6))
+    radios["listed_lat"], radios["listed_lon"] = typed
     radios["listed_alt_m"] = np.round(radios["alt_m"] + 15 * rng.standard_t(3, count))

@@ -138,7 +138,7 @@ def _timestamp(radio: Record, time_s: float, error_s: float, start: float, key: 
         day_ns = int((start % 86_400 + time_s + error_s + radio.clock_offset_s) % 86_400 * 1e9)
         return day_ns // 10**9 << 30 | day_ns % 10**9
     ticks = (time_s * (1 + radio.drift) + error_s) * 12e6
-    return (math.floor(radio.clock_offset_s * 12e6) + math.floor(ticks)) % 2**48
+    return int(math.floor(radio.clock_offset_s * 12e6) + math.floor(ticks)) % 2**48
 
 
 @inner

@@ -93,8 +93,9 @@ class Traffic:
         east_m, north_m = east_north_m(*start, *end)
         length_m = np.hypot(east_m, north_m)
 
-        flights["lat"], flights["lon"] = shifted(*start, east_m * progress, north_m * progress)
-        flights["to_lat"], flights["to_lon"], flights["to_alt_m"] = *end, ground_m
+        flown_m = east_m * progress, north_m * progress
+        flights["lat"], flights["lon"] = shifted(start[0], start[1], *flown_m)
+        flights["to_lat"], flights["to_lon"], flights["to_alt_m"] = end[0], end[1], ground_m
         flights["heading"] = np.arctan2(east_m, north_m)
         high_m, low_m = 304.8 * rng.integers(28, 42, count), log_uniform(rng, 200, 3000, count)
         flights["cruise_m"] = np.where(airliner, high_m, ground_m + low_m)

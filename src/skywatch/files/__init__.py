@@ -1,0 +1,1 @@
+"""Receiver lists and recordings, and importers from other formats."""

@@ -1,0 +1,157 @@
+"""Recordings: one row for each frame, in the order that the server saw them."""
+
+import logging
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from skywatch.base.errors import InputError
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.files.tables import Rows, is_parquet, is_text, read_csv, read_parquet
+from skywatch.intake.records import FRAME
+
+COLUMNS = ("receiver", "server_time", "clock", "signal", "frame")
+_DISORDER_S = 10.0
+_LAST_TIME = 1e10  # in the year 2286, so milliseconds are refused
+_HEX_DIGITS = np.array(["0123456789abcdef".find(chr(byte).lower()) for byte in range(256)])
+_ROUNDED = r"^[^.,]*([.,]\d{0,9})?[eE]"
+
+_log = logging.getLogger(__name__)
+
+
+def read_frames(paths: Sequence[Path], ids: Sequence[str]) -> Iterator[Array]:
+    """FRAME arrays, none of them empty. `id` counts rows from 0, on through all the files.
+
+    `receiver` is an index into `ids`. As in a live feed, a frame from an unknown receiver or one
+    that cannot be a frame is passed over; a warning counts them. Any other bad value is an error.
+    """
+    row_of = {name: row for row, name in enumerate(ids)}
+    first_id, latest = 0, -np.inf
+    for path in paths:
+        skipped, kept = _Skipped(), 0
+        parquet = is_parquet(path)
+        for rows in read_parquet(path, COLUMNS, "receiver") if parquet else read_csv(path, COLUMNS):
+            frames = _frames(rows, row_of, first_id)
+            first_id += len(rows)
+            latest = _check_order(rows, frames["server_time"], latest)
+            unknown, junk = frames["receiver"] < 0, frames["length"] == 0
+            if unknown.any() or junk.any():
+                skipped.add(rows, unknown, "receiver", "is not in the list of receivers")
+                skipped.add(rows, junk & ~unknown, "frame", "is not 2, 7 or 14 bytes, raw or hex")
+                frames = frames[~(unknown | junk)]
+            if len(frames):
+                kept += len(frames)
+                yield frames
+        skipped.report(kept)
+
+
+def count_rows(paths: Sequence[Path]) -> int | None:
+    """For a progress bar. None unless the files are Parquet, which says without being read."""
+    try:
+        return sum(pq.read_metadata(path).num_rows for path in paths)
+    except pa.ArrowInvalid:
+        return None
+
+
+class _Skipped:
+    def __init__(self) -> None:
+        self._first: dict[str, str] = {}
+        self._counts: Counter[str] = Counter()
+
+    def add(self, rows: Rows, bad: Array, name: str, cause: str) -> None:
+        if bad.any():
+            self._first.setdefault(name, rows.describe(int(bad.argmax()), name, cause))
+            self._counts[name] += int(bad.sum())
+
+    def report(self, kept: int) -> None:
+        for name, first in self._first.items():
+            if not kept:
+                raise InputError(f"{first}, and no row of this file can be used")
+            _log.warning("Warning: %s. Rows skipped for this: %d", first, self._counts[name])
+
+
+def _check_order(rows: Rows, times: Array, latest: float) -> float:
+    """Servers' clocks differ a little. More than that means rows or files out of order."""
+    reached = np.maximum(np.maximum.accumulate(times), latest)
+    cause = f"is over {_DISORDER_S:g} s before an earlier row; give rows and files in time order"
+    rows.refuse(times < reached - _DISORDER_S, "server_time", cause)
+    return float(reached[-1])
+
+
+def _frames(rows: Rows, row_of: dict[str, int], first_id: int) -> Array:
+    for name in ("server_time", "clock"):
+        cause = "has been rounded by a spreadsheet; format the column to show every digit"
+        rows.refuse(rows.matches(name, _ROUNDED), name, cause)
+    frames = np.zeros(len(rows), FRAME)
+    column = rows.columns["frame"]
+    try:
+        raw = column.cast(pa.large_binary())
+    except pa.ArrowException as error:
+        raise InputError(f"{rows.path}: frame holds {column.type}, not bytes or text") from error
+    raw = raw.fill_null(b"")
+    _, offsets, data = raw.buffers()
+    _fill(
+        frames,
+        first_id,
+        _receiver_rows(rows.columns["receiver"], row_of),
+        _frozen(rows.numbers("server_time", 0, _LAST_TIME)),
+        _frozen(rows.numbers("clock", 0, 2**48 - 1, empty=0)),
+        _frozen(rows.numbers("signal", 0, 255, empty=0)),
+        _frozen(np.frombuffer(offsets, np.int64)[raw.offset :]),
+        _frozen(np.frombuffer(data or b"", np.uint8)),
+        is_text(column),
+    )
+    return frames
+
+
+def _frozen(array: Array) -> Array:
+    """Arrow's arrays are read-only or not by chance, and Numba would compile for each mixture."""
+    array.flags.writeable = False
+    return array
+
+
+def _receiver_rows(column: pa.Array, row_of: dict[str, int]) -> Array:
+    coded = column.dictionary_encode()
+    names = coded.dictionary.cast(pa.string()).to_pylist()
+    found = np.array([*(row_of.get(name, -1) for name in names), -1], np.int32)
+    return found[np.asarray(coded.indices.cast(pa.int64()).fill_null(-1))]
+
+
+@kernel
+def _fill(
+    frames: Array,
+    first_id: int,
+    receivers: Array,
+    times: Array,
+    clocks: Array,
+    signals: Array,
+    offsets: Array,
+    data: Array,
+    is_hex: bool,
+) -> None:
+    for i in range(len(frames)):
+        frame = frames[i]
+        frame.id, frame.receiver, frame.server_time = first_id + i, receivers[i], times[i]
+        frame.clock, frame.signal = clocks[i], signals[i]
+        _fill_bytes(frame, data, offsets[i], offsets[i + 1] - offsets[i], is_hex)
+
+
+@inner
+def _fill_bytes(frame: Record, data: Array, at: int, size: int, is_hex: bool) -> None:
+    """Leaves `length` at 0 unless this is a frame."""
+    length = size >> is_hex
+    if length << is_hex != size or (length != 2 and length != 7 and length != 14):
+        return
+    for i in range(length):
+        if is_hex:
+            byte = _HEX_DIGITS[data[at + 2 * i]] << 4 | _HEX_DIGITS[data[at + 2 * i + 1]]
+            if byte < 0:
+                return
+            frame.data[i] = byte
+        else:
+            frame.data[i] = data[at + i]
+    frame.length = length
