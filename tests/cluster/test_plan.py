@@ -54,14 +54,6 @@ def test_adding_a_machine_moves_nothing_until_the_reshard():
     assert len({after.group(Role.SCORER, shard)[0].machine for shard in range(4)}) == 4
 
 
-def test_new_scorers_avoid_the_ports_of_those_they_replace():
-    before = plan(loopback(), 4000)
-    after = with_shards(before, 5)
-    assert not {*before.addresses(Role.SCORER, "health")} & {
-        *after.addresses(Role.SCORER, "health")
-    }
-
-
 def test_a_replacement_takes_the_same_nodes_to_its_own_address():
     before = plan(machines(3), 10)
     after = with_replacement(before, Machine("m1", "10.9.9.9", 9000))

@@ -3,6 +3,7 @@
 A node reads it once, at start. When the layout changes, nodes are restarted one at a time.
 """
 
+import hashlib
 import ssl
 from enum import StrEnum
 from pathlib import Path
@@ -16,7 +17,7 @@ from skywatch.cluster.private import write_private
 CONFIG_FILE: Final = "cluster.json"
 LOOPBACK: Final = "127.0.0.1"
 
-Port = Literal["client", "route", "feed", "relay", "api", "health"]
+Port = Literal["client", "route", "feed", "relay", "api"]
 
 
 class Role(StrEnum):
@@ -178,6 +179,10 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     def data_dir(self, node: NodeSpec) -> Path | None:
         keeps_files = node.role in (Role.STORAGE, Role.ARCHIVER)
         return self.folder / self.data / node.name if keeps_files else None
+
+    def probe_socket(self, node: NodeSpec) -> str:
+        """Where a node answers its supervisor. It is abstract, so the folder's path may be long."""
+        return f"\0skywatch-{hashlib.sha256(bytes(self.folder)).hexdigest()[:16]}-{node.name}"
 
     def save(self) -> None:
         fields = msgspec.to_builtins(self, enc_hook=str)

@@ -9,6 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from prometheus_client.registry import Collector
 
 from skywatch.cluster.health import ClusterStatus
+from skywatch.cluster.peers import ask_node
 from skywatch.cluster.survey import Survey
 
 
@@ -28,13 +29,14 @@ class _Page(Collector):
 
 
 async def metrics_page(survey: Survey) -> bytes:
-    nodes = [node for node in survey.supervisor.config.local_nodes if "health" in node.ports]
+    config = survey.supervisor.config
     status, texts = await asyncio.gather(
-        survey.cluster(), asyncio.gather(*(survey.peers.ask_node(n, "/metrics") for n in nodes))
+        survey.cluster(),
+        asyncio.gather(*(ask_node(config, node, "metrics") for node in config.local_nodes)),
     )
     page = _Page(_own_figures(survey, status))
-    for node, text in zip(nodes, texts, strict=True):
-        page.add(node.name, (text or b"").decode())
+    for node, text in zip(config.local_nodes, texts, strict=True):
+        page.add(node.name, text.decode())
     return generate_latest(page)
 
 

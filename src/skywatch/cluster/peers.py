@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
-from typing import Final, Self, TypeVar
+from typing import Final, Literal, Self, TypeVar
 
 import aiohttp
 import msgspec
 
-from skywatch.cluster.config import LOOPBACK, Config, Machine, NodeSpec
+from skywatch.cluster.config import Config, Machine, NodeSpec
 
 NODE_TIMEOUT_S: Final = 1.0
 MACHINE_TIMEOUT_S: Final = 2.0
@@ -17,8 +17,6 @@ _T = TypeVar("_T")
 
 
 class Peers:
-    """Every method gives None for a peer that is dead, frozen or cut off."""
-
     def __init__(self, session: aiohttp.ClientSession) -> None:
         self._session = session
 
@@ -29,16 +27,23 @@ class Peers:
         async with aiohttp.ClientSession(connector=connector, raise_for_status=True) as session:
             yield cls(session)
 
-    async def ask_node(self, node: NodeSpec, path: str) -> bytes | None:
-        return await self._get(f"http://{LOOPBACK}:{node.ports['health']}{path}", NODE_TIMEOUT_S)
-
     async def ask_machine(self, machine: Machine, path: str, kind: type[_T]) -> _T | None:
-        body = await self._get(f"https://{machine.address(machine.port)}{path}", MACHINE_TIMEOUT_S)
-        return None if body is None else msgspec.json.decode(body, type=kind)
-
-    async def _get(self, url: str, timeout_s: float) -> bytes | None:
+        """None if it is dead, frozen or cut off."""
+        url = f"https://{machine.address(machine.port)}{path}"
         try:
-            async with asyncio.timeout(timeout_s), self._session.get(url) as response:
-                return await response.read()
+            async with asyncio.timeout(MACHINE_TIMEOUT_S), self._session.get(url) as response:
+                return msgspec.json.decode(await response.read(), type=kind)
         except (aiohttp.ClientError, TimeoutError):
             return None
+
+
+async def ask_node(config: Config, node: NodeSpec, what: Literal["health", "metrics"]) -> bytes:
+    """Empty if it is dead or frozen."""
+    try:
+        async with asyncio.timeout(NODE_TIMEOUT_S):
+            reader, writer = await asyncio.open_unix_connection(config.probe_socket(node))
+            with contextlib.closing(writer):
+                writer.write(f"{what}\n".encode())
+                return await reader.read()
+    except OSError:  # which a timeout is too
+        return b""

@@ -19,8 +19,8 @@ INGESTS_PER_MACHINE: Final = 3
 
 _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
     Role.STORAGE: ("client", "route"),
-    Role.INGEST: ("feed", "relay", "health"),
-    Role.GATEWAY: ("api", "health"),
+    Role.INGEST: ("feed", "relay"),
+    Role.GATEWAY: ("api",),
 }
 _PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
 
@@ -75,7 +75,7 @@ def with_replacement(layout: Layout, machine: Machine) -> Layout:
 def with_shards(layout: Layout, shards: int) -> Layout:
     """Begin a new generation of shards, spread over all the machines."""
     others = [node for node in layout.nodes if node.role is not Role.SCORER]
-    placer = _Placer(layout.machines, others, reserved=layout.with_role(Role.SCORER))
+    placer = _Placer(layout.machines, others)
     for shard in range(shards):
         placer.add_pair(Role.SCORER, shard)
     counts = [*layout.shard_counts, shards]
@@ -100,15 +100,9 @@ def _needed(receivers: int, each: int, least: int, most: int) -> int:
 
 
 class _Placer:
-    def __init__(
-        self,
-        machines: Sequence[Machine],
-        nodes: Sequence[NodeSpec],
-        reserved: Sequence[NodeSpec] = (),
-    ) -> None:
+    def __init__(self, machines: Sequence[Machine], nodes: Sequence[NodeSpec]) -> None:
         self.nodes = list(nodes)
         self._machines = {machine.name: machine for machine in machines}
-        self._reserved = reserved  # nodes on their way out, which still hold their ports
         self._pairs: list[tuple[Role, str, str]] = []  # the active machine, then the standby
 
     def add_next(self, role: Role, machine: str) -> None:
@@ -137,10 +131,10 @@ class _Placer:
             self._add(f"{Role.ARCHIVER}-{letter}", Role.ARCHIVER, 0, machine)
 
     def _add(self, name: str, role: Role, index: int, machine: str) -> None:
-        wanted = _PORTS.get(role, ("health",))
+        wanted = _PORTS.get(role, ())
         site = self._machines[machine]
         sharing = {m.name for m in self._machines.values() if m.host == site.host}
-        neighbours = [node for node in (*self.nodes, *self._reserved) if node.machine in sharing]
+        neighbours = [node for node in self.nodes if node.machine in sharing]
         ports = dict(zip(wanted, unused_ports(site, neighbours, len(wanted)), strict=True))
         self.nodes.append(NodeSpec(name, role, index, machine, ports))
 

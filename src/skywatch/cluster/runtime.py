@@ -4,18 +4,16 @@ import asyncio
 import contextlib
 import signal
 import sys
-from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
 import prometheus_client
 import structlog
 import uvloop
-from aiohttp import web
 
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.clock import Clock
-from skywatch.cluster.config import LOOPBACK, Config, NodeSpec, Role, load_config
+from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.log_format import configure_logging
 from skywatch.cluster.node import Node
@@ -31,32 +29,25 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         registry = await StoredRegistry.open(store)
         await registry.read_through(1)
         node = Node(config, spec, store, registry, _log, Clock(config.folder).now)
-        async with _health_server(node), asyncio.TaskGroup() as tasks:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task((await _serve_probes(node)).serve_forever())
             tasks.create_task(registry.follow())
             await role.run(node)
             raise RuntimeError("the role returned")
 
 
-@contextlib.asynccontextmanager
-async def _health_server(node: Node) -> AsyncIterator[None]:
-    """For the supervisor. It runs on the node's own event loop, so a stuck node fails to answer."""
+async def _serve_probes(node: Node) -> asyncio.Server:
+    """For the supervisor. This runs on the node's own event loop, so a stuck node is silent."""
 
-    async def health(_request: web.Request) -> web.Response:
-        report = NodeHealth(node.problems(), node.facts, node.registry.version)
-        return web.Response(body=msgspec.json.encode(report, enc_hook=float))
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            if await reader.readline() == b"metrics\n":
+                writer.write(prometheus_client.generate_latest())
+            else:
+                report = NodeHealth(node.problems(), node.facts, node.registry.version)
+                writer.write(msgspec.json.encode(report, enc_hook=float))
 
-    async def metrics(_request: web.Request) -> web.Response:
-        return web.Response(body=prometheus_client.generate_latest())
-
-    app = web.Application()
-    app.add_routes([web.get("/health", health), web.get("/metrics", metrics)])
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
-    await runner.setup()
-    try:
-        await web.TCPSite(runner, LOOPBACK, node.spec.ports["health"]).start()
-        yield
-    finally:
-        await runner.cleanup()
+    return await asyncio.start_unix_server(answer, node.config.probe_socket(node.spec))
 
 
 async def _main(config: Config, spec: NodeSpec) -> None:

@@ -17,7 +17,7 @@ from skywatch.cluster.health import (
     cluster_status,
     node_status,
 )
-from skywatch.cluster.peers import Peers
+from skywatch.cluster.peers import Peers, ask_node
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervisor import Supervisor
 from skywatch.cluster.timekeeper import Timekeeper
@@ -70,9 +70,9 @@ class Survey:
         if spec.role is Role.STORAGE:  # the store answers for these
             return NodeHealth([])
         version = self.registry.version if self.registry else 0
-        body = await self.peers.ask_node(spec, "/health")
-        if body is None:
-            return NodeHealth(["does not answer"])
+        body = await ask_node(self.supervisor.config, spec, "health")
+        if not body:
+            return NodeHealth(["starting, or frozen"])
         health = msgspec.json.decode(body, type=NodeHealth)
         if health.registry_version < version:
             health.problems.append("its registry is behind")

@@ -1,0 +1,156 @@
+"""`up`, `status`, `start` and the administrator's commands, on real processes."""
+
+import shutil
+import signal
+import socket
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import psutil
+import pytest
+
+from skywatch.cluster.config import Role, load_config
+from tests.support.cluster import (
+    Cluster,
+    is_gone,
+    skywatch,
+    uuid_of,
+    wait_until,
+    write_inputs,
+    write_operators,
+    write_receivers,
+)
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture(scope="module")
+def running(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("up")
+    with Cluster.up(folder / "cluster", *write_inputs(folder), "--no-restart") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(running):
+    running.wait_ready()
+    return running
+
+
+def answer_to(url, token):
+    request = urllib.request.Request(
+        f"{url}/v1/alerts", headers={"Authorization": f"Bearer {token}"}
+    )
+    try:
+        with urllib.request.urlopen(request, timeout=30) as response:
+            return response.status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def may_feed(address, receiver):
+    host, port = address.split(":")
+    with socket.create_connection((host, int(port)), timeout=2) as feed:
+        feed.sendall(b"\x1a\xe4" + uuid_of(receiver).encode())
+        try:
+            while feed.recv(100):
+                pass
+        except TimeoutError:
+            return True
+        except ConnectionError:
+            pass
+    return False
+
+
+def test_status_lists_every_process(cluster):
+    nodes = cluster.nodes()
+    assert {node["role"] for node in nodes} == set(Role)
+    assert len({node["machine"] for node in nodes}) == 3
+    children = psutil.Process(cluster.process.pid).children(recursive=True)
+    assert sorted(node["pid"] for node in nodes) == sorted(child.pid for child in children)
+    folders = [Path(node["data_dir"]) for node in nodes if node["data_dir"]]
+    assert len(set(folders)) == len(folders)
+    assert all(each.is_dir() and each.is_relative_to(cluster.folder) for each in folders)
+    assert "Ready" in cluster.run("status").stdout
+
+
+def test_a_frozen_node_or_supervisor_is_not_ready_but_is_listed(cluster):
+    (pid,) = cluster.signal(signal.SIGSTOP, "learner-b")
+    assert cluster.run("status", "--json", check=False).returncode == 1
+    cluster.process.send_signal(signal.SIGSTOP)
+    status = cluster.status()
+    cluster.process.send_signal(signal.SIGCONT)
+    cluster.signal(signal.SIGCONT, "learner-b")
+    assert not status["ready"]
+    assert {node["name"]: node["pid"] for node in status["nodes"]}["learner-b"] == pid
+
+
+def test_a_machine_stays_down_until_started_and_needs_none_of_its_files(cluster):
+    token, nodes = cluster.token(), cluster.nodes(machine="m1")
+    names = [node["name"] for node in nodes]
+    cluster.kill(*names)
+    for node in nodes:
+        if node["data_dir"]:
+            shutil.rmtree(node["data_dir"])
+    status = cluster.status()
+    assert not status["ready"]
+    assert [node["name"] for node in status["nodes"] if node["pid"] is None] == names
+    cluster.start(*names)
+    assert {answer_to(url, token) for url in cluster.wait_ready()["api"]} == {200}
+
+
+def test_operators_and_tokens_come_and_go_without_a_restart(cluster, tmp_path):
+    pids, urls = [node["pid"] for node in cluster.nodes()], cluster.status()["api"]
+    assert "no operator with the id 'new'" in cluster.run("token", "new", check=False).stderr
+    cluster.run("operators", "add", write_operators(tmp_path / "more.geojson", ["new"]))
+    first, second = cluster.token("new"), cluster.token("new")
+    assert {answer_to(url, second) for url in urls} == {200}
+    cluster.run("tokens", "revoke", first)
+    wait_until(lambda: {answer_to(url, first) for url in urls} == {401})
+    assert answer_to(urls[0], second) == 200
+    cluster.run("operators", "revoke", "new")
+    wait_until(lambda: {answer_to(url, second) for url in urls} == {401})
+    assert [node["pid"] for node in cluster.nodes()] == pids
+
+
+def test_receivers_come_and_go_without_a_restart(cluster, tmp_path):
+    feed = cluster.status()["feed"][0]
+    assert not may_feed(feed, "late")
+    cluster.run("receivers", "add", write_receivers(tmp_path / "more.csv", ["late"]))
+    wait_until(lambda: may_feed(feed, "late"))
+    cluster.run("receivers", "revoke", "late")
+    wait_until(lambda: not may_feed(feed, "late"))
+
+
+def test_no_secret_reaches_a_file_or_the_metrics(cluster):
+    token, status = cluster.token(), cluster.status()
+    assert answer_to(status["api"][0], token) == 200
+    assert may_feed(status["feed"][0], "r0")
+    machine = load_config(cluster.folder).own_machine
+    with urllib.request.urlopen(f"http://{machine.address(machine.port)}/metrics") as response:
+        metrics = response.read()
+    assert b"skywatch_ready " in metrics
+    assert b'process_cpu_seconds_total{node="ingest-0"}' in metrics
+    files = [path.read_bytes() for path in cluster.folder.rglob("*") if path.is_file()]
+    for secret in (token, uuid_of("r0")):
+        assert not any(secret.encode() in content for content in (metrics, *files))
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_no_process_outlives_up_and_it_carries_on_afterwards(cluster, number):
+    before, token = cluster.status(), cluster.token()
+    cluster.signal(signal.SIGSTOP, "learner-b")
+    assert cluster.stop(number) == (0 if number == signal.SIGINT else -number)
+    wait_until(lambda: all(is_gone(node["pid"]) for node in before["nodes"]))
+    assert [node["pid"] for node in cluster.nodes()] == [None] * len(before["nodes"])
+    cluster.launch()
+    after = cluster.wait_ready()
+    assert (after["feed"], after["api"]) == (before["feed"], before["api"])
+    assert answer_to(after["api"][0], token) == 200
+
+
+def test_status_of_a_folder_with_no_cluster_is_still_json(tmp_path):
+    done = skywatch("status", "--json", "--dir", tmp_path, check=False)
+    assert done.returncode == 1
+    assert '"nodes":[]' in done.stdout
