@@ -7,6 +7,7 @@ Only then does time decide.
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
@@ -140,7 +141,7 @@ def _since_own_copy_s(message: Record, copies: Array, reception: Record) -> floa
 @inner
 def _is_late_copy(aircraft: Record, reception: Record, sent: float) -> bool:
     """Whether these bytes were settled already, and the aircraft has moved on since."""
-    body = np.int64(reception.body)
+    body: Any = np.int64(reception.body)
     digest, matches = _digest(body), 0
     for place in range(REMEMBERED):
         matches += aircraft.remembered[place] == digest

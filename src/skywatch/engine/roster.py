@@ -6,7 +6,7 @@ from skywatch.base.jit import Array, kernel
 from skywatch.engine.copies import COPY
 from skywatch.engine.incidents import LEAST_OFFSET_KM
 from skywatch.engine.ledger import LEDGER
-from skywatch.engine.state import AIRCRAFT, FREE, GONE, MESSAGE, NONE, TRACK, Sky
+from skywatch.engine.state import AIRCRAFT, FREE, GONE, MESSAGE, NONE, ROUTE, TRACK, Sky
 
 
 class Roster:
@@ -87,7 +87,7 @@ class Roster:
         aircraft["last_issued"][slots] = recent["last_issued"]
         aircraft["incident"]["began"][slots] = recent["incident"]
         aircraft["incident"]["offset_km"][slots] = np.maximum(recent["offset_km"], LEAST_OFFSET_KM)
-        for name in aircraft.dtype["route"].names:
+        for name in ROUTE.names or ():
             aircraft["route"][name][slots] = np.nan
 
     def _add_slots(self, count: int) -> None:

@@ -66,7 +66,7 @@ TRACK = np.dtype(
         ("messages", "u4"),
         ("corroborated", "u4"),
         ("jumped", "?"),
-        ("reason", "u1"),  # a `Reason`, while `convicted` stands
+        ("reason", "i8"),  # a `Reason`, while `convicted` stands
         ("convicted", "f8"),  # when evidence last showed that the claim is false
         ("clean_since", "f8"),
         ("timing_against", "f8"),
@@ -95,8 +95,8 @@ INCIDENT = np.dtype(
 
 AIRCRAFT = np.dtype(
     [
-        ("newest", "i4"),  # open message
-        ("open", "i4"),
+        ("newest", "i8"),  # open message
+        ("open", "i8"),
         ("repeated", "f8"),  # when it was last seen to send the same bytes twice
         ("last_time", "f8"),  # of the last verdict's message
         ("last_spread_s", "f8"),

@@ -60,7 +60,8 @@ class Pipeline:
 
 def _by_tick(chunks: Iterable[Array]) -> Iterator[tuple[int, Array]]:
     """Regroup frames by the tick that ends at or after their time. Time never runs backwards."""
-    current, held = -1, []
+    current = -1
+    held: list[Array] = []
     for frames in filter(len, chunks):
         ticks = np.ceil(frames["server_time"] / TICK_S).astype(np.int64)
         ticks[0] = max(ticks[0], current)
