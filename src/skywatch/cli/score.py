@@ -1,0 +1,51 @@
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+
+from skywatch.base.jit import Array
+from skywatch.cli._progress import progress_bar
+from skywatch.delivery.regions import Regions
+from skywatch.files.receivers import read_receivers
+from skywatch.files.recordings import count_rows, read_frames
+from skywatch.model.model import Model
+from skywatch.offline.pipeline import Pipeline
+from skywatch.offline.results import write_results
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_FOLDER = click.Path(file_okay=False, path_type=Path)
+
+
+@click.command()
+@click.argument("recordings", nargs=-1, required=True, type=_FILE)
+@click.option("--receivers", required=True, type=_FILE, help="CSV of id,lat,lon,alt_m.")
+@click.option("--out", required=True, type=_FOLDER, help="Folder for the verdicts and alerts.")
+@click.option("--operators", type=_FILE, help="GeoJSON regions; adds `operators` to the alerts.")
+@click.option("--model", type=_FOLDER, help="Start from this saved model, not from nothing.")
+@click.option("--save-model", type=_FOLDER, help="Save what has been learned to this folder.")
+def command(
+    recordings: tuple[Path, ...],
+    receivers: Path,
+    out: Path,
+    operators: Path | None,
+    model: Path | None,
+    save_model: Path | None,
+) -> None:
+    """Judge recordings with the cluster's engine, as fast as possible."""
+    sites = read_receivers(receivers).sites
+    regions = Regions.read(operators) if operators else None
+    pipeline = Pipeline(Model.load(model).for_sites(sites) if model else Model.blank(sites))
+    if save_model:
+        save_model.mkdir(parents=True, exist_ok=True)  # fail now, not after the run
+    totals = write_results(pipeline.run(_frames(recordings, sites.ids)), out, regions)
+    if save_model:
+        pipeline.final_model().save(save_model)
+    click.echo(f"{totals.verdicts:,} verdicts and {totals.incidents:,} incidents written to {out}")
+
+
+def _frames(recordings: tuple[Path, ...], ids: list[str]) -> Iterator[Array]:
+    with progress_bar() as bar:
+        task = bar.add_task("Scoring", total=count_rows(recordings))
+        for frames in read_frames(recordings, ids):
+            yield frames
+            bar.update(task, completed=int(frames["id"][-1]))
