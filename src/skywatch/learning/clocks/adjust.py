@@ -16,7 +16,9 @@ from skywatch.learning.clocks.tracks import VOUCHERS, WANDER_M2_S3, correct
 
 _ITERATIONS: Final = 40
 _DAMPING: Final = 0.002  # keeps patterns that one second barely shows from being guessed at
-_LASTING_M: Final = 40.0  # aircraft errors persist, so a second's mean is never better than this
+_LASTING_M: Final = 30.0  # aircraft errors persist, so a second's mean is never better than this
+_RESTLESS_M2_S3: Final = 50.0
+_FLOOR: Final = 1000.0**-2
 _COMPANY_S: Final = 15.0
 
 TERM = np.dtype(
@@ -79,10 +81,10 @@ def _solve(terms: Array, unknowns: Array) -> None:
     for _ in range(_ITERATIONS):
         size = 1e-30
         for u in unknowns:
-            size += u.residual * u.residual / (u.diagonal + 1e-9)
+            size += u.residual * u.residual / (u.diagonal + _FLOOR)
         for u in unknowns:
-            u.direction = u.residual / (u.diagonal + 1e-9) + size / previous * u.direction
-            u.product = (_DAMPING * u.diagonal + 1e-9) * u.direction
+            u.direction = u.residual / (u.diagonal + _FLOOR) + size / previous * u.direction
+            u.product = (_DAMPING * u.diagonal + _FLOOR) * u.direction
         _multiply(terms, unknowns)
         curvature = 1e-30
         for u in unknowns:
@@ -113,9 +115,15 @@ def _apply(track: Record, unknown: Record) -> None:
     time = unknown.time / unknown.diagonal
     if time - track.vouched[VOUCHERS - 1] > _COMPANY_S:
         return  # one or two aircraft alone could lead the clock anywhere
-    variance_m2 = 2.0 / unknown.diagonal + _LASTING_M**2
+    # A group of clocks can be tied well to each other and badly to the rest, which the diagonal
+    # does not show. The scatter from second to second does.
+    change_m, track.last_m = unknown.late_m - track.last_m, unknown.late_m
+    track.scatter_m2 += (change_m * change_m / 2.0 - track.scatter_m2) * 0.1
+    variance_m2 = max(2.0 / unknown.diagonal, track.scatter_m2) + _LASTING_M**2
     correct(track, time, unknown.late_m, variance_m2)
     # Corrections that keep one sign mean a clock that wanders faster than its filter follows.
-    track.lag_m += (unknown.late_m - track.lag_m) * 0.15 * _LASTING_M**2 / variance_m2
-    wanted = WANDER_M2_S3 * (1.0 + (track.lag_m / _LASTING_M) ** 4)
-    track.wander_m2_s3 += (min(wanted, 400.0 * WANDER_M2_S3) - track.wander_m2_s3) * 0.05
+    track.lag_m += (unknown.late_m - track.lag_m) * 0.25 * _LASTING_M / math.sqrt(variance_m2)
+    growth = min(track.lag_m * track.lag_m / variance_m2, 0.5) - 0.03
+    track.wander_m2_s3 = min(
+        max(track.wander_m2_s3 * (1.0 + growth), WANDER_M2_S3), _RESTLESS_M2_S3
+    )

@@ -73,5 +73,5 @@ class ClockCalibrator:
             self._split_at = now + _SPLIT_EVERY_S
         count = islands.renumber(tracks)
         due = due[np.argsort(-tracks["prompted"][due], kind="stable")]
-        acquire(self._window, tracks, self._places, due, count, now, self._scratch)
+        acquire(self._window, tracks, due, count + 1, now, self._scratch)
         islands.renumber(tracks)

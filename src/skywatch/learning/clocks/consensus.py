@@ -60,6 +60,11 @@ class Consensus(NamedTuple):
     covariance: Symmetric  # of that error
 
 
+_NO_CONSENSUS: Final = Consensus(
+    0, True, math.inf, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, Symmetric(0.0, 0.0, 0.0)
+)
+
+
 @inner
 def gather(
     window: Window, tracks: Array, message: Record, island: int, without: int, witnesses: Array
@@ -96,21 +101,34 @@ def sight(
 @inner
 def agree(message: Record, witnesses: Array, believe: bool) -> Consensus:
     """Find the consensus, and mark who shares it. Without `believe`, the prior is always loose."""
-    loose = Symmetric(_LOOSE_M**-2, 0.0, _LOOSE_M**-2)
-    if not believe:
-        return _trim(witnesses, loose, True)
-    honest = _honest_precision(message)
-    tight = _trim(witnesses, honest, False)
-    if tight.agreeing == len(witnesses) and tight.cost < len(witnesses) + 4.0:
-        return tight
-    other = _trim(witnesses, loose, True)
-    if other.cost + _LOOSE_COST < tight.cost:
-        return other
-    return _trim(witnesses, honest, False)
+    best, dissent = _NO_CONSENSUS, 0
+    for loose in range(not believe, 2):
+        fit, dropped = _trim(
+            witnesses, _isotropic(_LOOSE_M) if loose else _honest(message), loose > 0
+        )
+        if fit.cost + _LOOSE_COST * loose < best.cost:
+            best, dissent = fit, dropped
+        if not dropped and fit.cost < len(witnesses) + 4.0:
+            break
+    for index in range(len(witnesses)):
+        witnesses[index].agrees = not dissent >> index & 1
+    return best
 
 
 @inner
-def _honest_precision(message: Record) -> Symmetric:
+def refit(witnesses: Array, fit: Consensus, error_m: float) -> Consensus:
+    """The same witnesses' consensus, if the claim may be this far out."""
+    return fit if fit.loose else _fit(witnesses, _isotropic(error_m), False)
+
+
+@inner
+def _isotropic(error_m: float) -> Symmetric:
+    """A prior on the claim's error. Priors are inverse covariances."""
+    return Symmetric(1.0 / (error_m * error_m), 0.0, 1.0 / (error_m * error_m))
+
+
+@inner
+def _honest(message: Record) -> Symmetric:
     east_m, north_m = message.east_m_s * _LATENCY_S, message.north_m_s * _LATENCY_S
     if not east_m * east_m + north_m * north_m < 200.0**2:  # unknown, or faster than aircraft fly
         east_m = north_m = 0.0
@@ -119,8 +137,9 @@ def _honest_precision(message: Record) -> Symmetric:
 
 
 @inner
-def _trim(witnesses: Array, prior: Symmetric, loose: bool) -> Consensus:
-    """Drop the worst witness until the rest agree, or too few are left to mean anything."""
+def _trim(witnesses: Array, prior: Symmetric, loose: bool) -> tuple[Consensus, int]:
+    """Drop the worst witness until the rest agree. Returns the dropped too, as a bit mask."""
+    dropped = 0
     for witness in witnesses:
         witness.agrees = True
     fewest = max(len(witnesses) // 2 + 1, 4 if loose else 2)
@@ -133,10 +152,10 @@ def _trim(witnesses: Array, prior: Symmetric, loose: bool) -> Consensus:
                 if late_m * late_m > worst_score * variance_m2:
                     worst, worst_score = index, late_m * late_m / variance_m2
         if worst < 0 and fit.error_east_m**2 + fit.error_north_m**2 < _LINEAR_M**2:
-            return fit
+            return fit, dropped
         if worst < 0 or fit.agreeing <= fewest:
-            return Consensus(0, loose, math.inf, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, prior)
-        witnesses[worst].agrees = False
+            return _NO_CONSENSUS, dropped
+        witnesses[worst].agrees, dropped = False, dropped | 1 << worst
 
 
 @inner
@@ -202,8 +221,10 @@ def against_others(fit: Consensus, witness: Record) -> tuple[float, float]:
 
 
 @inner
-def located(fit: Consensus, message: Record) -> tuple[Point, float]:
+def located(
+    fit: Consensus, message: Record, axes: tuple[Point, Point, Point]
+) -> tuple[Point, float]:
     """Where the aircraft was, and when it sent."""
-    east, north, _ = east_north_up(point_of(message))
+    east, north, _ = axes
     point = moved(moved(point_of(message), east, fit.error_east_m), north, fit.error_north_m)
     return point, fit.sent_m - fit.east * fit.error_east_m - fit.north * fit.error_north_m

@@ -5,7 +5,7 @@ from typing import Final
 
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.learning.clocks.tracks import MAX_NOISE_M, VOUCHERS, line_variance_m2
+from skywatch.learning.clocks.tracks import MAX_NOISE_M, MOVING, VOUCHERS, line_variance_m2
 from skywatch.learning.clocks.window import point_of
 from skywatch.model.clocks import ClockState
 
@@ -16,6 +16,7 @@ _FORGIVE_S: Final = 90.0
 _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
 _MAX_OUTLIERS: Final = 0.07
+_TAILS: Final = 20.0  # each 5% of outliers adds the noise's variance again
 _PROMPT_PER_S: Final = 10.0  # copies wanted from each receiver
 
 
@@ -60,7 +61,7 @@ def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
         clock.x, clock.y, clock.z = point_of(track)
         if ClockState.CALIBRATED.value <= state.value <= ClockState.COASTING.value:
             _describe(track, now, clock)
-        track.prompted, track.borders = 0, False
+        track.prompted = 0
 
 
 @inner
@@ -68,7 +69,7 @@ def _state(track: Record, place: Record, now: float) -> ClockState:
     vouched = track.vouched[VOUCHERS - 1]
     if track.outliers > _MAX_OUTLIERS:
         return ClockState.MISTIMED
-    if track.moves > 2.2:
+    if track.moves > MOVING:
         return ClockState.MOVING
     if track.island and vouched > -math.inf:
         if track.noise_m2 > MAX_NOISE_M**2:
@@ -90,7 +91,7 @@ def _state(track: Record, place: Record, now: float) -> ClockState:
 def _describe(track: Record, now: float, clock: Record) -> None:
     clock.reading_s, clock.island_s, clock.rate = track.reading_s, track.island_s, track.rate
     clock.island, clock.vouched = track.island, track.vouched[VOUCHERS - 1]
-    clock.noise_m = math.sqrt(track.noise_m2)
+    clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
     clock.bias_m = math.sqrt(lasting_m2 + _LEAST_BIAS_M**2)
     coasted_s = now - clock.vouched + _FRESH_S

@@ -5,15 +5,26 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.base.geo import LIGHT_M_S, Point, distance_m, dot, east_north_up, minus, moved
+from skywatch.base.geo import (
+    EQUATOR_RADIUS_M,
+    LIGHT_M_S,
+    Point,
+    distance_m,
+    dot,
+    east_north_up,
+    minus,
+    moved,
+)
 from skywatch.base.jit import Array, inner
-from skywatch.learning.clocks.tracks import MAX_NOISE_M, MIN_NOISE_M
+from skywatch.learning.clocks.tracks import MIN_NOISE_M
 from skywatch.learning.clocks.window import point_of
 
+FEWEST_MARKS: Final = 12
 MAX_MARKS: Final = 96
 
 _TRIALS: Final = 24
 _MAX_RATE_M_S: Final = 500e-6 * LIGHT_M_S  # between two clocks
+_SQUASH: Final = 1.00673949674  # equatorial over polar radius, squared
 _FAR: Final = 3.5  # sigmas
 
 MARK = np.dtype(
@@ -45,27 +56,61 @@ class Line(NamedTuple):
 
 
 @inner
-def fit_line(marks: Array, site: Point, work: Array) -> Line:
-    """Least median of squares over a few pairs of marks, then reweighted least squares."""
+def fit_line(marks: Array, site: Point, alt_m: float, resite: bool, work: Array) -> Line:
+    """Start from a robust guess, then reweight. With `resite` this is Gauss-Newton in the site."""
+    if resite:
+        site = _on_ground(_first_guess(marks, site), alt_m)
     _range_from(marks, site)
-    best, offset_m, rate_m_s = math.inf, marks[0].offset_m, 0.0
-    half = len(marks) // 2
-    for trial in range(min(_TRIALS, half)):
-        one, two = marks[trial * half // min(_TRIALS, half)], marks[half + trial * 7 % half]
-        slope = (one.offset_m - two.offset_m) / (one.elapsed_s - two.elapsed_s)
-        if abs(slope) < _MAX_RATE_M_S:
-            start_m = one.offset_m - slope * one.elapsed_s
-            spread_m = _median_miss_m(marks, start_m, slope, best, work)
-            if spread_m < best:
-                best, offset_m, rate_m_s = spread_m, start_m, slope
-    return _refine(marks, site, offset_m, rate_m_s, 3 if best < 3.0 * MAX_NOISE_M else 0, 2, work)
+    offset_m, rate_m_s = _least_median(marks, work)
+    noise_m2 = math.inf
+    for _ in range(12 if resite else 3):
+        noise_m2 = _noise_m2(marks, offset_m, rate_m_s, work)
+        east, north, _up = east_north_up(site)
+        _normal_equations(marks, (site, east, north), offset_m, rate_m_s, noise_m2, work)
+        _eliminate(work, 4 if resite else 2)
+        offset_m, rate_m_s = offset_m + work[4], rate_m_s + work[9]
+        if resite:
+            site = _on_ground(moved(moved(site, east, work[14]), north, work[19]), alt_m)
+            _range_from(marks, site)
+    agreeing, aircraft = _count_agreeing(marks, offset_m, rate_m_s, noise_m2)
+    site_m2 = work[12] + work[18]
+    return Line(
+        offset_m, rate_m_s, noise_m2, work[0], work[1], work[6], agreeing, aircraft, site, site_m2
+    )
 
 
 @inner
-def fit_site(marks: Array, site: Point, work: Array) -> Line:
-    """Fit the site too, by Gauss-Newton from `site`, trusting fewer marks as the fit tightens."""
-    start = fit_line(marks, site, work)
-    return _refine(marks, site, start.offset_m, start.rate_m_s, 12, 4, work)
+def _first_guess(marks: Array, site: Point) -> Point:
+    """The present site, unless that is far from the middle of the aircraft heard."""
+    middle = (0.0, 0.0, 0.0)
+    for mark in marks:
+        middle = moved(middle, point_of(mark), 1.0 / len(marks))
+    return site if distance_m(site, middle) < 250e3 else middle
+
+
+@inner
+def _on_ground(point: Point, alt_m: float) -> Point:
+    """Move a point along its radius to a height above the ellipsoid."""
+    x, y, z = point
+    scale = EQUATOR_RADIUS_M / math.sqrt(x * x + y * y + z * z * _SQUASH)
+    return moved((0.0, 0.0, 0.0), point, scale + alt_m / math.sqrt(dot(point, point)))
+
+
+@inner
+def _least_median(marks: Array, work: Array) -> tuple[float, float]:
+    """The best of a few lines, each through an older and a newer mark."""
+    best_m, offset_m, rate_m_s = math.inf, marks[0].offset_m, 0.0
+    half = len(marks) // 2
+    trials = min(_TRIALS, half)
+    for trial in range(trials):
+        one, two = marks[trial * half // trials], marks[half + trial * 7 % half]
+        slope = (one.offset_m - two.offset_m) / (one.elapsed_s - two.elapsed_s)
+        if abs(slope) < _MAX_RATE_M_S:
+            start_m = one.offset_m - slope * one.elapsed_s
+            spread_m = _median_miss_m(marks, start_m, slope, best_m, work)
+            if spread_m < best_m:
+                best_m, offset_m, rate_m_s = spread_m, start_m, slope
+    return offset_m, rate_m_s
 
 
 @inner
@@ -106,31 +151,6 @@ def _select(values: Array, rank: int) -> float:
 
 
 @inner
-def _refine(
-    marks: Array, site: Point, offset_m: float, rate_m_s: float, rounds: int, size: int, work: Array
-) -> Line:
-    """Solve for the first `size` of offset, rate, and the site's shifts east and north."""
-    noise_m2 = math.inf
-    for _ in range(rounds):
-        noise_m2 = _noise_m2(marks, offset_m, rate_m_s, work)
-        _normal_equations(marks, site, offset_m, rate_m_s, noise_m2, work)
-        _eliminate(work, size)
-        offset_m, rate_m_s = offset_m + work[4], rate_m_s + work[9]
-        if size > 2:
-            east, north, _up = east_north_up(site)
-            shifted = moved(moved(site, east, work[14]), north, work[19])
-            site = moved(
-                (0.0, 0.0, 0.0), shifted, math.sqrt(dot(site, site) / dot(shifted, shifted))
-            )
-            _range_from(marks, site)
-    agreeing, aircraft = _count_agreeing(marks, offset_m, rate_m_s, noise_m2)
-    site_m2 = work[12] + work[18] if size > 2 else 0.0
-    return Line(
-        offset_m, rate_m_s, noise_m2, work[0], work[1], work[6], agreeing, aircraft, site, site_m2
-    )
-
-
-@inner
 def _noise_m2(marks: Array, offset_m: float, rate_m_s: float, work: Array) -> float:
     """The spread about the line, less a cautious share of what the marks' own errors explain."""
     spread_m = (
@@ -144,12 +164,17 @@ def _noise_m2(marks: Array, offset_m: float, rate_m_s: float, work: Array) -> fl
 
 @inner
 def _normal_equations(
-    marks: Array, site: Point, offset_m: float, rate_m_s: float, noise_m2: float, work: Array
+    marks: Array,
+    frame: tuple[Point, Point, Point],
+    offset_m: float,
+    rate_m_s: float,
+    noise_m2: float,
+    work: Array,
 ) -> None:
-    """Fill `work` with four rows of five: the matrix, then the right-hand side."""
+    """Fill `work` with a row of five each for offset, rate, and the site's east and north."""
     for index in range(20):
         work[index] = 0.0
-    east, north, _ = east_north_up(site)
+    site, east, north = frame
     for mark in marks:
         miss_m = mark.offset_m - offset_m - rate_m_s * mark.elapsed_s
         variance_m2 = noise_m2 + mark.variance_m2

@@ -3,6 +3,7 @@
 Times that are compared between receivers are in metres of light travel.
 """
 
+import math
 from typing import Final
 
 import numpy as np
@@ -18,12 +19,16 @@ MIN_NOISE_M: Final = 15.0
 WANDER_M2_S3: Final = 0.05
 """The random walk of a rate. It gives 70 ns after 30 s, as a worse than average dongle shows."""
 
+MOVING: Final = 1.5
+"""The value of `moves` above which a site is taken to move."""
+
 _LONGEST_WAIT_S: Final = 24.0
 
 TRACK = np.dtype(
     [
         # The line, as in CLOCK, and its covariance at the Unix time `anchored`.
         *((name, "f8") for name in ("reading_s", "island_s", "rate", "anchored", "x", "y", "z")),
+        ("alt_m", "f8"),
         ("offset_m2", "f8"),
         ("cross_m2_s", "f8"),
         ("rate_m2_s2", "f8"),
@@ -44,12 +49,13 @@ TRACK = np.dtype(
         ("outliers", "f8"),  # running share of copies that were far out
         ("checks", "f8"),  # how many copies the noise has been learned from
         ("lag_m", "f8"),  # running mean of the corrections
+        ("last_m", "f8"),  # the latest of them
+        ("scatter_m2", "f8"),  # and their running variance
         ("faults", "f8"),  # recent lost lines, fading
         ("moves", "f8"),  # recent changes of site, fading
         ("failures", "i8"),  # fits refused in a row
         ("tries", "i8"),  # fits tried in this second
         ("due", "f8"),  # no new fit before this time
-        ("borders", "?"),  # it shared a message with a larger island
         ("queued", "?"),
         # Its samples.
         ("prompted", "i8"),  # prompt copies since the last publication
@@ -63,10 +69,10 @@ TRACK = np.dtype(
 
 def new_tracks(places: Array, first: int) -> Array:
     tracks = np.zeros(len(places), TRACK)
-    for axis in "xyz":
-        tracks[axis] = places[axis]
+    for name in ("x", "y", "z", "alt_m"):
+        tracks[name] = places[name]
     tracks["link"] = first + np.arange(len(places))
-    tracks["share"] = 1.0
+    tracks["share"], tracks["wander_m2_s3"] = 1.0, WANDER_M2_S3
     tracks["since"] = tracks["heard"] = tracks["vouched"] = tracks["due"] = -np.inf
     return tracks
 
@@ -103,6 +109,22 @@ def _advance(track: Record, time: float) -> None:
     reading_s = track.reading_s + step_s
     track.island_s += (reading_s - track.reading_s) * track.rate
     track.reading_s, track.anchored = reading_s, time
+
+
+@inner
+def begin(track: Record, island: int, time: float, reading_s: float) -> None:
+    """Begin a line. It is not published until new messages vouch for it."""
+    track.island, track.anchored, track.reading_s = island, time, reading_s
+    track.early = track.late = track.wild = track.lag_m = track.last_m = track.scatter_m2 = 0.0
+    track.checks = 8.0
+    for place in range(VOUCHERS):
+        track.vouchers[place], track.vouched[place] = 0, -math.inf
+
+
+@inner
+def note_move(track: Record) -> None:
+    """One change of site mends a wrong entry. Another soon after means that the site moves."""
+    track.moves = 2.0 * MOVING if track.moves > 0.4 else 1.0
 
 
 @inner

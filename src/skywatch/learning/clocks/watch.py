@@ -11,15 +11,17 @@ from skywatch.learning.clocks.consensus import (
     against_others,
     agree,
     gather,
+    refit,
 )
 from skywatch.learning.clocks.islands import link
 from skywatch.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose
 from skywatch.learning.clocks.window import Window, copy_at, is_kept, message_at
 
 _STEP_M: Final = 300.0  # the smallest step looked for: a microsecond
-_ALARM_NATS: Final = 11.0
-_MOST_NATS: Final = 3.0  # from one copy, so that it takes four to raise the alarm
+_ALARM_NATS: Final = 12.5
+_MOST_NATS: Final = 3.2  # from one copy, so that it takes four to raise the alarm
 _TELLING_M: Final = 250.0  # the others must fix the time this well for a copy to vouch
+_WARY_M: Final = 500.0
 _STALE_S: Final = 1.0
 _RESTART_S: Final = 10.0  # a counter this far from server time needs no peers to convict it
 
@@ -36,8 +38,9 @@ def watch(window: Window, tracks: Array, first: int, witnesses: Array, terms: Ar
             if len(present) >= 2:
                 fit = agree(message, present, not message.doubted)
                 if fit.agreeing:
-                    _judge(tracks, message, present, fit)
-                    count = add_terms(terms, count, present, fit, message.time)
+                    wary = refit(present, fit, _WARY_M)
+                    _judge(tracks, message, present, fit, wary)
+                    count = add_terms(terms, count, present, wary, message.time)
             island = _next_island(window, tracks, message, island)
     return count
 
@@ -61,13 +64,16 @@ def _next_island(window: Window, tracks: Array, message: Record, after: int) -> 
     for serial in range(message.first, message.first + message.count):
         track = tracks[copy_at(window, serial).receiver]
         if track.island > after:
-            track.borders |= after > 0
+            if after:  # it borders a larger island, so try soon to join that
+                track.due = min(track.due, message.time + 3.0)
             found = min(found, track.island) if found else track.island
     return found
 
 
 @inner
-def _judge(tracks: Array, message: Record, witnesses: Array, fit: Consensus) -> None:
+def _judge(
+    tracks: Array, message: Record, witnesses: Array, fit: Consensus, wary: Consensus
+) -> None:
     partner = -1
     for witness in witnesses:
         track = tracks[witness.receiver]
@@ -76,7 +82,7 @@ def _judge(tracks: Array, message: Record, witnesses: Array, fit: Consensus) -> 
             _accuse(track, message, late_m, variance_m2, fit)
         elif variance_m2 < _TELLING_M**2 + 3.0 * track.noise_m2:
             _weigh_step(track, message, late_m, variance_m2)
-            _learn_noise(track, late_m, variance_m2)
+            _learn_noise(track, *against_others(wary, witness))
             _vouch(track, message)
             partner = link(tracks, witness.receiver, partner)
         _sound_alarm(track, message.time)
@@ -96,7 +102,8 @@ def _accuse(
     track.accuser, track.accused_m = message.aircraft, late_m
     if fit.agreeing > 2:
         track.outliers += (1.0 - track.outliers) / 128.0
-        _learn_noise(track, late_m, variance_m2)
+        if late_m * late_m < 4.0 * OUTLIER_SIGMAS**2 * variance_m2:
+            _learn_noise(track, late_m, variance_m2)
 
 
 @inner
@@ -115,7 +122,7 @@ def _weigh_step(track: Record, message: Record, late_m: float, variance_m2: floa
 
 @inner
 def _learn_noise(track: Record, late_m: float, variance_m2: float) -> None:
-    """Nudge the noise by its part in the surprise. Outliers count, up to a cap, as heavy tails."""
+    """Nudge the noise by its part in the surprise. Near outliers count, as heavy tails."""
     part = track.noise_m2 / variance_m2
     track.checks = min(track.checks + part, 100.0)
     surprise = min(late_m * late_m / variance_m2, OUTLIER_SIGMAS**2) - 1.0
@@ -136,4 +143,6 @@ def _vouch(track: Record, message: Record) -> None:
 @inner
 def _sound_alarm(track: Record, time: float) -> None:
     if track.island and max(track.early, track.late, track.wild) > _ALARM_NATS:
+        if track.wild < _ALARM_NATS:  # so small a step may be a clock that outran its filter
+            track.wander_m2_s3 *= 4.0
         lose(track, max(time, track.watched))

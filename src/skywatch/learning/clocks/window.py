@@ -65,6 +65,11 @@ def message_at(window: Window, serial: int) -> Record:
 
 
 @inner
+def message_of(window: Window, copy_serial: int) -> Record:
+    return window.messages[copy_at(window, copy_serial).message]
+
+
+@inner
 def is_kept(window: Window, serial: int) -> bool:
     """Whether this copy, and the rest of its message, are still there."""
     return bool(window.written[0].copies - serial <= len(window.copies) - MAX_COPIES)
