@@ -29,7 +29,8 @@ class Bookmark(msgspec.Struct, frozen=True, array_like=True):
     """Where a saved checkpoint is."""
 
     tick: int  # it holds the state after this entry of the shard log
-    number: int  # its first entry in the checkpoint log
+    number: int  # its entry in the checkpoint ledger
+    fresh: bool = False  # its state was not reached by running the entries before it
 
 
 class Progress(msgspec.Struct, frozen=True):

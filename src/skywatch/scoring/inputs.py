@@ -1,0 +1,91 @@
+"""A shard's receptions: follows every reception log, and hands out one tick's input at a time."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable, Mapping
+
+from skywatch.cluster.logs import reception_log
+from skywatch.ingest.entry import decode_batch, decode_header, join
+from skywatch.ingest.slices import follow_slices
+from skywatch.intake.records import Batch, empty_batch
+from skywatch.log import Store
+from skywatch.scoring.history import History, Shard
+from skywatch.scoring.pacer import POLL_S, Cut, Pacer, Step
+from skywatch.scoring.tick import Consumed, Progress
+
+
+class Inputs:
+    """Reads ahead in the background until it is closed."""
+
+    def __init__(self, history: History, shard: Shard, progress: Progress) -> None:
+        self._history, self._shard = history, shard
+        self._pacer = Pacer(progress.now, progress.consumed)
+        self._arrived = asyncio.Event()
+        self._taken = asyncio.Event()
+        self._followers = [self._start(ingest) for ingest in progress.consumed]
+
+    def include(self, ingests: Iterable[int]) -> None:
+        """Follow these logs too. One that is new to the shard is read from its first entry."""
+        for ingest in sorted(set(ingests) - self._pacer.consumed.keys()):
+            self._pacer.add_log(ingest)
+            self._followers.append(self._start(ingest))
+
+    def close(self) -> None:
+        for follower in self._followers:
+            follower.cancel()
+
+    async def step(self, clock: Callable[[], float]) -> Step:
+        """Wait until the next tick is due. Nothing is taken if this is cancelled."""
+        while (step := self._pacer.step(clock())) is None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(POLL_S):
+                    await self._arrival()
+        self._taken.set()
+        return step
+
+    async def retake(self, now: float, consumed: Mapping[int, Consumed]) -> list[Cut]:
+        """The input of a tick that is already committed."""
+        self.include(consumed)
+        cuts: list[Cut] = []
+        for ingest, last in sorted(consumed.items()):
+            while not self._pacer.retake(ingest, last.number, cuts):
+                self._taken.set()
+                await self._arrival()
+        self._pacer.now = now
+        self._taken.set()
+        return cuts
+
+    async def _arrival(self) -> None:
+        for follower in self._followers:
+            if follower.done():
+                follower.result()
+        self._arrived.clear()
+        await self._arrived.wait()
+
+    def _start(self, ingest: int) -> asyncio.Task[None]:
+        follower = asyncio.create_task(self._follow(ingest, self._pacer.consumed[ingest].number))
+        follower.add_done_callback(lambda _: self._arrived.set())
+        return follower
+
+    async def _follow(self, ingest: int, after: int) -> None:
+        history, shard = self._history, self._shard
+        if isinstance(history, Store):
+            entries = follow_slices(history, ingest, after + 1, shard.index, shard.count)
+        else:
+            entries = (await history.log(reception_log(ingest))).follow(after + 1)
+        async for entry in entries:
+            self._pacer.offer(ingest, read_cut(entry.number, entry.data, shard))
+            self._arrived.set()
+            while not self._pacer.has_room(ingest):
+                self._taken.clear()
+                await self._taken.wait()
+
+
+def read_cut(number: int, payload: bytes, shard: Shard) -> Cut:
+    through = decode_header(payload).through
+    batch = decode_batch(payload, shard.index, shard.count)
+    return Cut(number, float(batch.receptions["server_time"].min(initial=through)), through, batch)
+
+
+def joined(batches: Iterable[Batch]) -> Batch:
+    return Batch(*(join(list(arrays)) for arrays in zip(empty_batch(), *batches, strict=True)))

@@ -1,0 +1,130 @@
+"""Decides when a shard ticks, and which entries of the reception logs the tick takes.
+
+The watermark is the time that every live log has reached. A log that has held the shard back by
+`PATIENCE_S` is passed over: it is not waited for again until it has caught up by itself, and its
+entries are taken as they come. No entry is ever skipped.
+"""
+
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+from skywatch.intake.records import Batch
+from skywatch.scoring.tick import Consumed
+
+PATIENCE_S: Final = 1.0
+STRIDE_S: Final = 1.0
+"""The most input that one tick advances over, when there is a backlog."""
+READ_AHEAD: Final = 30
+"""Entries of one log that may wait here, and so the most that one tick takes from it."""
+POLL_S: Final = 0.1
+"""`step` should be tried this often. A longer pause was ours, and no log is blamed for it."""
+
+
+class Cut(NamedTuple):
+    """A shard's part of an entry of a reception log."""
+
+    number: int
+    begins: float  # its first reception's time; `through` if it has none
+    through: float
+    batch: Batch
+
+
+class Step(NamedTuple):
+    now: float
+    consumed: dict[int, Consumed]
+    cuts: list[Cut]  # by ingest node, then by number
+
+
+@dataclass
+class _Log:
+    taken: Consumed
+    waiting: deque[Cut] = field(default_factory=deque)
+    owed_s: float = 0.0  # time spent waiting for it, less the input that it then gave
+
+    @property
+    def reached(self) -> float:
+        return self.waiting[-1].through if self.waiting else self.taken.through
+
+    @property
+    def resumes(self) -> float:
+        """Where its next input begins: after an outage, that can be far beyond `taken`."""
+        return self.waiting[0].begins if self.waiting else self.taken.through
+
+    def full_of_late(self, now: float) -> bool:
+        return len(self.waiting) >= READ_AHEAD and self.resumes <= now
+
+    def take(self) -> Cut:
+        cut = self.waiting.popleft()
+        self.taken = Consumed(cut.number, cut.through)
+        return cut
+
+
+class Pacer:
+    def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
+        self.now = now
+        self._logs = {ingest: _Log(taken) for ingest, taken in consumed.items()}
+        self._awaited: list[_Log] = []
+        self._tried = 0.0
+
+    def add_log(self, ingest: int) -> None:
+        self._logs[ingest] = _Log(Consumed())
+
+    @property
+    def consumed(self) -> dict[int, Consumed]:
+        return {ingest: self._logs[ingest].taken for ingest in sorted(self._logs)}
+
+    def has_room(self, ingest: int) -> bool:
+        return len(self._logs[ingest].waiting) < READ_AHEAD
+
+    def offer(self, ingest: int, cut: Cut) -> None:
+        log = self._logs[ingest]
+        log.owed_s = max(0.0, log.owed_s - (cut.through - log.reached))
+        log.waiting.append(cut)
+
+    def step(self, clock: float) -> Step | None:
+        """Take the next tick's input, unless it is not all here yet."""
+        self._blame(clock)
+        now = max(self.now, self._watermark(clock))
+        if now == self.now and not any(log.full_of_late(now) for log in self._logs.values()):
+            return None
+        cuts = []
+        for _, log in sorted(self._logs.items()):
+            while log.waiting and log.resumes <= now:
+                cuts.append(log.take())
+        self.now = now
+        return Step(now, self.consumed, cuts)
+
+    def retake(self, ingest: int, last: int, cuts: list[Cut]) -> bool:
+        """Add a log's entries up to `last` to `cuts`. False if some are not here yet."""
+        log = self._logs[ingest]
+        while log.waiting and log.taken.number < last:
+            cuts.append(log.take())
+        return log.taken.number >= last
+
+    def _blame(self, clock: float) -> None:
+        for log in self._awaited:
+            log.owed_s += min(clock - self._tried, 2 * POLL_S)
+        self._tried = clock
+        logs = self._logs.values()
+        others_ready = any(log.reached > self.now for log in logs)
+        self._awaited = [log for log in logs if others_ready and log.reached == self.now]
+        for log in logs:
+            if log.reached < self.now:
+                log.owed_s = 0.0
+
+    def _watermark(self, clock: float) -> float:
+        live = [
+            log
+            for log in self._logs.values()
+            if log.reached > self.now or (log.reached == self.now and log.owed_s < PATIENCE_S)
+        ]
+        if not live:
+            return self.now
+        now = min(log.reached for log in live)
+        if len(live) < len(self._logs):
+            # With the others stalled, one log with a wrong clock could drag `now` ahead for good.
+            now = min(now, clock + PATIENCE_S)
+        resumes = max(self.now, min(log.resumes for log in live))
+        return min(now, resumes + STRIDE_S)

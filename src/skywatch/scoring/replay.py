@@ -1,0 +1,160 @@
+"""Computes stored verdicts again, from a checkpoint and the receptions and models after it.
+
+Only the aircraft asked about are run. The stored verdicts are used for nothing but comparison.
+"""
+
+import bisect
+import random
+import re
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import closing
+from functools import partial
+from itertools import groupby
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.errors import InputError
+from skywatch.base.jit import Array
+from skywatch.engine.outcome import Outcome
+from skywatch.engine.sharding import shard_of
+from skywatch.engine.tables import verdict_table
+from skywatch.scoring.agreement import agree, with_verdicts
+from skywatch.scoring.history import History, Readable, Shard
+from skywatch.scoring.replica import Replica
+from skywatch.scoring.tick import Bookmark, Tick, decode_progress, decode_tick
+
+STRETCHES: Final = 10
+"""A sample comes from about this many random stretches of the logs, however long those are."""
+STRETCH_TICKS: Final = 100
+
+_ID: Final = re.compile(r"([0-9a-f]{6})-(\d{1,10})-(\d{1,3})-(\d{1,12})")
+
+
+class Stored(NamedTuple):
+    shard: Shard
+    tick: int
+    checkpoint: Bookmark
+    outcome: Outcome  # the one verdict alone
+
+    @property
+    def key(self) -> tuple[int, int, int]:
+        row = self.outcome.verdicts[0]
+        return int(row["head"]) & 0xFFFFFF, int(row["seq"]), int(row["revision"])
+
+
+class Replayed(NamedTuple):
+    stored: dict[str, Any]
+    computed: dict[str, Any] | None  # None if the tick no longer gives that verdict at all
+    identical: bool
+
+
+async def find(history: History, counts: Sequence[int], verdict_id: str) -> Stored | None:
+    """`counts` has each generation's number of shards."""
+    if not (match := _ID.fullmatch(verdict_id.lower())):
+        raise InputError(f"{verdict_id!r} is not a verdict's id, such as 4ca1fa-17-0-1799150000")
+    key, second = (int(match[1], 16), int(match[2]), int(match[3])), int(match[4])
+    for generation, count in enumerate(counts):
+        shard = Shard(generation, int(shard_of(np.array(key[:1]), count)[0]), count)
+        log = await history.log(shard.log)
+        last = await log.last_hint()
+        async for entry in log.read(await _first_issued_from(log, second, last), last):
+            tick = decode_tick(entry.data)
+            if tick.progress.issued >= second + 1:
+                break
+            for row in _rows_of(tick.outcome, key):
+                return _stored(shard, entry.number, tick, row)
+    return None
+
+
+async def sample(history: History, counts: Sequence[int], size: int) -> list[Stored]:
+    """Random verdicts: this many, or all that there are."""
+    stretches: list[tuple[Shard, int, int]] = []
+    for generation, count in enumerate(counts):
+        for shard in (Shard(generation, index, count) for index in range(count)):
+            log = await history.log(shard.log)
+            last = await log.last_hint()
+            firsts = range(await log.first(), last + 1, STRETCH_TICKS)
+            stretches += [(shard, first, min(first + STRETCH_TICKS - 1, last)) for first in firsts]
+    random.shuffle(stretches)
+    share = -(-size // STRETCHES)
+    chosen: list[Stored] = []
+    spare: list[Stored] = []
+    while stretches and len(chosen) < size:
+        found = await _draw(history, *stretches.pop(), size)
+        chosen += found[:share]
+        spare += found[share:]
+    return (chosen + spare)[:size]
+
+
+async def replay(history: History, verdicts: Sequence[Stored]) -> AsyncIterator[Replayed]:
+    """In the order of each shard's log."""
+    for run in _runs(verdicts):
+        shard, start = run[0].shard, run[0].checkpoint
+        addresses = np.array([stored.key[0] for stored in run])
+        wanted = {tick: list(group) for tick, group in groupby(run, lambda stored: stored.tick)}
+        replica = await Replica.load(
+            history, shard, start, partial(np.isin, test_elements=addresses)
+        )
+        with closing(replica):
+            async for entry in (await history.log(shard.log)).read(start.tick + 1, run[-1].tick):
+                outcome = await replica.rerun(decode_progress(entry.data))
+                for stored in wanted.get(entry.number, []):
+                    yield _compare(stored, outcome)
+
+
+def _runs(verdicts: Sequence[Stored]) -> Iterator[list[Stored]]:
+    """Groups that are quicker to reach in one pass than each from its own checkpoint."""
+    run: list[Stored] = []
+    for stored in sorted(verdicts, key=lambda stored: (stored.shard.log, stored.tick)):
+        if run and (stored.shard != run[-1].shard or stored.checkpoint.tick >= run[-1].tick):
+            yield run
+            run = []
+        run.append(stored)
+    if run:
+        yield run
+
+
+def _compare(stored: Stored, outcome: Outcome) -> Replayed:
+    computed = _only(outcome, _rows_of(outcome, stored.key))
+    rows = verdict_table(stored.outcome, computed).to_pylist()
+    return Replayed(rows[0], rows[1] if len(rows) > 1 else None, agree(stored.outcome, computed))
+
+
+def _rows_of(outcome: Outcome, key: tuple[int, int, int]) -> Array:
+    rows, (aircraft, seq, revision) = outcome.verdicts, key
+    same_message = (rows["head"] & 0xFFFFFF == aircraft) & (rows["seq"] == np.int64(seq))
+    return np.flatnonzero(same_message & (rows["revision"] == np.int64(revision)))
+
+
+def _only(outcome: Outcome, rows: Array) -> Outcome:
+    picked = with_verdicts(outcome, rows)
+    return Outcome(
+        picked.issued, picked.model, picked.verdicts, picked.receptions, picked.lost[:0], []
+    )
+
+
+def _stored(shard: Shard, number: int, tick: Tick, row: int) -> Stored:
+    return Stored(shard, number, tick.progress.checkpoint, _only(tick.outcome, np.array([row])))
+
+
+async def _draw(history: History, shard: Shard, first: int, last: int, most: int) -> list[Stored]:
+    log = await history.log(shard.log)
+    ticks = [decode_tick(entry.data) async for entry in log.read(first, last)]
+    starts = np.cumsum([0, *(len(tick.outcome.verdicts) for tick in ticks)]).tolist()
+    drawn = []
+    for place in random.sample(range(starts[-1]), min(most, starts[-1])):
+        index = bisect.bisect_right(starts, place) - 1
+        drawn.append(_stored(shard, first + index, ticks[index], place - starts[index]))
+    return drawn
+
+
+async def _first_issued_from(log: Readable, time: float, last: int) -> int:
+    low, high = await log.first(), last + 1
+    while low < high:
+        middle = (low + high) // 2
+        if decode_progress((await log.get(middle)).data).issued < time:
+            low = middle + 1
+        else:
+            high = middle
+    return low
