@@ -1,28 +1,91 @@
 """A cluster with a supervisor for each machine, and TLS between them."""
 
 import contextlib
+import shutil
+import signal
+import ssl
+import urllib.request
 
 import pytest
 
+from skywatch.cluster.config import load_config
 from skywatch.cluster.ports import free_block
 from tests.support.cluster import Cluster, skywatch, write_inputs
 
 pytestmark = pytest.mark.cluster
 
 
+class Fleet:
+    """Machine mN has the address 127.0.0.N."""
+
+    def __init__(self, folder, stack):
+        self.folder, self.port, self.running = folder, free_block(), {}
+        self._stack = stack
+
+    def address(self, name, number):
+        return f"{name}=127.0.0.{number}:{self.port}"
+
+    def serve(self, name, *options):
+        self.running[name] = self._stack.enter_context(
+            Cluster(self.folder / name, "serve", *options)
+        )
+
+
 @pytest.fixture(scope="module")
-def machines(tmp_path_factory):
-    folder, port = tmp_path_factory.mktemp("spread"), free_block()
+def fleet(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("spread")
     receivers, operators = write_inputs(folder)
-    hosts = [f"m{number}=127.0.0.{number}:{port}" for number in (1, 2, 3)]
-    skywatch("init", *hosts, "--out", folder, "--receivers", receivers, "--operators", operators)
     with contextlib.ExitStack() as stack:
+        fleet = Fleet(folder, stack)
+        hosts = [fleet.address(f"m{number}", number) for number in (1, 2, 3)]
+        skywatch(
+            "init", *hosts, "--out", folder, "--receivers", receivers, "--operators", operators
+        )
+        fleet.serve("m1")
+        fleet.serve("m2")
+        fleet.serve("m3", "--data", folder / "disk")
+        fleet.running["m1"].wait_ready()
+        yield fleet
 
-        def serve(name):
-            running[name] = stack.enter_context(Cluster(folder / name, "serve"))
 
-        running = {"serve": serve}
-        for name in ("m1", "m2", "m3"):
-            serve(name)
-        running["m1"].wait_ready()
-        yield running
+def get(url, context, token=""):
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+    with urllib.request.urlopen(request, context=context, timeout=30) as response:
+        return response.status
+
+
+def operator_context(fleet):
+    return ssl.create_default_context(cafile=fleet.folder / "m1/tls/ca.pem")
+
+
+def test_operators_get_tls_and_only_members_reach_a_supervisor(fleet):
+    token = fleet.running["m2"].token()
+    for url in fleet.running["m3"].wait_ready()["api"]:
+        assert url.startswith("https://")
+        assert get(f"{url}/v1/alerts", operator_context(fleet), token) == 200
+    health = f"https://127.0.0.2:{fleet.port}/health"
+    assert get(health, load_config(fleet.folder / "m1").tls.client_context()) == 200
+    with pytest.raises(OSError):
+        get(health, operator_context(fleet))
+    assert any((fleet.folder / "disk" / "storage-2").iterdir())
+
+
+def test_a_dead_machine_is_replaced_at_another_address(fleet):
+    first, token = fleet.running["m1"], fleet.running["m1"].token()
+    fleet.running["m2"].stop(signal.SIGKILL)
+    shutil.rmtree(fleet.folder / "m2")
+    assert "m2: does not answer" in first.status()["problems"]
+    first.run("machines", "replace", fleet.address("m2", 5), "--out", fleet.folder / "m2")
+    fleet.serve("m2")
+    url = next(url for url in first.wait_ready()["api"] if "127.0.0.5" in url)
+    assert get(f"{url}/v1/alerts", operator_context(fleet), token) == 200
+
+
+def test_a_machine_is_added_and_takes_on_scorers(fleet):
+    first = fleet.running["m1"]
+    first.run("machines", "add", fleet.address("m4", 4), "--out", fleet.folder / "m4")
+    first.run("reshard", 2)
+    fleet.serve("m4")
+    assert f"127.0.0.4:{fleet.port + 3}" in first.wait_ready()["feed"]
+    assert len(first.active("scorer")) == 2
+    assert first.nodes(role="scorer", machine="m4")

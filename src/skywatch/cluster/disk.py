@@ -23,7 +23,8 @@ class DiskWatch:
             self._samples.append((now, self.free_bytes()))
 
     def days_until_full(self) -> float | None:
-        if len(self._samples) < 2:
+        """None unless the disk is filling, and for the first minute."""
+        if len(self._samples) * SAMPLE_EVERY_S <= 60:
             return None
         (began, was_free), (ended, free) = self._samples[0], self._samples[-1]
         return free / (was_free - free) * (ended - began) / 86_400 if free < was_free else None

@@ -48,6 +48,6 @@ def _machine_row(machine: MachineStatus) -> Sequence[object]:
     return (
         machine.name,
         decimal(free),
-        "not filling" if days is None else f"{days:,.1f} days",
+        "-" if days is None else f"{days:,.1f} days",
         None if skew_s is None else f"{skew_s:+.3f} s",
     )

@@ -24,6 +24,7 @@ from skywatch.cluster.registry import Proposal
 from skywatch.cluster.supervisor import Supervisor
 from skywatch.cluster.survey import Survey, alarms_of
 from skywatch.cluster.timekeeper import Timekeeper
+from skywatch.log.storage import find_server
 
 HANDOVER_S: Final = 15.0
 """How long the last supervisor of the folder, and its nodes, may take to let go."""
@@ -59,6 +60,7 @@ def _insist(condition: Callable[[], bool], complaint: str) -> None:
 
 def run_host(config: Config, proposal: Proposal, *, restart: bool) -> None:
     """Run until SIGINT, SIGTERM or SIGHUP. `proposal` is committed to the registry at start."""
+    find_server()  # refuses an old one, and says whose build it is
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     ports = [port for node in config.local_nodes for port in node.ports.values()]
