@@ -18,4 +18,4 @@ def command(shards: int, config: Config) -> None:
         config,
         lambda registry: edits.rearrange(registry, lambda old: plan.with_shards(old, shards)),
     )
-    click.echo("The nodes are restarting in turn. `skywatch status` is ready once they are done.")
+    click.echo("The scorers are restarting. `skywatch status` is ready once they are done.")

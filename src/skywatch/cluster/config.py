@@ -1,6 +1,7 @@
 """A cluster's configuration: its machines, their nodes, its logs and its credentials.
 
-A node reads it once, at start. When the layout changes, nodes are restarted one at a time.
+A node reads it once, at start. When the machines change, nodes are restarted one at a time; when
+the shards change, only the scorers are, and the others find the new layout in the registry.
 """
 
 import hashlib

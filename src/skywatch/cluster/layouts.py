@@ -46,6 +46,7 @@ async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
         survey.registry = registry
         if supervisor.layout_version < supervisor.config.layout.version:
             _log.info("moving to a new layout", version=supervisor.config.layout.version)
+            await supervisor.reshard()
             await _wait_for_turn(survey)
             await supervisor.renew(lambda name: _settle(survey, name))
         while not supervisor.adopt(registry.layout):

@@ -22,6 +22,7 @@ class Supervisor:
         self.children: dict[str, Child] = {}
         self.layout_version = config.layout.version  # the newest that every child runs
         self._restart = restart
+        self._started_on: dict[str, Layout] = {}
 
     def start_role(self, role: Role) -> None:
         for node in self.config.local_nodes:
@@ -53,18 +54,28 @@ class Supervisor:
         self.config.save()
         return True
 
+    async def reshard(self) -> None:
+        """Replace all the scorers at once: the first new one ends every old shard anyway."""
+        old = [
+            name
+            for name, layout in self._started_on.items()
+            if layout.node(name).role is Role.SCORER
+            and layout.generation < self.config.layout.generation
+        ]
+        await asyncio.gather(*map(self._remove, old))
+        self.start_role(Role.SCORER)
+
     async def renew(self, settle: Callable[[str], Awaitable[None]]) -> None:
-        """Bring the nodes onto the adopted layout one at a time, awaiting `settle` after each."""
-        nodes = {node.name: node for node in self.config.local_nodes}
-        for name, node in nodes.items():
-            if name in self.children:
-                if node.role is Role.STORAGE:  # it learns of new peers from the peers
-                    continue
-                await self.children[name].stop()
-            self._start(name)
-            await settle(name)
-        for name in self.children.keys() - nodes.keys():
-            await self.children.pop(name).stop()
+        """Restart the nodes that know other machines, one at a time, awaiting `settle` after each.
+
+        Storage nodes stay up, since they learn of new peers from the peers themselves.
+        """
+        for node in self.config.local_nodes:
+            known = self._started_on[node.name].machines
+            if node.role is not Role.STORAGE and known != self.config.layout.machines:
+                await self._remove(node.name)
+                self._start(node.name)
+                await settle(node.name)
         self.layout_version = self.config.layout.version
 
     async def stop(self) -> None:
@@ -74,7 +85,12 @@ class Supervisor:
             group = [c for c in self.children.values() if (c.name in storage) == last]
             await asyncio.gather(*(child.stop() for child in group))
 
+    async def _remove(self, name: str) -> None:
+        await self.children[name].stop()
+        del self.children[name], self._started_on[name]
+
     def _start(self, name: str) -> None:
+        self._started_on[name] = self.config.layout
         self.children[name] = Child(
             name, self.config.folder, lambda: self._restarts(name), self._record_pids
         )
