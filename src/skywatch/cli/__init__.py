@@ -1,12 +1,16 @@
 """The `skywatch` command. Each public module here is one subcommand, named `command`."""
 
 import importlib
+import os
 import pkgutil
 from typing import Any
 
 import click
 
 from skywatch.base.errors import SkywatchError
+
+# Nothing here multiplies big matrices, and a thread for each core costs seconds to start.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
 class _Commands(click.Group):

@@ -45,6 +45,9 @@ def verdict_table(*outcomes: Outcome) -> pa.Table:
             "model": pa.array([o.model for o in outcomes], pa.string()).take(tick),
             "receptions": pa.ListArray.from_arrays(offsets, used),
             "incident": _joined(aircraft, began),
+            "true_lat": _nullable(rows["true_lat"].astype(float).round(4)),
+            "true_lon": _nullable(rows["true_lon"].astype(float).round(4)),
+            "true_radius_km": _nullable(rows["true_radius_km"].astype(float).round(2)),
         }
     )
 

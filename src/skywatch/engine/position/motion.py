@@ -73,7 +73,7 @@ def update(motion: Record, point: Point, time: float, spread_s: float) -> None:
     place_m2 = prediction_m2(motion, time)
     cross = motion.cross_m2_s + dt * (motion.speed_m2_s2 + _MANOEUVRE_M2_S3 * dt / 2.0)
     weight = 1.0 / (place_m2 + _claim_m2(motion, spread_s))
-    motion.strain_m = max(miss_m(motion, point, time), 0.8 * motion.strain_m)
+    motion.strain_m = max(miss_m(motion, point, time), 0.92 * motion.strain_m)
     predicted = predict(motion, time)
     miss = minus(point, predicted)
     motion.x, motion.y, motion.z = moved(predicted, miss, place_m2 * weight)

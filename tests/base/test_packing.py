@@ -1,0 +1,33 @@
+import numba
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skywatch.base.errors import FormatError
+from skywatch.base.packing import pack, unpack
+from skywatch.engine.state import AIRCRAFT, TRACK
+from skywatch.intake.records import RECEPTION
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.sampled_from([RECEPTION, AIRCRAFT, TRACK]), st.integers(0, 5), st.integers(0, 2**32))
+def test_arrays_come_back_byte_for_byte_and_as_the_same_compiled_type(dtype, rows, seed):
+    array = np.frombuffer(
+        bytearray(np.random.default_rng(seed).bytes(rows * dtype.itemsize)), dtype
+    )
+    back = unpack("rows/1", pack("rows/1", array), np.ndarray)
+    assert back.tobytes() == array.tobytes()
+    assert numba.typeof(back) == numba.typeof(array)
+
+
+def test_another_format_is_refused_by_name():
+    with pytest.raises(FormatError, match=r"expected format rows/1, found b'rows/2'"):
+        unpack("rows/1", pack("rows/2", np.arange(3)), np.ndarray)
+
+
+def test_every_truncation_is_refused():
+    data = pack("rows/1", np.arange(3))
+    for length in range(len(data)):
+        with pytest.raises(FormatError):
+            unpack("rows/1", data[:length], np.ndarray)

@@ -1,0 +1,135 @@
+"""Verdicts and incidents on a crowd with known clocks."""
+
+from functools import partial
+
+import pytest
+
+from skywatch.base.geo import distance_m, to_point
+from tests.engine.stage import HEAD, T0, Stage, cruise, first, kinds, near
+
+
+def states(stage):
+    return [change.state for change in stage.incidents if change.state != "updated"]
+
+
+def test_honest_flight_is_clean_to_a_kilometre():
+    verdicts = Stage().fly(0, 60).run()
+    assert kinds(verdicts, 4) == {"clean"}
+    assert max(v["resolution_km"] for v in first(verdicts, 4)) < 1
+
+
+@pytest.mark.parametrize("km", [1, 2, 50, 400, 3000])
+def test_a_jump_is_alerted_at_its_second_message_with_the_true_position(km):
+    stage = Stage().fly(0, 20).fly(20, 40, claim=partial(cruise, north_km=km))
+    verdicts = stage.run()
+    assert kinds(verdicts, 20, 20.5) == {"insufficient_coverage"}
+    assert kinds(verdicts, 20.5) == {"suspect"}
+    assert states(stage) == ["opened"]
+    alert = stage.incidents[0]
+    assert alert.issued - T0 < 20.7
+    assert alert.verdict_id == first(verdicts, 20.5)[0]["id"]
+    assert {v["incident"] for v in first(verdicts, 20.5)} == {alert.incident}
+    miss_m = distance_m(to_point(alert.true_lat, alert.true_lon, 0), to_point(*cruise(20.5), 0))
+    assert miss_m < 1000 * alert.true_radius_km < 1000
+
+
+def test_a_jump_is_alerted_before_it_can_be_decoded():
+    stage = Stage().fly(0, 20).fly(20, 23, claim=partial(cruise, north_km=500), odd=0)
+    alerted = first(stage.run(), 20.5)[0]
+    assert (alerted["verdict"], alerted["lat"]) == ("suspect", None)
+
+
+@pytest.mark.parametrize(
+    ("claim", "by_s"),
+    [
+        (lambda t: cruise(t, north_km=0.02 * (t - 20)), 20 + 37.5 + 10),
+        (lambda t: cruise(20), 20 + 3.3 + 10),
+    ],
+    ids=["drag-off", "freeze"],
+)
+def test_spoofing_with_no_jump_is_alerted_within_10_s_of_being_750_m_out(claim, by_s):
+    stage = Stage().fly(0, 20).fly(20, 90, claim=claim)
+    verdicts = stage.run()
+    assert states(stage) == ["opened"]
+    assert stage.incidents[0].issued - T0 < by_s
+    for verdict in first(verdicts, 20):
+        t = verdict["time"] - T0
+        error_m = distance_m(to_point(*claim(t), 0), to_point(*cruise(t), 0))
+        assert verdict["verdict"] != "clean" or error_m < 1000 * verdict["resolution_km"]
+
+
+@pytest.mark.parametrize("km", [2, 200, 2000])
+def test_an_aircraft_spoofed_from_the_start_is_never_clean(km):
+    stage = Stage().fly(0, 30, claim=partial(cruise, north_km=km))
+    verdicts = stage.run()
+    assert "clean" not in kinds(verdicts)
+    assert kinds(verdicts, 10) == {"suspect"}
+
+
+def test_one_wild_position_opens_no_incident_and_costs_no_evidence():
+    stage = Stage().fly(0, 20).fly(20, 20.5, claim=partial(cruise, north_km=30)).fly(20.5, 30)
+    verdicts = stage.run()
+    assert not stage.incidents
+    assert kinds(verdicts, 20, 20.5) == {"insufficient_coverage"}
+    assert kinds(verdicts, 20.5) == {"clean"}
+
+
+def test_one_witness_is_never_enough():
+    stage = Stage().fly(0, 20, by=[1]).fly(20, 60, claim=partial(cruise, north_km=900), by=[1])
+    assert kinds(stage.run()) == {"insufficient_coverage"}
+
+
+def test_a_liar_cannot_make_an_honest_aircraft_suspect():
+    stage = Stage().fly(0, 40).fly(20.25, 40, claim=partial(cruise, north_km=80), by=[4])
+    verdicts = stage.run()
+    assert not stage.incidents
+    assert {v["verdict"] for v in first(verdicts, 4) if len(v["receptions"]) > 1} == {"clean"}
+
+
+@pytest.mark.parametrize("error_s", [1e-6, 5e-6, 1e-4, 0.0546, 3600])
+@pytest.mark.parametrize("by", [range(3), range(4), range(8)], ids=["3", "4", "8"])
+def test_one_bad_clock_never_convicts(error_s, by):
+    stage = Stage().fly(0, 10, by=by)
+    stage.clock_errors_s[1] = error_s
+    assert "suspect" not in kinds(stage.fly(10, 60, by=by).run())
+
+
+def test_clocks_that_nobody_has_vouched_for_lately_cannot_convict():
+    stage = Stage()
+    stage.model.clocks["vouched"] = T0
+    stage.fly(0, 10, by=range(4))
+    stage.clock_errors_s[:3] = 2e-5, -3e-5, 7e-5
+    assert "suspect" not in kinds(stage.fly(10, 60, by=range(4)).run())
+
+
+def test_two_aircraft_with_one_address_are_both_clean():
+    def other(t):
+        return near(30, 40 - 0.2 * t)
+
+    stage = Stage().fly(0, 60).fly(20.25, 60, claim=other, truth=other)
+    verdicts = stage.run()
+    assert not stage.incidents
+    assert len(first(verdicts)) == len(stage.frames)
+    assert kinds(verdicts, 25) == {"clean"}
+
+
+def test_an_incident_closes_after_30_s_clean_and_the_next_has_its_own_id():
+    spoofed = partial(cruise, north_km=5)
+    stage = Stage().fly(0, 20).fly(20, 30, claim=spoofed).fly(30, 80).fly(80, 90, claim=spoofed)
+    stage.run()
+    opened, closed, again = (c for c in stage.incidents if c.state != "updated")
+    assert states(stage) == ["opened", "closed", "opened"]
+    assert 60 <= closed.issued - T0 < 66
+    assert opened.incident == closed.incident != again.incident
+
+
+def test_an_incident_lasts_through_gaps_and_closes_after_30_minutes_unheard():
+    spoofed = partial(cruise, north_km=5)
+    stage = Stage().fly(0, 20, claim=spoofed)
+    stage.fly(1200, 1220, claim=lambda t: spoofed(t - 1200), truth=lambda t: cruise(t - 1200))
+    for t in (3000, 3020):
+        stage.send(t, cruise(0), cruise(0), head=HEAD + 1)
+    verdicts = stage.run()
+    assert states(stage) == ["opened", "closed"]
+    assert stage.incidents[-1].issued - T0 == pytest.approx(3020, abs=1)
+    assert stage.incidents[-1].verdict_id == first(verdicts, 0, 2000)[-1]["id"]

@@ -1,0 +1,93 @@
+"""Every message gets one `seq`, in the order sent, however its copies arrive."""
+
+import pytest
+
+from skywatch.intake.records import BACKLOG, HEARSAY
+from tests.engine.stage import EVERYONE, T0, Stage, bodies, cruise, first, kinds
+
+
+def test_each_message_gets_one_seq_and_is_judged_at_once():
+    stage = Stage().fly(0, 20)
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames
+    assert [v["seq"] for v in verdicts] == list(range(1, 41))
+    assert all(v["issued"] - v["time"] < 0.15 for v in first(verdicts, 2))
+    assert verdicts[10]["receptions"] == list(range(80, 88))
+
+
+def test_a_message_that_only_a_slow_feed_heard_keeps_its_place():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=2.0).fly(10.5, 20)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_a_message_that_comes_after_a_later_verdict_takes_no_seq():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=6.0).fly(10.5, 20)
+    assert bodies(stage.run()) == stage.frames[:20] + stage.frames[21:]
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_a_stalled_feeds_backlog_is_neither_new_messages_nor_a_jump(clocked):
+    stage = Stage().fly(0, 40, by=range(6))
+    sent = list(stage.frames)
+    for t in range(20, 50):
+        how = {"late_s": 25.2 - t / 2, "clocked": clocked, "flags": BACKLOG}
+        stage.send(t / 2, cruise(t / 2), cruise(t / 2), [6, 7], **how)
+    verdicts = stage.run()
+    assert bodies(verdicts) == sent
+    assert kinds(verdicts, 5) == {"clean"}
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_a_backlog_that_nobody_else_heard_is_judged_in_order(clocked):
+    stage = Stage().fly(0, 10, by=[0])
+    for t in range(20, 50):
+        how = {"late_s": 25.0 - t / 2, "clocked": clocked, "flags": BACKLOG}
+        stage.send(t / 2, cruise(t / 2), cruise(t / 2), [0], **how)
+    stage.fly(25.5, 30, by=[0])
+    assert bodies(stage.run()) == stage.frames
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_identical_bytes_sent_twice_are_two_messages(clocked):
+    stage = Stage()
+    for t in range(40):
+        hearers = [receiver for receiver in EVERYONE if (receiver + t) % 3]
+        stage.send(t / 2, cruise(0), cruise(0), hearers, odd=t // 3 % 2, clocked=clocked)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_a_receiver_that_reports_a_message_three_times_is_one_witness():
+    stage = Stage().fly(0, 20, by=[2, 2, 2])
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames
+    assert kinds(verdicts) == {"insufficient_coverage"}
+
+
+def test_merged_radios_are_no_witnesses():
+    stage = Stage().fly(0, 20, flags=HEARSAY)
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames
+    assert kinds(verdicts) == {"insufficient_coverage"}
+
+
+def test_a_relayed_mlat_result_is_not_a_message():
+    stage = Stage().fly(0, 10)
+    stage.hear(T0 + 5.25, int(stage.frames[0], 16) ^ 1, 0, clock=0xFF004D4C4154, flags=HEARSAY)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_late_copies_revise_a_verdict_under_the_same_seq():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[0]).fly(10.5, 20)
+    stage.send(10, cruise(10), cruise(10), [1, 2], late_s=1.8)
+    original, revised = (v for v in stage.run() if v["seq"] == 21)
+    assert (original["revision"], original["verdict"]) == (0, "insufficient_coverage")
+    assert (revised["revision"], revised["verdict"]) == (1, "clean")
+    assert (len(original["receptions"]), len(revised["receptions"])) == (1, 3)
+    assert original["id"] != revised["id"]
+
+
+def test_silence_is_reported_once_and_seq_outlasts_it():
+    stage = Stage().fly(0, 5).fly(100, 101).fly(300, 305)
+    assert [v["seq"] for v in stage.run()] == list(range(1, 23))
+    lost = [round(o.issued - T0) for o in stage.outcomes for _ in o.lost]
+    assert lost == [15, 111, 315]
