@@ -11,6 +11,7 @@ ALERTS: Final = "alerts"
 ACKS: Final = "acks"  # a ledger, as are the next two
 MARKS: Final = "marks"
 WEBHOOKS: Final = "webhooks"
+ARCHIVE: Final = "archive"  # a ledger: the catalogue of segments
 
 
 class LogSpec(NamedTuple):
