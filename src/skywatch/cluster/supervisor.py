@@ -66,13 +66,9 @@ class Supervisor:
         self.start_role(Role.SCORER)
 
     async def renew(self, settle: Callable[[str], Awaitable[None]]) -> None:
-        """Restart the nodes that know other machines, one at a time, awaiting `settle` after each.
-
-        Storage nodes stay up, since they learn of new peers from the peers themselves.
-        """
+        """Restart the outdated nodes one at a time, awaiting `settle` after each."""
         for node in self.config.local_nodes:
-            known = self._started_on[node.name].machines
-            if node.role is not Role.STORAGE and known != self.config.layout.machines:
+            if _outdated(node.role, self._started_on[node.name], self.config.layout):
                 await self._remove(node.name)
                 self._start(node.name)
                 await settle(node.name)
@@ -108,3 +104,11 @@ class Supervisor:
         pids = {name: child.pid for name, child in self.children.items() if child.pid}
         with contextlib.suppress(OSError):  # a full disk must not stop a node from starting
             record_pids(self.config.folder, pids)
+
+
+def _outdated(role: Role, known: Layout, layout: Layout) -> bool:
+    if role is Role.STORAGE:  # it learns of new peers from the peers themselves
+        return False
+    if role is Role.INGEST:  # a restart disconnects feeders, and it needs no added machine
+        return not set(known.machines) <= set(layout.machines)
+    return known.machines != layout.machines
