@@ -11,6 +11,7 @@ from skywatch.delivery.alerts import Delivery
 from skywatch.delivery.dispatch import Dispatcher
 from skywatch.delivery.steps import Step, decode_step, recover
 from skywatch.log import Log
+from skywatch.log.search import bisect_log
 
 RECENT_ALERTS = 5000
 """Kept in memory for each operator."""
@@ -87,14 +88,9 @@ class SavedAlerts:
         if time > self.time:
             return self.last_seq(operator)
         number = await self._first_step(lambda step: step.time >= time) - 1
-        return (await self._step(number)).seqs.get(operator, 0) if number else 0
+        return (
+            decode_step((await self._log.get(number)).data).seqs.get(operator, 0) if number else 0
+        )
 
     async def _first_step(self, reached: Callable[[Step], bool]) -> int:
-        low, high = 1, self._number
-        while low < high:
-            middle = (low + high) // 2
-            low, high = (low, middle) if reached(await self._step(middle)) else (middle + 1, high)
-        return low
-
-    async def _step(self, number: int) -> Step:
-        return decode_step((await self._log.get(number)).data)
+        return await bisect_log(self._log.get, 1, self._number, lambda d: reached(decode_step(d)))

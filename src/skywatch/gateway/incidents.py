@@ -12,6 +12,7 @@ from msgspec.structs import asdict
 
 from skywatch.delivery.alerts import Alert
 from skywatch.gateway import geojson
+from skywatch.gateway.evidence import AFTER_S, read_evidence
 from skywatch.gateway.gateway import (
     GATEWAY,
     Gateway,
@@ -63,6 +64,19 @@ async def incidents(request: web.Request) -> web.Response:
 async def incident(request: web.Request) -> web.Response:
     gateway, operator, alerts = await _find(request)
     return json_response(_summary(gateway, operator, alerts[-1]) | {"alerts": alerts})
+
+
+@routes.get(_INCIDENT + "/evidence")
+async def evidence(request: web.Request) -> web.Response:
+    gateway, _, alerts = await _find(request)
+    opened = alerts[0]
+    node, began = gateway.node, _began(opened.incident)
+    complete = node.now() > began + AFTER_S and not gateway.feed.stalled()
+    async with patience():
+        samples = await read_evidence(
+            node.store, gateway.layout.shard_counts, int(opened.aircraft, 16), began
+        )
+    return json_response({"samples": samples, "complete": complete})
 
 
 @routes.put(_INCIDENT + "/mark")

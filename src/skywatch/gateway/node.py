@@ -8,6 +8,7 @@ from skywatch.cluster.logs import ACKS, ALERTS, MARKS
 from skywatch.cluster.node import Node
 from skywatch.delivery.cursors import Cursors
 from skywatch.delivery.saved import SavedAlerts
+from skywatch.engine.tables import verdict_table
 from skywatch.gateway.app import make_app
 from skywatch.gateway.feed import Feed
 from skywatch.gateway.gateway import Gateway
@@ -15,6 +16,7 @@ from skywatch.gateway.marks import Marks
 
 
 async def run(node: Node) -> None:
+    verdict_table()  # loads compiled code, which would hold up the first client
     async with asyncio.TaskGroup() as group:
         gateway = await open_gateway(node, group)
         runner = web.AppRunner(

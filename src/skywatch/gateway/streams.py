@@ -94,13 +94,12 @@ async def verdicts(request: web.Request) -> web.StreamResponse:
 
 
 async def _place(gateway: Gateway, event_id: str) -> Place:
-    node = gateway.node
     if not event_id:
-        return Place(node.layout, gateway.feed.end())
-    if place := Place.parse(node.registry.layout or node.layout, event_id):
+        return Place(gateway.layout, gateway.feed.end())
+    if place := Place.parse(gateway.layout, event_id):
         return place
     await gateway.refresh_registry()  # the shards may have changed since we last heard
-    if place := Place.parse(node.registry.layout or node.layout, event_id):
+    if place := Place.parse(gateway.layout, event_id):
         return place
     raise web.HTTPBadRequest(text="Last-Event-ID is not an id from this cluster's verdict stream")
 

@@ -1,0 +1,55 @@
+// The base map and the operator's region.
+
+/** The same meridian, within half a turn of `centre`. It keeps the Pacific in one piece. */
+export const near = (lon, centre) => lon + 360 * Math.round((centre - lon) / 360);
+
+export function makeMap(element, region) {
+  const polygons = polygonsOf(region);
+  const middles = polygons.map(([outer]) => middle(outer));
+  const centre = middles.reduce((sum, lon) => sum + near(lon, middles[0]), 0) / middles.length;
+  const map = L.map(element, {
+    renderer: L.canvas({ padding: 0.5 }),
+    zoomAnimation: false,
+    zoomSnap: 0.25,
+    minZoom: 2,
+    maxZoom: 13,
+  });
+  map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
+  L.control.scale({ imperial: false, position: "bottomright" }).addTo(map);
+  const style = { color: "#6f9fd8", weight: 1.2, fillOpacity: 0.05, interactive: false };
+  const outline = L.polygon(placed(polygons, centre), style);
+  map.fitBounds(outline.getBounds(), { padding: [30, 30] });
+  outline.addTo(map);
+  addLand(map, centre);
+  return { map, centre };
+}
+
+async function addLand(map, centre) {
+  const world = await (await fetch("console/vendor/world-atlas/countries-50m.json")).json();
+  const countries = topojson.feature(world, world.objects.countries).features;
+  const style = { color: "#2c3b4e", weight: 0.8, fillColor: "#17212e", fillOpacity: 1 };
+  for (const polygon of countries.flatMap(({ geometry }) => polygonsOf(geometry))) {
+    const rings = placed([polygon.map(unbroken)], centre);
+    L.polygon(rings, { ...style, interactive: false }).addTo(map).bringToBack();
+  }
+}
+
+const polygonsOf = ({ type, coordinates }) => (type === "Polygon" ? [coordinates] : coordinates);
+
+function middle(ring) {
+  const longitudes = ring.map(([lon]) => lon);
+  return (Math.min(...longitudes) + Math.max(...longitudes)) / 2;
+}
+
+/** The atlas lets rings jump across the antimeridian. */
+function unbroken(ring) {
+  let previous = ring[0][0];
+  return ring.map(([lon, lat]) => [(previous = near(lon, previous)), lat]);
+}
+
+function placed(polygons, centre) {
+  return polygons.map((rings) => {
+    const shift = near(middle(rings[0]), centre) - middle(rings[0]);
+    return rings.map((ring) => ring.map(([lon, lat]) => [lat, lon + shift]));
+  });
+}

@@ -1,0 +1,181 @@
+// Everything that moves, drawn on one canvas above the map: an element for each aircraft is too slow.
+
+import { html, km, offset } from "./dom.js";
+import { makeMap, near } from "./map.js";
+import { colour, drawSymbol, freshPen, stroke } from "./symbols.js";
+import { CELL_DEGREES, look } from "./traffic.js";
+
+const PICK_PX = 12;
+const OUTLINE_MARGIN_PX = 14;
+
+export class Scope {
+  #canvas = html("canvas", { className: "scope" });
+  #targets = [];
+  #pointer = null;
+
+  /** `view()` gives what to draw: {traffic, groups, selected, now}. */
+  constructor(element, region, view, onPick) {
+    Object.assign(this, makeMap(element, region), { view });
+    element.append(this.#canvas);
+    new ResizeObserver(() => this.map.invalidateSize()).observe(element);
+    this.map.on("move resize", () => this.draw());
+    this.map.on("mousemove", ({ containerPoint }) => (this.#pointer = containerPoint));
+    this.map.on("mouseout", () => (this.#pointer = null));
+    this.map.on("click", ({ containerPoint }) => onPick(this.#target(containerPoint)?.incident));
+  }
+
+  /** Bring incidents into view: both their claims and where they are heard. */
+  show(incidents) {
+    const places = incidents.flatMap((each) => [[each.heard_lat, each.heard_lon], [each.lat, each.lon]]);
+    const known = places.filter(([lat]) => lat !== null);
+    const bounds = known.map(([lat, lon]) => [lat, near(lon, this.centre)]);
+    this.map.fitBounds(bounds, { padding: [90, 90], maxZoom: 9, animate: false });
+  }
+
+  draw() {
+    const { traffic, groups, selected, now } = this.view();
+    const size = this.map.getSize();
+    this.pen = freshPen(this.#canvas, size.x, size.y);
+    this.#targets = [];
+    this.#drawThin(traffic.thinCells(now));
+    for (const verdict of traffic.aircraft.values()) this.#drawAircraft(verdict, now);
+    const live = (incident) => current(incident, traffic.aircraft.get(incident.aircraft));
+    const shown = groups.map(({ area, incidents }) => ({ area, open: incidents.filter(stands).map(live) }));
+    for (const { area, open } of shown) {
+      for (const incident of open) this.#drawOffset(incident, area && open.length > 5 ? 0.16 : 0.8);
+    }
+    for (const { area, open } of shown.filter(({ open }) => open.length)) {
+      if (area && open.length > 1) this.#drawArea(open);
+      else this.#tag(open[0]);
+    }
+    if (selected) {
+      this.#drawOffset(live(selected), 1, 2.2);
+      this.#tag(live(selected));
+    }
+    const pointed = this.#pointer && this.#target(this.#pointer);
+    if (pointed) this.#label(pointed.point, pointed.words(), colour.text);
+  }
+
+  #point(lat, lon) {
+    return this.map.latLngToContainerPoint([lat, near(lon, this.centre)]);
+  }
+
+  #target(pointer) {
+    const distance = (target) => target.point.distanceTo(pointer);
+    const close = this.#targets.filter((target) => distance(target) < PICK_PX);
+    return close.sort((a, b) => distance(a) - distance(b))[0];
+  }
+
+  #drawThin(cells) {
+    const { pen } = this;
+    const size = this.map.getSize();
+    pen.save();
+    pen.beginPath();
+    for (const { south, west } of cells) {
+      const corner = this.#point(south + CELL_DEGREES, west);
+      const across = this.#point(south, west + CELL_DEGREES).subtract(corner);
+      pen.rect(corner.x, corner.y, across.x, across.y);
+    }
+    pen.clip();
+    pen.beginPath();
+    for (let x = 0; x < size.x + size.y; x += 7) {
+      pen.moveTo(x, 0);
+      pen.lineTo(x - size.y, size.y);
+    }
+    pen.globalAlpha = 0.2;
+    stroke(pen, colour.unknown, 1);
+    pen.restore();
+  }
+
+  #drawAircraft(verdict, now) {
+    if (verdict.lat === null) return;
+    const { symbol, opacity } = look(verdict, now);
+    const point = this.#point(verdict.lat, verdict.lon);
+    this.pen.globalAlpha = opacity;
+    drawSymbol(this.pen, symbol, point, verdict.heading);
+    this.pen.globalAlpha = 1;
+    const words = () => `${verdict.aircraft.toUpperCase()}  ${describe(symbol, verdict)}`;
+    this.#targets.push({ point, words, incident: verdict.incident });
+  }
+
+  #drawOffset(incident, opacity, width = 1.2) {
+    const { pen } = this;
+    const heard = this.#point(incident.heard_lat, incident.heard_lon);
+    if (incident.lat !== null) {
+      const claim = this.#point(incident.lat, incident.lon);
+      pen.globalAlpha = opacity;
+      pen.beginPath();
+      pen.moveTo(claim.x, claim.y);
+      pen.lineTo(heard.x, heard.y);
+      stroke(pen, colour.suspect, width, incident.true_lat === null ? [3, 4] : []);
+      if (opacity === 1) drawSymbol(pen, "suspect", claim);
+    }
+    if (incident.true_radius_km && opacity > 0.5) {
+      const edge = this.#point(incident.heard_lat + incident.true_radius_km / 111.2, incident.heard_lon);
+      pen.beginPath();
+      pen.arc(heard.x, heard.y, heard.distanceTo(edge), 0, 2 * Math.PI);
+      stroke(pen, colour.heard, 0.8, [2, 3]);
+    }
+    pen.globalAlpha = Math.max(opacity, 0.75);
+    drawSymbol(pen, "heard", heard);
+    pen.globalAlpha = 1;
+    const words = () => `${incident.aircraft.toUpperCase()}  heard here`;
+    this.#targets.push({ point: heard, words, incident: incident.incident });
+  }
+
+  #drawArea(incidents) {
+    const { pen } = this;
+    const points = incidents.map((each) => this.#point(each.heard_lat, each.heard_lon));
+    const corners = outline(points, OUTLINE_MARGIN_PX);
+    pen.beginPath();
+    for (const { x, y } of corners) pen.lineTo(x, y);
+    pen.closePath();
+    pen.fillStyle = `${colour.suspect}12`;
+    pen.fill();
+    stroke(pen, colour.suspect, 1.6, [7, 5]);
+    const top = corners.reduce((best, corner) => (corner.y < best.y ? corner : best));
+    this.#label(top, `Area event · ${incidents.length} aircraft`, colour.suspect);
+  }
+
+  #tag(incident) {
+    const words = [incident.aircraft.toUpperCase(), offset(incident)].filter(Boolean).join(" · ");
+    this.#label(this.#point(incident.heard_lat, incident.heard_lon), words, colour.suspect);
+  }
+
+  #label({ x, y }, words, style) {
+    const { pen } = this;
+    pen.font = `600 12px ${getComputedStyle(document.body).fontFamily}`;
+    pen.beginPath();
+    pen.roundRect(x + 8, y - 27, pen.measureText(words).width + 14, 21, 4);
+    pen.fillStyle = colour.ground;
+    pen.fill();
+    stroke(pen, style, 1);
+    pen.fillStyle = colour.text;
+    pen.fillText(words, x + 15, y - 12);
+  }
+}
+
+const stands = (incident) => incident.state !== "closed" && incident.mark !== "dismissed";
+
+/** An alert is up to a minute old. A later verdict that places the aircraft moves it on. */
+function current(incident, verdict) {
+  const placed = verdict?.incident === incident.incident && verdict.true_lat != null;
+  const { lat, lon, true_lat, true_lon, true_radius_km } = placed ? verdict : incident;
+  const heard = true_lat === null ? {} : { heard_lat: true_lat, heard_lon: true_lon };
+  return { ...incident, lat, lon, true_lat, true_lon, true_radius_km, ...heard };
+}
+
+function describe(symbol, verdict) {
+  if (symbol === "clean") return `clean to ${km(verdict.resolution_km)}`;
+  return { suspect: "suspect", insufficient_coverage: "cannot tell", stale: "out of date" }[symbol];
+}
+
+/** The convex hull, grown by a margin: the outermost point in each of 48 directions. */
+function outline(points, margin) {
+  return Array.from({ length: 48 }, (_, step) => {
+    const [cos, sin] = [Math.cos((step * Math.PI) / 24), Math.sin((step * Math.PI) / 24)];
+    const reach = ({ x, y }) => x * cos + y * sin;
+    const { x, y } = points.reduce((best, point) => (reach(point) > reach(best) ? point : best));
+    return { x: x + margin * cos, y: y + margin * sin };
+  });
+}

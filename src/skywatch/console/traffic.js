@@ -1,0 +1,74 @@
+// Each aircraft's newest verdict, and where verdicts are mostly "cannot tell".
+
+const FRESH_S = 5;
+const STANDS_S = 10;
+const FORGET_S = 30;
+const HEADING_DEGREES = 0.004; // of movement, below which the direction is noise
+
+export const CELL_DEGREES = 0.5;
+const COVERAGE_MEMORY_S = 120;
+const LEAST_VERDICTS = 12;
+
+export class Traffic {
+  aircraft = new Map();
+  #cells = new Map();
+
+  add(verdict) {
+    const known = this.aircraft.get(verdict.aircraft);
+    if (known && (verdict.seq - known.seq || verdict.revision - known.revision) < 0) return;
+    verdict.lost = known?.lost && known.seq === verdict.seq;
+    Object.assign(verdict, course(known, verdict));
+    this.aircraft.set(verdict.aircraft, verdict);
+    if (verdict.lat !== null && !verdict.incident) this.#tally(verdict);
+  }
+
+  lose(address) {
+    const known = this.aircraft.get(address);
+    if (known) known.lost = true;
+  }
+
+  /** Forget what is old, and count the rest by how it is shown. */
+  sweep(now) {
+    const counts = { clean: 0, suspect: 0, insufficient_coverage: 0, stale: 0 };
+    for (const [address, verdict] of this.aircraft) {
+      if (now - verdict.time > FORGET_S) this.aircraft.delete(address);
+      else counts[look(verdict, now).symbol] += 1;
+    }
+    return counts;
+  }
+
+  thinCells(now) {
+    return [...this.#cells.values()].filter(
+      (cell) => cell.all * fading(now - cell.time) >= LEAST_VERDICTS && cell.thin > cell.all / 2,
+    );
+  }
+
+  #tally({ lat, lon, time, verdict }) {
+    const [south, west] = [lat, lon].map((at) => Math.floor(at / CELL_DEGREES) * CELL_DEGREES);
+    const key = south * 1000 + west;
+    const cell = this.#cells.get(key) ?? { south, west, time, all: 0, thin: 0 };
+    const kept = fading(time - cell.time);
+    cell.all = cell.all * kept + 1;
+    cell.thin = cell.thin * kept + (verdict === "insufficient_coverage");
+    cell.time = Math.max(time, cell.time);
+    this.#cells.set(key, cell);
+  }
+}
+
+/** A verdict fades as it ages, and then loses its symbol, so that none stays clean unrenewed. */
+export function look(verdict, now) {
+  const age = now - verdict.time;
+  if (verdict.lost || age > STANDS_S) return { symbol: "stale", opacity: 0.7 };
+  const faded = Math.max(age - FRESH_S, 0) / (STANDS_S - FRESH_S);
+  return { symbol: verdict.verdict, opacity: 1 - 0.7 * faded };
+}
+
+const fading = (seconds) => Math.exp(-Math.max(seconds, 0) / COVERAGE_MEMORY_S);
+
+function course(known, { lat, lon }) {
+  if (!known?.from || lat === null) return { from: lat === null ? null : [lat, lon] };
+  const north = lat - known.from[0];
+  const east = (lon - known.from[1]) * Math.cos((lat * Math.PI) / 180);
+  if (Math.hypot(north, east) < HEADING_DEGREES) return { from: known.from, heading: known.heading };
+  return { from: [lat, lon], heading: Math.atan2(east, north) };
+}

@@ -1,0 +1,16 @@
+"""Finding an entry by something that only rises along a log, such as its time."""
+
+from collections.abc import Awaitable, Callable
+
+from skywatch.log.reader import Entry
+
+
+async def bisect_log(
+    get: Callable[[int], Awaitable[Entry]], first: int, last: int, reached: Callable[[bytes], bool]
+) -> int:
+    """The first of those entries whose data is `reached`, or `last + 1` if none is."""
+    low, high = first, last + 1
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (low, middle) if reached((await get(middle)).data) else (middle + 1, high)
+    return low
