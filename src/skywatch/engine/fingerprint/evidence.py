@@ -17,6 +17,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.fingerprint.crowd import Crowd
 from skywatch.engine.fingerprint.locate import displaced, locate
 from skywatch.engine.fingerprint.panel import (
+    NOWHERE,
     Scratch,
     centre_of_hearers,
     fit,
@@ -38,7 +39,6 @@ _OFFSETS_KM: Final = np.array(
 _AMONG_HEARERS: Final = len(_OFFSETS_KM)
 _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 _RIVALS: Final = _BEFORE_JUMP + 1
-_NOWHERE: Final = (0.0, 0.0, 0.0)
 
 _FADING_S: Final = 60.0
 _MEMORY_S: Final = 240.0
@@ -139,8 +139,8 @@ def _weigh(state: Record, crowd: Crowd, spans: Array, panel: Array) -> None:
     if hearers < 2:
         return
     claim, height_km = claimed(tally)
-    centre = centre_of_hearers(panel, hearers, distance_m(claim, _NOWHERE), crowd)
-    size = seat_silent(panel, hearers, tally, claim, _NOWHERE, crowd, spans, False)
+    centre = centre_of_hearers(panel, hearers, distance_m(claim, NOWHERE), crowd)
+    size = seat_silent(panel, hearers, tally, claim, NOWHERE, crowd, spans, False)
     if distance_m(claim, centre) > 200_000:
         size = seat_silent(panel, size, tally, centre, claim, crowd, spans, False)
     claim_fit = fit(panel, hearers, size, claim, height_km, crowd)[0]

@@ -14,6 +14,8 @@ from skywatch.engine.fingerprint.tally import MOST_HEARERS
 from skywatch.model.cells import OUTCOME_OF_COUNT, WINDOW
 from skywatch.model.radios import RadioState, is_witness
 
+NOWHERE: Final = (0.0, 0.0, 0.0)
+
 MOST_SILENT: Final = 72
 """Around each place that a panel is gathered for."""
 
@@ -127,8 +129,11 @@ def _listened(span: Record, radio: Record, tally: Record) -> bool:
 @inner
 def fit(
     panel: Array, hearers: int, size: int, point: Point, height_km: float, crowd: Crowd
-) -> tuple[float, int]:
-    """Set each witness's `fit` for this place. Returns their total, and the likeliest power."""
+) -> tuple[float, int, float, float]:
+    """Set each witness's `fit` for this place, and return the total.
+
+    The transponder's likeliest power follows: as an index of its shift, and in dB with its weight.
+    """
     loud = usual = quiet = faint = 0.0
     for index in range(size):
         witness = panel[index]
@@ -143,7 +148,8 @@ def fit(
             power, total = index, hearing + _POWER_LOG_PRIOR[index]
     for index in range(size):
         panel[index].fit = panel[index].by_power[power]
-    return total + _fit_levels(panel, hearers, crowd) + _fit_order(panel, hearers), power
+    levels, power_db, power_weight = _fit_levels(panel, hearers, crowd)
+    return total + levels + _fit_order(panel, hearers), power, power_db, power_weight
 
 
 @inner
@@ -163,7 +169,7 @@ def _fit_hearing(witness: Record, point: Point, height_km: float, crowd: Crowd) 
 
 
 @inner
-def _fit_levels(panel: Array, hearers: int, crowd: Crowd) -> float:
+def _fit_levels(panel: Array, hearers: int, crowd: Crowd) -> tuple[float, float, float]:
     """Add how well the levels fit, after removing the part that all receivers share."""
     weight, weighted_db = 1 / (_POWER_SPREAD_DB * _POWER_SPREAD_DB), 0.0
     for index in range(hearers):
@@ -184,7 +190,7 @@ def _fit_levels(panel: Array, hearers: int, crowd: Crowd) -> float:
         misfit = _misfit(witness.excess_db * witness.excess_db * witness.level_weight)
         witness.fit += misfit
         total += misfit
-    return total
+    return total, power_db, weight
 
 
 @inner
@@ -214,7 +220,7 @@ def _misfit(sigmas_squared: float) -> float:
 @inner
 def centre_of_hearers(panel: Array, hearers: int, radius_m: float, crowd: Crowd) -> Point:
     """Their middle, at this distance from the Earth's centre. A far outlier hardly moves it."""
-    centre = (0.0, 0.0, 0.0)
+    centre = NOWHERE
     for step in range(3):
         x = y = z = 0.0
         for index in range(hearers):
@@ -222,6 +228,6 @@ def centre_of_hearers(panel: Array, hearers: int, radius_m: float, crowd: Crowd)
             km = range_km(mast, centre) if step else 0.0
             weight = panel[index].heard / (1 + km * km / 90_000)
             x, y, z = x + weight * mast.x, y + weight * mast.y, z + weight * mast.z
-        scale = radius_m / max(distance_m((x, y, z), (0.0, 0.0, 0.0)), 1e-9)
+        scale = radius_m / max(distance_m((x, y, z), NOWHERE), 1e-9)
         centre = (x * scale, y * scale, z * scale)
     return centre

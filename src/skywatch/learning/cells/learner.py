@@ -1,0 +1,159 @@
+"""Turns believed tallies into cells.
+
+What many aircraft share is learned at once, from every track that is not in doubt: the network's
+table, and each receiver's range. That is what lets a cold start reach its first clean verdicts.
+A cell is crossed by few aircraft, so one could teach it a lie. A tally therefore reaches the cells
+only after a probation, and only if its aircraft is clean at the end of it.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.engine.fingerprint.crowd import Crowd, ModelParts, crowd_of
+from skywatch.engine.fingerprint.tally import TALLY
+from skywatch.learning.cells import experience as sums
+from skywatch.learning.cells.reach import shares_by_ring
+from skywatch.learning.cells.sight import chance_of_sight
+from skywatch.learning.samples import Lessons
+from skywatch.learning.testimony import BELOW_HORIZON_ONE_IN, testify
+from skywatch.model import cells as grid
+from skywatch.model.cells import Cells
+from skywatch.model.radios import RadioState
+from skywatch.model.sites import Sites
+
+PROBATION_S: Final = 40.0
+_LONGEST_PROBATION_S: Final = 120.0
+_RELEARN_DEAF_S: Final = 600.0
+"""A receiver that stays deaf this long has changed for good, and is learned afresh."""
+_TABLE_MEMORY_S: Final = 1800.0
+_CHUNK: Final = 20_000
+"""Tallies unrolled at a time, which bounds memory."""
+
+
+class CellLearner:
+    def __init__(self, sites: Sites, cells: Cells) -> None:
+        self._cells = cells
+        self._experience = sums.from_bytes(cells.experience)
+        self._outcomes = cells.outcomes.astype(np.float64)
+        self._age_s = 1200.0 if cells.outcomes.any() else 0.0
+        self._published: float | None = None
+        self._deaf_s = np.zeros(len(self._experience))
+        self._fresh: list[Array] = []
+        self._on_probation = np.zeros(0, TALLY)
+        self._latest: tuple[ModelParts, Array] | None = None
+        self.add_sites(sites)
+
+    def add_sites(self, sites: Sites) -> None:
+        known, added = len(self._experience), len(sites.ids) - len(self._experience)
+        self._cells = grid.remap(self._cells, np.append(np.arange(known), np.full(added, -1)))
+        self._experience = np.append(self._experience, np.zeros(added, grid.EXPERIENCE))
+        self._deaf_s = np.append(self._deaf_s, np.zeros(added))
+
+    def observe(self, lessons: Lessons, spans: Array, model: ModelParts) -> None:
+        self._fresh.append(lessons.tallies)
+        self._latest = model, spans
+
+    def publish(self, now: float) -> Cells:
+        elapsed_s = 0.0 if self._published is None else min(max(now - self._published, 0.0), 60.0)
+        self._published = now
+        fresh = np.concatenate([self._on_probation[:0], *self._fresh], dtype=TALLY)
+        self._fresh = []
+        if self._latest is None or not len(fresh):
+            return self._cells
+        model, spans = self._latest
+        cells = self._cells
+        crowd = crowd_of(model)._replace(
+            coverage=cells.coverage, log_odds=cells.log_odds, curve_db=cells.curve_db
+        )
+        self._forget(elapsed_s, crowd.radios)
+        curve_db = self._learn_shared(self._rows(fresh[~fresh["doubted"]], crowd, spans))
+        self._learn_cells(self._rows(self._released(fresh), crowd, spans))
+        self._cells = Cells(
+            self._coverage(),
+            grid.log_odds_of(self._outcomes),
+            curve_db,
+            sums.to_bytes(self._experience),
+            self._outcomes.astype(np.float32),
+        )
+        return self._cells
+
+    def _forget(self, elapsed_s: float, radios: Array) -> None:
+        self._age_s += elapsed_s
+        early = 1 - elapsed_s / (self._age_s + 1)
+        sums.fade(self._experience, early if self._age_s < 300 else 1.0)
+        self._outcomes *= min(early**2, 1 - elapsed_s / _TABLE_MEMORY_S)
+        deaf = np.flatnonzero(radios["state"] == RadioState.DEAF)
+        deaf_s, self._deaf_s = self._deaf_s, np.zeros_like(self._deaf_s)
+        self._deaf_s[deaf] = deaf_s[deaf] + elapsed_s
+        self._experience[self._deaf_s > _RELEARN_DEAF_S] = 0
+
+    def _released(self, fresh: Array) -> Array:
+        """The tallies whose probation ends well. A doubt drops all of an aircraft's."""
+        held = np.concatenate([self._on_probation, fresh], dtype=TALLY)
+        held = held[~np.isin(held["aircraft"], fresh["aircraft"][fresh["doubted"]])]
+        aircraft, index = np.unique(held["aircraft"], return_inverse=True)
+        clean_until = np.full(len(aircraft), -np.inf)
+        clean = np.isfinite(held["resolution_km"])
+        np.maximum.at(clean_until, index[clean], held["end"][clean])
+        released = held["end"] + PROBATION_S <= clean_until[index]
+        waiting = held["end"] + _LONGEST_PROBATION_S > fresh["end"].max()
+        self._on_probation = held[waiting & ~released]
+        return np.asarray(held[released])
+
+    def _rows(self, tallies: Array, crowd: Crowd, spans: Array) -> Array:
+        """The testimony of sound receivers about aircraft that two others also heard.
+
+        Whether a tally exists then does not depend on the receiver itself, which would flatter it.
+        """
+        chunks = np.array_split(tallies, len(tallies) // _CHUNK + 1)
+        rows = np.concatenate([testify(chunk, crowd, spans) for chunk in chunks])
+        sound = (crowd.radios["state"] <= RadioState.TRUSTED)[rows["receiver"]]
+        return np.asarray(rows[sound & (rows["backers"] >= 2) & (rows["outcome"] >= 0)])
+
+    def _learn_shared(self, rows: Array) -> Array:
+        """Returns the network's curve of levels."""
+        coverage, receiver, above = self._cells.coverage, rows["receiver"], rows["band"] >= 0
+        entry = (
+            coverage["plateau"][receiver],
+            coverage["sight"][receiver, rows["sector"], rows["band"]] * above,
+            coverage["share"][receiver, rows["ring"]] * above,
+            rows["outcome"],
+        )
+        listed = np.where(above | (rows["heard"] > 0), 1, BELOW_HORIZON_ONE_IN)
+        np.add.at(self._outcomes, entry, (rows["weight"] * listed).astype(np.float64))
+        rows = rows[above]
+        sums.add_ranges(self._experience, rows, self._cells)
+        rows = rows[~np.isnan(rows["excess_db"])]
+        sums.add_scatter(self._experience, rows)
+        ring, weight = rows["level_ring"], rows["weight"]
+        excess_db = np.bincount(ring, weight * rows["excess_db"].clip(-12, 12), grid.RINGS)
+        step_db = excess_db / (np.bincount(ring, weight, grid.RINGS) + 200)
+        return np.asarray(0.98 * self._cells.curve_db + step_db, np.float32)
+
+    def _learn_cells(self, rows: Array) -> None:
+        rows = rows[rows["band"] >= 0]
+        sums.add_passes(self._experience, rows, self._cells)
+        sums.add_bearing_levels(self._experience, rows[~np.isnan(rows["excess_db"])], self._cells)
+
+    def _coverage(self) -> Array:
+        known = self._experience
+        coverage = np.zeros(len(known), grid.COVERAGE)
+        coverage["sight"] = 1 + grid.grade(
+            chance_of_sight(known["heard"], known["missed"]), grid.SIGHTS[1:]
+        )
+        shares = shares_by_ring(known["offered"], known["decoded"])
+        coverage["share"] = grid.grade(shares, grid.SHARES)
+        plateau = grid.grade(shares.max(axis=1), grid.PLATEAUS)
+        coverage["plateau"] = np.where(known["offered"].sum(1) < 3, len(grid.PLATEAUS), plateau)
+        excess_db, levels = (_with_neighbours(known[name]) for name in ("excess_db", "levels"))
+        coverage["level_db"] = np.round(4 * excess_db / (levels + 12)) / 4
+        usual_b2 = (known["scatter_b2"].sum() + 10) / (known["scattered"].sum() + 30)
+        scatter_b2 = (known["scatter_b2"] + 15 * usual_b2) / (known["scattered"] + 15)
+        coverage["level_spread_db"] = np.maximum(10 * np.sqrt(scatter_b2), 1.0)
+        return coverage
+
+
+def _with_neighbours(by_sector: Array) -> Array:
+    return np.asarray(by_sector + (np.roll(by_sector, 1, 1) + np.roll(by_sector, -1, 1)) / 2)
