@@ -106,8 +106,10 @@ def _drowns(later: Record, copy: Record) -> bool:
 def _write_position(frame: Record, message: Record, radio: Record, row: int, key: int) -> None:
     head, body = int(np.int64(message.head)), int(np.int64(message.body))
     if radio.flaw == Flaw.INVENTS and uniform(key, 3) < 0.1:
-        body ^= 1 + mix(key, 4) % (2**34 - 1)
-    elif radio.flaw == Flaw.INVENTS or radio.flaw == Flaw.REPLAYS or radio.receiver != row:
+        write_frame(frame, head, body ^ 1 + mix(key, 4) % (2**34 - 1), 0)
+        return
+    message.witness = radio.receiver
+    if radio.flaw == Flaw.INVENTS or radio.flaw == Flaw.REPLAYS or radio.receiver != row:
         message.forged += 1
     else:
         message.copies += 1

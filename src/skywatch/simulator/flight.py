@@ -53,6 +53,7 @@ MESSAGE = np.dtype(
         ("error_m", "f4"),  # along the ground, from the true position to the claim
         ("copies", "u2"),  # receivers that heard it and passed it on, liars aside
         ("forged", "u2"),  # copies from liars, and from the second radio of a merged feed
+        ("witness", "i4"),  # one of the receivers that reported it
         ("key", "i8"),  # of the flight, for its links' fading
         ("power_db", "f4"),
         ("antenna", "i1"),  # 1 top, -1 bottom

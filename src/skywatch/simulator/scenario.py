@@ -1,9 +1,21 @@
 """What to simulate. Change a named scenario with `dataclasses.replace`."""
 
+import json
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from enum import IntEnum
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
+
+import msgspec
+
+from skywatch.base.errors import InputError
+
+_Count = Annotated[int, msgspec.Meta(ge=0)]
+_Some = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+_Amount = Annotated[float, msgspec.Meta(ge=0)]
+_Positive = Annotated[float, msgspec.Meta(gt=0)]
+_Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
 class Spoof(IntEnum):
@@ -46,8 +58,8 @@ class Jamming:
     """The aircraft nearest one spot are all spoofed the same way, as receivers drop out."""
 
     attack: Attack = FAR_AIRPORT
-    aircraft: int = 300
-    dropout: float = 0.15  # of all receivers: a third of them in one patch, the rest anywhere
+    aircraft: _Some = 300
+    dropout: _Share = 0.15  # of all receivers: a third of them in one patch, the rest anywhere
     after_s: float = 30.0  # from the end of `quiet_s`
     lasts_s: float = 180.0
 
@@ -55,40 +67,60 @@ class Jamming:
 @dataclass(frozen=True)
 class Scenario:
     # The world. Runs that agree on all of this have the same receivers, and can share a model.
-    world_seed: int = 0
-    receivers: int = 400
-    copies: float = 6.0  # the mean for a message outside the hub; it sets the world's area
-    reliability: float = 0.55  # the chance that a message in range escapes garbling
+    world_seed: _Count = 0
+    receivers: _Some = 400
+    copies: _Positive = 6.0  # the mean for a message outside the hub; it sets the world's area
+    reliability: _Share = 0.55  # the chance that a message in range escapes garbling
     centre: tuple[float, float] = (48.0, 10.0)
     sites: Path | None = None  # LocaRDS sensors.csv, in place of invented sites
-    hub_receivers: int = 0  # of `receivers`
-    hub_copies: float = 11.0
-    operators: int = 4
+    hub_receivers: _Count = 0  # of `receivers`
+    hub_copies: _Positive = 11.0
+    operators: _Some = 4
     clocks: Literal["real", "missing", "random", "rough", "useless"] = "real"  # useless: all three
-    gps_clocks: float = 0.08  # this and the next four are shares of the receivers
-    misplaced: float = 0.03
-    moving: float = 0.0
-    merged: float = 0.0
-    liars: float = 0.0  # half replay, half invent
-    fading_db: float = 4.0
-    timestamp_noise: float = 1.0  # times the usual
-    clock_wander: float = 1.0
+    gps_clocks: _Share = 0.08  # this and the next four are shares of the receivers
+    misplaced: _Share = 0.03
+    moving: _Share = 0.0
+    merged: _Share = 0.0
+    liars: _Share = 0.0  # half replay, half invent
+    fading_db: _Amount = 4.0
+    timestamp_noise: _Amount = 1.0  # times the usual
+    clock_wander: _Amount = 1.0
 
     # The run.
-    seed: int = 0
-    duration_s: int = 600
-    aircraft: int = 1500  # aloft at any moment
-    hub_aircraft: int = 0  # of `aircraft`
+    seed: _Count = 0
+    duration_s: _Some = 600
+    aircraft: _Some = 1500  # aloft at any moment
+    hub_aircraft: _Count = 0  # of `aircraft`
     routes: Path | None = None  # trajectories as `traffic` saves them, in place of invented ones
     spoofed_flight: Path | None = None  # the same format; flown by one of the aircraft
-    other_frames: float = 6.0  # for each position
-    quiet_s: float = 120.0  # before any attack, jamming or extra fault
+    other_frames: _Amount = 6.0  # for each position
+    quiet_s: _Amount = 120.0  # before any attack, jamming or extra fault
     attacks: tuple[Attack, ...] = ()  # taken in turn
-    attacks_per_minute: float = 45.0
-    attack_s: float = 120.0
+    attacks_per_minute: _Amount = 45.0
+    attack_s: _Positive = 120.0
     jamming: Jamming | None = None
     routine_faults: bool = True  # autogain, restarts and lost samples, at their real rates
-    faults_per_hour: float = 0.0  # for each receiver: extra restarts, clock jumps and gain steps
+    faults_per_hour: _Amount = 0.0  # for each receiver: extra restarts, clock jumps and gain steps
+
+    def __post_init__(self) -> None:
+        if self.hub_receivers >= self.receivers or self.hub_aircraft > self.aircraft:
+            raise InputError("the hub is larger than the world; set hub_receivers and hub_aircraft")
+        if not self.reliability or self.misplaced + self.moving + self.merged + self.liars > 0.9:
+            raise InputError("too few receivers would work; raise reliability or lower the flaws")
+
+
+def changed(scenario: Scenario, changes: Iterable[str]) -> Scenario:
+    """Apply changes like `fading_db=7.5`. Lists and objects are written as JSON."""
+    fields = msgspec.to_builtins(scenario, enc_hook=str)
+    try:
+        for change in changes:
+            name, _, value = change.partition("=")
+            if name not in fields:
+                raise InputError(f"a scenario has no {name!r}; it has {', '.join(fields)}")
+            fields[name] = json.loads(value) if value.startswith(("[", "{")) else value
+        return msgspec.convert(fields, Scenario, strict=False, dec_hook=lambda _, text: Path(text))
+    except (msgspec.ValidationError, json.JSONDecodeError) as error:
+        raise InputError(f"cannot change the scenario so: {error}") from error
 
 
 _PEAK = Scenario(
@@ -109,7 +141,7 @@ SCENARIOS = {
     "sick": Scenario(
         duration_s=840, faults_per_hour=12.5, liars=0.03, misplaced=0.05, moving=0.005, merged=0.01
     ),
-    "hub": replace(_PEAK, hub_copies=50),
+    "hub": replace(_PEAK, hub_copies=57),
     "peak": _PEAK,
     "growth": replace(
         _PEAK,

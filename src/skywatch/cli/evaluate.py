@@ -1,0 +1,29 @@
+import json
+from pathlib import Path
+
+import click
+import pyarrow.parquet as pq
+import rich
+
+from skywatch.evaluation.figures import figures
+from skywatch.evaluation.grade import grade
+from skywatch.evaluation.report import report
+from skywatch.simulator.saving import read_truth
+
+_FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+@click.command()
+@click.argument("results", type=_FOLDER)
+@click.option("--truth", type=_FOLDER, required=True, help="The folder that `simulate` wrote.")
+@click.option("--json", "as_json", is_flag=True, help="Print JSON, with the false incidents' IDs.")
+def command(results: Path, truth: Path, as_json: bool) -> None:
+    """Grade the RESULTS of `score` against the simulator's truth."""
+    verdicts, alerts = (pq.read_table(results / f"{n}.parquet") for n in ("verdicts", "alerts"))
+    result = grade(read_truth(truth), verdicts, alerts)
+    if result.counts["unmatched_verdicts"] > result.counts["verdicts"]:
+        raise click.ClickException(f"the verdicts in {results} are not of the run in {truth}")
+    if as_json:
+        click.echo(json.dumps({**figures(result), "false_incidents": result.false_incidents}))
+    else:
+        rich.print(report({results.name: figures(result)}))

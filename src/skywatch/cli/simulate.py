@@ -1,0 +1,106 @@
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import click
+import numpy as np
+import rich.console
+import rich.progress
+
+from skywatch.files.writer import recording_writer
+from skywatch.simulator.live import feed
+from skywatch.simulator.saving import truth_writer, write_world
+from skywatch.simulator.scenario import SCENARIOS, changed
+from skywatch.simulator.simulation import START, Simulation
+
+_T = TypeVar("_T")
+
+
+@click.command()
+@click.argument("scenario", type=click.Choice(list(SCENARIOS)), default="mixed")
+@click.option(
+    "--out",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    help="The folder for receivers.csv, operators.geojson, recording.parquet and truth/.",
+)
+@click.option("--seed", type=int, default=0, help="Of the traffic, attacks and faults.")
+@click.option(
+    "--set",
+    "changes",
+    multiple=True,
+    metavar="NAME=VALUE",
+    help="Change the scenario, as in duration_s=60 or fading_db=7.5. See docs/simulator.md.",
+)
+@click.option("--world-only", is_flag=True, help="Write only the two files that `up` needs.")
+@click.option(
+    "--feed",
+    "addresses",
+    multiple=True,
+    metavar="HOST:PORT",
+    help="Feed a cluster in real time, and write no recording. Give each of its feed addresses.",
+)
+@click.option("--start", type=float, help="The Unix time at which the run begins.")
+@click.option(
+    "--part",
+    type=(int, int),
+    default=(0, 1),
+    metavar="I N",
+    help="Only every Nth receiver from the Ith, counting from 0. Give all parts one --start.",
+)
+def command(
+    scenario: str,
+    out: Path,
+    seed: int,
+    changes: tuple[str, ...],
+    world_only: bool,
+    addresses: tuple[str, ...],
+    start: float | None,
+    part: tuple[int, int],
+) -> None:
+    """Simulate aircraft, receivers and spoofing, into a recording or a live cluster."""
+    if not 0 <= part[0] < part[1]:
+        raise click.BadParameter("I must be from 0 to N - 1", param_hint="--part")
+    if addresses and part[1] > 1 and start is None:
+        raise click.UsageError("parts that feed one cluster need the same --start")
+    chosen = changed(SCENARIOS[scenario], [f"seed={seed}", *changes])
+    simulation = Simulation(chosen, START if start is None else start, part)
+    write_world(out, simulation)
+    if addresses:
+        _feed(simulation, out, addresses, start)
+    elif not world_only:
+        _record(simulation, out)
+
+
+def _record(simulation: Simulation, out: Path) -> None:
+    count = 0
+    with (
+        recording_writer(out / "recording.parquet", simulation.ids) as record,
+        truth_writer(out, simulation) as tell,
+    ):
+        for _, frames, messages in _with_bar(simulation, simulation):
+            record(frames)
+            tell(messages)
+            count += len(frames)
+    click.echo(f"Wrote {count:,} frames, with {len(simulation.episodes):,} attacks, to {out}.")
+
+
+def _feed(simulation: Simulation, out: Path, addresses: Iterable[str], start: float | None) -> None:
+    written, dropped, latest_s = 0, 0, 0.0
+    with truth_writer(out, simulation) as tell, contextlib.suppress(KeyboardInterrupt):
+        for fed in _with_bar(feed(simulation, list(addresses), start), simulation):
+            tell(fed.second.messages)
+            written += len(fed.late_s)
+            dropped += int(np.isnan(fed.written).sum())
+            latest_s = fed.late_s.max(initial=latest_s)
+    click.echo(
+        f"Sent {written:,} frames, at worst {latest_s:.3f} s behind time, "
+        f"and dropped {dropped:,} while not connected."
+    )
+
+
+def _with_bar(seconds: Iterable[_T], simulation: Simulation) -> Iterable[_T]:
+    console = rich.console.Console(stderr=True)
+    total, hidden = simulation.scenario.duration_s, not console.is_terminal
+    return rich.progress.track(seconds, "Simulating", total, console=console, disable=hidden)

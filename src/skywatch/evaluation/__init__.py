@@ -1,0 +1,1 @@
+"""Grades verdicts and alerts against the simulator's truth. docs/evaluation.md has the terms."""
