@@ -118,7 +118,8 @@ def _receiver_rows(column: pa.Array, row_of: dict[str, int]) -> Array:
     coded = column.dictionary_encode()
     names = coded.dictionary.cast(pa.string()).to_pylist()
     found = np.array([*(row_of.get(name, -1) for name in names), -1], np.int32)
-    return found[np.asarray(coded.indices.cast(pa.int64()).fill_null(-1))]
+    indices: Array = coded.indices.cast(pa.int64()).fill_null(-1).to_numpy()
+    return found[indices]
 
 
 @kernel
