@@ -1,0 +1,1 @@
+"""Measures a live cluster from outside: simulated feeders in, real operator clients out."""
