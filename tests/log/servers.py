@@ -70,11 +70,20 @@ class Servers:
         for process in processes:
             process.wait()
 
+    def stop(self, machine):
+        """A clean stop, after which the server no longer has recent records in its Raft log too."""
+        process = self.processes.pop(machine)
+        process.terminate()
+        process.wait()
+
     def freeze(self, machine):
         self.processes[machine].send_signal(signal.SIGSTOP)
 
     def thaw(self, machine):
         self.processes[machine].send_signal(signal.SIGCONT)
+
+    def said(self, machine, words):
+        return words in (self.folder / f"{machine}.log").read_text()
 
     async def healthy(self, timeout_s=120):
         async with Store.connect(self.access) as store:

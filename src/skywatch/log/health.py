@@ -1,13 +1,20 @@
 """Whether storage could take another failure at full speed, and if not, why."""
 
 import asyncio
-from typing import NamedTuple
+from contextlib import suppress
+from itertools import chain
+from typing import Final, NamedTuple
 
-from skywatch.log.jetstream import REPLICAS, call
-from skywatch.log.links import Links
+import msgspec
+
+from skywatch.log.bus import Bus
+from skywatch.log.jetstream import REPLICAS, call, lane_names
+from skywatch.log.links import PROBE_S, Links
 from skywatch.log.placement import Group
 
-_SETTLE_S = 0.6  # for a new process's links to be probed
+KEEPER_SUBJECT: Final = "keeper"
+_KEEPER_S: Final = 0.5
+_SETTLE_PROBES: Final = 6  # for a new process to connect
 
 
 class Health(NamedTuple):
@@ -20,23 +27,41 @@ class Health(NamedTuple):
         return not self.problems
 
 
-async def survey(links: Links) -> Health:
-    if not all(link.linked for link in links.all.values()):
-        await asyncio.sleep(_SETTLE_S)
+async def survey(links: Links, bus: Bus) -> Health:
+    async def ask_keeper(machine: str) -> list[str]:
+        with suppress(TimeoutError):  # whether keepers run is the supervisor's business
+            answer = await bus.request(f"{KEEPER_SUBJECT}.{machine}", b"", _KEEPER_S)
+            return [f"storage on {machine}: {problem}" for problem in msgspec.json.decode(answer)]
+        return []
+
+    for _ in range(_SETTLE_PROBES):
+        if not all(link.linked for link in links.all.values()):
+            await asyncio.sleep(PROBE_S)
+    keepers = asyncio.gather(*map(ask_keeper, sorted(links.all)))
+    health, answers = await asyncio.gather(survey_lanes(links), keepers)
+    return health._replace(problems=[*health.problems, *chain(*answers)])
+
+
+async def survey_lanes(links: Links) -> Health:
     servers = {
         machine: "up" if link.linked else "cut off" if link.responsive else "unreachable"
         for machine, link in sorted(links.all.items())
     }
     problems = [f"storage on {name} is {state}" for name, state in servers.items() if state != "up"]
-    listing = await call(links, "STREAM.NAMES", {})
-    if not listing or "error" in listing:
+    groups = await lane_groups(links)
+    if groups is None:
         return Health(False, servers, [*problems, "the storage servers have no leader"])
-    names = listing["streams"] or []
-    infos = await asyncio.gather(*(call(links, f"STREAM.INFO.{name}") for name in names))
-    groups = dict(zip(names, map(Group.of, infos), strict=True))
     writable = {name.partition("_")[0] for name, group in groups.items() if group and group.current}
-    majority = all(name.partition("_")[0] in writable for name in names)
+    majority = all(name.partition("_")[0] in writable for name in groups)
     return Health(majority, servers, problems + _lane_problems(groups))
+
+
+async def lane_groups(links: Links) -> dict[str, Group | None] | None:
+    """Every lane, with None for those that have no leader; or None if the servers have none."""
+    if (names := await lane_names(links)) is None:
+        return None
+    infos = await asyncio.gather(*(call(links, f"STREAM.INFO.{name}") for name in names))
+    return dict(zip(names, map(Group.of, infos), strict=True))
 
 
 def _lane_problems(groups: dict[str, Group | None]) -> list[str]:

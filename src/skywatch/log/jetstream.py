@@ -55,12 +55,19 @@ def succeeded(answer: dict[str, Any] | None) -> bool:
     return answer is not None and "error" not in answer
 
 
+async def lane_names(links: Links) -> list[str] | None:
+    """None while the servers have no leader."""
+    listing = await call(links, "STREAM.NAMES", {})
+    return (listing["streams"] or []) if listing and succeeded(listing) else None
+
+
 class NatsLane(Lane):
     def __init__(self, links: Links, name: str) -> None:
         super().__init__(name)
         self._links = links
         self._detour = 0  # which server to write through; moves on when one gets no answer
         self._strangers: set[str] = set()  # servers that had no replica when last asked
+        self._exists = False
         self._listening = False
         self._refusal = ""
         self._reports: dict[str, asyncio.Task[object]] = {}
@@ -85,8 +92,6 @@ class NatsLane(Lane):
             ):
                 return
             await asyncio.sleep(pause_s)
-
-    _exists = False
 
     async def append(self, after: int, raw: bytes) -> bool:
         if not (usable := self._links.usable()):

@@ -10,6 +10,7 @@ from contextlib import aclosing, suppress
 
 from skywatch.log.lane import Lane, Placed, backoff
 from skywatch.log.reader import Entry, Reader, Trimmed
+from skywatch.log.records import Record
 from skywatch.log.writer import Fenced, Writer, fence
 
 
@@ -56,8 +57,8 @@ class Readable:
         return max(tail.record.floor for tail in await self._tails())
 
     async def latest(self) -> Entry | None:
-        """The entry that `last` names."""
-        while number := await self.last():
+        """The entry that `last` names, or None if there is none."""
+        while (number := await self.last()) >= await self.first():
             with suppress(Trimmed):
                 return await self.get(number)
         return None
@@ -70,6 +71,16 @@ class Readable:
         for lane, mark in zip(self._lanes, marks, strict=True):
             position, pauses = await lane.seek(floor, mark), backoff(0.05, 1.0)
             while position > 1 and not await lane.purge(position):
+                await asyncio.sleep(next(pauses))
+
+    async def begin_at(self, number: int) -> None:
+        """Make a new log start at this entry, as if trimmed there. Leaves a used one as it is."""
+        if await self.last_hint() not in (0, number - 1):
+            return
+        opening = Record(number=number - 1, floor=number).encode()
+        for lane in self._lanes:
+            pauses = backoff(0.05, 1.0)
+            while not (await lane.append(0, opening) or await lane.find(None)):
                 await asyncio.sleep(next(pauses))
 
     async def _tails(self) -> list[Placed]:

@@ -16,8 +16,11 @@ import structlog
 from skywatch.base.errors import SkywatchError
 from skywatch.log.access import ACCOUNT, SYSTEM, Access, address
 from skywatch.log.bus import MESSAGE_BYTES
+from skywatch.log.disk import Disk
+from skywatch.log.gate import AT_START, pass_gate
 
 OLDEST_VERSION: Final = (2, 15)  # earlier ones can lose acknowledged data
+PID_FILE: Final = "server.pid"
 _DIRECT_GETS: Final = "$JS.API.DIRECT.GET.>"
 
 _log = structlog.get_logger()
@@ -25,9 +28,14 @@ _log = structlog.get_logger()
 
 async def serve(access: Access, machine: str, data_dir: Path) -> NoReturn:
     program = find_server()
+    data_dir = data_dir.resolve()
     data_dir.mkdir(parents=True, exist_ok=True)
+    disk = Disk(data_dir)
+    await pass_gate(access, machine, disk)
+    (data_dir / PID_FILE).write_text(str(os.getpid()))
+    os.chdir(data_dir)  # by which the keeper knows that the pid is this server's
     with tempfile.TemporaryFile(buffering=0) as config:  # nameless, as it holds the password
-        config.write(msgspec.json.encode(configuration(access, machine, data_dir)))
+        config.write(msgspec.json.encode(configuration(access, machine, disk)))
         config.seek(0)
         os.set_inheritable(config.fileno(), True)
         os.execv(program, [program, "--config", f"/dev/fd/{config.fileno()}"])
@@ -49,10 +57,10 @@ def find_server() -> str:
             f"{program} is too old ({banner}): before 2.15 it can lose acknowledged data. "
             "Upgrade it, or take it off PATH to use the bundled one"
         )
-    return program
+    return str(Path(program).absolute())
 
 
-def configuration(access: Access, machine: str, data_dir: Path) -> dict[str, Any]:
+def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
     me = access.server(machine)
     secret = sha256(access.password.encode()).hexdigest()  # safe to put in a URL
     peers = [server for server in access.servers if server != me]
@@ -70,6 +78,7 @@ def configuration(access: Access, machine: str, data_dir: Path) -> dict[str, Any
     }
     config: dict[str, Any] = {
         "server_name": machine,
+        "server_metadata": {AT_START: msgspec.json.encode(disk.positions()).decode()},
         "listen": address(access.listen, me.port),
         "max_payload": MESSAGE_BYTES,
         "authorization": {"timeout": 10},
@@ -82,7 +91,7 @@ def configuration(access: Access, machine: str, data_dir: Path) -> dict[str, Any
         },
         "system_account": SYSTEM,
         "jetstream": {
-            "store_dir": str(data_dir),
+            "store_dir": str(disk.folder),
             "sync_interval": "always",
             "max_file_store": 1 << 60,  # the default is fixed by the free space at start
         },

@@ -10,7 +10,8 @@ from skywatch.log import placement
 from skywatch.log.access import Access
 from skywatch.log.bus import Bus
 from skywatch.log.health import Health, survey
-from skywatch.log.jetstream import NatsBus, NatsLane
+from skywatch.log.jetstream import NatsBus, NatsLane, lane_names
+from skywatch.log.membership import remove_server
 from skywatch.log.links import Links
 from skywatch.log.log import Ledger, Log
 from skywatch.log.writer import Writer
@@ -53,9 +54,21 @@ class Store:
             self._ledgers.setdefault(name, Ledger(name, await self._lanes(name, "ledger")))
         return self._ledgers[name]
 
+    async def names(self) -> tuple[list[str], list[str]]:
+        """Of all logs, and of all ledgers."""
+        while (lanes := await lane_names(self.links)) is None:
+            await asyncio.sleep(_PLACEMENT_S)
+        names = sorted(lane.partition("_") for lane in lanes)
+        logs = [name for name, _, suffix in names if suffix == "a"]
+        return logs, [name for name, _, suffix in names if suffix == "ledger"]
+
+    async def retire(self, machine: str) -> None:
+        """Give up on a dead machine for good. Its replicas are made anew on the other machines."""
+        await remove_server(self.links, machine)
+
     async def health(self) -> Health:
-        """Returns within three seconds, whatever is down."""
-        return await survey(self.links)
+        """Returns within four seconds, whatever is down."""
+        return await survey(self.links, self.bus)
 
     def problem(self) -> str | None:
         """Why a machine's death might stall a log that this process writes, if it might."""

@@ -1,0 +1,127 @@
+"""What a stopped server's folder holds. This is the only code that knows JetStream's files."""
+
+import shutil
+import struct
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from skywatch.base.errors import FormatError
+from skywatch.log.access import ACCOUNT, SYSTEM
+from skywatch.log.records import decode
+
+ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
+SET_ASIDE: Final = "set-aside"
+_CHECKED_BLOCKS: Final = 8  # of 8 MB, at each lane's end; the keeper checks the rest while running
+
+_MESSAGE: Final = struct.Struct("<IQ8xH")  # length, sequence, time, subject length
+_HASH_BYTES: Final = 8
+_HAS_HEADERS: Final = 1 << 31
+_REMOVED: Final = 3 << 62  # set in the sequence of an erased message or a tombstone
+_RAFT_TERM: Final = struct.Struct("<8xQ")  # after the leader's id
+
+
+class Position(NamedTuple):
+    """The end of a Raft log. Raft elects only a replica whose position a majority do not exceed."""
+
+    term: int = 0
+    entries: int = 0
+
+
+Positions = dict[str, Position]  # by Raft group
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self._groups = folder / "jetstream" / SYSTEM / "_js_"
+        self._lanes = folder / "jetstream" / ACCOUNT / "streams"
+        self._notes = folder / "damaged"
+
+    @property
+    def is_full(self) -> bool:
+        return shutil.disk_usage(self.folder).free < ROOM_BYTES
+
+    def positions(self) -> Positions:
+        found = {group.name: _position(group) for group in self._groups.glob("*")}
+        return {group: position for group, position in found.items() if position.entries}
+
+    def note_damage(self, lane: str) -> None:
+        """For the next start to mend."""
+        self._notes.mkdir(exist_ok=True)
+        (self._notes / lane).touch()
+
+    def damaged_lanes(self) -> set[str]:
+        """Those noted, and those whose newest records do not check.
+
+        A replica that has lost the end of a lane must not lead it, so that much is checked before
+        every start.
+        """
+        noted = {note.name for note in self._notes.glob("*")}
+        return noted | {lane.name for lane in self._lanes.glob("*") if not _ends_well(lane)}
+
+    def set_aside(self, lane: str) -> Path:
+        """Move a replica to where the server will not find it, so that it copies a new one."""
+        target = self.folder / SET_ASIDE / f"{lane}-{time.time_ns()}"
+        target.mkdir(parents=True)
+        # The Raft log goes first: without it, even a replica left half moved has no say.
+        for config in list(self._groups.glob("*/meta.inf")):
+            if f'"stream":"{lane}"'.encode() in config.read_bytes():
+                config.parent.rename(target / config.parent.name)
+        if (self._lanes / lane).exists():
+            (self._lanes / lane).rename(target / lane)
+        return target
+
+    def forget_damage(self) -> None:
+        shutil.rmtree(self._notes, ignore_errors=True)
+
+
+def _blocks(store: Path) -> list[Path]:
+    return sorted(store.glob("msgs/[0-9]*.blk"), key=lambda block: int(block.stem))
+
+
+def _messages(block: Path) -> Iterator[tuple[int, bytes]]:
+    """Each live message's sequence and payload. Raises FormatError where they stop making sense."""
+    data, start = block.read_bytes(), 0
+    while start < len(data):
+        length, sequence, subject = _MESSAGE.unpack(
+            data[start : start + _MESSAGE.size].ljust(_MESSAGE.size, b"\0")
+        )
+        body, end = start + _MESSAGE.size + subject, start + (length & ~_HAS_HEADERS)
+        if length & _HAS_HEADERS:
+            body += 4 + int.from_bytes(data[body : body + 4], "little")
+        if not body + _HASH_BYTES <= end <= len(data):
+            raise FormatError(f"{block} breaks off at byte {start}")
+        if sequence and not sequence & _REMOVED:
+            yield sequence, data[body : end - _HASH_BYTES]
+        start = end
+
+
+def _position(group: Path) -> Position:
+    snapshots = (path.name.split(".")[1:] for path in group.glob("snapshots/snap.*[0-9]"))
+    ends = [Position(*map(int, numbers)) for numbers in snapshots]
+    for block in reversed(_blocks(group)):
+        last = None
+        try:
+            for index, entry in _messages(block):
+                last = Position(_RAFT_TERM.unpack_from(entry)[0], index)
+        except (FormatError, struct.error):
+            pass  # a torn write, where the server too will cut the log
+        if last:
+            return max([last, *ends])
+    return max(ends, default=Position())
+
+
+def _ends_well(lane: Path) -> bool:
+    previous = None
+    try:
+        for block in _blocks(lane)[-_CHECKED_BLOCKS:]:
+            for sequence, payload in _messages(block):
+                decode(payload)
+                if previous not in (None, sequence - 1):
+                    return False
+                previous = sequence
+    except FormatError:
+        return False
+    return True

@@ -1,0 +1,131 @@
+"""What a storage node does before its server starts: wait until joining is safe, and mend.
+
+While it waits, it answers on the server's client port with one line that reports its disk, where
+a running server would send its greeting.
+"""
+
+import asyncio
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import nats.errors
+import structlog
+
+from skywatch.log.access import ACCOUNT, SYSTEM, Access, Server
+from skywatch.log.admission import Admission, Report
+from skywatch.log.disk import Disk, Position, Positions
+from skywatch.log.jetstream import REPLICAS, NatsLane
+from skywatch.log.lane import backoff
+from skywatch.log.links import connection
+from skywatch.log.scrub import is_held_elsewhere, other_holders
+from skywatch.log.store import Store
+
+AT_START: Final = "positions"  # the server's metadata: what its disk held when it started
+
+_GREETING: Final = b"GATE/1 "
+_TRUST_FILE: Final = "trusted"
+_ASK_S: Final = 3.0
+_LOOK_S: Final = (0.05, 0.5)
+_ELECTION_S: Final = 20.0
+
+_log = structlog.get_logger()
+
+
+def trust(data_dir: Path) -> None:
+    """The administrator's word that this disk is not an old copy. Good for one start."""
+    data_dir.mkdir(parents=True, exist_ok=True)
+    (data_dir / _TRUST_FILE).touch()
+
+
+async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
+    positions, damaged = disk.positions(), disk.damaged_lanes()
+    # A damaged disk claims nothing, so the others go first and it can be mended from them.
+    mine = Report(False, {} if damaged else positions, blank=not positions)
+
+    def answer(_reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.write(_GREETING + msgspec.json.encode(mine) + b"\r\n")
+        writer.close()
+
+    tls = access.tls.server_context(members_only=True) if access.tls else None
+    listener = await asyncio.start_server(
+        answer, access.listen, access.server(machine).port, ssl=tls
+    )
+    try:
+        await _wait(access, machine, disk, mine)
+        if damaged:
+            async with Store.connect(access) as store:
+                lanes = [NatsLane(store.links, name) for name in damaged]
+                await asyncio.gather(*(_mend(lane, machine, disk) for lane in lanes))
+            disk.forget_damage()
+    finally:
+        listener.close()
+
+
+async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> None:
+    admission, said, pauses = Admission(machine), None, backoff(*_LOOK_S)
+    peers = [server for server in access.servers if server.machine != machine]
+    while not (disk.folder / _TRUST_FILE).exists():
+        answers = await asyncio.gather(*(_report_of(access, peer) for peer in peers))
+        reports = {peer.machine: report for peer, report in zip(peers, answers, strict=True)}
+        obstacle = admission.obstacle(reports | {machine: mine})
+        if disk.is_full:
+            obstacle = f"free space in {disk.folder}"
+        if obstacle is None:
+            return
+        if obstacle != said:
+            _log.info(f"storage is waiting for {obstacle}")
+            said = obstacle
+        await asyncio.sleep(next(pauses))
+    _log.warning("storage joins on the administrator's word")
+    (disk.folder / _TRUST_FILE).unlink()
+
+
+async def _report_of(access: Access, server: Server) -> Report | None:
+    tls = access.tls.client_context() if access.tls else None
+    with suppress(OSError, ValueError, nats.errors.Error):  # a TimeoutError is an OSError
+        async with asyncio.timeout(_ASK_S):
+            reader, writer = await asyncio.open_connection(
+                server.host, server.port, ssl=tls, limit=1 << 22
+            )
+            try:
+                line = await reader.readline()
+            finally:
+                writer.transport.abort()
+            if line.startswith(_GREETING):
+                return msgspec.json.decode(line.removeprefix(_GREETING), type=Report)
+            return Report(True, await _running_positions(access, server))
+    return None
+
+
+async def _running_positions(access: Access, server: Server) -> Positions:
+    positions: Positions = {}
+    async with connection(access, server, SYSTEM) as client:
+        for account in (SYSTEM, ACCOUNT):
+            request = {"account": account, "server_name": server.machine, "exact_match": True}
+            reply = await client.request(
+                "$SYS.REQ.SERVER.PING.RAFTZ", msgspec.json.encode(request), _ASK_S
+            )
+            answer = msgspec.json.decode(reply.data)
+            for group, state in (answer.get("data") or {}).get(account, {}).items():
+                positions[group] = Position(state["pterm"], state["pindex"])
+    # A server that has only just started has not yet opened all its groups.
+    at_start = msgspec.json.decode(answer["server"]["metadata"][AT_START], type=Positions)
+    return {group: end for group, end in (at_start | positions).items() if end.entries}
+
+
+async def _mend(lane: NatsLane, machine: str, disk: Disk) -> None:
+    proven = False
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_ELECTION_S) as limit:
+            await lane.mark()  # committed without this server, so both others hold all before it
+            while len(await other_holders(lane, machine)) < REPLICAS - 1:
+                await asyncio.sleep(_LOOK_S[1])
+            limit.reschedule(None)
+            proven = await is_held_elsewhere(lane, machine)
+    if proven:
+        kept = disk.set_aside(lane.name)
+        _log.warning("replacing a damaged replica", lane=lane.name, set_aside=str(kept))
+    else:
+        _log.error("keeping a damaged replica, for want of two whole ones", lane=lane.name)

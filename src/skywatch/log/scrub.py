@@ -1,0 +1,46 @@
+"""Checking one server's replica of a lane, record by record."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Final
+
+from skywatch.log.jetstream import REPLICAS
+from skywatch.log.lane import Lane
+
+_BATCH_RECORDS: Final = 1000
+_PATIENCE: Final = 6  # tries, for a replica that is merely a moment behind
+_PAUSE_S: Final = 0.5
+
+Pace = Callable[[int], Awaitable[None]]
+
+
+async def is_whole(lane: Lane, replica: str, pace: Pace | None = None) -> bool:
+    """Whether it returns every untrimmed record that the lane has now. `pace` gets bytes read."""
+    end, position, failures = (await lane.tail()).position, 0, 0
+    while position < end:
+        start = position
+        found = await lane.read(replica, position + 1, _BATCH_RECORDS)
+        trimmed = found and found[0].position > position + 1
+        if trimmed and found[0].record.number < (await lane.tail()).record.floor:
+            position = found[0].position
+        for placed in found:
+            position += placed.position == position + 1
+        failures = failures + 1 if position == start else 0
+        if failures == _PATIENCE:
+            return False
+        if failures:
+            await asyncio.sleep(_PAUSE_S)
+        elif pace:
+            await pace(sum(len(placed.record.data) for placed in found))
+    return True
+
+
+async def other_holders(lane: Lane, machine: str) -> list[str]:
+    others = [replica for replica in lane.replicas() if replica != machine]
+    return [replica for replica in others if await lane.fetch(replica, None, 1)]
+
+
+async def is_held_elsewhere(lane: Lane, machine: str) -> bool:
+    """Both other replicas must be whole, as a new one is copied from whichever leads."""
+    checks = (is_whole(lane, replica) for replica in await other_holders(lane, machine))
+    return sum(await asyncio.gather(*checks)) >= REPLICAS - 1

@@ -1,0 +1,1 @@
+from tests.log.servers import servers  # noqa: F401

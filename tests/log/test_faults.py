@@ -1,0 +1,113 @@
+"""Real servers that are killed, frozen, and given empty, old or damaged disks."""
+
+import shutil
+
+import pytest
+
+from skywatch.log import Server, Store
+from skywatch.log.disk import SET_ASIDE
+from skywatch.log.gate import trust
+from skywatch.log.health import lane_groups
+from tests.log.servers import free_ports
+from tests.log.traffic import background, supervise, traffic, until
+
+pytestmark = pytest.mark.cluster
+
+
+async def test_a_log_outlives_each_server_and_its_leaders_are_placed_again(servers):
+    async with traffic(servers) as flow, background(flow.flow()):
+        for strike, repair, machine in [
+            (servers.freeze, servers.thaw, "b"),
+            (servers.kill, servers.start, "c"),
+        ]:
+            await flow.advance(25)
+            await until(lambda: not flow.store.problem())
+            groups = await lane_groups(flow.store.links)
+            assert {group.leader for group in groups.values()} == {"b", "c"}
+            strike(machine)
+            await flow.advance(20)
+            assert not (await flow.store.health()).ok
+            repair(machine)
+            await servers.healthy()
+        await flow.check()
+
+
+async def test_everything_killed_at_once_recovers_by_itself(servers):
+    async with traffic(servers) as flow, background(flow.flow()):
+        await flow.advance()
+        servers.kill(*"abc")
+        assert not (await flow.store.health()).majority
+        shutil.rmtree(servers.data_dir("b"))
+        servers.start(*"abc")
+        await flow.advance()
+        await servers.healthy()
+        await flow.check()
+
+
+async def test_an_old_disk_and_a_stale_one_cannot_outvote_the_third(servers):
+    async with traffic(servers) as flow:
+        await flow.write(5)
+        await until(lambda: not flow.store.problem())
+        servers.kill("c")
+        servers.freeze("b")
+        shutil.copytree(servers.data_dir("b"), servers.folder / "old")
+        servers.thaw("b")
+        await flow.write(100)
+        servers.kill("a", "b")
+        shutil.rmtree(servers.data_dir("b"))
+        (servers.folder / "old").rename(servers.data_dir("b"))
+
+        servers.start("b", "c")
+        await until(lambda: all(servers.said(m, "waiting for a to answer") for m in "bc"))
+        assert set((await flow.store.health()).servers.values()) == {"unreachable"}
+        servers.start("a")
+        await flow.write(5)
+        await servers.healthy()
+        await flow.check()
+
+
+async def test_two_servers_start_on_the_administrators_word(servers):
+    async with traffic(servers) as flow:
+        await flow.write(5)
+        servers.kill("b", "c")
+        trust(servers.data_dir("b"))
+        servers.start("b")
+        await flow.write(5)
+        await flow.check("ab")
+
+
+@pytest.mark.parametrize("offset", [50_000, 14], ids=["in a record", "in the server's own fields"])
+async def test_a_damaged_replica_is_read_around_and_mended(servers, offset):
+    async with traffic(servers) as flow:
+        await flow.write(50)
+        await servers.healthy()
+        servers.stop("a")
+        blocks = servers.data_dir("a").glob("jetstream/skywatch/streams/*/msgs/*.blk")
+        block = max(blocks, key=lambda path: path.stat().st_size)
+        damaged = bytearray(block.read_bytes())
+        damaged[offset] ^= 1
+        block.write_bytes(damaged)
+        async with background(supervise(servers, "a")):
+            servers.start("a")
+            await flow.write(5)
+            assert [entry.data async for entry in flow.log.read(1, 55)] == flow.written
+            await servers.healthy()
+        await flow.check()
+        assert list(servers.data_dir("a").glob(f"{SET_ASIDE}/*/x_?/msgs/{block.name}"))
+
+
+async def test_a_new_machine_takes_the_place_of_a_dead_one(servers):
+    async with traffic(servers) as flow, background(flow.flow()):
+        await flow.advance()
+        servers.kill("c")
+        a, b, _ = servers.access.servers
+        servers.access = servers.access._replace(
+            servers=(a, b, Server("d", a.host, *free_ports(2)))
+        )
+        servers.start("d")
+        async with Store.connect(servers.access) as store:
+            await store.retire("c")
+            await servers.healthy()
+            await flow.advance()
+            flow.store = store
+            await flow.check("abd")
