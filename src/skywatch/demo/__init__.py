@@ -1,0 +1,1 @@
+"""A cluster and a simulated region on one machine, to watch."""
