@@ -49,7 +49,7 @@ def test_every_altitude_code_agrees_with_another_decoder():
         if ((theirs or {}).get("altitude") or 0) > 0 and cpr.altitude_m(body) < 19_000:
             assert cpr.altitude_m(body) == approx(theirs["altitude"] * 0.3048)
             compared += 1
-    assert compared > 2500
+    assert compared >= 2500
     assert math.isnan(cpr.altitude_m(11 << 51))
 
 

@@ -36,13 +36,13 @@ _FREE_M2 = 3e4**2
 
 @inner
 def absorb(window: Record, ranges: Array, count: int, time: float) -> None:
+    sums, centre = rg.total(ranges, count)
     fade = 1.0 / (1.0 + max(time - window.time, 0.0) / (2.0 * MEMORY_S))
-    fade *= fade
+    fade *= fade if rg.fits(sums, HONEST_M2) else 0.7 * fade  # let news through sooner
     window.time, window.messages = time, window.messages * fade + 1.0
     for row in range(1 + _LINKS):
         for column in range(7):
             window.sums[row, column] *= fade
-    sums, centre = rg.total(ranges, count)
     loudness = min(1.0, _LOUDEST_CHI2 * sums[6] / (sums[5] + 1e-9))
     _add(window, 0, sums, loudness)
     taken = 0
