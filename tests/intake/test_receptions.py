@@ -70,7 +70,7 @@ def test_merged_radios_are_hearsay_within_seconds_and_stay_so(uptimes_s):
     receptions, beats = take_all(frames_of(flushed(heard), clock), intake)
     assert np.all(receptions["flags"][heard > START + 4] == HEARSAY)
     assert np.all(beats["through"] < START + 4)
-    assert intake.merged_receivers(heard[-1]) == [0]
+    assert intake.is_merged(0, heard[-1])
 
 
 def test_a_stream_counts_again_once_its_second_radio_is_gone():

@@ -62,12 +62,17 @@ def decode_batch(payload: bytes, shard: int = 0, shards: int = 1) -> Batch:
     """One shard's receptions in the order of their ids, and all beats. By default, everything."""
     stored = unpack(FORMAT, payload, _Stored)
     if len(stored.parts) == shards:
-        receptions = _expand(stored.parts[shard], RECEPTION)
-    else:
-        receptions = join([_expand(part, RECEPTION) for part in stored.parts])
-        receptions = receptions.compress(shard_of(receptions["head"], shards) == shard)
-        receptions = receptions.take(np.argsort(receptions["id"], kind="stable"))
-    return Batch(receptions, _expand(stored.beats, BEAT))
+        return Batch(_expand(stored.parts[shard], RECEPTION), _expand(stored.beats, BEAT))
+    parts, beats = decode_parts(payload)
+    receptions = join(parts)
+    receptions = receptions.compress(shard_of(receptions["head"], shards) == shard)
+    return Batch(receptions.take(np.argsort(receptions["id"], kind="stable")), beats)
+
+
+def decode_parts(payload: bytes) -> tuple[list[Array], Array]:
+    """Each shard's receptions, and the beats."""
+    stored = unpack(FORMAT, payload, _Stored)
+    return [_expand(part, RECEPTION) for part in stored.parts], _expand(stored.beats, BEAT)
 
 
 def slices(payload: bytes) -> list[bytes]:

@@ -10,18 +10,20 @@ import socket
 from collections.abc import Callable
 from typing import Final
 
+import msgspec
 from prometheus_client import Gauge
 
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.ingest.cutter import Cutter, tick_before
 from skywatch.ingest.door import MOST_HANDSHAKES, Door
-from skywatch.ingest.entry import Header, decode_header, first_id_of
+from skywatch.ingest.enquiry import SUBJECT, ReceiverState
+from skywatch.ingest.entry import Header, decode_header, encode_entry, first_id_of
 from skywatch.ingest.recorder import Cut, Recorder
 from skywatch.ingest.slices import publish_slices
 from skywatch.ingest.sweep import SWEEP_S, Feeders
 from skywatch.intake.frames import frame_bytes
-from skywatch.intake.records import TICK_S
+from skywatch.intake.records import TICK_S, Batch
 from skywatch.log import Writer
 
 FAREWELL_S: Final = 1.0
@@ -57,7 +59,7 @@ class _Ingest:
         self._writer = writer
         self._feeders = Feeders()
         self._cutter = Cutter(last.through)
-        self._recorder = Recorder(self._commit, last, node.layout.shards)
+        self._recorder = Recorder(self._commit, last)
         self._door = Door(
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
@@ -67,7 +69,8 @@ class _Ingest:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            work = [group.create_task(self._read()), group.create_task(self._recorder.run())]
+            jobs = self._read(), self._recorder.run(), self._answer_enquiries()
+            work = [group.create_task(job) for job in jobs]
             self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
             try:
                 while True:
@@ -147,10 +150,22 @@ class _Ingest:
         chunks = self._feeders.sweep()
         self._cutter.add(chunks, self._node.now(), self._feeders.behind)
 
-    async def _commit(self, payload: bytes) -> None:
-        number = await self._writer.append(payload)
+    async def _commit(self, header: Header, batch: Batch) -> None:
         node = self._node
-        await publish_slices(node.store.bus, node.spec.index, node.layout.shards, number, payload)
+        shards = (node.registry.layout or node.layout).shards
+        payload = encode_entry(header, batch, shards)
+        number = await self._writer.append(payload)
+        await publish_slices(node.store.bus, node.spec.index, shards, number, payload)
+
+    async def _answer_enquiries(self) -> None:
+        bus = self._node.store.bus
+        async with bus.subscribe(f"{SUBJECT}.*") as inbox:
+            async for message in inbox:
+                receiver = int(message.subject.rpartition(".")[2])
+                if self._feeders.has(receiver):
+                    merged = self._cutter.intake.is_merged(receiver, self._node.now())
+                    state = ReceiverState(self._node.name, merged)
+                    await bus.publish(message.reply, msgspec.json.encode(state))
 
 
 async def _until(condition: Callable[[], object]) -> None:

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 from prometheus_client import Counter
 
-from skywatch.ingest.entry import Header, encode_entry, join, numbered
+from skywatch.ingest.entry import Header, join, numbered
 from skywatch.intake.records import Batch
 
 STALLED_TICKS: Final = 20
@@ -27,10 +27,9 @@ class Cut(NamedTuple):
 
 
 class Recorder:
-    def __init__(self, append: Callable[[bytes], Awaitable[None]], last: Header, shards: int):
+    def __init__(self, commit: Callable[[Header, Batch], Awaitable[None]], last: Header) -> None:
         self.recorded = last
-        self._append = append
-        self._shards = shards
+        self._commit = commit
         self._cuts: deque[Cut] = deque()
         self._waiting = 0  # receptions cut and not yet committed
         self._ticks_waited = 0
@@ -56,14 +55,14 @@ class Recorder:
             while not self._cuts:
                 self._changed.clear()
                 await self._changed.wait()
-            header, payload = self._next_entry()
-            await self._append(payload)
+            header, batch = self._next_entry()
+            await self._commit(header, batch)
             self.recorded = header
             self._waiting -= header.count
             self._ticks_waited = 0
             RECORDED.inc(header.count)
 
-    def _next_entry(self) -> tuple[Header, bytes]:
+    def _next_entry(self) -> tuple[Header, Batch]:
         cuts = [self._cuts.popleft()]
         count = len(cuts[0].batch.receptions)
         while self._cuts and count < _ENTRY_RECEPTIONS:
@@ -73,4 +72,4 @@ class Recorder:
         header = Header(self.recorded.through, cuts[-1].through, first_id, count, cuts[-1].relayed)
         receptions = numbered(join([cut.batch.receptions for cut in cuts]), first_id)
         beats = join([cut.batch.beats for cut in cuts])
-        return header, encode_entry(header, Batch(receptions, beats), self._shards)
+        return header, Batch(receptions, beats)

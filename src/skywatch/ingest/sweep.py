@@ -52,8 +52,8 @@ class Feeders:
     def __len__(self) -> int:
         return len(self._open)
 
-    def receivers(self) -> list[int]:
-        return [receiver for receiver, files in self._by_receiver.items() if files]
+    def has(self, receiver: int) -> bool:
+        return bool(self._by_receiver.get(receiver))
 
     def add(self, connection: socket.socket, receiver: int, received: bytes) -> None:
         """Take over a non-blocking socket, and the bytes that came along with its UUID."""

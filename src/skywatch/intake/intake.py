@@ -50,9 +50,9 @@ class Intake:
         """Start a new span for every receiver."""
         self._paces["since"] = 0.0
 
-    def merged_receivers(self, now: float) -> list[int]:
-        """The receivers whose stream holds several radios."""
-        return np.flatnonzero(self._tracks["merged_until"] > now).tolist()
+    def is_merged(self, receiver: int, now: float) -> bool:
+        """Whether a receiver that has been heard from or has connected sends several radios."""
+        return bool(self._tracks["merged_until"][receiver] > now)
 
     def _make_room(self, receivers: int) -> None:
         if (missing := receivers - len(self._tracks)) > 0:

@@ -1,0 +1,1 @@
+"""Moves the logs to Parquet files on several machines, and reads the past from both."""

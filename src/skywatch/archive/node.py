@@ -1,0 +1,137 @@
+"""The archiver role. Three archivers each keep the whole archive, and one of them writes it.
+
+The author stages a segment, waits until another archiver has synced a copy, lists it in the
+catalogue, and only then trims the logs. If the catalogue stops growing, another becomes the author.
+Two authors at once only waste work, since the catalogue takes one segment for each number.
+"""
+
+import asyncio
+import contextlib
+import os
+from typing import Final
+
+import numpy as np
+
+from skywatch.archive import sources
+from skywatch.archive.builder import Builder
+from skywatch.archive.catalogue import Catalogue, Segment
+from skywatch.archive.frames import frame_column
+from skywatch.archive.mirror import Mirror
+from skywatch.archive.needs import trim
+from skywatch.archive.shelf import Shelf, number_of
+from skywatch.cluster.node import Node
+from skywatch.intake.records import RECEPTION
+from skywatch.log import Conflict, Trimmed
+
+SEGMENT_S: Final = 30.0
+STAND_IN_S: Final = 45.0
+"""The first archiver in line waits this much longer than the author, and the next twice this."""
+LATE_S: Final = 300.0
+
+_COPY_SUBJECT = "archive.copy"
+_COPY_S = 20.0
+_POLL_S = 1.0
+
+
+def warm() -> None:
+    frame_column(np.zeros(0, RECEPTION))
+
+
+async def run(node: Node) -> None:
+    os.nice(5)  # its work comes in bursts, and must not hold up verdicts
+    warm()
+    await Archiver(node, await Catalogue.open(node.store)).run()
+
+
+class Archiver:
+    def __init__(self, node: Node, catalogue: Catalogue) -> None:
+        self._node, self._catalogue = node, catalogue
+        self._shelf = Shelf(node.data_dir)
+        self._mirror = Mirror(node, self._shelf, catalogue)
+        self._trouble: str | None = None
+        self._grew = node.now()  # when the catalogue was last seen to grow
+
+    async def run(self) -> None:
+        node, mirror = self._node, self._mirror
+        listed = await self._catalogue.count()
+        serving = sources.serve(node.store.bus, node.name, self._shelf)
+        async with asyncio.TaskGroup() as group:
+            for job in (serving, mirror.run(), self._copy_for_others(), self._write()):
+                group.create_task(job)
+            node.ready(
+                lambda: (
+                    f"checking {listed - mirror.seen} segments" if mirror.seen < listed else None
+                ),
+                mirror.problem,
+                self._problem,
+            )
+
+    def _problem(self) -> str | None:
+        late_s = self._node.now() - self._grew
+        return self._trouble or (
+            f"nothing archived for {late_s:.0f} s" if late_s > LATE_S else None
+        )
+
+    async def _write(self) -> None:
+        node, newest, behind = self._node, Segment(), False
+        while True:
+            if (count := await self._catalogue.count()) > newest.number:
+                newest, behind = await self._catalogue.get(count), False
+                self._grew, self._trouble = node.now(), None
+            wait_s = self._wait_s(newest)
+            node.facts |= {
+                "duty": "active" if wait_s == SEGMENT_S else "standby",
+                "segments": count,
+            }
+            if not behind and node.now() < self._grew + wait_s:
+                await asyncio.sleep(_POLL_S)
+                continue
+            builder, self._grew = Builder(node, self._shelf, newest), node.now()
+            if segment := await self._publish(builder):
+                newest, behind, self._trouble = segment, builder.behind, None
+                await trim(node.store, node.registry.layout or node.layout, self._catalogue, newest)
+            else:
+                behind = False
+
+    def _wait_s(self, newest: Segment) -> float:
+        names = [spec.name for spec in self._node.group]
+        author = names.index(newest.author) if newest.author in names else 0
+        return SEGMENT_S + STAND_IN_S * ((names.index(self._node.name) - author) % len(names))
+
+    async def _publish(self, builder: Builder) -> Segment | None:
+        try:
+            segment = await builder.build()
+            await self._have_copied(segment)
+            await self._catalogue.add(segment)
+        except OSError as error:
+            self._trouble = f"cannot write the archive: {error.strerror}"
+            self._node.log.error(self._trouble)
+        except (Conflict, Trimmed) as error:
+            self._node.log.info("another archiver wrote the segment first", error=str(error))
+        else:
+            return segment
+        await asyncio.to_thread(self._shelf.discard, builder.name)
+        return None
+
+    async def _have_copied(self, segment: Segment) -> None:
+        request = f"{self._node.name} {segment.name}".encode()
+        while await self._catalogue.count() < segment.number:
+            with contextlib.suppress(TimeoutError):
+                await self._node.store.bus.request(_COPY_SUBJECT, request, _COPY_S)
+                return
+            self._trouble = "no other archiver has taken a copy, so the logs are not being trimmed"
+        raise Conflict(f"segment {segment.number} is listed")
+
+    async def _copy_for_others(self) -> None:
+        node = self._node
+        async with node.store.bus.subscribe(_COPY_SUBJECT) as inbox:
+            async for message in inbox:
+                author, name = message.data.decode().split()
+                if author == node.name or number_of(name) <= self._mirror.seen:
+                    continue
+                try:
+                    await self._mirror.stage(name)
+                except (sources.Unavailable, OSError) as error:
+                    node.log.warning("cannot copy a segment", segment=name, error=str(error))
+                else:
+                    await node.store.bus.publish(message.reply, b"synced")

@@ -1,0 +1,47 @@
+import asyncio
+from pathlib import Path
+
+import click
+
+from skywatch.archive.export import recorded
+from skywatch.archive.history import History
+from skywatch.cli._cluster import config_option
+from skywatch.cli._progress import progress_bar
+from skywatch.cluster.access import connect, majority_answers
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.logs import reception_log
+from skywatch.files.writer import recording_writer
+
+
+@click.group()
+def command() -> None:
+    """Copy a cluster's data to a file."""
+
+
+@command.command()
+@config_option
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), required=True)
+def receptions(config: Config, out: Path) -> None:
+    """Write every recorded reception once, as a recording with an `id` column.
+
+    OUT is Parquet, or CSV if its name ends in .csv. The cluster must be running.
+    """
+    click.echo(f"Wrote {asyncio.run(_export(config, out)):,} receptions to {out}")
+
+
+async def _export(config: Config, out: Path) -> int:
+    async with connect(config) as (store, registry):
+        async with majority_answers(config):
+            ingests = (registry.layout or config.layout).with_role(Role.INGEST)
+            names = [reception_log(node.index) for node in ingests]
+            lasts = {name: await (await store.log(name)).last() for name in names}
+            await registry.refresh()
+        ids, count = [receiver.id for receiver in registry.receivers], 0
+        out.parent.mkdir(parents=True, exist_ok=True)
+        with progress_bar() as bar, recording_writer(out, ids, with_id=True) as write:
+            task = bar.add_task("Exporting", total=sum(lasts.values()))
+            async for frames, entries in recorded(History(config, store), lasts):
+                await asyncio.to_thread(write, frames)
+                count += len(frames)
+                bar.advance(task, entries)
+        return count
