@@ -84,7 +84,7 @@ def _load(plan: Plan) -> Figures:
         "receptions_per_s": round(by_shard.sum() / span_s),
         "frames_per_s": round(seconds["frames"][rows].sum() / span_s),
         "frames_dropped_unconnected": int(seconds["dropped"][rows].sum()),
-        "busiest_shard_over_mean": round(by_shard.max() / by_shard.mean(), 3),
+        "busiest_shard_over_mean": round(float(by_shard.max() / by_shard.mean()), 3),
         "own_lateness_p99_s": round(float(np.median(seconds["late_p99_s"][rows])), 3),
         "own_lateness_max_s": round(float(seconds["late_max_s"][rows].max()), 3),
     }

@@ -3,6 +3,7 @@ import asyncio
 import click
 import msgspec
 
+from skywatch.archive.history import History
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
@@ -27,16 +28,17 @@ def command(verdict_ids: tuple[str, ...], sample: int | None, config: Config) ->
 async def _replay(config: Config, verdict_ids: tuple[str, ...], sample: int | None) -> list[str]:
     problems = []
     async with connect(config) as (store, registry):
+        history = History(config, store)
         counts = (registry.layout or config.layout).shard_counts
-        verdicts = await replay.sample(store, counts, sample) if sample else []
+        verdicts = await replay.sample(history, counts, sample) if sample else []
         if sample and not verdicts:
             problems.append("the cluster has made no verdict yet")
         for verdict_id in verdict_ids:
-            if stored := await replay.find(store, counts, verdict_id):
+            if stored := await replay.find(history, counts, verdict_id):
                 verdicts.append(stored)
             else:
                 problems.append(f"there is no verdict {verdict_id}")
-        async for result in replay.replay(store, verdicts):
+        async for result in replay.replay(history, verdicts):
             if result.computed:
                 click.echo(msgspec.json.encode(result.computed))
             if not result.identical:

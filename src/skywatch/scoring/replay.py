@@ -7,7 +7,7 @@ import bisect
 import random
 import re
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from itertools import groupby
 from typing import Any, Final, NamedTuple
@@ -19,6 +19,7 @@ from skywatch.base.jit import Array
 from skywatch.engine.outcome import Outcome
 from skywatch.engine.sharding import shard_of
 from skywatch.engine.tables import verdict_table
+from skywatch.log import Trimmed
 from skywatch.scoring.agreement import agree, with_verdicts
 from skywatch.scoring.history import History, Readable, Shard
 from skywatch.scoring.replica import Replica
@@ -89,18 +90,28 @@ async def sample(history: History, counts: Sequence[int], size: int) -> list[Sto
 
 async def replay(history: History, verdicts: Sequence[Stored]) -> AsyncIterator[Replayed]:
     """In the order of each shard's log."""
-    for run in _runs(verdicts):
+    named = {(stored.shard, stored.checkpoint) for stored in verdicts}
+    kept = {each: await _kept_checkpoint(history, *each) for each in named}
+    for run in _runs([s._replace(checkpoint=kept[s.shard, s.checkpoint]) for s in verdicts]):
         shard, start = run[0].shard, run[0].checkpoint
-        addresses = np.array([stored.key[0] for stored in run])
+        keep = partial(np.isin, test_elements=np.array([stored.key[0] for stored in run]))
         wanted = {tick: list(group) for tick, group in groupby(run, lambda stored: stored.tick)}
-        replica = await Replica.load(
-            history, shard, start, partial(np.isin, test_elements=addresses)
-        )
-        with closing(replica):
+        with closing(await Replica.load(history, shard, start, keep)) as replica:
             async for entry in (await history.log(shard.log)).read(start.tick + 1, run[-1].tick):
                 outcome = await replica.rerun(decode_progress(entry.data))
                 for stored in wanted.get(entry.number, []):
                     yield _compare(stored, outcome)
+
+
+async def _kept_checkpoint(history: History, shard: Shard, bookmark: Bookmark) -> Bookmark:
+    """The archive keeps only some checkpoints, so an earlier one may have to do."""
+    log, checkpoints = await history.log(shard.log), await history.ledger(shard.checkpoints)
+    while not bookmark.fresh:
+        with suppress(Trimmed):
+            await checkpoints.get(bookmark.number)
+            break
+        bookmark = decode_progress((await log.get(bookmark.tick)).data).checkpoint
+    return bookmark
 
 
 def _runs(verdicts: Sequence[Stored]) -> Iterator[list[Stored]]:
