@@ -30,7 +30,8 @@ _HEADERS = {
 
 def make_app(gateway: Gateway) -> web.Application:
     app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_preflight])
-    app[GATEWAY], app[volunteers.CROWD] = gateway, volunteers.Crowd(gateway.node)
+    app[GATEWAY] = gateway
+    app[volunteers.CALIBRATED] = volunteers.Calibration(gateway.node.store)
     for module in (streams, picture, incidents, volunteers):
         app.add_routes(module.routes)
     app.add_routes([*(web.get(path, _page) for path in _PAGES), web.static("/console", _CONSOLE)])
