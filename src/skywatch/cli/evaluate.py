@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import rich
 
 from skywatch.evaluation.figures import figures
-from skywatch.evaluation.grade import grade
+from skywatch.evaluation.grade import VERDICT_COLUMNS, grade
 from skywatch.evaluation.report import report
 from skywatch.simulator.saving import read_truth
 
@@ -19,7 +19,10 @@ _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 @click.option("--json", "as_json", is_flag=True, help="Print JSON, with the false incidents' IDs.")
 def command(results: Path, truth: Path, as_json: bool) -> None:
     """Grade the RESULTS of `score` against the simulator's truth."""
-    verdicts, alerts = (pq.read_table(results / f"{n}.parquet") for n in ("verdicts", "alerts"))
+    if missing := [n for n in ("verdicts.parquet", "alerts.parquet") if not (results / n).exists()]:
+        raise click.ClickException(f"{results} has no {missing[0]}; give the --out of `score`")
+    verdicts = pq.read_table(results / "verdicts.parquet", columns=VERDICT_COLUMNS)
+    alerts = pq.read_table(results / "alerts.parquet")
     result = grade(read_truth(truth), verdicts, alerts)
     if result.counts["unmatched_verdicts"] > result.counts["verdicts"]:
         raise click.ClickException(f"the verdicts in {results} are not of the run in {truth}")

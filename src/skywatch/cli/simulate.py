@@ -5,9 +5,8 @@ from typing import TypeVar
 
 import click
 import numpy as np
-import rich.console
-import rich.progress
 
+from skywatch.cli._progress import progress_bar
 from skywatch.files.writer import recording_writer
 from skywatch.simulator.live import feed
 from skywatch.simulator.saving import truth_writer, write_world
@@ -101,6 +100,5 @@ def _feed(simulation: Simulation, out: Path, addresses: Iterable[str], start: fl
 
 
 def _with_bar(seconds: Iterable[_T], simulation: Simulation) -> Iterable[_T]:
-    console = rich.console.Console(stderr=True)
-    total, hidden = simulation.scenario.duration_s, not console.is_terminal
-    return rich.progress.track(seconds, "Simulating", total, console=console, disable=hidden)
+    with progress_bar() as bar:
+        yield from bar.track(seconds, simulation.scenario.duration_s, description="Simulating")

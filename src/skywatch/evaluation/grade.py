@@ -13,6 +13,7 @@ from skywatch.evaluation.incidents import Detection, grade_incidents, true_posit
 from skywatch.evaluation.sent import Judged, Sent
 from skywatch.simulator.saving import Truth
 
+VERDICT_COLUMNS = ["id", "seq", "revision", "verdict", "resolution_km", "frame", "time", "issued"]
 _SAMPLE = 50_000
 _FEED_DELAY_S = 2.0  # the promise of a verdict in 5 s excepts slower feeds
 
@@ -82,14 +83,18 @@ def _grade_stream(result: Grade, sent: Sent, judged: Judged) -> None:
     message = judged.message[first]
     aircraft, seq = sent.aircraft[message].astype(np.int64), judged["seq"][first]
     order = np.argsort(aircraft << 32 | seq)
-    sure = order[(judged.certain[first] & ~sent.shared[message])[order]]
+    single = judged.certain[first] & (seqs == 1)[judged.group[first]]
+    sure = order[(single & ~sent.shared[message])[order]]
     result.count(
         reused_seqs=(np.diff(aircraft[order]) == 0) & (np.diff(seq[order]) == 0),
         order_errors=(np.diff(aircraft[sure]) == 0) & (np.diff(sent.time[message[sure]]) < 0),
     )
     until = judged["received" if "received" in judged.table.column_names else "issued"][first]
-    prompt = judged.certain[first] & (sent["first_seen"] - sent.time <= _FEED_DELAY_S)[message]
-    waits_s = (until - sent.time[message])[prompt]
+    told = np.full(len(sent.time), np.inf)
+    np.minimum.at(told, message[judged.certain[first]], until[judged.certain[first]])
+    waits_s = (told - sent.time)[
+        (told < np.inf) & (sent["first_seen"] - sent.time <= _FEED_DELAY_S)
+    ]
     result.sample("wait_s", waits_s)
     result.count(late_verdicts=waits_s > 5)
 

@@ -28,8 +28,9 @@ class Quarantines:
             self._flips[part, receiver].append(now)
         self._usable, self._now = usable, now
 
-    def see_second(self, position_receivers: Array) -> None:
-        counts = np.bincount(position_receivers, minlength=self._usable.shape[1])
+    def see_second(self, receivers: Array, position_share: float) -> None:
+        """Note the receiver of each frame in the next second."""
+        counts = np.bincount(receivers, minlength=self._usable.shape[1]) * position_share
         self._copies.append(counts.astype(np.uint16))
 
     def grade(self, result: Grade, faults: Array, start: float) -> None:

@@ -4,7 +4,9 @@ from typing import Any
 
 from rich import box
 from rich.console import Group
-from rich.table import Table
+from rich.table import Column, Table
+
+_ATTACK_HEADINGS = ["heard", "found", "covered", "2 s", "5 s", "10 s", "30 s", "ever", "median"]
 
 
 def report(runs: dict[str, dict[str, dict[str, Any]]]) -> Group:
@@ -20,11 +22,11 @@ def report(runs: dict[str, dict[str, dict[str, Any]]]) -> Group:
 
 
 def _attacks(name: str, attacks: dict[str, dict[str, Any]]) -> Table:
-    headings = (_words(key).replace("well ", "") for key in next(iter(attacks.values())))
-    table = Table(name, *headings, box=box.SIMPLE_HEAD, padding=(0, 0, 0, 1))
-    table.columns[0].no_wrap = True
+    headings = (Column(heading, justify="right") for heading in _ATTACK_HEADINGS)
+    caption = "The last six columns are of the well-covered episodes.\n"
+    table = Table(name, *headings, box=None, padding=(0, 1, 0, 0), caption=caption)
     for label, row in attacks.items():
-        table.add_row(label, *(shown(key, value, digits=3) for key, value in row.items()))
+        table.add_row(label, *(shown(key, value, decimals=0) for key, value in row.items()))
     return table
 
 
@@ -32,9 +34,9 @@ def _words(key: str) -> str:
     return key.removesuffix("_share").replace("_", " ")
 
 
-def shown(key: str, value: float | None, digits: int = 5) -> str:
+def shown(key: str, value: float | None, decimals: int = 3) -> str:
     if value is None:
         return "-"
     if key.endswith("_share"):
-        return f"{round(100 * value, digits - 2):g}%"
+        return f"{round(100 * value, decimals):g}%"
     return f"{value:,.0f}" if isinstance(value, int) or value >= 100 else f"{value:.2f}"

@@ -137,6 +137,8 @@ def _fade(message: Record, row: int, key: int) -> float:
     """Variance 1: minutes-long fading, the gap between the two antennas, flutter and noise."""
     link = mix(message.key, 100 + row)
     slow = wobble(link, message.time / 130)
-    antenna = wobble(mix(link, -1), message.time / 60) * message.antenna
+    gap = 0.55 + 0.44 * wobble(mix(link, -1), message.time / 60)  # in favour of the lower one
     flutter = wobble(mix(link, -2), message.time / 3.5)
-    return float(0.66 * slow + 0.55 * antenna + 0.47 * flutter + 0.2 * heavy(key, 4))
+    roughness = 2.2 if link >> 10 & 7 == 0 else 0.67  # a few paths are far worse than the rest
+    fade = roughness * (0.46 * slow + 0.52 * flutter) + 0.15 * heavy(key, 4)
+    return float(fade - gap * message.antenna)

@@ -52,8 +52,7 @@ def feed(
     The run begins at `start`, or once the receivers have connected, and sets `simulation.start`.
     Parts of one simulation may be fed from several processes or machines, given one `start`.
     """
-    for second in Simulation(Scenario(receivers=2, aircraft=2, duration_s=1)):
-        _encode(second)  # compile before the clock starts
+    warm()
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     uuids = simulation.uuids
@@ -71,6 +70,12 @@ def feed(
             for outage in outages[(down_s >= 0) & (down_s < 1)]:
                 links.hang_up([outage["receiver"]], outage["time"] + outage["size"] - 0.5)
             yield _send(links, encoded)
+
+
+def warm() -> None:
+    """Compile everything, before the clock starts."""
+    for second in Simulation(Scenario(receivers=2, aircraft=2, duration_s=1)):
+        _encode(second)
 
 
 def _outages(simulation: Simulation) -> Array:

@@ -158,10 +158,10 @@ SCENARIOS = {
         copies=10,
         operators=1,
         duration_s=86_400,
-        quiet_s=35,
+        quiet_s=12,
         attacks=(
-            Attack(Spoof.JUMP, 20),
             FAR_AIRPORT,
+            Attack(Spoof.JUMP, 20),
             Attack(Spoof.JUMP, 2),
             Attack(Spoof.DRAG, 40),
         ),

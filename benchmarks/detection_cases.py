@@ -1,0 +1,95 @@
+"""The cases that detection.py runs."""
+
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from skywatch.simulator.scenario import SCENARIOS, Attack, Jamming, Scenario, Spoof
+
+_DATA = Path(__file__).resolve().parents[2] / "shared" / "data"
+_OFFSETS = tuple(
+    Attack(Spoof.JUMP, km, entering)
+    for km in (0.8, 1, 2, 5, 10, 20, 50, 100, 200, 500)
+    for entering in (False, True)
+)
+
+
+class Case(NamedTuple):
+    scenario: Scenario
+    training_s: int = 0
+    runs: int = 4
+
+
+def _case(name: str, training_s: int = 0, runs: int = 4, **changes: Any) -> Case:
+    """Other frames only show that a receiver is alive, and a few do that in far less time."""
+    return Case(replace(SCENARIOS[name], other_frames=0.5, **changes), training_s, runs)
+
+
+_DRAGGED = Jamming(Attack(Spoof.DRAG, 20))
+_SHIFTED = Jamming(Attack(Spoof.JUMP, 2))
+_TARGETS = {
+    "mixed": _case("mixed"),
+    "sick": _case("sick"),
+    "jamming": _case("jamming", duration_s=400),
+    "jamming-2km": _case("jamming", duration_s=400, jamming=_SHIFTED),
+    "jamming-drag": _case("jamming", duration_s=400, jamming=_DRAGGED),
+    "no-clocks": _case("mixed", 1200, clocks="useless"),
+    "no-clocks-sick": _case("sick", 1200, clocks="useless"),
+    "no-clocks-jamming": _case("jamming", 1200, clocks="useless", duration_s=400),
+}
+_VARIANTS: dict[str, dict[str, Any]] = {
+    "fading-3": {"fading_db": 3},
+    "fading-5": {"fading_db": 5},
+    "fading-7.5": {"fading_db": 7.5},
+    "6-reliable": {"reliability": 0.97},
+    "20-unreliable": {"reliability": 0.3},
+    "real-sites": {"sites": _DATA / "locards/sensors.csv", "copies": 12},
+    "real-routes": {
+        "routes": _DATA / "flights/switzerland.json.gz",
+        "centre": (46.8, 8.2),
+        "receivers": 100,
+        "aircraft": 500,
+    },
+}
+_PHYSICS = {
+    **{name: _case("mixed", runs=2, **changes) for name, changes in _VARIANTS.items()},
+    "clocks-x3": _case("mixed", runs=2, timestamp_noise=3, clock_wander=3),
+    "trained": _case("mixed", 1200, runs=2),
+}
+_PHYSICS_NO_CLOCKS = {
+    **{
+        f"no-clocks-{name}": _case("mixed", 1200, runs=2, clocks="useless", **changes)
+        for name, changes in _VARIANTS.items()
+    },
+    **{
+        f"clocks-{kind}": _case("mixed", 1200, runs=2, clocks=kind)
+        for kind in ("missing", "random", "rough")
+    },
+    "no-clocks-untrained": _case("mixed", runs=2, clocks="useless"),
+}
+_BY_OFFSET = {
+    "usable-clocks": _case("mixed", attacks=_OFFSETS),
+    "useless-clocks": _case("mixed", 1200, attacks=_OFFSETS, clocks="useless"),
+}
+_HONEST = {  # about 360 flight-hours a run
+    "honest": _case("honest", runs=30, duration_s=900),
+    "no-clocks-honest": _case("honest", runs=30, duration_s=900, clocks="useless"),
+}
+_SPOOFED_FLIGHT = _case(
+    "honest",
+    spoofed_flight=_DATA / "flights/noisy_spoofing.json.gz",
+    centre=(50.0, 21.5),
+    receivers=100,
+    aircraft=250,
+    duration_s=4200,
+)
+
+CASES = _TARGETS | _PHYSICS | _PHYSICS_NO_CLOCKS | _BY_OFFSET | _HONEST
+CASES["spoofed-flight"] = _SPOOFED_FLIGHT
+SUITES = {
+    "targets": list(_TARGETS),
+    "physics": list(_PHYSICS),
+    "physics-no-clocks": list(_PHYSICS_NO_CLOCKS),
+    "offsets": list(_BY_OFFSET),
+    "false-incidents": list(_HONEST),
+}
