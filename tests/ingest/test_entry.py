@@ -1,0 +1,75 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from skywatch.base.errors import FormatError
+from skywatch.engine.sharding import shard_of
+from skywatch.ingest.cutter import Cutter
+from skywatch.ingest.entry import Header, decode_batch, decode_header, encode_entry, slices
+from skywatch.ingest.slices import follow_slices, publish_slices
+from skywatch.ingest.sweep import Stream
+from skywatch.intake.records import BACKLOG, Batch
+from tests.ingest.made_up import random_batch
+from tests.intake.streams import POSITION, START, beast
+from tests.log.fake import simulate
+
+HEADER = Header(1.0, 1.1, 0, 0)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_number_of_shards_reads_its_own_receptions_and_all_beats(seed):
+    random = np.random.default_rng(seed)
+    receptions, beats = batch = random_batch(random, first_id=2**52, since=START)
+    written = int(random.integers(1, 7))
+    payload = encode_entry(HEADER, batch, written)
+    assert decode_header(payload) == HEADER
+    for shards in (1, written, written + 1):
+        for shard in range(shards):
+            own = Batch(receptions[shard_of(receptions["head"], shards) == shard], beats)
+            sources = [payload, slices(payload)[shard]] if shards == written else [payload]
+            for source in sources:
+                assert all(map(np.array_equal, decode_batch(source, shard, shards), own))
+
+
+def test_a_truncated_entry_or_another_shards_slice_is_an_error():
+    payload = encode_entry(HEADER, random_batch(np.random.default_rng(0), 0, START), 2)
+    for wrong in (payload[:-1], payload[:20], b"", slices(payload)[0]):
+        with pytest.raises(FormatError):
+            decode_batch(wrong, 1, 2)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_scorer_gets_every_slice_once_though_the_bus_loses_and_reorders_them(seed):
+    async def scenario(world):
+        store, random = world.store("a"), np.random.default_rng(seed)
+        batches = [random_batch(random, 1000 * i, START) for i in range(60)]
+        writer = await (await store.log("receptions-3")).take_over()
+        world.trouble = 0.1
+
+        async def write():
+            for batch in batches:
+                payload = encode_entry(HEADER, batch, 5)
+                await publish_slices(store.bus, 3, 5, await writer.append(payload), payload)
+                await asyncio.sleep(0.1)
+
+        writing = asyncio.create_task(write())
+        entries, sliced = follow_slices(world.store("b"), 3, 1, 2, 5), 0
+        for number, (receptions, _) in enumerate(batches, 1):
+            entry = await anext(entries)
+            own = receptions[shard_of(receptions["head"], 5) == 2]
+            assert entry.number == number
+            assert np.array_equal(decode_batch(entry.data, 2, 5).receptions, own)
+            sliced += entry.epoch == 0
+        await writing
+        assert 0 < sliced < len(batches)
+
+    simulate(scenario, seed)
+
+
+def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():
+    cutter, flags = Cutter(START), []
+    for now, behind in [(0, False), (15, True), (15.15, True), (15.3, False), (16, False)]:
+        cutter.add([(Stream(0), beast(POSITION))], START + now + 0.01, behind)
+        flags += cutter.cut(START + now + 0.11).receptions["flags"].tolist()
+    assert flags == [0, BACKLOG, BACKLOG, BACKLOG, 0]

@@ -1,0 +1,172 @@
+import asyncio
+import contextlib
+import random
+from itertools import pairwise
+
+import pytest
+import structlog.testing
+
+from skywatch.cluster.registry import Change, Receiver
+from skywatch.ingest import door
+from skywatch.ingest.enquiry import ask_about
+from skywatch.ingest.entry import decode_batch
+from skywatch.ingest.sweep import CONNECTIONS_PER_RECEIVER
+from tests.ingest.rig import Rig, until
+from tests.intake.streams import beast, hello, position, real_capture
+from tests.support.cluster import uuid_of
+
+
+def messages(serials):
+    return b"".join(beast(position(0x4CA000 + serial % 7, serial)) for serial in serials)
+
+
+async def closed(reader):
+    with contextlib.suppress(ConnectionResetError):
+        async with asyncio.timeout(60):
+            assert await reader.read() == b""
+
+
+def assert_chained(rig):
+    """Entries cover time without gap or overlap, and ids count up through them."""
+    headers = rig.headers()
+    for before, after in pairwise(headers):
+        assert before.through == after.since < after.through
+        assert before.first_id + before.count == after.first_id
+    for header, entry in zip(headers, rig.world.entries("receptions-0"), strict=True):
+        receptions = decode_batch(entry).receptions
+        assert all(header.since < time <= header.through for time in receptions["server_time"])
+        assert receptions["id"].tolist() == [header.first_id + i for i in range(header.count)]
+
+
+async def test_every_reception_is_recorded_once_in_order_however_the_bytes_arrive():
+    async with Rig() as rig:
+        _, writer = await rig.connect()
+        data, chance = hello(uuid_of("r1")) + messages(range(300)), random.Random(0)
+        while data:
+            size = chance.choice([1, 7, 500])
+            writer.write(data[:size])
+            data = data[size:]
+            await asyncio.sleep(0.02)
+        writer.close()
+        await until(lambda: len(rig.serials(1)) >= 300)
+    assert rig.serials(1) == list(range(300))
+    assert_chained(rig)
+
+
+async def test_the_real_capture_gives_all_its_positions():
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        writer.write(real_capture())
+        await until(lambda: sum(header.count for header in rig.headers()) >= 6673)
+        writer.close()
+    assert len(rig.receptions()) == 6673
+
+
+@pytest.mark.parametrize(
+    ("greeting", "reason"),
+    [
+        (hello(uuid_of("stranger")) + messages([1]), "unknown or revoked UUID"),
+        (messages(range(300)), "no UUID"),
+        (b"MSG,3,1,1,4CA000,1,,,,,,38000,,,60.1,24.9,,,0,0,0,0\r\n" * 100, "not Beast"),
+        (b"\x1a\xe4half a uu", "no UUID"),
+    ],
+)
+async def test_a_feeder_that_does_not_name_a_receiver_is_refused(greeting, reason, monkeypatch):
+    monkeypatch.setattr(door, "HANDSHAKE_S", 1.0)
+    with structlog.testing.capture_logs() as lines:
+        async with Rig() as rig:
+            reader, writer = await rig.connect()
+            writer.write(greeting)
+            await closed(reader)
+    assert len(rig.receptions()) == 0
+    assert any(reason in line.get("reason", "") for line in lines)
+    assert uuid_of("stranger") not in str(lines)
+
+
+async def test_revoking_a_receiver_closes_its_connection_and_no_other():
+    async with Rig() as rig:
+        (reader, _kept_open), (_, other) = await rig.connect("r0"), await rig.connect("r1")
+        await until(lambda: rig.nodes[0].facts.get("feeders") == 2)
+        rig.registry.apply(Change(receivers={0: Receiver("r0", 60, 25, 0, None)}))
+        await closed(reader)
+        assert await ask_about(rig.world.store().bus, 0) is None
+        assert (await ask_about(rig.world.store().bus, 1)).node == "ingest-0"
+        other.write(messages([5]))
+        await until(lambda: rig.serials(1) == [5])
+
+
+async def test_noise_floods_and_idle_connections_harm_no_other_feeder(monkeypatch):
+    monkeypatch.setattr(door, "MOST_HANDSHAKES", 16)
+    async with Rig() as rig:
+        idle = [await rig.connect() for _ in range(40)]
+        floods = [await rig.connect("r0") for _ in range(CONNECTIONS_PER_RECEIVER + 2)]
+        await closed(idle[0][0])
+        await closed(floods[0][0])
+        for _, writer in floods[2:]:
+            writer.write(random.Random(1).randbytes(1 << 20) + b"\x1a" * (16 << 20))
+        _, writer = await rig.connect("r1")
+        writer.write(messages(range(100)))
+        await until(lambda: rig.serials(1) == list(range(100)))
+        assert floods[-1][1].transport.get_write_buffer_size() > 0
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        b"PROXY TCP4 192.0.2.7 192.0.2.1 50000 30004\r\n",
+        b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c" + bytes([192, 0, 2, 7, 192, 0, 2, 1, 1, 2, 3, 4]),
+    ],
+)
+async def test_a_proxy_header_is_required_when_configured_and_names_the_peer(header):
+    with structlog.testing.capture_logs() as lines:
+        async with Rig(proxy_protocol=True) as rig:
+            for greeting in (hello(uuid_of("r2")), header + hello(uuid_of("stranger"))):
+                reader, writer = await rig.connect()
+                writer.write(greeting + messages([1]))
+                await closed(reader)
+            _, writer = await rig.connect()
+            writer.write(header + hello(uuid_of("r2")) + messages([2]))
+            await until(lambda: rig.serials(2) == [2])
+    assert [line["peer"] for line in lines if "peer" in line] == ["127.0.0.1", "192.0.2.7"]
+
+
+async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_recovers():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        writer.write(messages(range(50)))
+        await closed(reader)
+        writer.write(messages(range(50, 60)))  # already on its way
+        assert "cannot record" in rig.nodes[0].problems()[0]
+        with pytest.raises(ConnectionRefusedError):
+            await rig.connect("r0")
+        assert rig.serials(0) == []
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems())
+        _, again = await rig.connect("r0")
+        again.write(messages([60]))
+        await until(lambda: rig.serials(0) == list(range(61)))
+    assert_chained(rig)
+
+
+async def test_a_stop_records_all_that_was_sent_and_a_restart_carries_on_the_ids():
+    async with Rig() as rig:
+        for first in (0, 2000):
+            _, writer = await rig.connect("r0")
+            writer.write(messages(range(first, first + 2000)))
+            await rig.stop()
+            assert rig.serials(0) == list(range(first + 2000))
+            await rig.start()
+    assert_chained(rig)
+
+
+async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.clock_error_s = -300
+        writer.write(messages([1]))
+        await closed(reader)
+        assert "behind its log" in rig.nodes[0].problems()[0]
+        rig.clock_error_s = 300
+        await until(lambda: rig.serials(0) == [1] and not rig.nodes[0].problems())
+    assert_chained(rig)
