@@ -4,29 +4,33 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Array, kernel
+from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.engine.fingerprint.crowd import Crowd
+from skywatch.engine.fingerprint.likelihood import aim, fit
 from skywatch.engine.fingerprint.link import ring_of
+from skywatch.engine.fingerprint.locate import put
 from skywatch.engine.fingerprint.panel import (
+    LEVEL,
     NOWHERE,
-    POWER_SHIFTS,
-    fit,
+    Scratch,
     new_scratch,
     seat_hearers,
     seat_silent,
 )
-from skywatch.engine.fingerprint.tally import claimed
+from skywatch.engine.fingerprint.tally import TALLY, claimed
 from skywatch.model.radios import is_witness
+
+_BELOW_HORIZON_ONE_IN: Final = 8
+"""Silence from below the horizon is common and teaches little, so one row stands for several."""
 
 TESTIMONY: Final = np.dtype(
     [
-        ("tally", "i4"),
         ("receiver", "i4"),
-        ("weight", "f4"),  # the tally's
+        ("weight", "f4"),  # in independent tallies
         ("km", "f4"),
         ("log_silent", "f4"),  # the model's log-odds that it would hear none of the tally
         ("level_db", "f4"),  # less the transponder's power; NaN if unknown
-        ("excess_db", "f4"),  # of that over the model; NaN if the model has no gain for it
+        ("excess_db", "f4"),  # of that over the model; NaN if its level is not used
         ("leverage", "f4"),  # its own share in the estimate of that power
         ("heard", "i1"),
         ("outcome", "i1"),  # -1 if it may not have listened throughout
@@ -34,54 +38,78 @@ TESTIMONY: Final = np.dtype(
         ("band", "i1"),  # -1 below the horizon
         ("ring", "i1"),  # shifted by the transponder's power
         ("level_ring", "i1"),  # not shifted
-        ("backers", "i1"),  # other witnesses that heard it, and from above their horizon
-        ("strays", "i1"),  # other witnesses that heard it from below their horizon
+        ("plateau", "i1"),  # this and the next two are its entry in the network's table
+        ("sight", "i1"),
+        ("share", "i1"),
+        ("sound", "?"),  # it is not in quarantine
+        ("backers", "i1"),  # other sound receivers that heard it, from above their horizon
+        ("strays", "i1"),  # and from below
+        ("absent", "i1"),  # sound receivers that were likely to hear it, and did not
     ],
     align=True,
 )
 
 
+def joined(tallies: list[Array]) -> Array:
+    """As bytes, since NumPy joins records a field at a time."""
+    parts = [np.zeros(0, np.uint8), *(part.view(np.uint8) for part in tallies)]
+    return np.concatenate(parts).view(TALLY)
+
+
 def testify(tallies: Array, crowd: Crowd, spans: Array) -> Array:
-    """Quarantined receivers get rows too, so that they can earn their return."""
-    panel = new_scratch().panel
-    rows = np.empty(len(tallies) * len(panel), TESTIMONY)
-    return rows[: _testify(tallies, crowd, spans, panel, rows)]
+    """Doubted tallies give no rows. Quarantined receivers do, to earn their return."""
+    scratch = new_scratch()
+    rows = np.empty(len(tallies) * len(scratch.panel), TESTIMONY)
+    return rows[: _testify(tallies, crowd, spans, scratch, rows)]
 
 
 @kernel
-def _testify(tallies: Array, crowd: Crowd, spans: Array, panel: Array, rows: Array) -> int:
-    count = 0
-    for number in range(len(tallies)):
-        tally = tallies[number]
+def _testify(tallies: Array, crowd: Crowd, spans: Array, scratch: Scratch, rows: Array) -> int:
+    panel, place = scratch.panel, scratch.places[0]
+    count = below = 0
+    for tally in tallies:
+        if tally.doubted:
+            continue
         claim, height_km = claimed(tally)
         hearers = seat_hearers(panel, tally, crowd, spans, True)
         size = seat_silent(panel, hearers, tally, claim, NOWHERE, crowd, spans, True)
-        _, power, power_db, power_weight = fit(panel, hearers, size, claim, height_km, crowd)
-        backers = strays = 0
-        for witness in panel[:hearers]:
-            if is_witness(crowd.radios[witness.receiver]):
-                backers += witness.band >= 0
-                strays += witness.band < 0
+        shift = aim(panel, size, claim, height_km, crowd)
+        put(place, claim, 0.0, 0.0)
+        fit(scratch, hearers, hearers, 1, height_km, shift, crowd)
+        first = count
         for witness in panel[:size]:
-            if witness.band < 0 and not witness.heard and number % BELOW_HORIZON_ONE_IN:
-                continue
-            row, coverage = rows[count], crowd.coverage[witness.receiver]
-            count += 1
-            row.tally, row.receiver, row.weight = number, witness.receiver, tally.weight
-            row.km, row.heard, row.outcome = witness.km, witness.heard, witness.outcome
-            row.sector, row.band = witness.sector, witness.band
-            row.ring = ring_of(witness.km, POWER_SHIFTS[power])
-            row.level_ring = ring_of(witness.km, 0)
-            sight, share = coverage.sight[row.sector, row.band], coverage.share[row.ring]
-            row.log_silent = crowd.log_odds[coverage.plateau, sight, share, 0] * (row.band >= 0)
-            row.level_db = witness.level_db - power_db
-            row.excess_db = witness.excess_db if witness.level_weight > 0 else np.nan
-            row.leverage = witness.level_weight / power_weight
-            counted = witness.heard > 0 and is_witness(crowd.radios[witness.receiver])
-            row.backers = backers - (counted and witness.band >= 0)
-            row.strays = strays - (counted and witness.band < 0)
+            dull = witness.band < 0 and not witness.heard
+            below += dull
+            if not dull or below % _BELOW_HORIZON_ONE_IN == 0:
+                _describe(rows[count], witness, place, shift, crowd)
+                rows[count].weight = tally.weight * (_BELOW_HORIZON_ONE_IN if dull else 1)
+                count += 1
+        _count_others(rows[first:count])
     return count
 
 
-BELOW_HORIZON_ONE_IN: Final = 8
-"""Silence from below the horizon is common and teaches little, so only some tallies list it."""
+@inner
+def _describe(row: Record, witness: Record, place: Record, shift: int, crowd: Crowd) -> None:
+    coverage = crowd.coverage[witness.receiver]
+    row.receiver, row.sound = witness.receiver, is_witness(crowd.radios[witness.receiver])
+    row.km, row.heard, row.outcome = witness.km, witness.heard, witness.outcome
+    row.sector, row.band, row.sight = witness.sector, witness.band, witness.sight
+    row.ring, row.level_ring = ring_of(witness.km, shift), ring_of(witness.km, 0)
+    row.plateau, row.share = coverage.plateau, coverage.share[row.ring] * (row.band >= 0)
+    row.log_silent = crowd.log_odds[row.plateau, row.sight, row.share, 0]
+    row.level_db = witness.reading[LEVEL] - place.common[LEVEL]
+    used = witness.weight[LEVEL] > 0
+    row.excess_db = witness.error[LEVEL, 0] - place.common[LEVEL] if used else np.nan
+    row.leverage = witness.weight[LEVEL] / place.common_weight[LEVEL]
+
+
+@inner
+def _count_others(rows: Array) -> None:
+    backers = strays = absent = 0
+    for row in rows:
+        row.backers = row.sound and row.heard > 0 and row.band >= 0
+        row.strays = row.sound and row.heard > 0 and row.band < 0
+        backers, strays = backers + row.backers, strays + row.strays
+        absent += row.sound and not row.heard and row.log_silent < -1.0
+    for row in rows:
+        row.backers, row.strays, row.absent = backers - row.backers, strays - row.strays, absent

@@ -1,4 +1,4 @@
-"""Which of a receiver's cells and rings a place is in, and what it should hear from there."""
+"""Which of a receiver's cells and rings a place is in."""
 
 import math
 from typing import Final
@@ -64,9 +64,3 @@ def sector_of(mast: Record, point: Point) -> int:
     sector = int(_SECTOR[int(256 * abs(east) / (abs(east) + abs(north) + 1.0))])
     sector = sector if north >= 0 else 2 * _QUARTER - 1 - sector
     return sector if east >= 0 else SECTORS - 1 - sector
-
-
-@inner
-def expected_db(radio: Record, km: float) -> float:
-    """The level of an average transponder at this range, by the receiver's gain and slope."""
-    return float(radio.gain_db - radio.slope_db * decades(km))

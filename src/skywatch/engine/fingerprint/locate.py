@@ -5,46 +5,50 @@ from typing import Final
 
 from skywatch.base.exact import exp
 from skywatch.base.geo import Point, dot, east_north_up, moved
-from skywatch.base.jit import Array, inner
+from skywatch.base.jit import Record, inner
 from skywatch.engine.fingerprint.crowd import Crowd
-from skywatch.engine.fingerprint.panel import fit
+from skywatch.engine.fingerprint.likelihood import aim, fit
+from skywatch.engine.fingerprint.panel import Scratch
 
-_HALF_GRID: Final = 4
-_FIRST_STEP_KM: Final = 80.0
-_TEMPER: Final = 0.7
+_SIDE: Final = 5
+_STEPS_KM: Final = (110.0, 50.0, 20.0)
+_TEMPER: Final = 0.8
 """Receivers' errors are not quite independent, so their product overstates what is known."""
 
 
 @inner
-def displaced(point: Point, east: Point, north: Point, east_km: float, north_km: float) -> Point:
-    """The place this far along the ground from a point, at the same height."""
-    flat = moved(moved(point, east, 1000 * east_km), north, 1000 * north_km)
-    scale = math.sqrt(dot(point, point) / dot(flat, flat))
-    return flat[0] * scale, flat[1] * scale, flat[2] * scale
+def put(place: Record, origin: Point, east_km: float, north_km: float) -> None:
+    """Set a place this far along the ground from the origin, at the same height."""
+    east, north, _ = east_north_up(origin)
+    flat = moved(moved(origin, east, 1000 * east_km), north, 1000 * north_km)
+    scale = math.sqrt(dot(origin, origin) / dot(flat, flat))
+    place.x, place.y, place.z = flat[0] * scale, flat[1] * scale, flat[2] * scale
 
 
 @inner
 def locate(
-    panel: Array, hearers: int, size: int, near: Point, height_km: float, crowd: Crowd
+    scratch: Scratch, hearers: int, size: int, near: Point, height_km: float, crowd: Crowd
 ) -> tuple[Point, float]:
-    """The mean of the likely places, on a coarse grid and then a finer one, and a 95% radius."""
-    step_km, spread_km = _FIRST_STEP_KM, 0.0
-    for _ in range(2):
-        east, north, _up = east_north_up(near)
-        best, mass, east_sum, north_sum, square_sum = -math.inf, 0.0, 0.0, 0.0, 0.0
-        for row in range(-_HALF_GRID, _HALF_GRID + 1):
-            for column in range(-_HALF_GRID, _HALF_GRID + 1):
-                point = displaced(near, east, north, column * step_km, row * step_km)
-                total = _TEMPER * fit(panel, hearers, size, point, height_km, crowd)[0]
-                kept, weight = exp(min(best - total, 0.0)), exp(min(total - best, 0.0))
-                best = max(best, total)
-                mass = mass * kept + weight
-                east_sum = east_sum * kept + weight * column
-                north_sum = north_sum * kept + weight * row
-                square_sum = square_sum * kept + weight * (column * column + row * row)
-        column_mean, row_mean = east_sum / mass, north_sum / mass
-        variance = square_sum / mass - column_mean * column_mean - row_mean * row_mean
-        near = displaced(near, east, north, column_mean * step_km, row_mean * step_km)
-        spread_km = step_km * math.sqrt(max(variance, 0.0) + 1 / 6)
-        step_km = max(0.6 * spread_km, 20.0)
-    return near, 1.9 * spread_km
+    """The mean of the likely places on ever finer grids, and a 95% radius in kilometres."""
+    places, spread_km = scratch.places[: _SIDE * _SIDE], 0.0
+    for finest_km in _STEPS_KM:
+        step_km = max(finest_km, 0.9 * spread_km)
+        for index in range(len(places)):
+            column, row = index % _SIDE - _SIDE // 2, index // _SIDE - _SIDE // 2
+            put(places[index], near, column * step_km, row * step_km)
+        shift = aim(scratch.panel, size, near, height_km, crowd)
+        fit(scratch, hearers, size, len(places), height_km, shift, crowd)
+        best = -math.inf
+        for place in places:
+            best = max(best, place.fit)
+        mass = east = north = squares = 0.0
+        for index in range(len(places)):
+            column, row = index % _SIDE - _SIDE // 2, index // _SIDE - _SIDE // 2
+            weight = exp(_TEMPER * (places[index].fit - best))
+            mass, east, north = mass + weight, east + weight * column, north + weight * row
+            squares += weight * (column * column + row * row)
+        east, north = east / mass, north / mass
+        spread_km = step_km * math.sqrt(max(squares / mass - east * east - north * north, 0) + 0.3)
+        put(places[0], near, east * step_km, north * step_km)
+        near = places[0].x, places[0].y, places[0].z
+    return near, 2 * spread_km

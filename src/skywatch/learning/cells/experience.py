@@ -8,7 +8,7 @@ from skywatch.base.jit import Array
 from skywatch.learning.cells.sight import SURE_MISS
 from skywatch.model.cells import EXPERIENCE, SIGHTS, WINDOW, Cells
 
-_PASSES_PER_WEIGHT: Final = 0.6
+_PASSES_PER_WEIGHT: Final = 1.0
 """An aircraft takes minutes to cross a cell, and its tallies there are much alike."""
 
 _MOST: Final = (
@@ -23,12 +23,12 @@ _MOST: Final = (
 def add_ranges(experience: Array, rows: Array, cells: Cells) -> None:
     """Silence counts against range only as far as the cell was in sight."""
     receiver = rows["receiver"]
-    sight = SIGHTS[cells.coverage["sight"][receiver, rows["sector"], rows["band"]]]
+    sight = SIGHTS[rows["sight"]] * (rows["band"] >= 0)
     open_silent = _silent_if_open(rows, cells)
     in_sight = sight * open_silent / (sight * open_silent + 1 - sight)
-    weight = rows["weight"] * np.where(rows["heard"] > 0, 1.0, in_sight)
-    _add(experience["offered"], (receiver, rows["ring"]), weight)
-    _add(experience["decoded"], (receiver, rows["ring"]), weight * rows["heard"] / WINDOW)
+    weight = rows["weight"] * np.where(rows["heard"] > 0, rows["band"] >= 0, in_sight)
+    add(experience["offered"], (receiver, rows["ring"]), weight)
+    add(experience["decoded"], (receiver, rows["ring"]), weight * rows["heard"] / WINDOW)
 
 
 def add_passes(experience: Array, rows: Array, cells: Cells) -> None:
@@ -36,21 +36,21 @@ def add_passes(experience: Array, rows: Array, cells: Cells) -> None:
     cell = rows["receiver"], rows["sector"], rows["band"]
     weight = rows["weight"] * _PASSES_PER_WEIGHT
     miss = np.log(np.maximum(_silent_if_open(rows, cells), SURE_MISS)) / np.log(SURE_MISS)
-    _add(experience["heard"], cell, weight * (rows["heard"] > 0))
-    _add(experience["missed"], cell, weight * (rows["heard"] == 0) * miss)
+    add(experience["heard"], cell, weight * (rows["heard"] > 0))
+    add(experience["missed"], cell, weight * (rows["heard"] == 0) * miss)
 
 
 def add_bearing_levels(experience: Array, rows: Array, cells: Cells) -> None:
     sector = rows["receiver"], rows["sector"]
     excess_db = rows["excess_db"].clip(-12, 12) + cells.coverage["level_db"][sector]
-    _add(experience["levels"], sector, rows["weight"])
-    _add(experience["excess_db"], sector, rows["weight"] * excess_db)
+    add(experience["levels"], sector, rows["weight"])
+    add(experience["excess_db"], sector, rows["weight"] * excess_db)
 
 
 def add_scatter(experience: Array, rows: Array) -> None:
     error_b2 = np.minimum((rows["excess_db"] / 10) ** 2 / (1 - rows["leverage"]), 4.0)
-    _add(experience["scattered"], (rows["receiver"],), rows["weight"])
-    _add(experience["scatter_b2"], (rows["receiver"],), rows["weight"] * error_b2)
+    add(experience["scattered"], (rows["receiver"],), rows["weight"])
+    add(experience["scatter_b2"], (rows["receiver"],), rows["weight"] * error_b2)
 
 
 def fade(experience: Array, early: float) -> None:
@@ -75,11 +75,9 @@ def from_bytes(stored: Array) -> Array:
 
 
 def _silent_if_open(rows: Array, cells: Cells) -> Array:
-    receiver, coverage = rows["receiver"], cells.coverage
-    share = coverage["share"][receiver, rows["ring"]]
-    return np.asarray(np.exp(cells.log_odds[coverage["plateau"][receiver], -1, share, 0]))
+    return np.asarray(np.exp(cells.log_odds[:, -1, :, 0])[rows["plateau"], rows["share"]])
 
 
-def _add(sums: Array, index: tuple[Array, ...], amounts: Array) -> None:
+def add(sums: Array, index: tuple[Array, ...], amounts: Array) -> None:
     added = np.bincount(np.ravel_multi_index(index, sums.shape), amounts, sums.size)
     sums += added.reshape(sums.shape)

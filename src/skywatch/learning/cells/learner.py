@@ -6,6 +6,7 @@ A cell is crossed by few aircraft, so one could teach it a lie. A tally therefor
 only after a probation, and only if its aircraft is clean at the end of it.
 """
 
+from collections.abc import Iterator
 from typing import Final
 
 import numpy as np
@@ -17,7 +18,7 @@ from skywatch.learning.cells import experience as sums
 from skywatch.learning.cells.reach import shares_by_ring
 from skywatch.learning.cells.sight import chance_of_sight
 from skywatch.learning.samples import Lessons
-from skywatch.learning.testimony import BELOW_HORIZON_ONE_IN, testify
+from skywatch.learning.testimony import joined, testify
 from skywatch.model import cells as grid
 from skywatch.model.cells import Cells
 from skywatch.model.radios import RadioState
@@ -58,8 +59,7 @@ class CellLearner:
     def publish(self, now: float) -> Cells:
         elapsed_s = 0.0 if self._published is None else min(max(now - self._published, 0.0), 60.0)
         self._published = now
-        fresh = np.concatenate([self._on_probation[:0], *self._fresh], dtype=TALLY)
-        self._fresh = []
+        fresh, self._fresh = joined(self._fresh), []
         if self._latest is None or not len(fresh):
             return self._cells
         model, spans = self._latest
@@ -68,8 +68,12 @@ class CellLearner:
             coverage=cells.coverage, log_odds=cells.log_odds, curve_db=cells.curve_db
         )
         self._forget(elapsed_s, crowd.radios)
-        curve_db = self._learn_shared(self._rows(fresh[~fresh["doubted"]], crowd, spans))
-        self._learn_cells(self._rows(self._released(fresh), crowd, spans))
+        curve = np.zeros((2, grid.RINGS))
+        for rows in _testimony(fresh, crowd, spans):
+            self._learn_shared(rows, curve)
+        for rows in _testimony(self._released(fresh), crowd, spans):
+            self._learn_cells(rows)
+        curve_db = (0.98 * cells.curve_db + curve[0] / (curve[1] + 200)).astype(np.float32)
         self._cells = Cells(
             self._coverage(),
             grid.log_odds_of(self._outcomes),
@@ -91,51 +95,32 @@ class CellLearner:
 
     def _released(self, fresh: Array) -> Array:
         """The tallies whose probation ends well. A doubt drops all of an aircraft's."""
-        held = np.concatenate([self._on_probation, fresh], dtype=TALLY)
-        held = held[~np.isin(held["aircraft"], fresh["aircraft"][fresh["doubted"]])]
+        held = joined([self._on_probation, fresh])
+        held = held.compress(~np.isin(held["aircraft"], fresh["aircraft"][fresh["doubted"]]))
         aircraft, index = np.unique(held["aircraft"], return_inverse=True)
         clean_until = np.full(len(aircraft), -np.inf)
         clean = np.isfinite(held["resolution_km"])
         np.maximum.at(clean_until, index[clean], held["end"][clean])
         released = held["end"] + PROBATION_S <= clean_until[index]
         waiting = held["end"] + _LONGEST_PROBATION_S > fresh["end"].max()
-        self._on_probation = held[waiting & ~released]
-        return np.asarray(held[released])
+        self._on_probation = held.compress(waiting & ~released)
+        return held.compress(released)
 
-    def _rows(self, tallies: Array, crowd: Crowd, spans: Array) -> Array:
-        """The testimony of sound receivers about aircraft that two others also heard.
-
-        Whether a tally exists then does not depend on the receiver itself, which would flatter it.
-        """
-        chunks = np.array_split(tallies, len(tallies) // _CHUNK + 1)
-        rows = np.concatenate([testify(chunk, crowd, spans) for chunk in chunks])
-        sound = (crowd.radios["state"] <= RadioState.TRUSTED)[rows["receiver"]]
-        return np.asarray(rows[sound & (rows["backers"] >= 2) & (rows["outcome"] >= 0)])
-
-    def _learn_shared(self, rows: Array) -> Array:
-        """Returns the network's curve of levels."""
-        coverage, receiver, above = self._cells.coverage, rows["receiver"], rows["band"] >= 0
-        entry = (
-            coverage["plateau"][receiver],
-            coverage["sight"][receiver, rows["sector"], rows["band"]] * above,
-            coverage["share"][receiver, rows["ring"]] * above,
-            rows["outcome"],
-        )
-        listed = np.where(above | (rows["heard"] > 0), 1, BELOW_HORIZON_ONE_IN)
-        np.add.at(self._outcomes, entry, (rows["weight"] * listed).astype(np.float64))
-        rows = rows[above]
+    def _learn_shared(self, rows: Array, curve: Array) -> None:
+        """Also adds each ring's excess of level, and its weight, to `curve`."""
+        entry = rows["plateau"], rows["sight"], rows["share"], rows["outcome"]
+        sums.add(self._outcomes, entry, rows["weight"])
         sums.add_ranges(self._experience, rows, self._cells)
-        rows = rows[~np.isnan(rows["excess_db"])]
+        rows = rows.compress(~np.isnan(rows["excess_db"]) & (rows["band"] >= 0))
         sums.add_scatter(self._experience, rows)
-        ring, weight = rows["level_ring"], rows["weight"]
-        excess_db = np.bincount(ring, weight * rows["excess_db"].clip(-12, 12), grid.RINGS)
-        step_db = excess_db / (np.bincount(ring, weight, grid.RINGS) + 200)
-        return np.asarray(0.98 * self._cells.curve_db + step_db, np.float32)
+        sums.add(curve[0], (rows["level_ring"],), rows["weight"] * rows["excess_db"].clip(-12, 12))
+        sums.add(curve[1], (rows["level_ring"],), rows["weight"])
 
     def _learn_cells(self, rows: Array) -> None:
-        rows = rows[rows["band"] >= 0]
+        rows = rows.compress(rows["band"] >= 0)
         sums.add_passes(self._experience, rows, self._cells)
-        sums.add_bearing_levels(self._experience, rows[~np.isnan(rows["excess_db"])], self._cells)
+        levelled = rows.compress(~np.isnan(rows["excess_db"]))
+        sums.add_bearing_levels(self._experience, levelled, self._cells)
 
     def _coverage(self) -> Array:
         known = self._experience
@@ -157,3 +142,13 @@ class CellLearner:
 
 def _with_neighbours(by_sector: Array) -> Array:
     return np.asarray(by_sector + (np.roll(by_sector, 1, 1) + np.roll(by_sector, -1, 1)) / 2)
+
+
+def _testimony(tallies: Array, crowd: Crowd, spans: Array) -> Iterator[Array]:
+    """That of sound receivers, about aircraft that two others also heard.
+
+    Whether a tally exists then does not depend on the receiver itself, which would flatter it.
+    """
+    for first in range(0, len(tallies), _CHUNK):
+        rows = testify(tallies[first : first + _CHUNK], crowd, spans)
+        yield rows.compress(rows["sound"] & (rows["backers"] >= 2) & (rows["outcome"] >= 0))

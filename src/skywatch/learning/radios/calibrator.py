@@ -4,10 +4,9 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.engine.fingerprint.crowd import ModelParts, crowd_of
-from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.learning.radios import delays, gains, health, steps
 from skywatch.learning.samples import Lessons
-from skywatch.learning.testimony import testify
+from skywatch.learning.testimony import joined, testify
 from skywatch.model.cells import PLATEAUS
 from skywatch.model.radios import RadioState, unknown_radios
 from skywatch.model.sites import Sites
@@ -57,16 +56,15 @@ class RadioCalibrator:
         return radios
 
     def _weigh_tallies(self, model: ModelParts, spans: Array) -> None:
-        tallies = np.concatenate([np.zeros(0, TALLY), *self._tallies], dtype=TALLY)
-        self._tallies = []
+        tallies, self._tallies = joined(self._tallies), []
         since = spans["since"][: len(self._radios)]
         broken = np.flatnonzero(since != self._listening_since[: len(since)])
         gains.shift(self._gains, broken, 0.0)  # a restart may hide a change of gain
         self._listening_since[broken] = since[broken]
 
         crowd = crowd_of(model)._replace(radios=self._radios)
-        rows = testify(tallies[~tallies["doubted"]], crowd, spans)
+        rows = testify(tallies, crowd, spans)
         levelled = ~np.isnan(rows["level_db"]) & (rows["backers"] >= 2) & (rows["band"] >= 0)
-        gains.update(self._gains, rows[levelled], crowd.curve_db, self._radios)
+        gains.update(self._gains, rows.compress(levelled), crowd.curve_db, self._radios)
         range_unknown = np.flatnonzero(crowd.coverage["plateau"] == len(PLATEAUS))
         health.update(self._health, rows, range_unknown, self._radios)

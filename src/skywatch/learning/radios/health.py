@@ -38,9 +38,12 @@ def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> N
     above = rows["band"] >= 0
     backed = (rows["backers"] >= 2) & (rows["strays"] * 4 <= rows["backers"])
     agreed = backed & heard & above
-    expected = np.bincount(rows["tally"], ~heard * -np.expm1(rows["log_silent"]))[rows["tally"]]
-    alone = heard & above & (rows["backers"] + rows["strays"] == 0) & (expected >= 3)
-    faults = (backed & ~heard) * -rows["log_silent"], 4.0 * (backed & heard & ~above), 3.0 * alone
+    alone = heard & above & (rows["backers"] + rows["strays"] == 0) & (rows["absent"] >= 3)
+    faults = (
+        (backed & ~heard) * np.minimum(-rows["log_silent"], 2.0) * 0.75,
+        4.0 * (backed & heard & ~above),
+        3.0 * alone,
+    )
     for column, (fault, relief) in enumerate(zip(faults, (2.0, 0.2, 0.4), strict=True)):
         change = np.bincount(receiver, weight * (fault - relief * agreed), len(health))
         health["charge"][:, column] = (health["charge"][:, column] + change).clip(0, _HIGHEST)

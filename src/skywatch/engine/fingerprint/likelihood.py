@@ -1,0 +1,109 @@
+"""How likely a panel's testimony is if the aircraft were at each of several places."""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.exact import exp, log
+from skywatch.base.geo import LIGHT_M_S, Point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.fingerprint.crowd import Crowd
+from skywatch.engine.fingerprint.link import band_of, decades, range_km, ring_of, sector_of
+from skywatch.engine.fingerprint.panel import LEVEL, ORDER, Scratch
+
+_POWER_SHIFTS: Final = np.array([0, -3, 3, 6])
+"""Transponders differ by over 10 dB, which moves every receiver's rings in or out together."""
+_POWER_LOG_PRIOR: Final = np.array([0.0, -1.5, -1.5, -4.0])
+_COMMON_WEIGHT: Final = np.array([1 / 3.5**2, 1e-3])
+"""One over the variance of a transponder's power in dB, and of the time of sending."""
+
+
+@inner
+def aim(panel: Array, size: int, point: Point, height_km: float, crowd: Crowd) -> int:
+    """Find each witness's cell for this place. Returns the likeliest power, as a shift of rings."""
+    for witness in panel[:size]:
+        mast = crowd.masts[witness.receiver]
+        witness.km = range_km(mast, point)
+        witness.band, witness.sector = band_of(mast, witness.km, height_km), sector_of(mast, point)
+        sight = crowd.coverage[witness.receiver].sight[witness.sector, witness.band]
+        witness.sight = sight if witness.band >= 0 else 0
+    shift, best = 0, -np.inf
+    for power in range(len(_POWER_SHIFTS)):
+        total = _POWER_LOG_PRIOR[power]
+        for witness in panel[:size]:
+            if witness.band >= 0 and witness.outcome >= 0:
+                coverage = crowd.coverage[witness.receiver]
+                share = coverage.share[ring_of(witness.km, _POWER_SHIFTS[power])]
+                total += crowd.log_odds[coverage.plateau, witness.sight, share, witness.outcome]
+        if total > best:
+            shift, best = _POWER_SHIFTS[power], total
+    return shift
+
+
+@inner
+def fit(
+    scratch: Scratch,
+    hearers: int,
+    size: int,
+    count: int,
+    height_km: float,
+    shift: int,
+    crowd: Crowd,
+) -> None:
+    """Set the `fit` of the first `count` places, and each witness's part in it."""
+    panel, places = scratch.panel[:size], scratch.places[:count]
+    for witness in panel:
+        mast, coverage = crowd.masts[witness.receiver], crowd.coverage[witness.receiver]
+        radio = crowd.radios[witness.receiver]
+        log_odds = crowd.log_odds[coverage.plateau, :, :, max(witness.outcome, 0)]
+        for index in range(count):
+            point = places[index].x, places[index].y, places[index].z
+            km = range_km(mast, point)
+            band = band_of(mast, km, height_km)
+            if band < 0 and not witness.heard:
+                witness.fit[index] = log_odds[0, 0]
+                continue
+            sector = sector_of(mast, point)
+            sight, share = coverage.sight[sector, band], coverage.share[ring_of(km, shift)]
+            witness.fit[index] = log_odds[sight, share] if band >= 0 else log_odds[0, 0]
+            if witness.heard:
+                level_db = radio.gain_db - radio.slope_db * decades(km)
+                level_db += coverage.level_db[sector] + crowd.curve_db[ring_of(km, 0)]
+                witness.error[LEVEL, index] = witness.reading[LEVEL] - min(level_db, 0.0)
+                witness.error[ORDER, index] = witness.reading[ORDER] - km * (1000 / LIGHT_M_S)
+        if witness.outcome < 0:
+            for index in range(count):
+                witness.fit[index] = log(max(1 - exp(float(witness.fit[index])), 0.001))
+    for index in range(count):
+        total = 0.0
+        for channel in range(2):
+            total += _fit_readings(panel[:hearers], places[index], index, channel)
+        for witness in panel:
+            total += witness.fit[index]
+        places[index].fit = total
+
+
+@inner
+def _fit_readings(hearers: Array, place: Record, index: int, channel: int) -> float:
+    """Add how well levels or arrivals fit, once the part that all hearers share is removed.
+
+    Each receiver's own scatter sets its weight. Returns the log-likelihood of the shared part.
+    """
+    weight, weighted = _COMMON_WEIGHT[channel], 0.0
+    for witness in hearers:
+        if witness.weight[channel] > 0:
+            weight += witness.weight[channel]
+            weighted += witness.weight[channel] * min(max(witness.error[channel, index], -15), 15)
+    common = weighted / weight
+    place.common[channel], place.common_weight[channel] = common, weight
+    for witness in hearers:
+        if witness.weight[channel] > 0:
+            error = witness.error[channel, index] - common
+            witness.fit[index] += _misfit(error * error * witness.weight[channel])
+    return _misfit(common * common * _COMMON_WEIGHT[channel])
+
+
+@inner
+def _misfit(sigmas_squared: float) -> float:
+    """A Gaussian log-likelihood near the middle that levels off, since the tails are heavy."""
+    return -8 * sigmas_squared / (16 + sigmas_squared)

@@ -1,0 +1,127 @@
+"""The places that an aircraft might be instead of its claim, and the evidence for and against each.
+
+Rivals keep their offsets from the claim as it moves, as a spoofed aircraft's true position would.
+So their log-likelihood ratios add up along the track. Fading lasts minutes, and a tally counts for
+only as much as it is new.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.exact import exp, sin_cos
+from skywatch.base.geo import Point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.fingerprint.locate import put
+from skywatch.engine.fingerprint.panel import Scratch
+
+_RING_KM: Final = (50.0, 100.0, 200.0)
+_RING_STARTS: Final = (1, 7, 15, 25)
+_OFFSETS_KM: Final = np.array(
+    [(0.0, 0.0)]
+    + [
+        np.multiply(km, sin_cos(360 * step / rivals))
+        for km, rivals in zip(_RING_KM, np.diff(_RING_STARTS).tolist(), strict=True)
+        for step in range(rivals)
+    ]
+)
+CLAIM: Final = 0
+_AMONG_HEARERS: Final = len(_OFFSETS_KM)
+_BEFORE_JUMP: Final = _AMONG_HEARERS + 1
+
+_MEMORY_S: Final = 240.0
+_HIGHEST_RATIO: Final = 40.0
+_LOWEST_CASE: Final = -12.0
+"""However well a track has behaved, a minute of strong evidence can still convict it."""
+
+_CLEAN_ODDS: Final = (8.0, 4.0, 20.0)
+"""The claim must be this much likelier than the mean of each ring."""
+_JUMP_CONVICTS: Final = 3.0
+_LONG_JUMP_CONVICTS: Final = 0.0
+_LONG_JUMP_KM: Final = 80.0
+_JUMP_ACQUITS: Final = 4.0
+
+RIVALS = np.dtype(
+    [
+        ("jump_east_km", "f4"),  # from the claim to the track that it jumped from; 0 if none
+        ("jump_north_km", "f4"),
+        ("ratio", "f4", _BEFORE_JUMP + 1),  # of each rival over the claim
+        ("case", "f4", _BEFORE_JUMP + 1),  # the same, without each tally's most damning receiver
+    ],
+    align=True,
+)
+
+
+@inner
+def lay_out(rivals: Record, places: Array, claim: Point, among_hearers: Point) -> int:
+    """Fill in the claim and its rivals, and return how many places they are."""
+    for index in range(len(_OFFSETS_KM)):
+        put(places[index], claim, _OFFSETS_KM[index, 0], _OFFSETS_KM[index, 1])
+    put(places[_AMONG_HEARERS], among_hearers, 0.0, 0.0)
+    put(places[_BEFORE_JUMP], claim, float(rivals.jump_east_km), float(rivals.jump_north_km))
+    return _BEFORE_JUMP + (_jump_km(rivals) > 0)
+
+
+@inner
+def add_tally(
+    rivals: Record, scratch: Scratch, size: int, count: int, weight: float, since_s: float
+) -> float:
+    """Add the fits just made. Returns the strongest case against the claim."""
+    kept = exp(-min(since_s / _MEMORY_S, 100.0))
+    strongest = -math.inf
+    for index in range(CLAIM + 1, count):
+        ratio = scratch.places[index].fit - scratch.places[CLAIM].fit
+        case = rivals.case[index] * kept + weight * (ratio - _discount(scratch.panel[:size], index))
+        ratio = rivals.ratio[index] * kept + weight * ratio
+        rivals.ratio[index] = min(max(ratio, -_HIGHEST_RATIO), _HIGHEST_RATIO)
+        rivals.case[index] = min(max(case, _LOWEST_CASE), _HIGHEST_RATIO)
+        strongest = max(strongest, case)
+    if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS:
+        rivals.jump_east_km = rivals.jump_north_km = 0.0
+        rivals.ratio[_BEFORE_JUMP] = rivals.case[_BEFORE_JUMP] = 0.0
+    return strongest
+
+
+@inner
+def _discount(panel: Array, index: int) -> float:
+    """The part of a rival's lead that is owed to one receiver, or to those not yet trusted."""
+    worst = untrusted = 0.0
+    for witness in panel:
+        lead = float(witness.fit[index] - witness.fit[CLAIM])
+        if not witness.trusted and lead > 0:
+            lead /= 2
+            untrusted += lead
+        worst = max(worst, lead)
+    return worst + untrusted
+
+
+@inner
+def never_jumped(rivals: Record) -> bool:
+    """Whether the aircraft is still on the track that its claim jumped from.
+
+    One of the two places is certainly false, so this takes far less evidence than other rivals.
+    """
+    needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > _LONG_JUMP_KM else _JUMP_CONVICTS
+    return bool(rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0)
+
+
+@inner
+def ruled_out_km(rivals: Record) -> float:
+    """The smallest ring that the claim beats along with all beyond it, or infinity."""
+    resolution_km = math.inf
+    for ring in range(len(_RING_KM) - 1, -1, -1):
+        first, last = _RING_STARTS[ring], _RING_STARTS[ring + 1]
+        odds = 0.0
+        for index in range(first, last):
+            odds += exp(float(rivals.ratio[index]))
+        if odds * _CLEAN_ODDS[ring] > last - first or _jump_km(rivals) > 0.8 * _RING_KM[ring]:
+            break
+        resolution_km = _RING_KM[ring]
+    return resolution_km
+
+
+@inner
+def _jump_km(rivals: Record) -> float:
+    east_km, north_km = float(rivals.jump_east_km), float(rivals.jump_north_km)
+    return math.sqrt(east_km * east_km + north_km * north_km)
