@@ -244,7 +244,7 @@ class FakeLane(Lane):
 
     async def fetch(self, replica, start, limit):
         answer = await self._ask(replica, lambda: self.stream.fetch(replica, start, limit), 0.4)
-        found, last = answer or ([], 0)
+        found, last = answer or (None, 0)
         self.announce(last if found else 0)
         return found
 

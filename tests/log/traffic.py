@@ -63,7 +63,7 @@ async def held(lane, machine, end):
     records = []
     async with asyncio.timeout(30):
         while (start := records[-1][0] + 1 if records else 1) <= end:
-            records += await lane.fetch(machine, start, 1000)
+            records += await lane.fetch(machine, start, 1000) or []
     return [record for record in records if record[0] <= end]
 
 

@@ -7,12 +7,10 @@ caught up. Then every majority has a member with the furthest log, and Raft does
 """
 
 from collections.abc import Mapping
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
-from skywatch.log.disk import Position, Positions
+from skywatch.log.disk import META, Position, Positions
 from skywatch.log.jetstream import REPLICAS
-
-META: Final = "_meta_"  # the Raft group that every server is in
 
 
 class Report(NamedTuple):

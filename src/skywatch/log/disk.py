@@ -1,17 +1,22 @@
 """What a stopped server's folder holds. This is the only code that knows JetStream's files."""
 
+import json
 import shutil
 import struct
 import time
 from collections.abc import Iterator
+from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from skywatch.base.errors import FormatError
 from skywatch.log.access import ACCOUNT, SYSTEM
+from skywatch.log.highway import highway_hash
 from skywatch.log.records import decode
 
 ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
+META: Final = "_meta_"  # the Raft group of all servers, which says what lanes there are
 SET_ASIDE: Final = "set-aside"
 _CHECKED_BLOCKS: Final = 8  # of 8 MB, at each lane's end; the keeper checks the rest while running
 
@@ -48,33 +53,54 @@ class Disk:
         return {group: position for group, position in found.items() if position.entries}
 
     def note_damage(self, lane: str) -> None:
-        """For the next start to mend."""
+        """The note stays until the replica has been set aside."""
         self._notes.mkdir(exist_ok=True)
         (self._notes / lane).touch()
 
-    def damaged_lanes(self) -> set[str]:
-        """Those noted, and those whose newest records do not check.
+    def damaged(self) -> list[str]:
+        """The lanes noted, and META if it is."""
+        return sorted(note.name for note in self._notes.glob("*"))
 
-        A replica that has lost the end of a lane must not lead it, so that much is checked before
-        every start.
+    def inspect(self) -> None:
+        """Note the damage that a server must not start with.
+
+        It would not open a group with a bad snapshot, and must not lead a lane whose end it lost.
         """
-        noted = {note.name for note in self._notes.glob("*")}
-        return noted | {lane.name for lane in self._lanes.glob("*") if not _ends_well(lane)}
+        for lane in self._lanes.glob("*"):
+            if not _ends_well(lane):
+                self.note_damage(lane.name)
+        for group in self._groups.glob("*"):
+            if not _snapshots_check(group) and (name := _lane_of(group)):
+                self.note_damage(name)
 
     def set_aside(self, lane: str) -> Path:
         """Move a replica to where the server will not find it, so that it copies a new one."""
         target = self.folder / SET_ASIDE / f"{lane}-{time.time_ns()}"
         target.mkdir(parents=True)
         # The Raft log goes first: without it, even a replica left half moved has no say.
-        for config in list(self._groups.glob("*/meta.inf")):
-            if f'"stream":"{lane}"'.encode() in config.read_bytes():
-                config.parent.rename(target / config.parent.name)
-        if (self._lanes / lane).exists():
-            (self._lanes / lane).rename(target / lane)
+        groups = [group for group in self._groups.glob("*") if _lane_of(group) == lane]
+        for folder in [*groups, *self._lanes.glob(lane)]:
+            folder.rename(target / folder.name)
+        (self._notes / lane).unlink()
         return target
 
-    def forget_damage(self) -> None:
-        shutil.rmtree(self._notes, ignore_errors=True)
+
+def _lane_of(group: Path) -> str | None:
+    if group.name == META:
+        return META
+    with suppress(OSError, ValueError, KeyError):
+        return str(json.loads((group / "meta.inf").read_bytes())["metadata"]["stream"])
+    return None
+
+
+def _snapshots(group: Path) -> list[Path]:
+    return list(group.glob("snapshots/snap.*[0-9]"))
+
+
+def _snapshots_check(group: Path) -> bool:
+    key = sha256(group.name.encode()).digest()
+    contents = (path.read_bytes() for path in _snapshots(group))
+    return all(highway_hash(key, data[:-_HASH_BYTES]) == data[-_HASH_BYTES:] for data in contents)
 
 
 def _blocks(store: Path) -> list[Path]:
@@ -99,8 +125,7 @@ def _messages(block: Path) -> Iterator[tuple[int, bytes]]:
 
 
 def _position(group: Path) -> Position:
-    snapshots = (path.name.split(".")[1:] for path in group.glob("snapshots/snap.*[0-9]"))
-    ends = [Position(*map(int, numbers)) for numbers in snapshots]
+    ends = [Position(*map(int, path.name.split(".")[1:])) for path in _snapshots(group)]
     for block in reversed(_blocks(group)):
         last = None
         try:

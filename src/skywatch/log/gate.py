@@ -15,12 +15,12 @@ import structlog
 
 from skywatch.log.access import ACCOUNT, SYSTEM, Access, Server
 from skywatch.log.admission import Admission, Report
-from skywatch.log.disk import Disk, Position, Positions
+from skywatch.log.disk import META, Disk, Position, Positions
 from skywatch.log.jetstream import REPLICAS, NatsLane
 from skywatch.log.lane import backoff
-from skywatch.log.links import connection
 from skywatch.log.scrub import is_held_elsewhere, other_holders
 from skywatch.log.store import Store
+from skywatch.log.system import ask_server
 
 AT_START: Final = "positions"  # the server's metadata: what its disk held when it started
 
@@ -40,7 +40,8 @@ def trust(data_dir: Path) -> None:
 
 
 async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
-    positions, damaged = disk.positions(), disk.damaged_lanes()
+    disk.inspect()
+    positions, damaged = disk.positions(), disk.damaged()
     # A damaged disk claims nothing, so the others go first and it can be mended from them.
     mine = Report(False, {} if damaged else positions, blank=not positions)
 
@@ -54,11 +55,12 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
     )
     try:
         await _wait(access, machine, disk, mine)
-        if damaged:
+        if META in damaged:  # once admitted, the others are known to hold all that it did
+            disk.set_aside(META)
+        if damaged := disk.damaged():
             async with Store.connect(access) as store:
                 lanes = [NatsLane(store.links, name) for name in damaged]
                 await asyncio.gather(*(_mend(lane, machine, disk) for lane in lanes))
-            disk.forget_damage()
     finally:
         listener.close()
 
@@ -95,24 +97,23 @@ async def _report_of(access: Access, server: Server) -> Report | None:
                 writer.transport.abort()
             if line.startswith(_GREETING):
                 return msgspec.json.decode(line.removeprefix(_GREETING), type=Report)
-            return Report(True, await _running_positions(access, server))
+            return await _running_report(access, server)
     return None
 
 
-async def _running_positions(access: Access, server: Server) -> Positions:
+async def _running_report(access: Access, server: Server) -> Report | None:
     positions: Positions = {}
-    async with connection(access, server, SYSTEM) as client:
-        for account in (SYSTEM, ACCOUNT):
-            request = {"account": account, "server_name": server.machine, "exact_match": True}
-            reply = await client.request(
-                "$SYS.REQ.SERVER.PING.RAFTZ", msgspec.json.encode(request), _ASK_S
-            )
-            answer = msgspec.json.decode(reply.data)
-            for group, state in (answer.get("data") or {}).get(account, {}).items():
-                positions[group] = Position(state["pterm"], state["pindex"])
+    for account in (SYSTEM, ACCOUNT):
+        answer = await ask_server(access, server, "RAFTZ", account=account)
+        for group, state in (answer.get("data") or {}).get(account, {}).items():
+            positions[group] = Position(state["pterm"], state["pindex"])
+    if META not in positions:
+        return None  # JetStream has stopped itself, as it does on a full disk
     # A server that has only just started has not yet opened all its groups.
     at_start = msgspec.json.decode(answer["server"]["metadata"][AT_START], type=Positions)
-    return {group: end for group, end in (at_start | positions).items() if end.entries}
+    return Report(
+        True, {group: end for group, end in (at_start | positions).items() if end.entries}
+    )
 
 
 async def _mend(lane: NatsLane, machine: str, disk: Disk) -> None:

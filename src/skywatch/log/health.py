@@ -8,9 +8,9 @@ from typing import Final, NamedTuple
 import msgspec
 
 from skywatch.log.bus import Bus
-from skywatch.log.jetstream import REPLICAS, call, lane_names
+from skywatch.log.jetstream import REPLICAS, lane_names
 from skywatch.log.links import PROBE_S, Links
-from skywatch.log.placement import Group
+from skywatch.log.placement import Group, group_of
 
 KEEPER_SUBJECT: Final = "keeper"
 _KEEPER_S: Final = 0.5
@@ -60,8 +60,8 @@ async def lane_groups(links: Links) -> dict[str, Group | None] | None:
     """Every lane, with None for those that have no leader; or None if the servers have none."""
     if (names := await lane_names(links)) is None:
         return None
-    infos = await asyncio.gather(*(call(links, f"STREAM.INFO.{name}") for name in names))
-    return dict(zip(names, map(Group.of, infos), strict=True))
+    groups = await asyncio.gather(*(group_of(links, name) for name in names))
+    return dict(zip(names, groups, strict=True))
 
 
 def _lane_problems(groups: dict[str, Group | None]) -> list[str]:

@@ -15,7 +15,7 @@ from nats.aio.msg import Msg
 
 from skywatch.log.bus import Bus, Inbox, Message
 from skywatch.log.hedging import first_answer
-from skywatch.log.lane import Lane, backoff
+from skywatch.log.lane import Lane, Raw, backoff
 from skywatch.log.links import Links
 
 REPLICAS: Final = 3
@@ -26,6 +26,7 @@ _ACK_S: Final = 1.0
 _READ_S: Final = 3.0
 _API_S: Final = 1.0
 _WRONG_SEQUENCE: Final = (10071, 10164)
+_BEYOND_ALL: Final = 1 << 62
 _NO_RESPONDERS: Final = "503"
 
 _log = structlog.get_logger()
@@ -67,7 +68,6 @@ class NatsLane(Lane):
         self._links = links
         self._detour = 0  # which server to write through; moves on when one gets no answer
         self._strangers: set[str] = set()  # servers that had no replica when last asked
-        self._exists = False
         self._listening = False
         self._refusal = ""
         self._reports: dict[str, asyncio.Task[object]] = {}
@@ -86,10 +86,9 @@ class NatsLane(Lane):
         for pause_s in backoff(0.05, 0.5):
             # Creating needs the cluster's own leader; a node must be able to restart without it.
             for replica in self.replicas():
-                await self.fetch(replica, 1 << 62, 1)
-            if self._exists or succeeded(
-                await call(self._links, f"STREAM.CREATE.{self.name}", config, _READ_S)
-            ):
+                if await self.fetch(replica, _BEYOND_ALL, 1) is not None:
+                    return
+            if succeeded(await call(self._links, f"STREAM.CREATE.{self.name}", config, _READ_S)):
                 return
             await asyncio.sleep(pause_s)
 
@@ -120,7 +119,7 @@ class NatsLane(Lane):
         machines = (link.server.machine for link in self._links.usable())
         return sorted(machines, key=self._strangers.__contains__)
 
-    async def fetch(self, replica: str, start: int | None, limit: int) -> list[tuple[int, bytes]]:
+    async def fetch(self, replica: str, start: int | None, limit: int) -> Raw | None:
         request: dict[str, object] = {"last_by_subj": f"lane.{self.name}"}
         if start is not None:
             request = {"seq": start, "batch": limit, "max_bytes": BATCH_BYTES}
@@ -130,11 +129,12 @@ class NatsLane(Lane):
             _READ_S,
             is_last=lambda message: start is None or _status(message) is not None,
         )
-        if replies and _status(replies[0]) == _NO_RESPONDERS:
+        if not replies:
+            return None
+        if _status(replies[0]) == _NO_RESPONDERS:
             self._strangers.add(replica)
-        elif replies:
-            self._exists = True
-            self._strangers.discard(replica)
+            return None
+        self._strangers.discard(replica)
         found = []
         for message in replies:
             if message.headers and not _status(message):

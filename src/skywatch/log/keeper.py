@@ -10,15 +10,18 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+import nats.errors
 import psutil
 import structlog
 
 from skywatch.log.disk import Disk
-from skywatch.log.health import KEEPER_SUBJECT, lane_groups, survey_lanes
+from skywatch.log.health import KEEPER_SUBJECT, lane_groups
 from skywatch.log.jetstream import DAMAGE_SUBJECT, NatsLane
+from skywatch.log.placement import Group, group_of
 from skywatch.log.scrub import Pace, is_held_elsewhere, is_whole
 from skywatch.log.storage import PID_FILE
 from skywatch.log.store import Store
+from skywatch.log.system import ask_server
 
 RESTART_FILE: Final = "restart-wanted"  # tells the supervisor that this exit is no failure
 
@@ -43,8 +46,6 @@ class _Keeper:
         self._machine = machine
         self._disk = disk
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
-        self._damaged: set[str] = set()
-        self._read_bytes = 0
 
     async def answer(self) -> None:
         async with self._store.bus.subscribe(f"{KEEPER_SUBJECT}.{self._machine}") as requests:
@@ -54,13 +55,13 @@ class _Keeper:
     async def take_reports(self) -> None:
         async with self._store.bus.subscribe(f"{DAMAGE_SUBJECT}.{self._machine}") as reports:
             async for report in reports:
-                await self._check(report.data.decode())
+                name = report.data.decode()
+                await self._check(name, await group_of(self._store.links, name))
 
     async def scrub(self) -> None:
         """Check every replica after each start of the server, and then daily."""
         while True:
             if server := self._server():
-                self._damaged, self._read_bytes = set(), 0
                 checking = asyncio.create_task(self._check_all(server))
                 try:
                     while self._server() == server and not checking.done():
@@ -72,11 +73,13 @@ class _Keeper:
 
     async def cure(self) -> None:
         while True:
-            await asyncio.sleep(_LOOK_S * random.uniform(0.5, 1.5))  # two keepers seldom coincide
-            if (server := self._server()) and await self._needs_restart():
-                _log.warning("restarting storage to mend it", damaged=sorted(self._damaged))
-                for lane in self._damaged:
-                    self._disk.note_damage(lane)
+            await asyncio.sleep(_LOOK_S * random.uniform(1, 3))  # so that keepers seldom coincide
+            if not (server := self._server()):
+                continue
+            if self._disk.is_full:
+                _log.error("the disk is full", folder=str(self._disk.folder))
+            elif not await self._can_write() or await self._can_mend():
+                _log.warning("restarting storage to mend it", damaged=self._disk.damaged())
                 (self._disk.folder / RESTART_FILE).touch()
                 with suppress(psutil.NoSuchProcess):
                     server.terminate()
@@ -91,53 +94,65 @@ class _Keeper:
         return None
 
     def _problems(self) -> list[str]:
-        problems = [f"the replica of {lane} is damaged" for lane in sorted(self._damaged)]
+        problems = [f"the replica of {lane} is damaged" for lane in self._disk.damaged()]
         if self._disk.folder.exists() and self._disk.is_full:
             problems.append("the disk is full")
         if self._checked != self._server():
             problems.append("checking the replicas")
         return problems
 
-    async def _needs_restart(self) -> bool:
-        if (
-            not self._damaged
-            or self._disk.is_full
-            or not (await survey_lanes(self._store.links)).ok
-        ):
+    async def _can_write(self) -> bool:
+        """After one failed write, the server makes no more until it is restarted."""
+        access = self._store.links.access
+        with suppress(OSError, nats.errors.Error):
+            answer = await ask_server(access, access.server(self._machine), "HEALTHZ", details=True)
+            errors = str(answer.get("data", {}).get("errors"))
+            return "write error" not in errors and "JetStream not enabled" not in errors
+        return True
+
+    async def _can_mend(self) -> bool:
+        links, damaged = self._store.links, self._disk.damaged()
+        if not damaged or not all(link.linked for link in links.all.values()):
             return False
-        for name in list(self._damaged):
-            lane = NatsLane(self._store.links, name)
-            if await is_held_elsewhere(lane, self._machine):
+        # The restart must not cost any lane its majority.
+        groups = await lane_groups(links)
+        if not groups or any(not g or set(g.behind) - {self._machine} for g in groups.values()):
+            return False
+        for name in groups.keys() & damaged:
+            if await is_held_elsewhere(NatsLane(links, name), self._machine):
                 return True
         return False
 
     async def _check_all(self, server: psutil.Process) -> None:
+        read_bytes = 0
+
         async def pace(size: int) -> None:
-            self._read_bytes += size
-            if self._read_bytes > _URGENT_BYTES:
+            nonlocal read_bytes
+            read_bytes += size
+            if read_bytes > _URGENT_BYTES:
                 self._checked = server
                 await asyncio.sleep(size / _SCRUB_BYTES_PER_S)
 
         done: set[str] = set()
-        while True:
-            groups = await lane_groups(self._store.links)
+        while (groups := await lane_groups(self._store.links)) is None or groups.keys() - done:
             for name, group in (groups or {}).items():
-                if group and name not in done and self._machine not in group.behind:
-                    if self._machine in (group.leader, *group.current):
-                        await self._check(name, pace)
+                if name not in done and await self._check(name, group, pace):
                     done.add(name)
-            if groups is not None and done >= groups.keys():
-                break
-            await asyncio.sleep(_LOOK_S / 2)
+            await asyncio.sleep(_LOOK_S / 4)
         self._checked = server
         await asyncio.sleep(_SCRUB_EVERY_S)
 
-    async def _check(self, name: str, pace: Pace | None = None) -> None:
-        links = self._store.links
-        while name not in self._damaged:
-            if await is_whole(NatsLane(links, name), self._machine, pace):
-                return
-            group = (await lane_groups(links) or {}).get(name)
-            if group and links.all[self._machine].linked and self._machine not in group.behind:
-                _log.error("a replica is damaged", lane=name)
-                self._damaged.add(name)
+    async def _check(self, name: str, group: Group | None, pace: Pace | None = None) -> bool:
+        """False if it is too early to tell: a replica that is catching up is not damaged."""
+        if group is None or self._machine in group.behind:
+            return False
+        if self._machine not in (group.leader, *group.current) or name in self._disk.damaged():
+            return True
+        whole = await is_whole(NatsLane(self._store.links, name), self._machine, pace)
+        if whole is False:
+            later = await group_of(self._store.links, name)
+            if later is None or self._machine in later.behind:
+                return False
+            _log.error("a replica is damaged", lane=name)
+            self._disk.note_damage(name)
+        return whole is not None

@@ -4,6 +4,7 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Final, NamedTuple
 
 from skywatch.base.errors import FormatError
@@ -18,6 +19,7 @@ class Placed(NamedTuple):
     record: Record
 
 
+Raw = list[tuple[int, bytes]]  # positions and records, unchecked
 START: Final = Placed(0, Record())
 
 
@@ -53,8 +55,11 @@ class Lane(ABC):
         """The servers worth asking now, nearest first."""
 
     @abstractmethod
-    async def fetch(self, replica: str, start: int | None, limit: int) -> list[tuple[int, bytes]]:
-        """Some of what one replica holds from position `start` on, or its last record if None."""
+    async def fetch(self, replica: str, start: int | None, limit: int) -> Raw | None:
+        """Some of what one replica holds from position `start` on, or its last record if None.
+
+        None if it does not answer, which it may not until it has heard from a leader.
+        """
 
     @abstractmethod
     async def listen(self) -> None:
@@ -77,10 +82,12 @@ class Lane(ABC):
                     self._grown.clear()
                     await self._grown.wait()
 
-    async def read(self, replica: str, start: int | None, limit: int) -> list[Placed]:
+    async def read(self, replica: str, start: int | None, limit: int) -> list[Placed] | None:
         """Like `fetch`, with only the records that pass their checksum."""
+        if (stored := await self.fetch(replica, start, limit)) is None:
+            return None
         found = []
-        for position, raw in await self.fetch(replica, start, limit):
+        for position, raw in stored:
             try:
                 found.append(Placed(position, decode(raw)))
                 self.announce(position)
@@ -98,13 +105,17 @@ class Lane(ABC):
         return await first_answer(map(ask, self.replicas()), READ_STAGGER_S)
 
     async def tail(self) -> Placed:
-        """The last record of the furthest replica within reach."""
-        tail = await self.find(None) or START
+        """The last record of the furthest replica within reach. Waits for one to answer."""
+        pauses = backoff(0.02, 0.5)
+        ask_last = partial(self.read, start=None, limit=1)
+        while (found := await first_answer(map(ask_last, self.replicas()), READ_STAGGER_S)) is None:
+            await asyncio.sleep(next(pauses))
+        tail = found[0] if found else START
 
         async def further(replica: str) -> Placed | None:
             # Asking for what follows costs no transfer when, as usual, nothing does.
             if await self.read(replica, tail.position + 1, 1):
-                return max(await self.read(replica, None, 1), default=None)
+                return max(await ask_last(replica) or [], default=None)
             return None
 
         return max([tail, *filter(None, await asyncio.gather(*map(further, self.replicas())))])

@@ -84,8 +84,6 @@ class Readable:
                 await asyncio.sleep(next(pauses))
 
     async def _tails(self) -> list[Placed]:
-        while not any(lane.replicas() for lane in self._lanes):
-            await asyncio.sleep(0.05)
         return await asyncio.gather(*(lane.tail() for lane in self._lanes))
 
 

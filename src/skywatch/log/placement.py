@@ -3,7 +3,6 @@
 Then no one machine's death leaves the log waiting for an election. Safety never depends on this.
 """
 
-import asyncio
 from collections.abc import Sequence
 from itertools import product
 from typing import Any, NamedTuple, Self
@@ -36,6 +35,11 @@ class Group(NamedTuple):
         return group
 
 
+async def group_of(links: Links, lane: str) -> Group | None:
+    """None if the lane has no leader."""
+    return Group.of(await call(links, f"STREAM.INFO.{lane}"))
+
+
 def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
     """Which lane to move, and where, for a writer on `machine`. None if no move would help."""
 
@@ -53,8 +57,7 @@ def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
 async def improve(links: Links, writer: Writer, machine: str) -> bool:
     """Move at most one leader. True if the leaders were found in their places."""
     lanes = list(writer.lanes)
-    infos = await asyncio.gather(*(call(links, f"STREAM.INFO.{lane.name}") for lane in lanes))
-    groups = [group for info in infos if (group := Group.of(info))]
+    groups = [group for lane in lanes if (group := await group_of(links, lane.name))]
     if len(groups) < len(lanes):
         return False
     if not (move := next_move(groups, machine)):

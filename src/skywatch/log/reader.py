@@ -103,6 +103,8 @@ class Reader:
                 position, limit = run[-1].position, min(4 * limit, _BATCH_RECORDS)
                 idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
                 await self._hand_over(lane, run)
+                if run[-1].record.number < self._number - _BATCH_RECORDS and lane.known > position:
+                    position = max(position, await self._seek(lane))  # an earlier one was cut short
             elif lane.known > position:
                 await asyncio.sleep(next(stuck))
                 position = max(position, await self._seek(lane))
@@ -129,7 +131,7 @@ class Reader:
         async def ask(replica: str) -> list[Placed] | None:
             found = await lane.read(replica, position + 1, limit)
             run: list[Placed] = []
-            for placed in found:
+            for placed in found or []:
                 follows = placed.position == (run[-1].position if run else position) + 1
                 if not follows and not self._may_jump_to(placed.record):
                     break

@@ -14,12 +14,17 @@ _PAUSE_S: Final = 0.5
 Pace = Callable[[int], Awaitable[None]]
 
 
-async def is_whole(lane: Lane, replica: str, pace: Pace | None = None) -> bool:
-    """Whether it returns every untrimmed record that the lane has now. `pace` gets bytes read."""
+async def is_whole(lane: Lane, replica: str, pace: Pace | None = None) -> bool | None:
+    """Whether it holds every untrimmed record that the lane has now; None if it does not answer.
+
+    `pace` is given the bytes read.
+    """
     end, position, failures = (await lane.tail()).position, 0, 0
     while position < end:
         start = position
         found = await lane.read(replica, position + 1, _BATCH_RECORDS)
+        if found is None:
+            return None
         trimmed = found and found[0].position > position + 1
         if trimmed and found[0].record.number < (await lane.tail()).record.floor:
             position = found[0].position
@@ -43,4 +48,4 @@ async def other_holders(lane: Lane, machine: str) -> list[str]:
 async def is_held_elsewhere(lane: Lane, machine: str) -> bool:
     """Both other replicas must be whole, as a new one is copied from whichever leads."""
     checks = (is_whole(lane, replica) for replica in await other_holders(lane, machine))
-    return sum(await asyncio.gather(*checks)) >= REPLICAS - 1
+    return (await asyncio.gather(*checks)).count(True) >= REPLICAS - 1

@@ -11,9 +11,9 @@ from skywatch.log.access import Access
 from skywatch.log.bus import Bus
 from skywatch.log.health import Health, survey
 from skywatch.log.jetstream import NatsBus, NatsLane, lane_names
-from skywatch.log.membership import remove_server
 from skywatch.log.links import Links
 from skywatch.log.log import Ledger, Log
+from skywatch.log.system import remove_server
 from skywatch.log.writer import Writer
 
 _PLACEMENT_S: Final = 1.0
