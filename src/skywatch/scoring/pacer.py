@@ -5,6 +5,7 @@ The watermark is the time that every live log has reached. A log that has held t
 entries are taken as they come. No entry is ever skipped.
 """
 
+import bisect
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -51,6 +52,11 @@ class _Log:
     def resumes(self) -> float:
         """Where its next input begins: after an outage, that can be far beyond `taken`."""
         return self.waiting[0].begins if self.waiting else self.taken.through
+
+    def boundary(self, now: float, limit: float) -> float:
+        """The last end of an entry after `now` and within the limit, else the first beyond it."""
+        ends = [each.through for each in (self.taken, *self.waiting) if each.through > now] or [now]
+        return ends[max(bisect.bisect_right(ends, limit) - 1, 0)]
 
     def full_of_late(self, now: float) -> bool:
         return len(self.waiting) >= READ_AHEAD and self.resumes <= now
@@ -122,9 +128,7 @@ class Pacer:
         ]
         if not live:
             return self.now
-        now = min(log.reached for log in live)
-        if len(live) < len(self._logs):
-            # With the others stalled, one log with a wrong clock could drag `now` ahead for good.
-            now = min(now, clock + PATIENCE_S)
-        resumes = max(self.now, min(log.resumes for log in live))
-        return min(now, resumes + STRIDE_S)
+        limit = max(self.now, min(log.resumes for log in live)) + STRIDE_S
+        now = min(log.boundary(self.now, limit) for log in live)
+        # With the others stalled, one log with a wrong clock could drag `now` ahead for good.
+        return self.now if len(live) < len(self._logs) and now > clock + STRIDE_S else now

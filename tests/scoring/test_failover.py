@@ -1,0 +1,278 @@
+"""Scorers under faults, from one seed each. SKYWATCH_SEEDS=0:500 runs more seeds."""
+
+import asyncio
+import os
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from skywatch.cluster.config import Role
+from skywatch.cluster.logs import CALIBRATION, CELLS
+from skywatch.cluster.registry import Change
+from skywatch.engine import engine as engine_module
+from skywatch.engine.engine import Engine
+from skywatch.model import model as model_module
+from skywatch.scoring import replay
+from skywatch.scoring.models import Models
+from skywatch.scoring.replica import Replica
+from skywatch.simulator.simulation import START
+from tests.log.fake import now, simulate
+from tests.scoring.world import SKY, Cluster, receivers, sky
+
+SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:3").split(":")))
+
+
+def check_promises(cluster):
+    seqs, states = defaultdict(list), defaultdict(list)
+    verdicts = cluster.verdicts().to_pylist()
+    for verdict in verdicts:
+        if verdict["revision"] == 0:
+            seqs[verdict["aircraft"]].append(verdict["seq"])
+    assert len(seqs) >= SKY.aircraft // 2
+    assert all(each == list(range(1, len(each) + 1)) for each in seqs.values()), "seq is broken"
+    assert len({verdict["id"] for verdict in verdicts}) == len(verdicts)
+    used = Counter(used for v in verdicts if v["revision"] == 0 for used in v["receptions"])
+    assert max(used.values()) == 1, "a reception was judged twice"
+
+    for tick in cluster.all_ticks():
+        for change in tick.outcome.incidents:
+            states[change.aircraft].append((change.state, change.incident))
+    assert set(states) <= {f"{episode.aircraft:06x}" for episode in sky()[0].episodes}
+    assert states, "no spoof was caught, so incidents went untested"
+    for changes in states.values():
+        assert [state for state, _ in changes].count("opened") == 1
+        assert len({incident for _, incident in changes}) == 1
+
+    for shard in range(cluster.layout.shards):
+        ticks = [tick.progress for tick in cluster.ticks(shard, cluster.layout.generation)]
+        for before, after in pairwise(ticks):
+            assert before.now <= after.now and before.issued <= after.issued
+        assert ticks[-1].complete_through > START + SKY.duration_s
+
+
+async def check_replay(cluster, size=60):
+    store = cluster.world.store()
+    sampled = await replay.sample(store, cluster.layout.shard_counts, size)
+    assert [each.identical async for each in replay.replay(store, sampled)] == [True] * size
+
+
+def longest_pause_s(ticks, since_s):
+    issued = np.array([tick.progress.issued for tick in ticks]) - START
+    return np.diff(issued[issued > since_s]).max()
+
+
+def first_verdicts(cluster):
+    verdicts = cluster.verdicts().to_pylist()
+    return sorted((v["aircraft"], v["seq"], v["frame"]) for v in verdicts if not v["revision"])
+
+
+@pytest.fixture(scope="module")
+def calm():
+    async def scenario(world):
+        cluster = Cluster(world)
+        await cluster.settle()
+        return cluster
+
+    return simulate(scenario, 0)
+
+
+def test_a_calm_shard_ticks_just_behind_the_clock(calm):
+    check_promises(calm)
+    ticks = [tick.progress for tick in calm.ticks() if tick.progress.issued > START + 5]
+    assert max(tick.issued - tick.now for tick in ticks) < 0.25
+    assert not any(tick.passed_over for tick in ticks)
+    assert len({tick.calibration for tick in ticks}) > 30
+    assert not calm.warnings
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_faults_break_no_promise(seed):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(4)
+        await world.torment(world.nodes, 25)
+        await cluster.settle()
+        check_promises(cluster)
+        assert not cluster.warnings
+        await check_replay(cluster)
+
+    simulate(scenario, seed)
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_the_standby_takes_over_in_about_a_second(fault, calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        victim = cluster.nodes[cluster.active("scorer-0")]
+        getattr(victim, fault)()
+        await asyncio.sleep(10)
+        victim.revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 1)
+    check_promises(cluster)
+    assert 0.9 < longest_pause_s(cluster.ticks(), 5) < 1.5
+    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+
+
+def test_a_stalled_ingest_log_costs_one_pause_and_no_reception():
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        cluster.nodes["ingest-1"].freeze()
+        await asyncio.sleep(15)
+        assert cluster.views["scorer-0a"].problems() == ["passing over ingest 1"]
+        cluster.nodes["ingest-1"].revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 2)
+    check_promises(cluster)
+    ticks = [tick.progress for tick in cluster.ticks()]
+    assert longest_pause_s(cluster.ticks(), 5) < 1.3
+    assert max(t.issued - t.now for t in ticks if 18 < t.issued - START < 30) < 0.25
+
+
+def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(25)
+        scorers = [node for name, node in cluster.nodes.items() if name.startswith("scorer")]
+        for node in scorers:
+            node.kill()
+        await asyncio.sleep(30)
+        for node in scorers:
+            node.revive()
+        await cluster.settle()
+        await check_replay(cluster)
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+    assert len([t for t in cluster.ticks() if 26 < t.progress.now - START < 54]) < 100
+    assert not any(tick.progress.passed_over for tick in cluster.ticks()[100:])
+
+
+@pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])
+def test_changing_the_number_of_shards_keeps_order_and_incidents(counts, calm):
+    async def scenario(world):
+        cluster = Cluster(world, counts[0])
+        await asyncio.sleep(20)
+        # One old shard is left behind the others, with input that it has not taken.
+        cluster.nodes["scorer-0a"].kill()
+        cluster.nodes["scorer-0b"].kill()
+        await asyncio.sleep(2)
+        for count in counts[1:]:
+            cluster.reshard(count)
+        await cluster.settle()
+        await check_replay(cluster)
+        return cluster
+
+    cluster = simulate(scenario, 4)
+    check_promises(cluster)
+    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+    for shard in range(counts[0]):
+        seals = [tick.progress.successors for tick in cluster.ticks(shard)]
+        assert seals == [0] * (len(seals) - 1) + [counts[1]]
+
+
+def test_a_newer_engine_carries_on_every_seq_and_incident(monkeypatch):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(27)
+        assert any(tick.outcome.incidents for tick in cluster.all_ticks())
+        for node in world.nodes:
+            node.kill()
+        for module in (engine_module, model_module):
+            monkeypatch.setattr(module, "ENGINE_VERSION", "newer")
+        for node in world.nodes:
+            node.revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 5)
+    check_promises(cluster)
+    assert cluster.warnings
+    assert cluster.ticks()[-1].outcome.model.startswith("enewer")
+
+
+def test_a_standby_that_gets_another_result_says_so_and_recovers(monkeypatch):
+    rerun, wrong = Replica.rerun, []
+
+    async def once_wrong(self, progress):
+        outcome = await rerun(self, progress)
+        if now() > 12 and len(outcome.verdicts) and not wrong:
+            wrong.append(outcome)
+            outcome.verdicts["seq"][0] += 1
+        return outcome
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await cluster.settle()
+        return cluster
+
+    monkeypatch.setattr(Replica, "rerun", once_wrong)
+    cluster = simulate(scenario, 6)
+    check_promises(cluster)
+    assert len(cluster.warnings) == 1
+
+
+def test_the_checks_catch_a_deposed_writer_that_keeps_its_tick(monkeypatch):
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(15)
+        tick = Engine.tick
+
+        def freeze_inside_a_tick(engine, batch, model, at, issued):
+            if issued == START + now() and len(batch.receptions):
+                monkeypatch.setattr(Engine, "tick", tick)
+                cluster.nodes["scorer-0a"].freeze()
+            return tick(engine, batch, model, at, issued)
+
+        monkeypatch.setattr(Engine, "tick", freeze_inside_a_tick)
+        await asyncio.sleep(5)
+        cluster.nodes["scorer-0a"].revive()
+        await cluster.settle()
+        check_promises(cluster)
+        assert not cluster.warnings
+
+    simulate(scenario, 7)
+    never = property(lambda _: False, lambda *_: None)
+    monkeypatch.setattr(Replica, "spoiled", never, raising=False)
+    with pytest.raises(AssertionError):
+        simulate(scenario, 7)
+
+
+def test_scorers_carry_on_without_teachers_and_gains_outlive_them():
+    async def scenario(world):
+        cluster = Cluster(world, known=SKY.receivers - 4)
+        await asyncio.sleep(5)
+        cluster.registry.apply(Change(dict(enumerate(receivers()))))
+        await asyncio.sleep(30)
+        roles = Role.CALIBRATOR, Role.LEARNER
+        teachers = [cluster.nodes[s.name] for s in cluster.layout.nodes if s.role in roles]
+        for node in teachers:
+            node.kill()
+        await asyncio.sleep(5)
+        before, cells = len(world.entries(CALIBRATION)), len(world.entries(CELLS))
+        for node in teachers:
+            node.revive()
+        await cluster.settle()
+        models = Models(world.store())
+        assert len((await models.at(1)).sites.ids) == SKY.receivers - 4
+        old, new = await models.at(before), await models.at(before + 1)
+        assert old.sites.ids == new.sites.ids == sky()[0].ids
+        assert cells > 2 and models.current.cells >= cells - 1
+        learned = np.isfinite(old.radios["delay_spread_s"])
+        assert learned[-4:].any()
+        assert new.radios["gain_db"] == pytest.approx(old.radios["gain_db"], abs=0.5, nan_ok=True)
+        return cluster
+
+    cluster = simulate(scenario, 8)
+    check_promises(cluster)
+    assert longest_pause_s(cluster.ticks(), 5) < 0.3
