@@ -55,7 +55,8 @@ class _Log:
 
     def boundary(self, now: float, limit: float) -> float:
         """The last end of an entry after `now` and within the limit, else the first beyond it."""
-        ends = [each.through for each in (self.taken, *self.waiting) if each.through > now] or [now]
+        ends = [self.taken.through, *(cut.through for cut in self.waiting)]
+        ends = [end for end in ends if end > now] or [now]
         return ends[max(bisect.bisect_right(ends, limit) - 1, 0)]
 
     def full_of_late(self, now: float) -> bool:
