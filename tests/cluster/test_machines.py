@@ -63,10 +63,10 @@ def test_operators_get_tls_and_only_members_reach_a_supervisor(fleet):
     for url in fleet.running["m3"].wait_ready()["api"]:
         assert url.startswith("https://")
         assert get(f"{url}/v1/alerts", operator_context(fleet), token) == 200
-    health = f"https://127.0.0.2:{fleet.port}/health"
-    assert get(health, load_config(fleet.folder / "m1").tls.client_context()) == 200
+    metrics = f"https://127.0.0.2:{fleet.port}/metrics"
+    assert get(metrics, load_config(fleet.folder / "m1").tls.client_context()) == 200
     with pytest.raises(OSError):
-        get(health, operator_context(fleet))
+        get(metrics, operator_context(fleet))
     assert any((fleet.folder / "disk" / "storage-2").iterdir())
 
 

@@ -38,6 +38,8 @@ def command(
     if model:
         Model.load(model)
     plan.check_apart(machines)
+    for machine in machines:
+        folders.require_empty(out / machine.name)
     layout = plan.plan(machines, len(receivers), shards)
     seed = replace(edits.from_files(Registry(), receivers, operators), layout=layout)
     for config in folders.spread_folders(out, layout, seed):

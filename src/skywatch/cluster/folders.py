@@ -19,26 +19,32 @@ _SEED_FILE: Final = "first-registry.bin"
 
 
 def local_folder(folder: Path, receivers: int) -> Config:
-    """The folder of `up`, laid out if it is new: three machines that are all this one."""
+    """The folder of `up`, laid out if it is new."""
     if not (folder / CONFIG_FILE).exists():
-        port = free_block()
-        layout = plan([Machine(name, LOOPBACK, port) for name in ("m1", "m2", "m3")], receivers)
-        Config(folder=folder, layout=layout, password=_new_password()).save()
+        whole_folder(folder, plan(local_machines(), receivers))
     config = load_config(folder)
     if config.machine:
         raise InputError(f"{folder} is one machine of a cluster: start it with `skywatch serve`")
     return config
 
 
-def spread_folders(parent: Path, layout: Layout, seed: Change) -> Sequence[Config]:
+def local_machines() -> list[Machine]:
+    port = free_block()
+    return [Machine(name, LOOPBACK, port) for name in ("m1", "m2", "m3")]
+
+
+def whole_folder(folder: Path, layout: Layout) -> None:
+    Config(folder=folder, layout=layout, password=_new_password()).save()
+
+
+def spread_folders(parent: Path, layout: Layout, seed: Change | None) -> Sequence[Config]:
     """One folder for each machine of a new cluster."""
-    for machine in layout.machines:
-        require_empty(parent / machine.name)
     password, authority = _new_password(), Authority.create(layout.cluster_id)
     configs = []
     for machine in layout.machines:
         folder = parent / machine.name
-        write_private(folder / _SEED_FILE, pack(FORMAT, seed))
+        if seed:
+            write_private(folder / _SEED_FILE, pack(FORMAT, seed))
         configs.append(machine_folder(folder, layout, machine, password, authority))
     return configs
 

@@ -10,6 +10,7 @@ import structlog
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.registry import Change, Proposal
+from skywatch.cluster.restore import load_if_waiting
 from skywatch.cluster.survey import Survey
 from skywatch.log import Store
 
@@ -25,6 +26,7 @@ async def follow_layouts(survey: Survey, proposal: Proposal, compiled: Awaitable
     while True:
         config = supervisor.config
         async with Store.connect(access_of(config), config.machine) as survey.store:
+            await load_if_waiting(config, survey.store)
             registry = await StoredRegistry.open(survey.store)
             await registry.edit(proposal)
             proposal = lambda _registry: Change()  # noqa: E731

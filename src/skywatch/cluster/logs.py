@@ -1,8 +1,6 @@
-"""The logs that a layout needs, and which nodes write each."""
+"""The names of a cluster's logs and ledgers."""
 
-from typing import Final, NamedTuple
-
-from skywatch.cluster.config import Layout, NodeSpec, Role
+from typing import Final
 
 REGISTRY: Final = "registry"
 CALIBRATION: Final = "calibration"
@@ -12,11 +10,6 @@ ACKS: Final = "acks"  # a ledger, as are the next two
 MARKS: Final = "marks"
 WEBHOOKS: Final = "webhooks"
 ARCHIVE: Final = "archive"  # a ledger: the catalogue of segments
-
-
-class LogSpec(NamedTuple):
-    name: str
-    writers: list[NodeSpec]  # the preferred one first; empty if commands write it
 
 
 def reception_log(ingest: int) -> str:
@@ -31,17 +24,9 @@ def checkpoint_log(generation: int, shard: int) -> str:
     return f"checkpoints-{generation}-{shard}"
 
 
-def logs_of(layout: Layout) -> list[LogSpec]:
-    ingests = layout.with_role(Role.INGEST)
-    return [
-        LogSpec(REGISTRY, []),
-        LogSpec(CALIBRATION, layout.group(Role.CALIBRATOR)),
-        LogSpec(CELLS, layout.group(Role.LEARNER)),
-        LogSpec(ALERTS, layout.group(Role.DISPATCHER)),
-        *(LogSpec(reception_log(node.index), [node]) for node in ingests),
-        *(
-            LogSpec(name(layout.generation, shard), layout.group(Role.SCORER, shard))
-            for shard in range(layout.shards)
-            for name in (shard_log, checkpoint_log)
-        ),
-    ]
+def upstream_rank(name: str) -> tuple[int, int]:
+    """A log's entries refer only to logs of a higher rank. Readers' cursors have the lowest."""
+    kind, *numbers = name.split("-")
+    order = (ALERTS, "shard", "checkpoints", CALIBRATION, CELLS, "receptions", REGISTRY)
+    # A generation of shards starts from the one before.
+    return order.index(kind) if kind in order else -1, -int(numbers[0]) if numbers else 0

@@ -28,10 +28,20 @@ _PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
 def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
     """Lay out a new cluster. Every job has a second node on another machine."""
     count = len(machines)
-    if count < REPLICAS:
-        raise InputError(f"a cluster needs at least {REPLICAS} machines, not {count}")
     ingests = _needed(receivers, RECEIVERS_PER_INGEST, 2, INGESTS_PER_MACHINE * count)
     shards = shards or _needed(receivers, RECEIVERS_PER_SHARD, 1, SHARDS_PER_MACHINE * count)
+    return _lay_out(machines, ingests, [shards])
+
+
+def plan_successor(old: Layout, machines: Sequence[Machine]) -> Layout:
+    """Lay out a new cluster that can carry on with the logs of an old one."""
+    return _lay_out(machines, len(old.with_role(Role.INGEST)), old.shard_counts)
+
+
+def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int]) -> Layout:
+    count = len(machines)
+    if count < REPLICAS:
+        raise InputError(f"a cluster needs at least {REPLICAS} machines, not {count}")
     placer = _Placer(machines, [])
     for machine in machines:
         placer.add_next(Role.STORAGE, machine.name)
@@ -40,12 +50,12 @@ def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None)
         placer.add_next(Role.INGEST, machines[index % count].name)
     for index in range(min(ingests, count)):
         placer.add_next(Role.GATEWAY, machines[-1 - index].name)
-    for shard in range(shards):
+    for shard in range(shard_counts[-1]):
         placer.add_pair(Role.SCORER, shard)
     for role in _PAIRED:
         placer.add_pair(role, 0)
     placer.add_archivers()
-    return Layout(secrets.token_hex(8), 1, [shards], list(machines), placer.nodes)
+    return Layout(secrets.token_hex(8), 1, shard_counts, list(machines), placer.nodes)
 
 
 def with_machine(layout: Layout, machine: Machine) -> Layout:

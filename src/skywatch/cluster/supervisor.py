@@ -12,6 +12,7 @@ from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.control import record_pids
 from skywatch.cluster.processes import Child, run_module
 from skywatch.cluster.roles import COMPILED
+from skywatch.log.keeper import RESTART_FILE
 
 _log = structlog.get_logger()
 
@@ -96,7 +97,7 @@ class Supervisor:
         specs = (node for node in self.config.local_nodes if node.name == name)
         for data_dir in filter(None, map(self.config.data_dir, specs)):
             with contextlib.suppress(OSError):
-                (data_dir / "restart-wanted").unlink()
+                (data_dir / RESTART_FILE).unlink()
                 return True
         return self._restart
 

@@ -1,0 +1,31 @@
+import shutil
+from pathlib import Path
+
+import click
+
+from skywatch.cli._cluster import FOLDER, MachineType
+from skywatch.cluster import folders, plan, restore
+from skywatch.cluster.config import Machine
+
+
+@click.command()
+@click.argument("backup", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument("machines", nargs=-1, type=MachineType(), metavar="[NAME=HOST[:PORT]...]")
+@click.option("--out", type=FOLDER, required=True, help="A new folder.")
+def command(backup: Path, machines: list[Machine], out: Path) -> None:
+    """Make a new cluster from a backup.
+
+    With machines, OUT gets a folder for each, as from `init`. Without, it is a folder for `up`.
+    """
+    folders.require_empty(out)
+    plan.check_apart(machines)
+    layout = restore.layout_for(backup, machines or folders.local_machines())
+    # The backup goes in before the configuration, so that no folder can start without it.
+    if machines:
+        shutil.copytree(backup, out / restore.keeper_of_backup(layout) / restore.WAITING)
+        for config in folders.spread_folders(out, layout, None):
+            click.echo(folders.next_step(config))
+    else:
+        shutil.copytree(backup, out / restore.WAITING)
+        folders.whole_folder(out, layout)
+        click.echo(f"Now run: skywatch up --dir {out} --receivers FILE --operators FILE")
