@@ -4,7 +4,7 @@ import { html, svg, utc } from "./dom.js";
 
 const [WIDTH, HEIGHT] = [352, 170];
 const [LEFT, RIGHT, TOP, BOTTOM] = [24, 346, 14, 132];
-const GAP_S = 10; // a longer silence breaks the lines
+const GAP_S = 4; // a longer gap breaks the lines
 
 const SERIES = [
   ["expected", "Should hear the claim", (each) => each.heard - each.unexpected + each.missing],
@@ -14,6 +14,7 @@ const SERIES = [
 
 export function chart(samples, began) {
   const [first, last] = [samples[0].time, Math.max(samples.at(-1).time, samples[0].time + 10)];
+  const counted = samples.filter(({ heard }) => heard); // counting starts afresh after a jump
   const most = Math.max(...samples.flatMap((each) => SERIES.map(([, , value]) => value(each))));
   const top = 4 * Math.ceil(Math.max(most, 1) / 4);
   const x = (time) => LEFT + ((time - first) / (last - first)) * (RIGHT - LEFT);
@@ -30,7 +31,7 @@ export function chart(samples, began) {
     grid,
     svg("path", { class: "onset", d: `M${onset} ${TOP - 4}V${BOTTOM + 18}` }),
     text("alert", { x: onset, y: TOP - 6, "text-anchor": "middle" }),
-    SERIES.map(([name, , value]) => svg("path", { class: name, d: line(samples, x, (each) => y(value(each))) })),
+    SERIES.map(([name, , value]) => svg("path", { class: name, d: line(counted, x, (each) => y(value(each))) })),
     samples.map((each) => stripe(each, x)),
     text(utc(first), { x: LEFT, y: HEIGHT - 4 }),
     text(utc(last), { x: RIGHT, y: HEIGHT - 4, "text-anchor": "end" }),

@@ -56,7 +56,6 @@ export class IncidentPage {
         ["As of", utc(incident.time)],
         ["Incident", html("a", { href: `#incident=${incident.incident}` }, incident.incident)],
         ["Area event", incident.area_event],
-        ["Note", incident.note],
       ]),
       html("div", { className: "actions" }, markButtons([incident], this.onMark)),
     );

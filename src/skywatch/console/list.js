@@ -94,7 +94,7 @@ function members(incidents, open) {
     html("li", {}, link(each), html("span", {}, offset(each) && `${offset(each)} out`), badge([each])),
   );
   return [
-    html("p", {}, html("b", {}, `${incidents.length} aircraft`), ` spoofed in one area; ${standing} still open.`),
+    html("p", {}, html("b", {}, `${incidents.length} aircraft`), ` suspected in one area; ${standing} still open.`),
     html("details", { open }, html("summary", {}, "Aircraft"), html("ul", {}, rows)),
   ];
 }

@@ -9,6 +9,7 @@ import { drawLegend } from "./symbols.js";
 import { Traffic } from "./traffic.js";
 
 const FRAME_MS = 200;
+const SETTLE_MS = 1500; // by when nearly every aircraft has had a verdict
 const POLL_MS = 1000;
 const DOUBT_MS = 2500; // without a good answer, after which the page stops claiming to be live
 const DAY_S = 86_400;
@@ -39,6 +40,7 @@ class Console {
   /** Runs until the token is refused. */
   run() {
     setInterval(() => this.frame(), FRAME_MS);
+    setTimeout(() => this.scope.showTraffic(), SETTLE_MS);
     this.route();
     this.poll();
     return this.api.followVerdicts((kind, data) => this.take(kind, data));
@@ -120,9 +122,8 @@ class Console {
 
   async mark(incidents, mark) {
     try {
-      for (const { incident, note } of incidents) {
-        await this.api.request(`incidents/${incident}/mark`, { method: "PUT", body: { mark, note } });
-      }
+      const body = { incidents: incidents.map(({ incident }) => incident), mark };
+      await this.api.request("marks", { method: "POST", body });
     } catch (error) {
       alert(`That was not saved: ${error.message}`);
     }

@@ -5,6 +5,7 @@ import { makeMap, near } from "./map.js";
 import { colour, drawSymbol, freshPen, stroke } from "./symbols.js";
 import { CELL_DEGREES, look } from "./traffic.js";
 
+const LEAST_TO_FIT = 20;
 const PICK_PX = 12;
 const OUTLINE_MARGIN_PX = 14;
 
@@ -12,12 +13,14 @@ export class Scope {
   #canvas = html("canvas", { className: "scope" });
   #targets = [];
   #pointer = null;
+  #moved = false;
 
   /** `view()` gives what to draw: {traffic, groups, selected, now}. */
   constructor(element, region, view, onPick) {
     Object.assign(this, makeMap(element, region), { view });
     element.append(this.#canvas);
     new ResizeObserver(() => this.map.invalidateSize()).observe(element);
+    this.map.on("dragstart zoomstart", () => (this.#moved = true));
     this.map.on("move resize", () => this.draw());
     this.map.on("mousemove", ({ containerPoint }) => (this.#pointer = containerPoint));
     this.map.on("mouseout", () => (this.#pointer = null));
@@ -26,10 +29,20 @@ export class Scope {
 
   /** Bring incidents into view: both their claims and where they are heard. */
   show(incidents) {
-    const places = incidents.flatMap((each) => [[each.heard_lat, each.heard_lon], [each.lat, each.lon]]);
+    this.#fit(incidents.flatMap((each) => [[each.heard_lat, each.heard_lon], [each.lat, each.lon]]), 120);
+  }
+
+  /** A region can be far larger than its coverage. Close in, unless the view has been moved. */
+  showTraffic() {
+    const places = [...this.view().traffic.aircraft.values()].map(({ lat, lon }) => [lat, lon]);
+    if (!this.#moved && places.length >= LEAST_TO_FIT) this.#fit(places, 10);
+  }
+
+  #fit(places, padding) {
     const known = places.filter(([lat]) => lat !== null);
     const bounds = known.map(([lat, lon]) => [lat, near(lon, this.centre)]);
-    this.map.fitBounds(bounds, { padding: [90, 90], maxZoom: 9, animate: false });
+    if (!bounds.length) return;
+    this.map.fitBounds(bounds, { padding: [padding, padding], maxZoom: 9, animate: false });
   }
 
   draw() {

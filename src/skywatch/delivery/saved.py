@@ -8,7 +8,7 @@ from itertools import islice
 from typing import Self
 
 from skywatch.delivery.alerts import Delivery
-from skywatch.delivery.dispatch import Dispatcher
+from skywatch.delivery.dispatch import REMEMBER_CLOSED_S, Dispatcher, Incident
 from skywatch.delivery.steps import Step, decode_step, recover
 from skywatch.log import Log
 from skywatch.log.search import bisect_log
@@ -24,7 +24,7 @@ class SavedAlerts:
 
     def __init__(self, log: Log, number: int, state: Dispatcher, time: float) -> None:
         self._log, self._number = log, number
-        self.state = state
+        self._state = state
         self.time = time  # of the newest step
         self._recent: dict[str, deque[Delivery]] = defaultdict(lambda: deque(maxlen=RECENT_ALERTS))
         self._grown = asyncio.Event()
@@ -39,7 +39,7 @@ class SavedAlerts:
         async for entry in self._log.follow(self._number + 1):
             step = decode_step(entry.data)
             for delivery in step.deliveries:
-                self.state.apply(delivery)
+                self._state.apply(delivery)
                 for operator in delivery.seqs:
                     self._recent[operator].append(delivery)
             self._number, self.time = entry.number, step.time
@@ -53,7 +53,19 @@ class SavedAlerts:
             await self._grown.wait()
 
     def last_seq(self, operator: str) -> int:
-        return self.state.seqs.get(operator, 0)
+        return self._state.seqs.get(operator, 0)
+
+    def current(self, operator: str) -> dict[str, Incident]:
+        """The operator's incidents that are open, or that closed in the last few minutes."""
+        since = self.time - REMEMBER_CLOSED_S
+        closed = {
+            name: each for name, each in self._state.closed.items() if each.latest.issued > since
+        }
+        return {
+            name: each
+            for name, each in (closed | self._state.open).items()
+            if operator in each.operators
+        }
 
     async def after(self, operator: str, seq: int) -> list[Delivery]:
         """The next few alerts, from `seq + 1` on. Waits until there is one."""

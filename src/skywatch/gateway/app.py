@@ -8,7 +8,7 @@ from aiohttp.typedefs import Handler
 from skywatch.gateway import incidents, picture, streams, volunteers
 from skywatch.gateway.gateway import GATEWAY, Gateway
 
-MAX_BODY_BYTES = 4096
+MAX_BODY_BYTES = 256 << 10
 
 _CONSOLE = Path(__file__).parents[1] / "console"
 _PAGES = {

@@ -21,7 +21,7 @@ from skywatch.gateway.gateway import (
     read_body,
     read_query,
 )
-from skywatch.gateway.marks import Mark, Remark
+from skywatch.gateway.marks import Marking
 
 MAX_ALERTS = 20_000
 """One request reads no more than this many."""
@@ -48,9 +48,7 @@ async def incidents(request: web.Request) -> web.Response:
     operator, window = (await gateway.operator(request)).id, read_query(request, _Window)
     head: dict[str, Any] = {"time": gateway.node.now(), "delayed": gateway.alerts_stalled()}
     if window == _Window():
-        state = gateway.alerts.state
-        known = [*state.closed.values(), *state.open.values()]
-        latest = [incident.latest for incident in known if operator in incident.operators]
+        latest = [incident.latest for incident in gateway.alerts.current(operator).values()]
     else:
         async with patience():
             latest, head["next"] = await _history(gateway, operator, window)
@@ -79,15 +77,16 @@ async def evidence(request: web.Request) -> web.Response:
     return json_response({"samples": samples, "complete": complete})
 
 
-@routes.put(_INCIDENT + "/mark")
-async def mark(request: web.Request) -> web.Response:
-    gateway, operator, alerts = await _find(request)
-    remark, name = await read_body(request, Remark), alerts[0].incident
+@routes.post("/v1/marks")
+async def marks(request: web.Request) -> web.Response:
+    gateway = request.app[GATEWAY]
+    operator, marking = (await gateway.operator(request)).id, await read_body(request, Marking)
     async with patience():
-        await gateway.marks.put(
-            Mark(**asdict(remark), operator=operator, incident=name, time=gateway.node.now())
-        )
-    return json_response(_summary(gateway, operator, alerts[-1]))
+        await gateway.alerts.catch_up()
+        if unknown := set(marking.incidents) - gateway.alerts.current(operator).keys():
+            raise web.HTTPNotFound(text=f"{min(unknown)} is not one of the current incidents")
+        await gateway.marks.put(operator, marking, gateway.node.now())
+    return json_response(marking)
 
 
 @routes.post(_INCIDENT + "/replay")
@@ -117,8 +116,7 @@ async def replay(request: web.Request) -> web.Response:
 
 def _summary(gateway: Gateway, operator: str, latest: Alert) -> dict[str, Any]:
     mark = gateway.marks.get(operator, latest.incident)
-    remark = asdict(Remark(mark.mark, mark.note) if mark else Remark(None))
-    return asdict(latest) | remark | {"began": _began(latest.incident)}
+    return asdict(latest) | {"began": _began(latest.incident), "mark": mark}
 
 
 def _began(incident: str) -> int:
@@ -160,7 +158,6 @@ async def _alerts_of(gateway: Gateway, operator: str, name: str) -> list[Alert]:
                 alerts.append(delivery.alert)
             if (count := count + 1) >= MAX_ALERTS or (alerts and alerts[-1].state == "closed"):
                 break
-    known = gateway.alerts.state.find(name)
-    if known and operator in known.operators:
+    if known := gateway.alerts.current(operator).get(name):
         return [*dict.fromkeys([known.opened, *alerts, known.latest])]
     return alerts

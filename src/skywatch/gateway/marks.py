@@ -1,7 +1,7 @@
 """People's acknowledgements and dismissals of incidents. They never move a delivery cursor."""
 
 import asyncio
-from typing import Annotated, Final, Literal
+from typing import Final, Literal, TypeAlias
 
 import msgspec
 
@@ -10,16 +10,12 @@ from skywatch.log import Ledger
 
 FORMAT: Final = "mark/1"
 
-
-class Remark(msgspec.Struct, frozen=True):
-    mark: Literal["acknowledged", "dismissed"] | None  # None takes a mark back
-    note: Annotated[str, msgspec.Meta(max_length=500)] = ""
+Mark: TypeAlias = Literal["acknowledged", "dismissed"] | None
 
 
-class Mark(Remark, frozen=True, kw_only=True):
-    operator: str
-    incident: str
-    time: float
+class Marking(msgspec.Struct, frozen=True):
+    incidents: list[str]
+    mark: Mark  # None takes a mark back
 
 
 class Marks:
@@ -31,20 +27,19 @@ class Marks:
         self._number = 0
         self._grown = asyncio.Condition()
 
-    def get(self, operator: str, incident: str) -> Mark | None:
+    def get(self, operator: str, incident: str) -> Mark:
         return self._marks.get((operator, incident))
 
-    async def put(self, mark: Mark) -> None:
-        await self.reach(await self._ledger.append(pack(FORMAT, mark), after=None))
-
-    async def reach(self, number: int) -> None:
+    async def put(self, operator: str, marking: Marking, time: float) -> None:
+        """Returns once it is saved, and `get` shows it."""
+        number = await self._ledger.append(pack(FORMAT, (operator, marking, time)))
         async with self._grown:
             await self._grown.wait_for(lambda: self._number >= number)
 
     async def follow(self) -> None:
         async for entry in self._ledger.follow(1):
-            mark = unpack(FORMAT, entry.data, Mark)
-            self._marks[mark.operator, mark.incident] = mark
+            operator, marking, _ = unpack(FORMAT, entry.data, tuple[str, Marking, float])
+            self._marks |= {(operator, incident): marking.mark for incident in marking.incidents}
             async with self._grown:
                 self._number = entry.number
                 self._grown.notify_all()

@@ -131,19 +131,6 @@ paths:
                   samples: { type: array, items: { $ref: "#/components/schemas/Sample" } }
                   complete: { type: boolean, description: No more samples will come. }
         default: { $ref: "#/components/responses/Error" }
-  /v1/incidents/{incident}/mark:
-    parameters: [{ $ref: "#/components/parameters/Incident" }]
-    put:
-      summary: Acknowledge or dismiss an incident, as a person
-      description: Only this operator sees the mark. It moves no cursor and stops no alert.
-      requestBody:
-        required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/Remark" } } }
-      responses:
-        "200":
-          description: Saved on a majority.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Incident" } } }
-        default: { $ref: "#/components/responses/Error" }
   /v1/incidents/{incident}/replay:
     parameters: [{ $ref: "#/components/parameters/Incident" }]
     post:
@@ -164,6 +151,18 @@ paths:
                 properties:
                   identical: { type: boolean }
                   verdict: { $ref: "#/components/schemas/Verdict" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/marks:
+    post:
+      summary: Acknowledge or dismiss current incidents, as a person
+      description: Only this operator sees the mark. It moves no cursor and stops no alert.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Marking" } } }
+      responses:
+        "200":
+          description: Saved on a majority.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Marking" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/receiver:
     get:
@@ -269,17 +268,20 @@ components:
         heard_lat: { type: number }
         heard_lon: { type: number }
         area_event: { type: [string, "null"] }
-    Remark:
+    Mark: { enum: [acknowledged, dismissed, null] }
+    Marking:
       type: object
-      required: [mark]
+      required: [incidents, mark]
       properties:
-        mark: { enum: [acknowledged, dismissed, null] }
-        note: { type: string, maxLength: 500 }
+        incidents: { type: array, items: { type: string } }
+        mark: { $ref: "#/components/schemas/Mark" }
     Incident:
       description: Its latest alert, with what a person made of it.
-      allOf: [{ $ref: "#/components/schemas/Alert" }, { $ref: "#/components/schemas/Remark" }]
-      required: [began]
-      properties: { began: { type: integer } }
+      $ref: "#/components/schemas/Alert"
+      required: [began, mark]
+      properties:
+        began: { type: integer }
+        mark: { $ref: "#/components/schemas/Mark" }
     Sample:
       type: object
       required: [time, verdict, heard, unexpected, missing]
