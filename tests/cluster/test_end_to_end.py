@@ -1,6 +1,7 @@
 """The main job: Beast connections in, verdicts and alerts out, while nodes are killed."""
 
 import asyncio
+import contextlib
 import json
 import time
 from collections import Counter, defaultdict
@@ -139,12 +140,9 @@ def test_verdicts_replay_to_the_same_result(run):
 
 
 async def alerts_through(status, token, last):
-    alerts = []
-    async with asyncio.timeout(60):
-        async for alert in Client(status["api"], token).alerts(after=0):
-            alerts.append(alert)
-            if alert["seq"] == last:
-                return alerts
+    stream = Client(status["api"], token).alerts(after=0)
+    async with asyncio.timeout(60), contextlib.aclosing(stream):
+        return [await anext(stream) for _ in range(last)]
 
 
 def exported(cluster, path):
