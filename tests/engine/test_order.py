@@ -78,7 +78,7 @@ def test_a_relayed_mlat_result_is_not_a_message():
 
 def test_late_copies_revise_a_verdict_under_the_same_seq():
     stage = Stage().fly(0, 10).fly(10, 10.5, by=[0]).fly(10.5, 20)
-    stage.send(10, cruise(10), cruise(10), [1, 2], late_s=1.8)
+    stage.send(10, cruise(10), cruise(10), [1, 2], late_s=2.2)
     original, revised = (v for v in stage.run() if v["seq"] == 21)
     assert (original["revision"], original["verdict"]) == (0, "insufficient_coverage")
     assert (revised["revision"], revised["verdict"]) == (1, "clean")

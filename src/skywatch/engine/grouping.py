@@ -23,8 +23,8 @@ UNKNOWN_AGE_S = 5.0
 
 _SAME_S = 0.2  # half the least interval between two messages
 _ECHO_S = 0.1  # some decoders report one reception two or three times
-_REPEATING_S = 10.0
 _LONGEST_BATCH_S = 0.6
+_SURE_S = 0.1
 
 
 @kernel
@@ -44,7 +44,7 @@ def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -
         aircraft = sky.aircraft[slots[row]]
         index = _match(aircraft, sky.messages, sky.copies, reception, sent, spread_s)
         if index == NONE:
-            if aircraft.open == MAX_OPEN or _is_late_copy(aircraft, reception, sent):
+            if aircraft.open == MAX_OPEN or _is_late_copy(aircraft, reception):
                 continue
             index = _open(aircraft, sky.messages, sky.free[0], reception, now)
         message = sky.messages[index]
@@ -99,29 +99,37 @@ def _match(
     sent: float,
     spread_s: float,
 ) -> int:
+    body: Any = np.int64(reception.body)
     best, best_apart_s = NONE, math.inf
     index = aircraft.newest
     while index != NONE:
         message = messages[index]
-        if message.body == np.int64(reception.body) and message.head == reception.head:
+        if message.body == body and message.head == reception.head:
             apart_s = abs(sent - message.claim.time)
-            if apart_s < _SAME_S and sent - aircraft.repeated > _REPEATING_S:
+            if apart_s < _SAME_S and not _is_repeating(aircraft, body):
                 return int(index)
             earlier_s = _since_own_copy_s(message, copies, reception)
             if earlier_s < _ECHO_S:
                 return int(index)
             if earlier_s < math.inf:
-                aircraft.repeated = sent
+                aircraft.repeated[cpr.is_odd(body)] = cpr.position_bits(body)
             elif apart_s < best_apart_s:
                 best, best_apart_s = index, apart_s
         index = message.older
-    if best != NONE and sent - aircraft.repeated < _REPEATING_S:
-        # Feeds err on the late side, so only a copy much later than every match is a new message.
-        match = messages[best]
-        allowed_s = _SAME_S + 1.5 * (spread_s + match.spread_s)
-        if best_apart_s > allowed_s and not reception.flags & HEARSAY:
-            return NONE
+    if best == NONE or reception.flags & HEARSAY:
+        return best
+    spread_s += messages[best].spread_s
+    # A position can be stale for a message or two, if the navigation system updates once a second.
+    stale = best == aircraft.newest and best_apart_s < 1.3 and spread_s < _SURE_S
+    stale = stale and reception.flags & CLOCKED and reception.lag_s < _LONGEST_BATCH_S
+    if (stale or _is_repeating(aircraft, body)) and best_apart_s > _SAME_S + 1.5 * spread_s:
+        return NONE
     return best
+
+
+@inner
+def _is_repeating(aircraft: Record, body: int) -> bool:
+    return bool(aircraft.hovering or aircraft.repeated[cpr.is_odd(body)] == cpr.position_bits(body))
 
 
 @inner
@@ -139,13 +147,13 @@ def _since_own_copy_s(message: Record, copies: Array, reception: Record) -> floa
 
 
 @inner
-def _is_late_copy(aircraft: Record, reception: Record, sent: float) -> bool:
+def _is_late_copy(aircraft: Record, reception: Record) -> bool:
     """Whether these bytes were settled already, and the aircraft has moved on since."""
     body: Any = np.int64(reception.body)
     digest, matches = _digest(body), 0
     for place in range(REMEMBERED):
         matches += aircraft.remembered[place] == digest
-    if not matches or sent - aircraft.repeated < _REPEATING_S:
+    if not matches or _is_repeating(aircraft, body):
         return False
     standing_still = cpr.position_bits(aircraft.last_body[cpr.is_odd(body)] ^ body) == 0
     return bool(reception.flags & BACKLOG or not standing_still)

@@ -22,7 +22,6 @@ from skywatch.engine.timing import window
 from skywatch.engine.timing.steady import LATENCY_S, height_error_m
 
 _TESTED_S = 12.0  # after which the old track's prediction says too little
-_LEAST_JUMP_M = 650.0
 _MESSAGE_CHI2 = 6.0
 _TOTAL_CHI2 = 24.0
 _FINGERPRINT_LLR = 8.0
@@ -59,7 +58,7 @@ def test(
         claim = message.claim
         decoded = message.track != NONE
         here = (claim.x, claim.y, claim.z) if decoded else decode_on(old, message.body)[2]
-        if not motion.miss_m(old.motion, here, time) > _LEAST_JUMP_M:
+        if not motion.miss_m(old.motion, here, time) > window.LEAST_ERROR_M:
             continue
         messages += 1
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)

@@ -3,11 +3,14 @@
 A verdict closes the door on every earlier message that has not come yet. But an aircraft sends
 positions at least 0.4 s apart, so a message within 0.8 s of the last one has nothing before it
 and need not wait. Only a message after a gap waits for the slowest feeds.
+
+Where times are too rough to order two messages, their places along the track do.
 """
 
 import math
 
 from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.position.tracks import lead_s
 from skywatch.engine.state import NONE
 
 SETTLE_S = 2.5
@@ -15,18 +18,26 @@ SETTLE_S = 2.5
 
 _NO_ROOM_S = 0.78
 _GAP_WAIT_S = 1.95  # the missing message is at least 0.4 s older, so it has had 2.35 s
-_SECOND_COPY_WAIT_S = 1.0
 _BURST_S = 0.15  # stalled feeds that recover together do so within this
+_ROUGH_S = 0.12  # two spreads that add up to more than this may have swapped their messages
+_ROUGHEST_S = 2.0
 
 
 @inner
-def next_in_order(aircraft: Record, messages: Array, open_: Array, count: int) -> int:
-    """The earliest message that can still take a `seq`. Ties go to the first to arrive."""
-    best, best_time = NONE, math.inf
+def next_in_order(
+    aircraft: Record, tracks: Array, messages: Array, open_: Array, count: int
+) -> int:
+    """The earliest message that can still take a `seq`. Marks those that no longer can."""
+    best = NONE
     for place in range(count):
         message = messages[open_[place]]
-        if _is_waiting(aircraft, message) and message.claim.time < best_time - 0.01:
-            best, best_time = open_[place], message.claim.time
+        if message.judged:
+            continue
+        if message.placed:
+            return int(open_[place])
+        message.missed = _is_before_last(aircraft, tracks, message)
+        if not message.missed and (best == NONE or _is_before(tracks, message, messages[best])):
+            best = open_[place]
     return best
 
 
@@ -35,7 +46,25 @@ def ready_at(aircraft: Record, message: Record) -> float:
     sent: float = message.claim.time
     if sent - aircraft.last_time + message.spread_s + aircraft.last_spread_s > _NO_ROOM_S:
         return max(sent + _GAP_WAIT_S, float(message.arrived) + _BURST_S)
-    return 0.0 if message.corroborated else sent + _SECOND_COPY_WAIT_S
+    return 0.0
+
+
+@inner
+def gives_up_at(tracks: Array, message: Record) -> float:
+    """How long a message waits for a second witness: longer if its track usually gets one."""
+    usual = message.track != NONE and tracks[message.track].well_heard > 0.8
+    return float(message.claim.time + (_GAP_WAIT_S if usual else 0.6))
+
+
+@inner
+def next_to_settle(messages: Array, open_: Array, count: int) -> int:
+    """The place in `open_` of the earliest message that is judged, or came too late to be."""
+    best, best_time = NONE, math.inf
+    for place in range(count):
+        message = messages[open_[place]]
+        if message.claim.time < best_time and (message.judged or message.missed):
+            best, best_time = place, message.claim.time
+    return best
 
 
 @inner
@@ -44,17 +73,27 @@ def settles_at(message: Record) -> float:
 
 
 @inner
-def next_to_settle(aircraft: Record, messages: Array, open_: Array, count: int) -> int:
-    """The place in `open_` of the earliest message that is judged, or came too late to be."""
-    best, best_time = NONE, math.inf
-    for place in range(count):
-        message = messages[open_[place]]
-        if message.claim.time < best_time and not _is_waiting(aircraft, message):
-            best, best_time = place, message.claim.time
-    return best
+def _is_before(tracks: Array, message: Record, other: Record) -> bool:
+    """A tie goes to `other`, which arrived first."""
+    apart_s = other.claim.time - message.claim.time
+    if _is_rough(apart_s, message.spread_s + other.spread_s):
+        by_place_s = lead_s(tracks, other) - lead_s(tracks, message)
+        if abs(by_place_s) > 0.1:
+            return by_place_s > 0.0
+    return bool(apart_s > 0.01)
 
 
 @inner
-def _is_waiting(aircraft: Record, message: Record) -> bool:
-    closed = aircraft.last_time - min(aircraft.last_spread_s, 0.3)
-    return bool(not message.judged and message.claim.time > closed)
+def _is_before_last(aircraft: Record, tracks: Array, message: Record) -> bool:
+    apart_s = message.claim.time - aircraft.last_time
+    # Only a lone copy is passed over on its position, or a small jump back would go unanswered.
+    if _is_rough(apart_s, message.spread_s + aircraft.last_spread_s):
+        by_place_s = lead_s(tracks, message)
+        if by_place_s > 0.1 or (by_place_s < -0.1 and not message.corroborated):
+            return by_place_s < 0.0
+    return bool(apart_s < -0.25)  # any nearer is another aircraft with the same address
+
+
+@inner
+def _is_rough(apart_s: float, spread_s: float) -> bool:
+    return spread_s > _ROUGH_S and abs(apart_s) < min(4.0 * spread_s, _ROUGHEST_S)

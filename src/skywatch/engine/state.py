@@ -23,7 +23,7 @@ MAX_OPEN: Final = 1024
 """Unsettled messages of one aircraft: eight minutes of backlog at once. More take no `seq`."""
 MAX_COPIES: Final = 1024
 """Copies of one message that the engine looks at."""
-REMEMBERED: Final = 64
+REMEMBERED: Final = 128
 """Settled messages of one aircraft whose late copies are still recognised."""
 
 ROUTE = np.dtype([(name, "f4") for name in ("lat", "lon", "true_lat", "true_lon")], align=True)
@@ -38,11 +38,12 @@ MESSAGE = np.dtype(
         ("share", "f4"),  # the most that calibration wants of any of its copies
         ("witness", "i4"),  # the first receiver to hear it with its own radio
         ("count", "u2"),
+        ("placed", "?"),  # its order and time are fixed, and it is decoded if it can be
         ("corroborated", "?"),  # another receiver did too
         ("judged", "?"),
+        ("missed", "?"),  # it came after a later message's verdict, and so takes no seq
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
         ("arrived", "f8"),
-        ("placed", "?"),
         ("track", "i1"),
         ("verdict", "u1"),
         ("count_judged", "u2"),
@@ -66,6 +67,7 @@ TRACK = np.dtype(
         ("messages", "u4"),
         ("corroborated", "u4"),
         ("jumped", "?"),
+        ("well_heard", "f4"),  # the share of its recent messages that had two witnesses in the end
         ("reason", "i8"),  # a `Reason`, while `convicted` stands
         ("convicted", "f8"),  # when evidence last showed that the claim is false
         ("clean_since", "f8"),
@@ -97,7 +99,7 @@ AIRCRAFT = np.dtype(
     [
         ("newest", "i8"),  # open message
         ("open", "i8"),
-        ("repeated", "f8"),  # when it was last seen to send the same bytes twice
+        ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
         ("last_time", "f8"),  # of the last verdict's message
         ("last_spread_s", "f8"),
         ("last_issued", "f8"),
@@ -109,6 +111,7 @@ AIRCRAFT = np.dtype(
         ("generations", "u4"),
         ("settled", "u4"),
         ("lost", "?"),
+        ("hovering", "?"),
         ("route", ROUTE),
         ("incident", INCIDENT),
         ("remembered", "u4", REMEMBERED),

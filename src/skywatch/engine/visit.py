@@ -24,7 +24,7 @@ from skywatch.engine.timing import ranges, steady
 
 LOST_S = 10.0
 
-_FORGOTTEN_S = 60.0
+_FORGOTTEN_S = 120.0
 _JUMP_WAIT_S = 0.6  # for copies that could convict
 _PROMPT_S = 1.5
 _GROSS_JUMP_M = 30_000.0
@@ -58,8 +58,8 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
         work.open[place], index = index, messages[index].older
     while True:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
-        waiting = ordering.next_in_order(aircraft, messages, work.open, count)
-        place = ordering.next_to_settle(aircraft, messages, work.open, count)
+        waiting = ordering.next_in_order(aircraft, sky.tracks[slot], messages, work.open, count)
+        place = ordering.next_to_settle(messages, work.open, count)
         judge_at = math.inf if waiting == NONE else ordering.ready_at(aircraft, messages[waiting])
         settle_at = math.inf if place == NONE else ordering.settles_at(messages[work.open[place]])
         if judge_at <= tick.now and not _settles_first(messages, work.open, place, waiting):
@@ -93,6 +93,10 @@ def _judge(
     if not message.placed:
         tracking.place(aircraft, tracks, sky.messages, index, work.blank_track)
         _note_gross_jump(aircraft, tracks, message, work)
+    if not message.corroborated:
+        wait_until = ordering.gives_up_at(tracks, message)
+        if tick.now < wait_until:
+            return wait_until
     old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value
     if old != NONE and message.corroborated:
         reason, tested = jumps.test(sky, work, tick.clocks, tick.crowd, tracks[old], count)
@@ -199,6 +203,7 @@ def _settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output
     if which == NONE or message.spread_s >= grouping.UNKNOWN_AGE_S:
         return
     track, claim, warned = tracks[which], message.claim, aircraft.incident.began != 0
+    track.well_heard += 0.1 * (message.corroborated - track.well_heard)
     count = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
     timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time)
     if steady.weigh(track, message, work.ranges, timed, warned):

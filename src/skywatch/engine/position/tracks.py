@@ -6,7 +6,7 @@ message is a stray. Two strays of opposite parity start a track, so a pair never
 
 import math
 
-from skywatch.base.geo import Point, distance_m, to_point
+from skywatch.base.geo import Point, distance_m, dot, minus, moved, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.position import cpr, motion
 from skywatch.engine.state import NONE
@@ -16,6 +16,8 @@ GAP_S = 10.0
 
 _FORGOTTEN_S = 40.0
 _PAIR_S = 10.0
+_MOVING_M_S = 50.0
+_HOVERING_M_S = 15.0
 _USUAL_HEIGHT_M = 6000.0
 
 
@@ -47,6 +49,8 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
     track.messages += 1
+    speed = motion.velocity(track.motion)
+    aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
     track.corroborated += message.corroborated
     claim.lat, claim.lon, claim.alt_m = lat, lon, track.alt_m
     claim.x, claim.y, claim.z = point
@@ -59,6 +63,23 @@ def decode_on(track: Record, body: int) -> tuple[float, float, Point]:
     if math.isnan(lat):
         return lat, lon, (math.nan, math.nan, math.nan)
     return lat, lon, to_point(lat, lon, _height_m(body, track.alt_m))
+
+
+@inner
+def lead_s(tracks: Array, message: Record) -> float:
+    """How long after its track's latest claim a message was sent, to judge by its position alone.
+
+    NaN unless it lies on the path of a steady, moving track.
+    """
+    track = tracks[0 if tracks[0].motion.time > tracks[1].motion.time else 1]
+    speed = motion.velocity(track.motion)
+    speed2 = dot(speed, speed)
+    if track.messages < 6 or speed2 < _MOVING_M_S * _MOVING_M_S:
+        return math.nan
+    step = minus(decode_on(track, message.body)[2], to_point(track.lat, track.lon, track.alt_m))
+    along_s = dot(step, speed) / speed2
+    aside = moved(step, speed, -along_s)
+    return along_s if dot(aside, aside) < 300.0**2 and abs(along_s) < 4.0 else math.nan
 
 
 @inner

@@ -26,6 +26,8 @@ WINDOW = np.dtype(
 
 HONEST_M2 = 110.0**2
 """How far an honest claim is from the truth: navigation error, and uncertain latency."""
+LEAST_ERROR_M = 620.0
+"""A smaller error is never called spoofing, however clearly it is seen."""
 
 MEMORY_S = 3.0
 _LASTING_SHARE = 0.35  # of a range's error variance: the part that averaging cannot remove
@@ -68,9 +70,11 @@ def assess(window: Record) -> tuple[float, float]:
         scatter = inflation * max(1.0, free_chi2 / sums[6])
         honest_chi2 = rg.solve(sums, HONEST_M2 / scatter)[2]
         shifted = (honest_chi2 - free_chi2) / (25.0 * scatter)
+        offset_m2 = east * east + north * north
+        shifted = min(shifted, offset_m2 / (LEAST_ERROR_M * LEAST_ERROR_M))
         against = min(against, max(shifted, honest_chi2 / (_GROSS_CHI2 * (sums[6] + 1.0))))
         blur_m = math.sqrt(rg.blur_m2(sums) * scatter)
-        resolution_m = max(resolution_m, math.sqrt(east * east + north * north) + 2.5 * blur_m)
+        resolution_m = max(resolution_m, math.sqrt(offset_m2) + 2.5 * blur_m)
     return against, resolution_m
 
 
