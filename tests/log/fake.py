@@ -77,7 +77,9 @@ class World:
         for (epoch, number, part), record in records.items():
             if record.completes:
                 assert number not in entries, f"{name} has forked at entry {number}"
-                entries[number] = b"".join(records[epoch, number, i].data for i in range(part + 1))
+                keys = [(epoch, number, earlier) for earlier in range(part + 1)]
+                assert records.keys() >= set(keys), f"{name} lacks a part of entry {number}"
+                entries[number] = b"".join(records[key].data for key in keys)
         assert sorted(entries) == list(range(1, len(entries) + 1)), f"{name} has a gap"
         return [entries[number] for number in sorted(entries)]
 

@@ -4,11 +4,13 @@ import shutil
 
 import pytest
 
+from skywatch.cluster.certificates import Authority
+from skywatch.cluster.config import Machine, Tls
 from skywatch.log import Server, Store
 from skywatch.log.disk import SET_ASIDE
 from skywatch.log.gate import trust
 from skywatch.log.health import lane_groups
-from tests.log.servers import free_ports
+from tests.log.servers import Servers, free_ports
 from tests.log.traffic import background, supervise, traffic, until
 
 pytestmark = pytest.mark.cluster
@@ -32,7 +34,16 @@ async def test_a_log_outlives_each_server_and_its_leaders_are_placed_again(serve
         await flow.check()
 
 
-async def test_everything_killed_at_once_recovers_by_itself(servers):
+@pytest.fixture
+def tls_servers(tmp_path):
+    tls = Tls(*(tmp_path / name for name in ("ca.pem", "cert.pem", "key.pem")))
+    Authority.create("test").enrol(Machine("any", "127.0.0.1", 0), tls)
+    with Servers(tmp_path, tls=tls) as started:
+        yield started
+
+
+async def test_everything_killed_at_once_recovers_by_itself(tls_servers):
+    servers = tls_servers
     async with traffic(servers) as flow, background(flow.flow()):
         await flow.advance()
         servers.kill(*"abc")

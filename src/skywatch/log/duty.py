@@ -45,7 +45,9 @@ class Duty:
         self._ready = ready
         self._subject = f"duty.{log.name}"
         self._epoch = 0  # the highest heard of
-        self._penalty = 1  # grows while turns are short, so that rivals cannot duel
+        # Each of these doubles a wait, so that rivals cannot duel.
+        self._unheard_turns = 0  # taken since another writer was last heard
+        self._short_turns = 0  # in a row
         self._silent = 0
         self._settled = 0
         self.active = False
@@ -56,21 +58,17 @@ class Duty:
         async with self._bus.subscribe(self._subject, redundant=True) as inbox:
             writer = await self._stand_by(inbox)
             self._epoch = max(self._epoch, writer.epoch)
-            self._penalty = min(2 * self._penalty, LONGEST_PENALTY)
+            self._unheard_turns += 1
+            self._short_turns += 1
+            term = asyncio.timeout(None)
+            beating = asyncio.create_task(self._beat(writer, inbox, term))
             try:
-                async with asyncio.timeout(None) as term:
-                    beating = asyncio.create_task(self._beat(writer, inbox, term))
+                async with _until_deposed(term):
                     self.active = True
-                    try:
-                        yield writer
-                    finally:
-                        self.active = False
-                        beating.cancel()
-            except* Fenced:
-                pass
-            except* TimeoutError:
-                if not term.expired():
-                    raise
+                    yield writer
+            finally:
+                self.active = False
+                beating.cancel()
 
     async def _stand_by(self, inbox: Inbox) -> Writer:
         self._silent = self._settled = 0
@@ -98,6 +96,8 @@ class Duty:
 
     def _listen(self, inbox: Inbox) -> None:
         beat = self._newest(inbox)
+        if beat and beat.rank != self._rank:
+            self._unheard_turns = 0
         self._silent = 0 if beat or not self._bus.connected else self._silent + 1
         outranked = beat is not None and beat.rank <= self._rank
         fit = self._bus.connected and self._ready()
@@ -115,9 +115,10 @@ class Duty:
         # With no writer known, as at a cluster's start, the preferred node gets a head start.
         places = max(self._rank - 1, 0) if self._epoch else self._rank
         patience = SILENT_BEATS + RANK_BEATS * places
-        if self._silent >= patience * max(self._penalty // 2, 1):
+        if self._silent >= patience * _penalty(self._unheard_turns):
             return True
-        return self._silent < RANK_BEATS and self._settled >= SETTLED_BEATS * self._penalty
+        settled = self._settled >= SETTLED_BEATS * _penalty(self._short_turns)
+        return settled and self._silent < RANK_BEATS
 
     async def _beat(self, writer: Writer, inbox: Inbox, term: asyncio.Timeout) -> None:
         heartbeat, beats = _BEAT.pack(writer.epoch, self._rank), 0
@@ -125,10 +126,26 @@ class Duty:
             if writer.stalled_s < STALLED_S:
                 await self._bus.publish(self._subject, heartbeat, redundant=True)
             await asyncio.sleep(BEAT_S)
-            beat = self._newest(inbox)
+            self._newest(inbox)
             beats += 1
-            # Being relieved by a better-ranked node that can be heard is no duel.
-            if beats == SECURE_BEATS or (beat and beat.rank < self._rank):
-                self._penalty = 1
+            if beats == SECURE_BEATS:
+                self._short_turns = 0
         writer.fenced = True
         term.reschedule(0)
+
+
+@asynccontextmanager
+async def _until_deposed(term: asyncio.Timeout) -> AsyncIterator[None]:
+    try:
+        async with term:
+            try:
+                yield
+            except* Fenced:
+                pass
+    except TimeoutError:
+        if not term.expired():
+            raise
+
+
+def _penalty(turns: int) -> int:
+    return min(1 << max(turns - 1, 0), LONGEST_PENALTY)

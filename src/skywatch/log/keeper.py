@@ -46,6 +46,7 @@ class _Keeper:
         self._machine = machine
         self._disk = disk
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
+        self._complaints = ""  # from the server's own health check
 
     async def answer(self) -> None:
         async with self._store.bus.subscribe(f"{KEEPER_SUBJECT}.{self._machine}") as requests:
@@ -76,9 +77,10 @@ class _Keeper:
             await asyncio.sleep(_LOOK_S * random.uniform(1, 3))  # so that keepers seldom coincide
             if not (server := self._server()):
                 continue
+            self._complaints = await self._ask_complaints()
             if self._disk.is_full:
                 _log.error("the disk is full", folder=str(self._disk.folder))
-            elif not await self._can_write() or await self._can_mend():
+            elif self._has_failed_a_write() or await self._can_mend():
                 _log.warning("restarting storage to mend it", damaged=self._disk.damaged())
                 (self._disk.folder / RESTART_FILE).touch()
                 with suppress(psutil.NoSuchProcess):
@@ -97,18 +99,24 @@ class _Keeper:
         problems = [f"the replica of {lane} is damaged" for lane in self._disk.damaged()]
         if self._disk.folder.exists() and self._disk.is_full:
             problems.append("the disk is full")
+        if self._has_failed_a_write():
+            problems.append("a write has failed")
+        if "catching up" in self._complaints:  # its leader cannot tell, as its Raft log is current
+            problems.append("copying a replica")
         if self._checked != self._server():
             problems.append("checking the replicas")
         return problems
 
-    async def _can_write(self) -> bool:
-        """After one failed write, the server makes no more until it is restarted."""
+    async def _ask_complaints(self) -> str:
         access = self._store.links.access
         with suppress(OSError, nats.errors.Error):
             answer = await ask_server(access, access.server(self._machine), "HEALTHZ", details=True)
-            errors = str(answer.get("data", {}).get("errors"))
-            return "write error" not in errors and "JetStream not enabled" not in errors
-        return True
+            return str(answer.get("data", {}).get("errors"))
+        return ""
+
+    def _has_failed_a_write(self) -> bool:
+        """After which the server makes no more until it is restarted."""
+        return "write error" in self._complaints or "JetStream not enabled" in self._complaints
 
     async def _can_mend(self) -> bool:
         links, damaged = self._store.links, self._disk.damaged()
@@ -130,7 +138,8 @@ class _Keeper:
             nonlocal read_bytes
             read_bytes += size
             if read_bytes > _URGENT_BYTES:
-                self._checked = server
+                if self._checked != server:
+                    self._complaints, self._checked = await self._ask_complaints(), server
                 await asyncio.sleep(size / _SCRUB_BYTES_PER_S)
 
         done: set[str] = set()

@@ -21,6 +21,7 @@ from skywatch.log.access import ACCOUNT, Access, Server, address
 PROBE_S: Final = 0.1
 _DOUBTED_PROBES: Final = 2  # unheard for this many, and probes go out through every server
 _SILENT_PROBES: Final = 4
+_PROBATION_PROBES: Final = 30  # a server that is back needs a moment for its routes and replicas
 _DEAD_PROBES: Final = 50  # the connection is dropped and made anew
 _RECONNECT_S: Final = 0.25
 _CONNECT_S: Final = 3
@@ -68,6 +69,7 @@ class Link:
         self.client: Client | None = None
         self.unheard = _DEAD_PROBES  # probes since one came back through this server
         self.unlinked = _DEAD_PROBES  # and since one passed between it and another server
+        self.probation = 0  # probes until it is preferred again
         self._replies = f"reply.{secrets.token_hex(8)}"
         self._requests = 0
         self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
@@ -100,6 +102,10 @@ class Link:
     def age(self) -> None:
         self.unheard += 1
         self.unlinked += 1
+        if self.unlinked == _SILENT_PROBES:
+            self.probation = _PROBATION_PROBES
+        elif self.linked and self.probation:
+            self.probation -= 1
         if self.client and not self.client.is_connected:
             self.client = None
         if not self.responsive:
@@ -167,9 +173,9 @@ class Links:
         self._subscribing = asyncio.Lock()
 
     def usable(self) -> list[Link]:
-        """Nearest first, but those that are cut off from the others last."""
+        """Nearest first, except for those that are cut off from the others, or lately were."""
         responsive = (link for link in self.all.values() if link.responsive)
-        return sorted(responsive, key=lambda link: not link.linked)
+        return sorted(responsive, key=lambda link: (not link.linked, link.probation > 0))
 
     async def subscribe(self, handler: Handler, subject: str, servers: int) -> None:
         """Through that many of the best servers, whichever they are at the time."""

@@ -3,16 +3,18 @@
 Then no one machine's death leaves the log waiting for an election. Safety never depends on this.
 """
 
+import asyncio
 from collections.abc import Sequence
 from itertools import product
-from typing import Any, NamedTuple, Self
+from typing import Any, Final, NamedTuple, Self
 
 from skywatch.log.jetstream import call
 from skywatch.log.links import Links
 from skywatch.log.writer import Writer
 
-_BEHIND_RECORDS = 10  # a replica of a busy lane is always a record or two behind
-_SILENT_NS = 2_500_000_000  # a replica answers a heartbeat every second
+_SECOND_LOOK_S: Final = 0.15
+_BEHIND_RECORDS: Final = 10  # a replica of a busy lane is always a record or two behind
+_SILENT_NS: Final = 2_500_000_000  # a replica answers a heartbeat every second
 
 
 class Group(NamedTuple):
@@ -29,15 +31,21 @@ class Group(NamedTuple):
             return None
         group = cls(cluster["leader"], [], [])
         for peer in cluster.get("replicas", []):
-            heard = 0 < peer.get("active", 0) < _SILENT_NS and not peer.get("offline")
-            close = peer.get("current") or 0 < peer.get("lag", 0) <= _BEHIND_RECORDS
+            # A silence of 0 means either never heard or heard this very moment.
+            silent_ns, lag = peer.get("active", 0), peer.get("lag", 0)
+            heard = silent_ns < _SILENT_NS and not peer.get("offline")
+            close = peer.get("current") or (silent_ns and 0 < lag <= _BEHIND_RECORDS)
             (group.current if heard and close else group.behind).append(peer["name"])
         return group
 
 
 async def group_of(links: Links, lane: str) -> Group | None:
     """None if the lane has no leader."""
-    return Group.of(await call(links, f"STREAM.INFO.{lane}"))
+    group = Group.of(await call(links, f"STREAM.INFO.{lane}"))
+    if group and group.behind:  # often only for a moment
+        await asyncio.sleep(_SECOND_LOOK_S)
+        return Group.of(await call(links, f"STREAM.INFO.{lane}"))
+    return group
 
 
 def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:

@@ -81,6 +81,7 @@ def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
         "server_metadata": {AT_START: msgspec.json.encode(disk.positions()).decode()},
         "listen": address(access.listen, me.port),
         "max_payload": MESSAGE_BYTES,
+        "no_fast_producer_stall": True,  # a frozen receiver loses messages, and slows nobody
         "authorization": {"timeout": 10},
         "accounts": {
             name: {

@@ -1,0 +1,91 @@
+"""The store and the storage node, on real servers."""
+
+import asyncio
+import random
+
+import pytest
+
+from skywatch.base.errors import SkywatchError
+from skywatch.log import Fenced, Store, Trimmed
+from skywatch.log.disk import META, Disk
+from skywatch.log.storage import find_server
+from skywatch.log.system import ask_server
+from tests.log.traffic import background, traffic
+
+
+@pytest.mark.cluster
+async def test_large_entries_fencing_and_trimming(servers):
+    async with traffic(servers) as flow, Store.connect(servers.access, "b") as other:
+        await flow.write(3)
+        await flow.write(1, size=20_000_000)
+        await flow.write(1, size=0)
+        await flow.check()
+        log = await other.log("x")
+        assert (await log.take_over()).last == 5
+        with pytest.raises(Fenced):
+            await flow.write(1)
+        await log.trim(4)
+        assert (await flow.log.get(4)).data == flow.written[3]
+        with pytest.raises(Trimmed):
+            await flow.log.get(3)
+        assert await (await other.ledger("notes")).append(b"one", after=0) == 1
+        assert await flow.store.names() == (["x"], ["notes"])
+
+
+@pytest.mark.cluster
+async def test_the_bus_gets_round_a_frozen_local_server(servers):
+    await servers.healthy()
+    async with Store.connect(servers.access, "a") as one, Store.connect(servers.access, "a") as two:
+
+        async def echo():
+            async with two.bus.subscribe("echo.*") as inbox:
+                async for message in inbox:
+                    await two.bus.publish(message.reply, message.data)
+
+        async def ask(data):
+            while True:
+                try:
+                    return await one.bus.request("echo.x", data, 0.2)
+                except TimeoutError:
+                    await one.bus.publish("ballast", bytes(4 << 20))  # must never block
+
+        async with asyncio.timeout(20), background(echo()):
+            assert await ask(b"before") == b"before"
+            servers.freeze("a")
+            assert await ask(b"after") == b"after"
+            assert one.bus.connected
+
+
+@pytest.mark.cluster
+async def test_the_gate_reads_a_disk_as_its_server_does(servers):
+    async with traffic(servers) as flow:
+        await flow.write(10)
+        await servers.healthy()
+    servers.kill("b", "c")  # so that nothing more is written
+    told = await ask_server(servers.access, servers.access.server("a"), "RAFTZ", account="skywatch")
+    disk = Disk(servers.data_dir("a"))
+    groups = told["data"]["skywatch"].items()
+    assert {group: (state["pterm"], state["pindex"]) for group, state in groups} == {
+        group: position for group, position in disk.positions().items() if group != META
+    }
+    servers.stop("a")
+    disk.inspect()
+    assert disk.damaged() == []
+    for snapshot in disk.folder.rglob("snap.*"):
+        data = bytearray(snapshot.read_bytes())
+        data[random.Random(0).randrange(len(data))] ^= 1
+        snapshot.write_bytes(data)
+    disk.inspect()
+    assert disk.damaged() == [META, "x_a", "x_b"]
+
+
+def test_an_old_server_on_the_path_is_refused(tmp_path, monkeypatch):
+    program = tmp_path / "nats-server"
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert find_server() != str(program)
+    program.write_text("#!/bin/sh\necho nats-server: v2.10.27")
+    program.chmod(0o755)
+    with pytest.raises(SkywatchError, match=r"too old \(nats-server: v2.10.27\)"):
+        find_server()
+    program.write_text("#!/bin/sh\necho nats-server: v2.15.0")
+    assert find_server() == str(program)
