@@ -19,25 +19,6 @@ _OVERLOAD_DBFS = 8.0
 
 
 @jit
-def by_radio(heard: Array, radios: int) -> tuple[Array, Array]:
-    """HEARD rows by radio and then by time, and where each radio's begin."""
-    edges = np.zeros(radios + 1, np.int64)
-    for copy in heard:
-        edges[copy.radio + 1] += 1
-    for row in range(radios):
-        edges[row + 1] += edges[row]
-    ends, ordered = edges.copy(), np.empty_like(heard)
-    for copy in heard:
-        at = ends[copy.radio]
-        ends[copy.radio] += 1
-        while at > edges[copy.radio] and ordered[at - 1].time_s > copy.time_s:
-            ordered[at] = ordered[at - 1]
-            at -= 1
-        ordered[at] = copy
-    return ordered, edges
-
-
-@jit
 def report(
     heard: Array,
     edges: Array,
@@ -52,19 +33,19 @@ def report(
     """The FRAME rows that these radios send for one second. Counts copies in `messages`."""
     frames = np.zeros(int((2 + other_frames) * (len(heard) + len(rows))), FRAME)
     count = 0
-    for row in rows:
+    for at, row in enumerate(rows):
         radio = radios[row]
         feed_key = radios[radio.receiver].key
         wander_s = _wander_s(radio, from_s)
         wander_rate = _wander_s(radio, from_s + 1) - wander_s
-        i, end = edges[row], edges[row + 1]
+        i, end = edges[at], edges[at + 1]
         second = mix(radio.key, int(from_s))
         others = int(other_frames * (end - i + 0.2) + uniform(second, 0))
         other = 0
         while i < end or other < others:
             other_s = from_s + (other + uniform(second, 1 + other)) / max(others, 1)
             is_position = i < end and (other == others or heard[i].time_s <= other_s)
-            frame, key = frames[count], mix(second, -1 - i + edges[row] - other)
+            frame, key = frames[count], mix(second, -1 - i + edges[at] - other)
             if is_position:
                 copy = heard[i]
                 time_s, margin_db, echo_s = copy.time_s, copy.margin_db, copy.echo_s

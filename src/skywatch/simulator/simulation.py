@@ -15,7 +15,7 @@ from skywatch.simulator.crowd import Flaw, make_crowd, place
 from skywatch.simulator.earth import towards
 from skywatch.simulator.faults import plan_faults
 from skywatch.simulator.flight import MESSAGE
-from skywatch.simulator.hearing import find_neighbours, hear
+from skywatch.simulator.hearing import Channel
 from skywatch.simulator.scenario import Scenario
 from skywatch.simulator.traffic import Traffic
 from skywatch.simulator.world import make_world, operator_regions
@@ -55,7 +55,7 @@ class Simulation:
         self.feeding: Array = self._rows[self._rows < len(self.ids)]
         """The receivers in this part."""
         self._moving = np.flatnonzero(self._radios["flaw"] == Flaw.MOVING)
-        self._neighbours = find_neighbours(self._radios, self._rows)
+        self._channel = Channel(self._radios, self._rows, scenario.fading_db)
         self._traffic = Traffic(scenario, self._world)
         self._spoofer = Spoofer(scenario, self._world, self._traffic)
 
@@ -114,9 +114,8 @@ class Simulation:
             place(radios, self._moving, *towards(*centres, from_s / 600 % math.tau, 9000.0))
         self._spoofer.second(from_s)
         messages = self._traffic.second(from_s)
-        heard = hear(messages, radios, self._neighbours, float(scenario.fading_db))
         frames = feeds.report(
-            *feeds.by_radio(heard, len(radios)),
+            *self._channel.hear(messages),
             messages,
             radios,
             self._rows,
