@@ -20,7 +20,6 @@ from skywatch.simulator.squitter import write_positions
 
 _SET_S = 7200  # each set is an hour of its own, with its own numbers for aircraft
 _PAIRS_WITHIN_S = 5.0
-_MLAT_MARKER = 0xFF_004D_4C41_54
 _SENSOR = {"latitude": (-90, 90), "longitude": (-180, 180), "height": (-20_000, 100_000)}
 _MESSAGE = ["timeatserver", "aircraft", "latitude", "longitude", "baroaltitude", "measurements"]
 _MEASUREMENTS = msgspec.json.Decoder(list[tuple[int, float, float | None]])
@@ -52,8 +51,8 @@ def _frames(
 ) -> Array:
     """A position decodes only beside a recent one of the other format.
 
-    Where there is none, one is made up just before, and marked as not heard by a radio. So it
-    can be no evidence.
+    Where there is none, one is made up just before. It has one witness, no clock and no signal
+    level, so that it proves nothing.
     """
     times = rows.numbers("timeatserver", 0, _SET_S).tolist()
     addresses = (number % 255 + 1 << 16) + rows.numbers("aircraft", 0, 0xFFFF).astype(int)
@@ -64,7 +63,7 @@ def _frames(
         heard = _measurements(rows, index, row_of, number)
         before, odd = latest.get(address, (-math.inf, 0))
         if time - before > _PAIRS_WITHIN_S:
-            copies += [(index, odd, time - 0.5, row, _MLAT_MARKER, 0) for row, *_ in heard[:1]]
+            copies += [(index, odd, time - 0.5, row, 0, 0) for row, *_ in heard[:1]]
         copies += [(index, 1 - odd, time, *copy) for copy in heard]
         latest[address] = time, 1 - odd
     frames = np.zeros(len(copies), FRAME)
