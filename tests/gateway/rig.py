@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 import time
 from pathlib import Path
 
@@ -98,10 +97,14 @@ class Rig:
         for shard in self.shards:
             await shard.say()
             self.create_task(shard.run())
-        self.create_task(dispatcher.run(await self._node("a")))
+        await self.start_dispatcher("a")
+
+    async def start_dispatcher(self, machine):
+        self.dispatcher = self.create_task(dispatcher.run(await self._node(machine)))
 
     def create_task(self, work):
         self._tasks.append(asyncio.create_task(work))
+        return self._tasks[-1]
 
     async def _stop(self):
         for task in self._tasks:
@@ -168,9 +171,3 @@ class Stream:
     async def ended(self):
         async with asyncio.timeout(WAIT_S):
             return [event async for event in self.events]
-
-
-async def get_json(gateway, path, token="west"):
-    response = await gateway.get(path, headers=bearer(token))
-    assert response.status == 200, await response.text()
-    return json.loads(await response.read())

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import ssl
 from collections.abc import AsyncGenerator, Callable, Sequence
 from pathlib import Path
@@ -90,25 +91,27 @@ class Client:
                         return await response.json(content_type=None)
                 except (aiohttp.ClientError, TimeoutError) as error:
                     reason = _reason(url, error)
+                    self._demote(url)
         raise SkywatchError(f"no gateway answered; last was {reason}")
 
     async def _stream(self, path: str, cursor: _Cursor) -> AsyncGenerator[Event, None]:
         timeout = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S)
         async with self._session(timeout) as http:
-            while True:
-                for url in self._urls:
-                    headers = {"Last-Event-ID": cursor.last} if cursor.last else {}
-                    try:
-                        async with http.get(url + path, headers=headers) as response:
-                            await _check(response)
-                            async for event in self._until_stalled(response, cursor):
-                                yield event
-                        reason = f"{url}: the stream ended or stalled"
-                    except (aiohttp.ClientError, TimeoutError) as error:
-                        reason = _reason(url, error)
-                    self._note(reason)
-                    yield Event("disconnected", cursor.last, msgspec.json.encode(reason))
-                await asyncio.sleep(RETRY_S)
+            for attempt in itertools.count(1):
+                url, headers = self._urls[0], {"Last-Event-ID": cursor.last} if cursor.last else {}
+                try:
+                    async with http.get(url + path, headers=headers) as response:
+                        await _check(response)
+                        async for event in self._until_stalled(response, cursor):
+                            yield event
+                    reason = f"{url}: the stream ended or stalled"
+                except (aiohttp.ClientError, TimeoutError) as error:
+                    reason = _reason(url, error)
+                self._demote(url)
+                self._note(reason)
+                yield Event("disconnected", cursor.last, msgspec.json.encode(reason))
+                if attempt % len(self._urls) == 0:
+                    await asyncio.sleep(RETRY_S)
 
     async def _until_stalled(
         self, response: aiohttp.ClientResponse, cursor: _Cursor
@@ -126,10 +129,13 @@ class Client:
                 if event.kind != "status":
                     continue
                 stalled, delayed = event.data["stalled"], event.data["delayed"]
-            self._note("the gateway is behind" if delayed else None)
+            self._note("the cluster or this gateway is behind" if delayed else None)
             stalls = stalls + 1 if stalled else 0
             if stalls > 1:  # staying for two keeps a stall of the whole cluster from spinning us
                 return
+
+    def _demote(self, url: str) -> None:
+        self._urls = sorted(self._urls, key=lambda each: each == url)
 
     def _note(self, trouble: str | None) -> None:
         if self._live != (trouble is None):

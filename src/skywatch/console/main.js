@@ -6,7 +6,7 @@ import { IncidentPage } from "./incident.js";
 import { group, List } from "./list.js";
 import { Scope } from "./scope.js";
 import { drawLegend } from "./symbols.js";
-import { Traffic } from "./traffic.js";
+import { FRESH_S, Traffic } from "./traffic.js";
 
 const FRAME_MS = 200;
 const SETTLE_MS = 1500; // by when nearly every aircraft has had a verdict
@@ -67,7 +67,11 @@ class Console {
     const silent = (name) => performance.now() - this.heard[name] > DOUBT_MS;
     if (silent("status")) return "Connection lost. The picture is out of date. Trying every gateway…";
     if (this.status?.delayed) {
-      return `Verdicts are delayed by ${Math.round(this.status.lag_s)} s. No news is not good news.`;
+      const lag = `${Math.round(this.status.lag_s)} s`;
+      if (this.status.stalled || this.now() - this.traffic.newest > FRESH_S) {
+        return `Verdicts are delayed by ${lag}. No news is not good news.`;
+      }
+      return `Some receivers have been out of reach for ${lag}. Aircraft that only they hear are delayed.`;
     }
     return silent("incidents") ? "Alerts are delayed. The incident list may be out of date." : null;
   }

@@ -1,6 +1,6 @@
 // Each aircraft's newest verdict, and where verdicts are mostly "cannot tell".
 
-const FRESH_S = 5;
+export const FRESH_S = 5;
 const STANDS_S = 10;
 const FORGET_S = 30;
 const HEADING_DEGREES = 0.004; // of movement, below which the direction is noise
@@ -11,6 +11,7 @@ const LEAST_VERDICTS = 12;
 
 export class Traffic {
   aircraft = new Map();
+  newest = 0; // the time of the latest message judged
   #cells = new Map();
 
   add(verdict) {
@@ -18,6 +19,7 @@ export class Traffic {
     if (known && (verdict.seq - known.seq || verdict.revision - known.revision) < 0) return;
     verdict.lost = known?.lost && known.seq === verdict.seq;
     Object.assign(verdict, course(known, verdict));
+    this.newest = Math.max(this.newest, verdict.time);
     this.aircraft.set(verdict.aircraft, verdict);
     if (verdict.lat !== null && !verdict.incident) this.#tally(verdict);
   }

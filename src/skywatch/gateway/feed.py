@@ -15,7 +15,7 @@ from skywatch.log import Store
 from skywatch.scoring.tick import Tick
 
 KEEP_TICKS = 150
-KEEP_BYTES = 64 << 20
+KEEP_BYTES = 256 << 20
 """Of decoded ticks, over all shards. A client that is further behind reads the logs itself."""
 STALL_S = 2.0
 

@@ -32,9 +32,10 @@ class Marks:
 
     async def put(self, operator: str, marking: Marking, time: float) -> None:
         """Returns once it is saved, and `get` shows it."""
-        number = await self._ledger.append(pack(FORMAT, (operator, marking, time)))
-        async with self._grown:
-            await self._grown.wait_for(lambda: self._number >= number)
+        await self._reach(await self._ledger.append(pack(FORMAT, (operator, marking, time))))
+
+    async def loaded(self) -> None:
+        await self._reach(await self._ledger.last_hint())
 
     async def follow(self) -> None:
         async for entry in self._ledger.follow(1):
@@ -43,3 +44,7 @@ class Marks:
             async with self._grown:
                 self._number = entry.number
                 self._grown.notify_all()
+
+    async def _reach(self, number: int) -> None:
+        async with self._grown:
+            await self._grown.wait_for(lambda: self._number >= number)

@@ -45,4 +45,5 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     marks = Marks(await store.ledger(MARKS))
     for following in (feed.follow(start), alerts.follow(), marks.follow()):
         group.create_task(following)
+    await marks.loaded()
     return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks)

@@ -1,0 +1,69 @@
+"""Reports are read back with libasterix, which is generated from the published specifications."""
+
+import pytest
+from asterix.base import Bits, RawDatablock
+from asterix.generated import Cat_021_2_7
+
+from skywatch.client.asterix import MAX_BLOCK_BYTES, data_blocks
+
+REPORT = {
+    "revision": 0,
+    "verdict": "clean",
+    "frame": "8d40621d58c382d690c8ac2863a7",  # at 38,000 ft
+    "time": 20_000 * 86_400 + 3723.5,
+    "lat": -52.2572,
+    "lon": -3.91937,
+}
+
+
+def decode(*verdicts):
+    records = []
+    for block in data_blocks(verdicts, sac=25, sic=201):
+        assert len(block) <= MAX_BLOCK_BYTES
+        (raw,) = RawDatablock.parse(Bits.from_bytes(block))
+        assert raw.get_category() == 21
+        records += Cat_021_2_7.cv_uap.parse(raw.get_raw_records())
+    return records
+
+
+def field(record, item, *names):
+    found = record.get_item(item)
+    for name in names:
+        found = found.variation.get_item(name)
+    return found
+
+
+def quantity(*path):
+    return field(*path).variation.content.as_quantity()
+
+
+def test_a_report_holds_the_claim():
+    (record,) = decode(REPORT)
+    assert [field(record, "010", name).as_uint() for name in ("SAC", "SIC")] == [25, 201]
+    assert field(record, "080").as_uint() == 0x40621D
+    assert quantity(record, "130", "LAT") == pytest.approx(-52.2572, abs=2e-5)
+    assert quantity(record, "130", "LON") == pytest.approx(-3.91937, abs=2e-5)
+    assert (quantity(record, "073"), quantity(record, "145")) == (3723.5, 380)
+    assert field(record, "090", "NUCPNIC").as_uint() == 7
+
+
+@pytest.mark.parametrize(
+    ("verdict", "validation", "confidence", "check_failed"),
+    [("clean", 2, 0, 0), ("suspect", 3, 1, 1), ("insufficient_coverage", 1, 2, 0)],
+)
+def test_the_verdict_is_set_for_new_and_old_readers(verdict, validation, confidence, check_failed):
+    (record,) = decode(REPORT | {"verdict": verdict})
+    assert [field(record, "090", "VALSTATE", n).as_uint() for n in ("EP", "VAL")] == [1, validation]
+    assert [field(record, "040", n).as_uint() for n in ("CL", "IPC")] == [confidence, check_failed]
+
+
+def test_satellite_height_and_unknown_values():
+    satellite = REPORT | {"frame": "8d40621da0c382d690c8ac000000"}
+    unknown = REPORT | {"frame": "8d40621d580002d690c8ac000000", "lat": None, "lon": None}
+    high, blank = decode(satellite, unknown)
+    assert (quantity(high, "140"), high.get_item("145")) == (38_000, None)
+    assert [blank.get_item(item) for item in ("130", "140", "145")] == [None] * 3
+
+
+def test_many_reports_fill_several_blocks_and_revisions_are_left_out():
+    assert len(decode(*[REPORT, REPORT | {"revision": 1}] * 200)) == 200

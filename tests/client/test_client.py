@@ -1,0 +1,110 @@
+import asyncio
+import json
+import os
+import signal
+import sys
+from contextlib import aclosing
+
+import pytest
+
+from skywatch.base.errors import FormatError
+from skywatch.client import Client, RefusedError
+from tests.delivery.outcomes import WEST, change, verdict
+from tests.gateway.rig import WAIT_S, Rig
+
+
+@pytest.fixture
+async def rig():
+    async with Rig.running() as running:
+        yield running
+
+
+def url(gateway):
+    return str(gateway.make_url("/"))
+
+
+async def take(items, count):
+    async with asyncio.timeout(WAIT_S):
+        return [await anext(items) for _ in range(count)]
+
+
+async def until_kind(events, kind):
+    async with asyncio.timeout(WAIT_S):
+        while (event := await anext(events)).kind != kind:
+            pass
+    return event
+
+
+async def incident(rig, address):
+    await rig.shards[0].say(
+        changes=[change(address, state, WEST) for state in ("opened", "closed")]
+    )
+
+
+async def test_it_leaves_gateways_that_are_silent_cut_off_or_gone_and_loses_nothing(rig):
+    held = []
+    silent = await asyncio.start_server(lambda _, writer: held.append(writer), "127.0.0.1")
+    gateways = [await rig.gateway(machine) for machine in "cba"]
+    urls = [f"http://127.0.0.1:{silent.sockets[0].getsockname()[1]}", *map(url, gateways)]
+    troubles, seen = [], []
+    async with (
+        silent,
+        aclosing(Client(urls, "west", on_trouble=troubles.append).verdicts()) as events,
+    ):
+        await until_kind(events, "status")
+        for seq, fault in enumerate([lambda: rig.cut_off("c"), lambda: drop(gateways[1]), bool]):
+            fault()
+            await rig.shards[seq % 2].say([verdict(1, WEST, seq=seq)])
+            seen += (await until_kind(events, "verdicts")).data
+    assert [each["seq"] for each in seen] == [0, 1, 2]
+    assert urls[0] in troubles[0]
+    assert None in troubles
+
+
+def drop(gateway):
+    for connection in gateway.server.runner.server.connections:
+        connection.transport.abort()
+
+
+async def test_the_cursor_file_moves_only_past_alerts_that_were_handled(rig, tmp_path):
+    client, cursor = Client([url(await rig.gateway())], "west"), tmp_path / "cursor"
+    await incident(rig, 1)
+    await incident(rig, 2)
+    for expected in ([1, 2, 3], [3, 4]):
+        async with aclosing(client.alerts(cursor)) as alerts:
+            assert [alert["seq"] for alert in await take(alerts, len(expected))] == expected
+    await client.ack(1)
+    async with aclosing(client.alerts()) as alerts:
+        assert (await anext(alerts))["seq"] == 2
+
+
+async def test_what_retrying_cannot_mend_is_an_error(rig, tmp_path):
+    urls, cursor = [url(await rig.gateway())], tmp_path / "cursor"
+    cursor.write_text('{"stream": "cafe0123/east", "last": "0"}')
+    for client, message in [
+        (Client(urls, "wrong"), "401"),
+        (Client(urls, "west"), "the cursor is for cafe0123/east"),
+        (Client([urls[0].removeprefix("http://")], "west"), "cannot use"),
+    ]:
+        with pytest.raises(RefusedError, match=message):
+            await anext(client.alerts(cursor))
+    cursor.write_text("")
+    with pytest.raises(FormatError, match="not a cursor file"):
+        await anext(Client(urls, "west").alerts(cursor))
+
+
+async def test_watch_prints_each_alert_once_across_restarts(rig, tmp_path):
+    command = ["-m", "skywatch", "watch", "--json", "--cursor", tmp_path / "cursor"]
+    settings = {"SKYWATCH_API": url(await rig.gateway()), "SKYWATCH_TOKEN": "west"}
+    printed = []
+    for address in (1, 2):
+        await incident(rig, address)
+        watch = await asyncio.create_subprocess_exec(
+            sys.executable, *command, stdout=asyncio.subprocess.PIPE, env=os.environ | settings
+        )
+        try:
+            printed += await take(watch.stdout, 2)
+        finally:
+            watch.send_signal(signal.SIGTERM)
+        assert await watch.wait() == 0
+    assert [json.loads(line)["seq"] for line in printed] == [1, 2, 3, 4]
