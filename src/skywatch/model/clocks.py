@@ -41,8 +41,8 @@ _REASONS = {
         "The clock keeps jumping. Check the power supply and USB cable, and feed without a relay."
     ),
     ClockState.ROUGH: (
-        "The timestamps fit no steady clock at any one place. "
-        "Send one radio's own Beast output, live and unchanged."
+        "The timestamps fit no steady clock at any one place. Check the registered position, "
+        "and send one radio's own Beast output, live and unchanged."
     ),
     ClockState.MISTIMED: "Too many frames carry a wrong timestamp. Update the decoder.",
     ClockState.MOVING: "The antenna seems to move. Only fixed receivers can be used.",

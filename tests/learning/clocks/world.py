@@ -8,6 +8,7 @@ from scipy.spatial import KDTree
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.engine.copies import COPY
+from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.learning.clocks import ClockCalibrator
 from skywatch.learning.samples import SAMPLE, Lessons, Samples
 from skywatch.model.sites import make_sites
@@ -26,11 +27,21 @@ class World:
     """Receivers and aircraft on a square at the equator. Change its arrays between seconds."""
 
     def __init__(
-        self, seed, receivers=100, aircraft=300, side_m=1000e3, noise=1.0, hearing=0.5, misplace_m=0
+        self,
+        seed,
+        receivers=100,
+        aircraft=300,
+        side_m=1000e3,
+        noise=1.0,
+        hearing=0.5,
+        misplace_m=0,
+        gap_m=0,
     ):
         self.rng = rng = np.random.default_rng(seed)
         self.side_m, self.hearing, self.elapsed_s = side_m, hearing, 0
         self.site_m = rng.uniform(0, side_m, (receivers, 2))
+        east_m = self.site_m[:, 0]
+        east_m[:] = east_m * (1 - gap_m / side_m) + gap_m * (east_m > side_m / 2)
         self.listed_m = self.site_m + misplace_m
         self.reach_m = rng.uniform(120e3, 350e3, receivers)
         self.counter_s = rng.uniform(0, 2**48 / 12e6, receivers)
@@ -38,6 +49,7 @@ class World:
         self.wander = noise * rng.lognormal(np.log(3e-10), 0.8, receivers)
         self.noise_m = noise * rng.uniform(20, 70, receivers)
         self.mistimed = np.zeros(receivers)
+        self.second_radio_s = np.zeros(receivers)  # the clock of half its copies is this far off
         self.slow = np.zeros(receivers, bool)
         self.place_m = rng.uniform(0, side_m, (aircraft, 2))
         heading = rng.uniform(0, 2 * np.pi, aircraft)
@@ -74,6 +86,7 @@ class World:
         sender, receiver, sent_s, reading_s, _ = self._transmit()
         bad = self.rng.random(len(receiver)) < self.mistimed[receiver]
         reading_s += bad * self.rng.uniform(-50e-6, 50e-6, len(receiver))
+        reading_s += self.second_radio_s[receiver] * self.rng.integers(0, 2, len(receiver))
         draw = self.rng.random((2, len(self.place_m)))[:, sender]
         wanted = (draw[0] < self.clocks["share"][receiver]) & ~self.slow[receiver]
         rank = np.arange(len(sender)) - np.searchsorted(sender, sender)
@@ -88,7 +101,7 @@ class World:
         self.velocity[(self.place_m < 0) | (self.place_m > self.side_m)] *= -1
         self.counter_s += 0.5 * (1 + self.rate)
         self.rate += self.wander * self.rng.normal(0, 0.5**0.5, len(self.rate))
-        return Lessons(prompt, self._settling.pop(0))
+        return Lessons(prompt, self._settling.pop(0), np.zeros(0, TALLY))
 
     def errors(self):
         """Pairs of usable clocks on the next messages: noiseless error, and error in sigmas."""
@@ -105,12 +118,16 @@ class World:
         sigma_m = np.sqrt(variance[1:] + variance[:-1])[paired]
         return np.abs(np.diff(sent_m)[paired]), np.diff(noisy_m)[paired] / sigma_m
 
+    def site_errors_m(self):
+        sites = np.column_stack([self.clocks[axis] for axis in "xyz"])
+        return np.linalg.norm(sites - points(self.site_m, 50.0), axis=1)
+
     def _transmit(self, exact=False):
         rng = self.rng
         ahead_s = rng.uniform(0, 0.5, len(self.place_m))
         true = points(self.place_m + self.velocity * ahead_s[:, None], self.height_m)
         near = KDTree(self.place_m).sparse_distance_matrix(
-            KDTree(self.site_m), 350e3, output_type="ndarray"
+            KDTree(self.site_m), self.reach_m.max(), output_type="ndarray"
         )
         reach_m = np.minimum(self.reach_m[near["j"]], 4120 * self.height_m[near["i"]] ** 0.5)
         near = near[(near["v"] < reach_m) & (rng.random(len(near)) < self.hearing)]
@@ -118,7 +135,7 @@ class World:
         sender, receiver = near["i"], near["j"]
         flight_m = np.linalg.norm(true[sender] - points(self.site_m, 50.0)[receiver], axis=1)
         if not exact:
-            flight_m += rng.normal(0, self.noise_m[receiver])
+            flight_m += rng.normal(size=len(receiver)) * self.noise_m[receiver]
         arrival_s = ahead_s[sender] + flight_m / LIGHT_M_S
         reading_s = self.counter_s[receiver] + arrival_s * (1 + self.rate[receiver])
         return sender, receiver, self.elapsed_s + ahead_s, reading_s, true

@@ -14,16 +14,23 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.learning.clocks.consensus import WITNESS
 from skywatch.learning.clocks.history import best_island, companion, recall, take_marks
 from skywatch.learning.clocks.line import FEWEST_MARKS, MARK, MAX_MARKS, Line, fit_line
-from skywatch.learning.clocks.tracks import MAX_NOISE_M, VOUCHERS, begin, note_move
+from skywatch.learning.clocks.tracks import (
+    MAX_NOISE_M,
+    USUAL_NOISE_M,
+    VOUCHERS,
+    begin,
+    is_fresh,
+    note_move,
+)
 from skywatch.learning.clocks.window import MAX_COPIES, Window, copy_at, message_of, point_of
 
-_MOST_COPIES: Final = 1024
+_MOST_COPIES: Final = 256
 _TRIES: Final = 4  # for one clock in one second, as its neighbours gain lines
 _LONGEST_RETRY_S: Final = 10.0
 _REVIEW_S: Final = 20.0
-_USUAL_NOISE_M: Final = 70.0
-_SITE_AIRCRAFT: Final = 8
-_SITE_M: Final = 100.0  # the least shift worth making, and about how well it must be known
+_SITE_AIRCRAFT: Final = 6  # twice what a site and an offset need
+_SITE_M: Final = 100.0  # the least shift worth making
+_VAGUE_SITE_M: Final = 400.0
 
 
 class Scratch(NamedTuple):
@@ -70,6 +77,7 @@ def acquire(
                 tail = _enqueue_neighbours(window, tracks, serials, now, scratch.queue, tail)
             elif ruler:
                 tracks[copy_at(window, ruler).receiver].island = 0
+                track.due += min(track.failures // 3 * (2 + receiver % 7), _LONGEST_RETRY_S * 2.0)
 
 
 @inner
@@ -78,7 +86,7 @@ def _found_island(window: Window, tracks: Array, serial: int, island: int) -> No
     copy = copy_at(window, serial)
     track = tracks[copy.receiver]
     begin(track, island, message_of(window, serial).time, copy.reading_s)
-    track.island_s, track.rate, track.noise_m2 = 0.0, 1.0, _USUAL_NOISE_M**2
+    track.island_s, track.rate, track.noise_m2 = 0.0, 1.0, USUAL_NOISE_M**2
     track.offset_m2, track.cross_m2_s, track.rate_m2_s2 = 50.0**2, 0.0, 10.0**2
 
 
@@ -94,11 +102,13 @@ def _try_fit(
 ) -> bool:
     """Returns whether the clock gained a line."""
     track = tracks[receiver]
+    if island and track.island != island and not is_fresh(track, now):
+        track.island = 0  # nothing ties it to its own island, so it can be no bridge
     joining = 0 < island < track.island
     resite = track.failures % 3 == 1
     if track.island:
-        track.due, resite = now + _REVIEW_S, not joining
-        if resite and (island != track.island or track.noise_m2 < _USUAL_NOISE_M**2):
+        track.due, resite = now + (2.0 if joining else _REVIEW_S), not joining
+        if resite and (island != track.island or track.noise_m2 < USUAL_NOISE_M**2):
             return False
     if not island:
         return False
@@ -121,7 +131,7 @@ def _try_fit(
         _merge(tracks, track, line, copy.reading_s, island)
         return False
     if resite:
-        note_move(track)
+        note_move(track, distance_m(line.site, point_of(track)), line.site_m2)
     begin(track, island, message_of(window, serials[0]).time, copy.reading_s)
     _adopt(track, line)
     track.due = now + _REVIEW_S / 4.0
@@ -145,7 +155,7 @@ def _has_moved(track: Record, line: Line) -> bool:
     shift_m = distance_m(line.site, point_of(track))
     return (
         line.aircraft >= _SITE_AIRCRAFT
-        and line.site_m2 < 2.0 * _SITE_M**2
+        and line.site_m2 < _VAGUE_SITE_M**2
         and shift_m > math.sqrt(_SITE_M**2 + 16.0 * line.site_m2)
     )
 

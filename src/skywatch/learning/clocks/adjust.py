@@ -14,11 +14,10 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.learning.clocks.consensus import Consensus, expected
 from skywatch.learning.clocks.tracks import VOUCHERS, WANDER_M2_S3, correct
 
-_ITERATIONS: Final = 40
-_DAMPING: Final = 0.002  # keeps patterns that one second barely shows from being guessed at
+_ITERATIONS: Final = 60
 _LASTING_M: Final = 30.0  # aircraft errors persist, so a second's mean is never better than this
 _RESTLESS_M2_S3: Final = 50.0
-_FLOOR: Final = 1000.0**-2
+_FLOOR: Final = 1000.0**-2  # a prior, so that what one second barely shows is not guessed at
 _COMPANY_S: Final = 15.0
 
 TERM = np.dtype(
@@ -84,7 +83,7 @@ def _solve(terms: Array, unknowns: Array) -> None:
             size += u.residual * u.residual / (u.diagonal + _FLOOR)
         for u in unknowns:
             u.direction = u.residual / (u.diagonal + _FLOOR) + size / previous * u.direction
-            u.product = (_DAMPING * u.diagonal + _FLOOR) * u.direction
+            u.product = _FLOOR * u.direction
         _multiply(terms, unknowns)
         curvature = 1e-30
         for u in unknowns:

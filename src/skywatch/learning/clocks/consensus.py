@@ -32,8 +32,9 @@ WITNESS = np.dtype(
         ("east", "f8"),  # unit vector from the receiver towards the claim
         ("north", "f8"),
         ("weight", "f8"),  # 1 / variance of `sent_m`
-        ("receiver", "i4"),
+        ("receiver", "i8"),
         ("agrees", "?"),
+        ("confirms", "?"),  # it agrees, and the others were sure enough for that to mean something
     ],
     align=True,
 )

@@ -5,7 +5,14 @@ from typing import Final
 
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.learning.clocks.tracks import MAX_NOISE_M, MOVING, VOUCHERS, line_variance_m2
+from skywatch.learning.clocks.tracks import (
+    MAX_NOISE_M,
+    MOVING,
+    USUAL_NOISE_M,
+    VOUCHERS,
+    is_fresh,
+    line_variance_m2,
+)
 from skywatch.learning.clocks.window import point_of
 from skywatch.model.clocks import ClockState
 
@@ -34,7 +41,10 @@ def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
         if elapsed_s > 0.0:
             _set_share(track, elapsed_s)
         track.tries = 0
-        due[receiver] = track.due <= now and now - track.heard < _FRESH_S
+        sound = track.island and is_fresh(track, now) and track.noise_m2 < USUAL_NOISE_M**2
+        due[receiver] = (
+            (track.borders or not sound) and track.due <= now and now - track.heard < _FRESH_S
+        )
 
 
 @inner
@@ -47,7 +57,7 @@ def _has_lapsed(track: Record, now: float) -> bool:
 
 @inner
 def _set_share(track: Record, elapsed_s: float) -> None:
-    wanted = _PROMPT_PER_S * elapsed_s * (0.3 if track.failures > 5 else 1.0)
+    wanted = _PROMPT_PER_S * elapsed_s
     change = math.sqrt((wanted + 1.0) / (track.prompted + 1.0))
     track.share = min(max(track.share * change, 0.002), 1.0)
 
@@ -57,24 +67,25 @@ def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
     for receiver in range(len(tracks)):
         track, clock = tracks[receiver], clocks[receiver]
         state = _state(track, places[receiver], now)
-        clock.state, clock.share = state.value, track.share
+        clock.state = track.state = state.value
+        clock.share = track.share
         clock.x, clock.y, clock.z = point_of(track)
         if ClockState.CALIBRATED.value <= state.value <= ClockState.COASTING.value:
             _describe(track, now, clock)
-        track.prompted = 0
+        track.prompted, track.borders = 0, False
 
 
 @inner
 def _state(track: Record, place: Record, now: float) -> ClockState:
     vouched = track.vouched[VOUCHERS - 1]
-    if track.outliers > _MAX_OUTLIERS:
+    if track.outliers > _MAX_OUTLIERS * (0.5 if track.state == ClockState.MISTIMED.value else 1.0):
         return ClockState.MISTIMED
     if track.moves > MOVING:
         return ClockState.MOVING
     if track.island and vouched > -math.inf:
         if track.noise_m2 > MAX_NOISE_M**2:
             return ClockState.ROUGH
-        if now - vouched > _FRESH_S:
+        if not is_fresh(track, now):
             return ClockState.COASTING
         misplaced = distance_m(point_of(track), point_of(place)) > 100.0
         return ClockState.RELOCATED if misplaced else ClockState.CALIBRATED

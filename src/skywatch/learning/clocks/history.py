@@ -10,12 +10,13 @@ from skywatch.learning.clocks.window import Window, copy_at, is_kept, message_of
 
 _HISTORY_S: Final = 30.0
 _DISORDER_S: Final = 3.0  # samples come out of order by less than this
+_FIXING: Final = 3  # receivers that fix a position by themselves
 _VAGUE_M: Final = 400.0  # a mark less sure than this is no use
 
 
 @inner
 def recall(window: Window, track: Record, now: float, serials: Array) -> int:
-    """Fill in and count up to MAX_MARKS copies, newest first, spread over the recent past."""
+    """Fill in and count the serial numbers of the clock's copies, newest first."""
     count, serial = 0, track.latest
     start = max(track.since, now - _HISTORY_S)
     while count < len(serials) and is_kept(window, serial):
@@ -26,10 +27,7 @@ def recall(window: Window, track: Record, now: float, serials: Array) -> int:
             serials[count] = serial
             count += 1
         serial = copy_at(window, serial).previous
-    kept = min(count, MAX_MARKS)
-    for index in range(kept):
-        serials[index] = serials[index * count // kept]
-    return kept
+    return count
 
 
 @inner
@@ -66,7 +64,7 @@ def companion(window: Window, tracks: Array, serials: Array, receiver: int) -> i
         peer = copy_at(window, serial).receiver
         track = tracks[peer]
         if peer != receiver and not track.island and message.time > track.since:
-            score = _times_heard(window, serials, peer) / (2.0 + track.failures)
+            score = _times_heard(window, serials[:MAX_MARKS], peer) / (2.0 + track.failures)
             if score > best_score:
                 best, best_score = serial, score
     return best
@@ -83,6 +81,15 @@ def _times_heard(window: Window, serials: Array, peer: int) -> int:
 
 
 @inner
+def _company(window: Window, tracks: Array, serial: int, island: int) -> int:
+    """How many other copies of this copy's message are from an island."""
+    message, count = message_of(window, serial), 0
+    for other in range(message.first, message.first + message.count):
+        count += other != serial and tracks[copy_at(window, other).receiver].island == island
+    return count
+
+
+@inner
 def take_marks(
     window: Window,
     tracks: Array,
@@ -93,12 +100,19 @@ def take_marks(
     marks: Array,
 ) -> int:
     """Fill in and count marks: these copies, as timed by the other clocks of an island."""
-    count = 0
+    fewest = 1 if believe else _FIXING
+    shared = count = credit = 0
     for serial in serials:
+        shared += _company(window, tracks, serial, island) >= fewest
+    for serial in serials:
+        credit += MAX_MARKS * (_company(window, tracks, serial, island) >= fewest)
+        if credit < max(shared, MAX_MARKS):  # too many are thinned evenly
+            continue
+        credit -= max(shared, MAX_MARKS)
         copy, message = copy_at(window, serial), message_of(window, serial)
         others = witnesses[: gather(window, tracks, message, island, copy.receiver, witnesses)]
         believed = believe and not message.doubted
-        if len(others) < (1 if believed else 3):
+        if len(others) < (1 if believed else _FIXING):
             continue
         fit = agree(message, others, believed)
         if fit.agreeing:

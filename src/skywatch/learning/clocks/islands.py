@@ -6,13 +6,21 @@ from skywatch.base.jit import Array, inner, kernel
 
 
 @inner
-def link(tracks: Array, receiver: int, other: int) -> int:
-    """Note that two clocks agreed. `other` is -1 or an earlier result. Returns their root."""
-    root = _root(tracks, receiver)
-    if other < 0:
-        return root
-    tracks[max(root, other)].link = min(root, other)
-    return min(root, other)
+def link(tracks: Array, witnesses: Array) -> None:
+    """Note that the clocks that `confirm` one message belong together.
+
+    A clock that has changed its line since the last split may have agreed with two groups that
+    disagree. So it follows the others, and joins nothing.
+    """
+    root = -1
+    for witness in witnesses:
+        if witness.confirms and tracks[witness.receiver].seasoned:
+            other = _root(tracks, witness.receiver)
+            root = other if root < 0 else root
+            tracks[max(root, other)].link = root = min(root, other)
+    for witness in witnesses:
+        if witness.confirms and root >= 0:
+            tracks[witness.receiver].beside = root
 
 
 @inner
@@ -35,7 +43,7 @@ def split(tracks: Array) -> None:
     A clock that was linked to none is coasting. It stays with its island's largest group.
     """
     _flatten(tracks)
-    islands, roots = tracks["island"], tracks["link"]
+    islands, roots = tracks["island"], tracks["link"][tracks["beside"]]
     keys = islands.astype(np.int64) * len(tracks) + roots
     groups, group_of, sizes = np.unique(keys, return_inverse=True, return_counts=True)
     homes = groups // len(tracks)
@@ -43,7 +51,8 @@ def split(tracks: Array) -> None:
     stays = (sizes == 1) | (homes == 0)
     stays[order[np.diff(homes[order], prepend=-1) > 0]] = True
     islands[:] = np.where(stays, homes, homes.max(initial=0) + 1 + np.arange(len(groups)))[group_of]
-    roots[:] = np.arange(len(tracks))
+    tracks["link"] = tracks["beside"] = np.arange(len(tracks))
+    tracks["seasoned"] = True
 
 
 def renumber(tracks: Array) -> int:

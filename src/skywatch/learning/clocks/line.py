@@ -20,7 +20,7 @@ from skywatch.learning.clocks.tracks import MIN_NOISE_M
 from skywatch.learning.clocks.window import point_of
 
 FEWEST_MARKS: Final = 12
-MAX_MARKS: Final = 96
+MAX_MARKS: Final = 64
 
 _TRIALS: Final = 24
 _MAX_RATE_M_S: Final = 500e-6 * LIGHT_M_S  # between two clocks

@@ -15,6 +15,7 @@ VOUCHERS: Final = 3
 """So many different aircraft must confirm a clock. Each is then judged on the word of two more."""
 
 MAX_NOISE_M: Final = 500.0
+USUAL_NOISE_M: Final = 70.0
 MIN_NOISE_M: Final = 15.0
 WANDER_M2_S3: Final = 0.05
 """The random walk of a rate. It gives 70 ns after 30 s, as a worse than average dongle shows."""
@@ -22,6 +23,7 @@ WANDER_M2_S3: Final = 0.05
 MOVING: Final = 1.5
 """The value of `moves` above which a site is taken to move."""
 
+_FRESH_S: Final = 10.0
 _LONGEST_WAIT_S: Final = 24.0
 
 TRACK = np.dtype(
@@ -29,6 +31,7 @@ TRACK = np.dtype(
         # The line, as in CLOCK, and its covariance at the Unix time `anchored`.
         *((name, "f8") for name in ("reading_s", "island_s", "rate", "anchored", "x", "y", "z")),
         ("alt_m", "f8"),
+        ("site_m2", "f8"),  # the variance of a site that was fitted
         ("offset_m2", "f8"),
         ("cross_m2_s", "f8"),
         ("rate_m2_s2", "f8"),
@@ -37,6 +40,8 @@ TRACK = np.dtype(
         ("since", "f8"),  # copies sent earlier belong to an older line
         ("island", "i8"),  # 0 without a line; larger islands have lower numbers
         ("link", "i8"),  # parent in a forest of the clocks that have lately agreed
+        ("beside", "i8"),  # a member of the tree that it last agreed with
+        ("seasoned", "?"),  # its line is older than the forest
         # Its health.
         ("vouched", "f8", VOUCHERS),  # when each of `vouchers` last agreed, latest first
         ("vouchers", "u4", VOUCHERS),
@@ -56,6 +61,8 @@ TRACK = np.dtype(
         ("failures", "i8"),  # fits refused in a row
         ("tries", "i8"),  # fits tried in this second
         ("due", "f8"),  # no new fit before this time
+        ("state", "u1"),  # as last published
+        ("borders", "?"),  # it shared a message with a larger island in this second
         ("queued", "?"),
         # Its samples.
         ("prompted", "i8"),  # prompt copies since the last publication
@@ -71,7 +78,7 @@ def new_tracks(places: Array, first: int) -> Array:
     tracks = np.zeros(len(places), TRACK)
     for name in ("x", "y", "z", "alt_m"):
         tracks[name] = places[name]
-    tracks["link"] = first + np.arange(len(places))
+    tracks["link"] = tracks["beside"] = first + np.arange(len(places))
     tracks["share"], tracks["wander_m2_s3"] = 1.0, WANDER_M2_S3
     tracks["since"] = tracks["heard"] = tracks["vouched"] = tracks["due"] = -np.inf
     return tracks
@@ -116,15 +123,23 @@ def begin(track: Record, island: int, time: float, reading_s: float) -> None:
     """Begin a line. It is not published until new messages vouch for it."""
     track.island, track.anchored, track.reading_s = island, time, reading_s
     track.early = track.late = track.wild = track.lag_m = track.last_m = track.scatter_m2 = 0.0
-    track.checks = 8.0
+    track.checks, track.seasoned = 8.0, False
     for place in range(VOUCHERS):
         track.vouchers[place], track.vouched[place] = 0, -math.inf
 
 
 @inner
-def note_move(track: Record) -> None:
+def is_fresh(track: Record, now: float) -> bool:
+    """Whether enough aircraft have vouched for the line lately."""
+    return bool(now - track.vouched[VOUCHERS - 1] < _FRESH_S)
+
+
+@inner
+def note_move(track: Record, shift_m: float, site_m2: float) -> None:
     """One change of site mends a wrong entry. Another soon after means that the site moves."""
-    track.moves = 2.0 * MOVING if track.moves > 0.4 else 1.0
+    if shift_m * shift_m > 16.0 * (site_m2 + track.site_m2):  # else it only sharpens the last
+        track.moves = 2.0 * MOVING if track.moves > 0.4 else 1.0
+    track.site_m2 = site_m2
 
 
 @inner

@@ -3,6 +3,7 @@
 import math
 from typing import Final
 
+from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.learning.clocks.adjust import add_terms
 from skywatch.learning.clocks.consensus import (
@@ -15,13 +16,13 @@ from skywatch.learning.clocks.consensus import (
 )
 from skywatch.learning.clocks.islands import link
 from skywatch.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose
-from skywatch.learning.clocks.window import Window, copy_at, is_kept, message_at
+from skywatch.learning.clocks.window import Window, copy_at, is_kept, message_at, point_of
 
 _STEP_M: Final = 300.0  # the smallest step looked for: a microsecond
 _ALARM_NATS: Final = 12.5
 _MOST_NATS: Final = 3.2  # from one copy, so that it takes four to raise the alarm
 _TELLING_M: Final = 250.0  # the others must fix the time this well for a copy to vouch
-_WARY_M: Final = 500.0
+_WARY_M: Final = 400.0  # the error allowed to every claim that corrects a clock
 _STALE_S: Final = 1.0
 _RESTART_S: Final = 10.0  # a counter this far from server time needs no peers to convict it
 
@@ -41,6 +42,8 @@ def watch(window: Window, tracks: Array, first: int, witnesses: Array, terms: Ar
                     wary = refit(present, fit, _WARY_M)
                     _judge(tracks, message, present, fit, wary)
                     count = add_terms(terms, count, present, wary, message.time)
+                else:
+                    _accuse_all(tracks, message, present)
             island = _next_island(window, tracks, message, island)
     return count
 
@@ -64,8 +67,7 @@ def _next_island(window: Window, tracks: Array, message: Record, after: int) -> 
     for serial in range(message.first, message.first + message.count):
         track = tracks[copy_at(window, serial).receiver]
         if track.island > after:
-            if after:  # it borders a larger island, so try soon to join that
-                track.due = min(track.due, message.time + 3.0)
+            track.borders |= after > 0
             found = min(found, track.island) if found else track.island
     return found
 
@@ -74,18 +76,18 @@ def _next_island(window: Window, tracks: Array, message: Record, after: int) -> 
 def _judge(
     tracks: Array, message: Record, witnesses: Array, fit: Consensus, wary: Consensus
 ) -> None:
-    partner = -1
     for witness in witnesses:
         track = tracks[witness.receiver]
         late_m, variance_m2 = against_others(fit, witness)
+        witness.confirms = witness.agrees and variance_m2 < _TELLING_M**2 + 3.0 * track.noise_m2
         if not witness.agrees:
             _accuse(track, message, late_m, variance_m2, fit)
-        elif variance_m2 < _TELLING_M**2 + 3.0 * track.noise_m2:
+        elif witness.confirms:
             _weigh_step(track, message, late_m, variance_m2)
             _learn_noise(track, *against_others(wary, witness))
             _vouch(track, message)
-            partner = link(tracks, witness.receiver, partner)
         _sound_alarm(track, message.time)
+    link(tracks, witnesses)
 
 
 @inner
@@ -95,15 +97,30 @@ def _accuse(
     """Count an outlier. A step shows as the same error from one aircraft after another."""
     if message.aircraft != track.accuser:
         same = (late_m - track.accused_m) ** 2 < 2.0 * OUTLIER_SIGMAS * variance_m2
-        track.wild += _MOST_NATS * (1.5 if same else 1.0 if fit.agreeing > 3 else 0.3)
+        same &= abs(late_m) > 3.0 * _STEP_M
+        track.wild += _MOST_NATS * (3.0 if same else 1.0) * (1.0 if fit.agreeing > 3 else 0.5)
         if abs(late_m) < 3.0 * _STEP_M:
             _weigh_step(track, message, late_m, variance_m2)
-            track.wild += _MOST_NATS / 2.0
     track.accuser, track.accused_m = message.aircraft, late_m
     if fit.agreeing > 2:
         track.outliers += (1.0 - track.outliers) / 128.0
         if late_m * late_m < 4.0 * OUTLIER_SIGMAS**2 * variance_m2:
             _learn_noise(track, late_m, variance_m2)
+
+
+@inner
+def _accuse_all(tracks: Array, message: Record, witnesses: Array) -> None:
+    """With no consensus the claim may be at fault, unless no place at all could explain it."""
+    impossible = 0
+    for index in range(len(witnesses)):
+        one, two = witnesses[index - 1], witnesses[index]
+        apart_m = distance_m(point_of(tracks[one.receiver]), point_of(tracks[two.receiver]))
+        impossible += abs(one.sent_m - two.sent_m) > 2.0 * apart_m + 10.0 * _STEP_M
+    for witness in witnesses[: len(witnesses) if impossible else 0]:
+        track = tracks[witness.receiver]
+        track.wild += _MOST_NATS / 2.0 * (message.aircraft != track.accuser)
+        track.accuser = message.aircraft
+        _sound_alarm(track, message.time)
 
 
 @inner
@@ -117,7 +134,8 @@ def _weigh_step(track: Record, message: Record, late_m: float, variance_m2: floa
     early = step_m * (-late_m - step_m / 2.0) / variance_m2
     track.late = max(track.late + min(max(late, -_MOST_NATS), _MOST_NATS), 0.0)
     track.early = max(track.early + min(max(early, -_MOST_NATS), _MOST_NATS), 0.0)
-    track.wild = max(track.wild - _MOST_NATS / 2.0, 0.0)
+    if late_m * late_m < OUTLIER_SIGMAS**2 * variance_m2:
+        track.wild = max(track.wild - _MOST_NATS / 2.0, 0.0)
 
 
 @inner

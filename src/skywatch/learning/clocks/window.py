@@ -82,17 +82,24 @@ def point_of(place: Record) -> Point:
 
 @kernel
 def store(window: Window, tracks: Array, samples: Array, copies: Array, prompt: bool) -> None:
-    """Keep the copies that have a timestamp, if their message has at least two."""
+    """Keep the copies that have a timestamp, if their message has at least two.
+
+    A settled message is kept only for a receiver that prompt ones leave short, as a slow feed is.
+    """
     for sample in samples:
         parts = (sample.count + MAX_COPIES - 1) // MAX_COPIES
         for part in range(parts):
             dealt = copies[sample.first + part : sample.first + sample.count : parts]
-            timed = 0
+            timed, wanted = 0, prompt
             for copy in dealt:
-                timed += _is_timed(copy, tracks)
-            if timed >= 2:
+                if copy.receiver < len(tracks):
+                    tracks[copy.receiver].prompted += prompt
+                if _is_timed(copy, tracks):
+                    timed += 1
+                    wanted |= tracks[copy.receiver].share >= 1.0
+            if wanted and timed >= 2:
                 _store_message(window, sample, timed)
-                _store_copies(window, tracks, dealt, sample.claim.time, prompt)
+                _store_copies(window, tracks, dealt, sample.claim.time)
 
 
 @inner
@@ -114,7 +121,7 @@ def _store_message(window: Window, sample: Record, count: int) -> None:
 
 
 @inner
-def _store_copies(window: Window, tracks: Array, copies: Array, time: float, prompt: bool) -> None:
+def _store_copies(window: Window, tracks: Array, copies: Array, time: float) -> None:
     cursor = window.written[0]
     for copy in copies:
         if _is_timed(copy, tracks):
@@ -123,5 +130,4 @@ def _store_copies(window: Window, tracks: Array, copies: Array, time: float, pro
             kept.message = (cursor.messages - 1) & (len(window.messages) - 1)
             kept.previous, track.latest = track.latest, cursor.copies
             track.heard = max(track.heard, time)
-            track.prompted += prompt
             cursor.copies += 1
