@@ -6,8 +6,7 @@ from typing import Final
 
 from skywatch.archive import retention
 from skywatch.archive.catalogue import Catalogue, Segment
-from skywatch.archive.parts import encode_manifest
-from skywatch.archive.shelf import MANIFEST, Shelf
+from skywatch.archive.shelf import Shelf
 from skywatch.archive.sources import Sources, Unavailable
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
@@ -42,7 +41,7 @@ class Mirror:
         """Copy a segment that is not yet listed. Raises Unavailable or OSError."""
         async with self._lock:
             if not await asyncio.to_thread(self._shelf.manifest, name, listed=False):
-                await self._copy(name)
+                await self._sources.stage(name, self._shelf)
 
     async def _follow(self) -> None:
         async for segment in self._catalogue.follow(1):
@@ -67,20 +66,12 @@ class Mirror:
             async with self._lock:
                 if damaged or not await asyncio.to_thread(shelf.manifest, name):
                     if damaged or not await asyncio.to_thread(shelf.manifest, name, listed=False):
-                        await self._copy(name)
+                        await self._sources.stage(name, self._shelf)
                     await asyncio.to_thread(shelf.promote, name)
         except (Unavailable, OSError) as error:
             self._trouble = str(error)
             return False
         return True
-
-    async def _copy(self, name: str) -> None:
-        """Each file comes from any shelf that has it sound, this one included."""
-        manifest = await self._sources.manifest(name)
-        for file in manifest.files:
-            data = await self._sources.file(name, file)
-            await asyncio.to_thread(self._shelf.stage, name, {file.name: data})
-        await asyncio.to_thread(self._shelf.stage, name, {MANIFEST: encode_manifest(manifest)})
 
     async def _scrub(self) -> None:
         """Read every file against its checksum, again and again."""

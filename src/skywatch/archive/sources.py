@@ -8,7 +8,15 @@ from typing import Final, TypeAlias
 
 import msgspec
 
-from skywatch.archive.parts import File, Manifest, Part, Tables, decode_manifest, decode_table
+from skywatch.archive.parts import (
+    File,
+    Manifest,
+    Part,
+    Tables,
+    decode_manifest,
+    decode_table,
+    encode_manifest,
+)
 from skywatch.archive.shelf import MANIFEST, Shelf
 from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.log import Bus
@@ -65,6 +73,13 @@ class Sources:
             table: await asyncio.to_thread(decode_table, await self.file(name, file))
             for table, file in part.files.items()
         }
+
+    async def stage(self, name: str, shelf: Shelf) -> None:
+        """Copy a segment, each file from any shelf that has it sound."""
+        manifest = await self.manifest(name)
+        for file in manifest.files:
+            await asyncio.to_thread(shelf.stage, name, {file.name: await self.file(name, file)})
+        await asyncio.to_thread(shelf.stage, name, {MANIFEST: encode_manifest(manifest)})
 
     def _readers(self, name: str) -> list[Read]:
         near: list[Read] = [partial(_read_shelf, each, name) for each in self._shelves]
