@@ -25,7 +25,10 @@ def print_status(status: ClusterStatus) -> None:
         print_table(("machine", "node", "pid", "state", ""), map(_node_row, status.nodes))
         _console.print()
         print_table(("", "free disk", "full in", "clock skew"), map(_machine_row, status.machines))
-        _console.print(f"\nfeed  {'  '.join(status.feed)}\napi   {'  '.join(status.api)}\n")
+        _console.print()
+        for kind in ("feed", "relay", "api"):
+            _console.print(f"{kind:6}", *getattr(status, kind))
+        _console.print()
     for alarm in status.alarms:
         _console.print(f"Alarm: {alarm}", style="yellow")
     if status.ready:

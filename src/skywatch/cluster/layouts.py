@@ -8,6 +8,7 @@ from typing import Final, NoReturn
 import structlog
 
 from skywatch.cluster.access import StoredRegistry, access_of
+from skywatch.cluster.config import Role
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.registry import Change, Proposal
 from skywatch.cluster.restore import load_if_waiting
@@ -40,6 +41,7 @@ async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
     supervisor, changed = survey.supervisor, asyncio.Event()
     if supervisor.adopt(registry.layout):
         return
+    await _redirect_storage(survey)
     registry.on_change(lambda _change: changed.set())
     async with asyncio.TaskGroup() as tasks:
         following = tasks.create_task(registry.follow())
@@ -55,6 +57,16 @@ async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
             await changed.wait()
             changed.clear()
         following.cancel()
+
+
+async def _redirect_storage(survey: Survey) -> None:
+    """A storage node that has not joined yet may be waiting for a peer at its former address."""
+    supervisor = survey.supervisor
+    if survey.store and supervisor.layout_version < supervisor.config.layout.version:
+        states = (await survey.store.health()).servers
+        for node in supervisor.config.local_nodes:
+            if node.role is Role.STORAGE and states[node.machine] == "unreachable":
+                await supervisor.start_afresh(node.name)
 
 
 async def _wait_for_turn(survey: Survey) -> None:

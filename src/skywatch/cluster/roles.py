@@ -1,7 +1,10 @@
 """Each role's module. Run as a program, this compiles the code that the named role needs."""
 
+import fcntl
 import importlib
+import inspect
 import sys
+from pathlib import Path
 from types import ModuleType
 from typing import Final
 
@@ -19,12 +22,20 @@ _MODULES: Final = {
     Role.ARCHIVER: "archive.node",
 }
 COMPILED: Final = (Role.SCORER, Role.CALIBRATOR, Role.LEARNER, Role.INGEST, Role.ARCHIVER)
-"""The roles whose modules may have a `warm`, the slowest to compile first."""
+"""The roles whose modules have a `warm`, the slowest to compile first."""
 
 
 def module_of(role: Role) -> ModuleType:
     return importlib.import_module(f"skywatch.{_MODULES[role]}")
 
 
+def compile_role(role: Role) -> None:
+    """Clusters that start together share the cache, so one compiles while the others wait."""
+    module = module_of(role)
+    with Path(inspect.getfile(module)).open() as source:
+        fcntl.flock(source, fcntl.LOCK_EX)
+        module.warm()
+
+
 if __name__ == "__main__":
-    getattr(module_of(Role(sys.argv[1])), "warm", lambda: None)()
+    compile_role(Role(sys.argv[1]))

@@ -70,10 +70,13 @@ class Supervisor:
         """Restart the outdated nodes one at a time, awaiting `settle` after each."""
         for node in self.config.local_nodes:
             if _outdated(node.role, self._started_on[node.name], self.config.layout):
-                await self._remove(node.name)
-                self._start(node.name)
+                await self.start_afresh(node.name)
                 await settle(node.name)
         self.layout_version = self.config.layout.version
+
+    async def start_afresh(self, name: str) -> None:
+        await self._remove(name)
+        self._start(name)
 
     async def stop(self) -> None:
         """Storage goes last, so that the others can save what they hold."""
