@@ -51,8 +51,8 @@ _STATUSES = pa.schema({"arrived": pa.float64(), "delayed": pa.bool_()})
 
 
 class _Notes:
-    def __init__(self, one_in: int) -> None:
-        self._one_in = one_in
+    def __init__(self, plan: Plan) -> None:
+        self._one_in, self._start = plan.one_in, plan.start
         self._verdicts: list[tuple[int, float, _Verdict]] = []
         self.alerts: list[dict[str, object]] = []
         self.statuses: list[dict[str, object]] = []
@@ -71,7 +71,8 @@ class _Notes:
 
     async def hear_alerts(self, client: Client, operator: int) -> None:
         async for alert in client.alerts():
-            self.alerts.append(alert | {"operator": operator, "arrived": time.time()})
+            if alert["issued"] >= self._start:  # the cluster may hold an earlier run's
+                self.alerts.append(alert | {"operator": operator, "arrived": time.time()})
 
     def flush(self, write: Callable[[pa.Table], None]) -> None:
         held, self._verdicts = self._verdicts, []
@@ -86,7 +87,7 @@ class _Notes:
 
 
 async def run_clients(plan: Plan, config: Config, part: Part) -> None:
-    notes = _Notes(plan.one_in)
+    notes = _Notes(plan)
     urls, ca = config.api_urls, config.tls.ca if config.tls else None
     tokens = await _tokens(config, part)
     with table_writer(plan.path("verdicts", part[0]), _VERDICTS) as write:

@@ -92,7 +92,7 @@ def _load(plan: Plan) -> Figures:
 
 def _detection(sent: Columns, waits: Waits, measured: Array, alerts: Columns) -> Figures:
     honest = measured & (waits.sent["episode"] < 0) & (waits.verdict != "")
-    alerted = {int(aircraft, 16) for aircraft in alerts["aircraft"]}
+    alerted = {int(aircraft, 16) for aircraft in alerts["aircraft"][alerts["state"] == "opened"]}
     spoofed = set(sent["aircraft"][sent["episode"] >= 0].tolist())
     return {
         "honest_clean_share": _mean(waits.verdict[honest] == "clean"),
