@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import structlog
@@ -27,7 +28,7 @@ async def until(condition, timeout_s=60):
 
 
 class Rig:
-    def __init__(self, nodes=1, shards=2, **options):
+    def __init__(self, nodes=1, folder=Path(), **options):
         self.world, self.registry = World(0), Registry()
         rows = {i: Receiver(f"r{i}", 60, 25, 0, uuid_digest(uuid_of(f"r{i}"))) for i in range(8)}
         self.registry.apply(Change(receivers=rows))
@@ -38,8 +39,8 @@ class Rig:
             )
             for i in range(nodes)
         ]
-        layout = Layout("test", 1, [shards], [Machine("a", "127.0.0.1", 0)], self.specs)
-        self.config = Config(folder=Path(), layout=layout, password="", **options)
+        layout = Layout("test", 1, [2], [Machine("a", "127.0.0.1", 0)], self.specs)
+        self.config = Config(folder=folder, layout=layout, password="", **options)
         self.clock_error_s = 0.0
         self.nodes, self._tasks = {}, {}
 
@@ -63,6 +64,12 @@ class Rig:
         task.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await task
+
+    async def crash(self, index):
+        """Whatever the node has not committed is gone."""
+        self.nodes[index].store.dead = True
+        with mock.patch.object(ingest, "LAST_COMMIT_S", 0.0):
+            await self.stop(index)
 
     async def connect(self, receiver=None, index=0):
         port = self.specs[index].ports["feed"]

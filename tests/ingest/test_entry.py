@@ -70,6 +70,6 @@ def test_a_scorer_gets_every_slice_once_though_the_bus_loses_and_reorders_them(s
 def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():
     cutter, flags = Cutter(START), []
     for now, behind in [(0, False), (15, True), (15.15, True), (15.3, False), (16, False)]:
-        cutter.add([(Stream(0), beast(POSITION))], START + now + 0.01, behind)
-        flags += cutter.cut(START + now + 0.11).receptions["flags"].tolist()
+        cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind)
+        flags += cutter.cut(START + now + 0.11).batch.receptions["flags"].tolist()
     assert flags == [0, BACKLOG, BACKLOG, BACKLOG, 0]

@@ -1,21 +1,39 @@
 """Turns sweeps of bytes into one batch a tick. It has no sockets and no clock."""
 
 import math
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from prometheus_client import Counter
 
 from skywatch.base.jit import Array
 from skywatch.ingest.entry import join
-from skywatch.ingest.sweep import Chunk, parse_chunks
+from skywatch.ingest.sweep import Chunk, Stream, parse_chunks
 from skywatch.intake.intake import Intake
 from skywatch.intake.lag import LIVE_S
 from skywatch.intake.records import BACKLOG, FRAME, HEARSAY, TICK_S, Batch
+from skywatch.relay.wire import Piece
 
 _STAMPS_PER_S = 1024.0  # server times are whole steps of this size, which store well
 _SHORTEST_THAW_S, _LONGEST_THAW_S = 0.2, 5.0
+_OLDEST_S = 1e7
+_NO_FRAMES = np.zeros(0, FRAME)
 
 FRAMES = Counter("skywatch_frames", "Frames of every kind read from feeders")
+
+
+class Cut(NamedTuple):
+    through: float
+    batch: Batch
+    relayed: bytes
+
+
+class _Sweep(NamedTuple):
+    time: float
+    frames: Array
+    spooled: list[Array]  # frames that waited in a feeder's spool; `id` is for how many ms
+    relayed: bytes
 
 
 def tick_before(time: float) -> float:
@@ -24,42 +42,61 @@ def tick_before(time: float) -> float:
 
 
 class Cutter:
-    def __init__(self, through: float) -> None:
-        """Carry on from a log that is complete up to `through`."""
+    def __init__(self, through: float, relayed: bytes = b"") -> None:
+        """Carry on from a log's last entry."""
         self.intake = Intake()
         self.through = through
-        self._sweeps: list[tuple[float, Array]] = []
+        self._relayed = relayed
+        self._spool_intake = Intake()  # so that old frames do not disturb a live stream's clock
+        self._sweeps: list[_Sweep] = []
         self._swept = math.inf
         self._thawed = self._thawing_until = -math.inf
 
-    def add(self, chunks: list[Chunk], now: float, behind: bool) -> None:
+    def add(
+        self,
+        now: float,
+        chunks: list[Chunk],
+        behind: bool,
+        pieces: Sequence[tuple[int, Piece]] = (),
+        relayed: bytes = b"",
+    ) -> None:
         """Take a sweep that ended at `now`. `behind` says that it left bytes unread."""
+        self._watch_for_thaw(now, behind)
+        # A clock that went back must not put receptions behind the watermark, or out of order.
+        time = (math.floor(max(now, self.through) * _STAMPS_PER_S) + 1) / _STAMPS_PER_S
+        time = max(time, self._sweeps[-1].time) if self._sweeps else time
+        live = [(Stream(row), piece.data) for row, piece in pieces if piece.age_s <= LIVE_S]
+        frames = parse_chunks(chunks + live, time)
+        spooled = [_spooled(row, piece, time) for row, piece in pieces if piece.age_s > LIVE_S]
+        self._sweeps.append(_Sweep(time, frames, spooled, relayed))
+        FRAMES.inc(len(frames) + sum(map(len, spooled)))
+
+    def cut(self, now: float) -> Cut | None:
+        """All up to the last tick. None if no tick has passed."""
+        if (through := tick_before(now)) <= self.through:
+            return None
+        due = [sweep for sweep in self._sweeps if sweep.time <= through]
+        del self._sweeps[: len(due)]
+        self.through, self._relayed = through, due[-1].relayed if due else self._relayed
+        batch = self.intake.take(join([_NO_FRAMES, *(sweep.frames for sweep in due)]), through)
+        if due and due[0].time <= self._thawing_until:
+            batch = self._after_thaw(batch)
+        if spooled := [frames for sweep in due for frames in sweep.spooled]:
+            old = self._spool_intake.take(join(spooled), through).receptions
+            old["lag_s"], old["flags"] = old["id"] / 1000, old["flags"] & HEARSAY | BACKLOG
+            receptions = join([old, batch.receptions])
+            order = np.argsort(receptions["server_time"], kind="stable")
+            batch = Batch(receptions.take(order), batch.beats)
+        return Cut(through, batch, self._relayed)
+
+    def _watch_for_thaw(self, now: float, behind: bool) -> None:
         if now - self._swept > LIVE_S:
             self._thawed = now
         if now == self._thawed or (behind and self._swept <= self._thawing_until):
             self._thawing_until = min(now + _SHORTEST_THAW_S, self._thawed + _LONGEST_THAW_S)
         self._swept = now
-        # A clock that went back must not put receptions behind the watermark, or out of order.
-        latest = self._sweeps[-1][0] if self._sweeps else 0.0
-        stamp = max(_stamp_after(max(now, self.through)), latest)
-        frames = parse_chunks(chunks, stamp)
-        self._sweeps.append((stamp, frames))
-        FRAMES.inc(len(frames))
 
-    def cut(self, now: float) -> Batch | None:
-        """The batch up to the last tick, which `through` then names. None if no tick has passed."""
-        if (through := tick_before(now)) <= self.through:
-            return None
-        due = [frames for stamp, frames in self._sweeps if stamp <= through]
-        del self._sweeps[: len(due)]
-        self.through = through
-        frames = join(due) if due else np.zeros(0, FRAME)
-        batch = self.intake.take(frames, through)
-        if len(frames) and frames["server_time"][0] <= self._thawing_until:
-            return self._as_backlog(batch)
-        return batch
-
-    def _as_backlog(self, batch: Batch) -> Batch:
+    def _after_thaw(self, batch: Batch) -> Batch:
         """After this node was frozen, what it reads may be old even if no clock shows that."""
         flags, lag_s = batch.receptions["flags"], batch.receptions["lag_s"]
         unsure = (flags & BACKLOG == 0) & (batch.receptions["server_time"] >= self._thawed)
@@ -68,5 +105,7 @@ class Cutter:
         return Batch(batch.receptions, batch.beats[:0])
 
 
-def _stamp_after(time: float) -> float:
-    return (math.floor(time * _STAMPS_PER_S) + 1) / _STAMPS_PER_S
+def _spooled(receiver: int, piece: Piece, time: float) -> Array:
+    frames = parse_chunks([(Stream(receiver), piece.data)], time)
+    frames["id"] = round(min(piece.age_s, _OLDEST_S) * 1000)
+    return frames

@@ -16,6 +16,8 @@ HANDSHAKE_BYTES: Final = 4096
 MOST_HANDSHAKES: Final = 4096
 """A further one closes the oldest, so idle connections cannot keep feeders out."""
 
+UNKNOWN_UUID: Final = "unknown or revoked UUID"
+
 _PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
 _LOG_EVERY_S = 10.0
 
@@ -88,7 +90,7 @@ class Door:
                 while not (named := find_uuid(data)):
                     data += await _more(connection, data)
             if (receiver := self._row_of(named[0])) is None:
-                raise _RefusedError("unknown or revoked UUID")
+                raise _RefusedError(UNKNOWN_UUID)
         except (_RefusedError, OSError) as error:
             connection.close()
             if data:  # else it was a load balancer's health check

@@ -26,7 +26,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     through: float  # a multiple of TICK_S
     first_id: int  # ids count up from this, by receiver and then in the order sent
     count: int
-    relayed: bytes = b""  # how much of each `skywatch feed` stream the log holds; see relay.py
+    relayed: bytes = b""  # how much of each `skywatch feed` spool the log holds; see relays.py
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):

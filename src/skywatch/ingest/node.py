@@ -13,16 +13,17 @@ from typing import Final
 import msgspec
 from prometheus_client import Gauge
 
+from skywatch.cluster.config import Port
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.ingest.cutter import Cutter, tick_before
-from skywatch.ingest.door import MOST_HANDSHAKES, Door
+from skywatch.ingest.door import HANDSHAKE_S, MOST_HANDSHAKES, Door
 from skywatch.ingest.enquiry import SUBJECT, ReceiverState
 from skywatch.ingest.entry import Header, decode_header, encode_entry, first_id_of
-from skywatch.ingest.recorder import Cut, Recorder
+from skywatch.ingest.recorder import Recorder
+from skywatch.ingest.relays import Relays
 from skywatch.ingest.slices import publish_slices
 from skywatch.ingest.sweep import SWEEP_S, Feeders
-from skywatch.intake.frames import frame_bytes
 from skywatch.intake.records import TICK_S, Batch
 from skywatch.log import Writer
 
@@ -37,9 +38,8 @@ FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 
 def warm() -> None:
     cutter = Cutter(0.0)
-    cutter.add([], 1.0, behind=False)
-    if batch := cutter.cut(2.0):
-        frame_bytes(batch.receptions["head"], batch.receptions["body"])
+    cutter.add(1.0, [], behind=False)
+    cutter.cut(2.0)
 
 
 async def run(node: Node) -> None:
@@ -58,13 +58,15 @@ class _Ingest:
         self._node = node
         self._writer = writer
         self._feeders = Feeders()
-        self._cutter = Cutter(last.through)
+        self._cutter = Cutter(last.through, last.relayed)
+        name = f"{node.layout.cluster_id}/{node.name}"
+        self._relays = Relays(name, node.registry.row_of, last.relayed)
         self._recorder = Recorder(self._commit, last)
         self._door = Door(
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
         self._open = False
-        node.registry.on_change(lambda _change: self._feeders.close(self._is_revoked))
+        node.registry.on_change(lambda _change: self._close_revoked())
         FEEDERS.set_function(lambda: len(self._feeders))
 
     async def run(self) -> None:
@@ -88,10 +90,14 @@ class _Ingest:
     async def _take_feeders(self) -> None:
         """From when the node can record until it cannot."""
         await _until(lambda: not self._problem() and self._recorded_within(1.0))
-        address = self._node.config.listen, self._node.spec.ports["feed"]
-        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        listener = socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
-        serving = asyncio.create_task(self._door.serve(listener))
+        tls = self._node.config.public_tls
+        relaying = await asyncio.start_server(
+            self._relays.serve,
+            sock=self._listen("relay"),
+            ssl=tls.server_context() if tls else None,
+            ssl_handshake_timeout=HANDSHAKE_S if tls else None,
+        )
+        serving = asyncio.create_task(self._door.serve(self._listen("feed")))
         self._open = True
         self._node.log.info("taking feeders")
         try:
@@ -99,6 +105,8 @@ class _Ingest:
         finally:
             self._open = False
             serving.cancel()
+            relaying.close()
+            self._relays.close()
         self._node.log.error("refusing feeders", reason=self._problem())
         await self._send_feeders_away()
 
@@ -130,8 +138,15 @@ class _Ingest:
             self._sweep()
             self._feeders.close(lambda each: each == receiver)
 
-    def _is_revoked(self, receiver: int) -> bool:
-        return self._node.registry.receivers[receiver].uuid_digest is None
+    def _close_revoked(self) -> None:
+        receivers = self._node.registry.receivers
+        for connections in (self._feeders, self._relays):
+            connections.close(lambda row: receivers[row].uuid_digest is None)
+
+    def _listen(self, port: Port) -> socket.socket:
+        address = self._node.config.listen, self._node.spec.ports[port]
+        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+        return socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
 
     async def _read(self) -> None:
         now = self._node.now
@@ -142,19 +157,20 @@ class _Ingest:
                 await asyncio.sleep(wait_s + 0.001)
             else:
                 await asyncio.sleep(0.002)  # timers fire up to 1 ms early
-            if (batch := self._cutter.cut(now())) is not None:
-                self._recorder.add(Cut(self._cutter.through, batch))
+            if cut := self._cutter.cut(now()):
+                self._recorder.add(cut)
                 self._node.facts["feeders"] = len(self._feeders)
 
     def _sweep(self) -> None:
         chunks = self._feeders.sweep()
-        self._cutter.add(chunks, self._node.now(), self._feeders.behind)
+        self._cutter.add(self._node.now(), chunks, self._feeders.behind, *self._relays.sweep())
 
     async def _commit(self, header: Header, batch: Batch) -> None:
         node = self._node
         shards = (node.registry.layout or node.layout).shards
         payload = encode_entry(header, batch, shards)
         number = await self._writer.append(payload)
+        self._relays.acknowledge(header.relayed)
         await publish_slices(node.store.bus, node.spec.index, shards, number, payload)
 
     async def _answer_enquiries(self) -> None:
@@ -162,7 +178,7 @@ class _Ingest:
         async with bus.subscribe(f"{SUBJECT}.*") as inbox:
             async for message in inbox:
                 receiver = int(message.subject.rpartition(".")[2])
-                if self._feeders.has(receiver):
+                if self._feeders.has(receiver) or self._relays.has(receiver):
                     merged = self._cutter.intake.is_merged(receiver, self._node.now())
                     state = ReceiverState(self._node.name, merged)
                     await bus.publish(message.reply, msgspec.json.encode(state))

@@ -3,10 +3,11 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import Final, NamedTuple
+from typing import Final
 
 from prometheus_client import Counter
 
+from skywatch.ingest.cutter import Cut
 from skywatch.ingest.entry import Header, join, numbered
 from skywatch.intake.records import Batch
 
@@ -18,12 +19,6 @@ MOST_WAITING: Final = 2_000_000
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
-
-
-class Cut(NamedTuple):
-    through: float
-    batch: Batch
-    relayed: bytes = b""
 
 
 class Recorder:

@@ -21,11 +21,12 @@ from skywatch.intake.records import FRAME
 SWEEP_S: Final = 0.05
 MOST_READ_BYTES: Final = 16 * 1024
 """From one connection in one sweep: 320 KiB a second, five times what a radio can decode."""
+SWEEP_BYTES: Final = 4 * 1024 * 1024
+"""Shared out when many connections have data."""
 CONNECTIONS_PER_RECEIVER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
 _LEAST_READ_BYTES = 4 * 1024
-_SWEEP_BYTES = 4 * 1024 * 1024  # shared out when many connections have data
 
 
 @dataclass(slots=True)
@@ -73,7 +74,7 @@ class Feeders:
         if chunks:
             fresh = {id(stream) for stream, _ in chunks}
             ready = [event for event in ready if id(self._open[event[0]][1]) not in fresh]
-        size = min(max(_SWEEP_BYTES // (len(ready) + 1), _LEAST_READ_BYTES), MOST_READ_BYTES)
+        size = min(max(SWEEP_BYTES // (len(ready) + 1), _LEAST_READ_BYTES), MOST_READ_BYTES)
         self.behind = bool(chunks)
         for file, _ in ready:
             connection, stream = self._open[file]

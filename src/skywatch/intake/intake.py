@@ -51,7 +51,8 @@ class Intake:
         self._paces["since"] = 0.0
 
     def is_merged(self, receiver: int, now: float) -> bool:
-        """Whether a receiver that has been heard from or has connected sends several radios."""
+        """Whether the receiver's stream holds several radios."""
+        self._make_room(receiver + 1)
         return bool(self._tracks["merged_until"][receiver] > now)
 
     def _make_room(self, receivers: int) -> None:

@@ -1,0 +1,1 @@
+"""`skywatch feed`: forwards a decoder's frames, and keeps them until they are recorded."""
