@@ -24,7 +24,8 @@ UNKNOWN_AGE_S = 5.0
 _SAME_S = 0.2  # half the least interval between two messages
 _ECHO_S = 0.1  # some decoders report one reception two or three times
 _LONGEST_BATCH_S = 0.6
-_SURE_S = 0.1
+_SURE_S = 0.2
+_HABIT_S = 60.0
 
 
 @kernel
@@ -113,15 +114,16 @@ def _match(
                 return int(index)
             if earlier_s < math.inf:
                 aircraft.repeated[cpr.is_odd(body)] = cpr.position_bits(body)
+                aircraft.repeated_at = sent
             elif apart_s < best_apart_s:
                 best, best_apart_s = index, apart_s
         index = message.older
     if best == NONE or reception.flags & HEARSAY:
         return best
     spread_s += messages[best].spread_s
-    # A position can be stale for a message or two, if the navigation system updates once a second.
-    stale = best == aircraft.newest and best_apart_s < 1.3 and spread_s < _SURE_S
-    stale = stale and reception.flags & CLOCKED and reception.lag_s < _LONGEST_BATCH_S
+    # Some navigation systems update once a second, so that any position may be sent twice.
+    stale = sent - aircraft.repeated_at < _HABIT_S and best == aircraft.newest
+    stale = stale and best_apart_s < 1.3 and spread_s < _SURE_S
     if (stale or _is_repeating(aircraft, body)) and best_apart_s > _SAME_S + 1.5 * spread_s:
         return NONE
     return best

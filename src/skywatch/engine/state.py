@@ -100,6 +100,7 @@ AIRCRAFT = np.dtype(
         ("newest", "i8"),  # open message
         ("open", "i8"),
         ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
+        ("repeated_at", "f8"),
         ("last_time", "f8"),  # of the last verdict's message
         ("last_spread_s", "f8"),
         ("last_issued", "f8"),
