@@ -4,7 +4,7 @@
     python benchmarks/detection.py mixed no-clocks --seeds 0 3 --set duration_s=300
 
 Each seed is a new world. Tune on seeds below 1000, and report on the default ones. No recording is
-written, and a run needs about 1.5 GB of memory.
+written, and a run needs about 2 GB of memory.
 """
 
 import json

@@ -47,6 +47,9 @@ The hub is odder. 300 receivers and 900 aircraft making only a tenth of 200,000 
 message, so each hub receiver can decode about 6% of what is in range. We model that as garbling. The `hub` scenario
 raises it to a third of the traffic.
 
+The number aloft is constant, but long flights outlast short ones, so the mean height creeps up. Over an hour, copies a
+message rose from 6.3 to 6.7, while memory stayed at 200 MB.
+
 ## Speed
 
 Times are per reception on one core of a shared 32-core machine, at a load of 35 to 50, so they vary by half.
