@@ -16,7 +16,7 @@ from skywatch.intake.records import BACKLOG, FRAME, HEARSAY, TICK_S, Batch
 from skywatch.relay.wire import Piece
 
 _STAMPS_PER_S = 1024.0  # server times are whole steps of this size, which store well
-_SHORTEST_THAW_S, _LONGEST_THAW_S = 0.2, 5.0
+_SHORTEST_THAW_S, _LONGEST_THAW_S = 0.25, 5.0
 _OLDEST_S = 1e7
 _NO_FRAMES = np.zeros(0, FRAME)
 

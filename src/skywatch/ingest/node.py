@@ -23,7 +23,7 @@ from skywatch.ingest.entry import Header, decode_header, encode_entry, first_id_
 from skywatch.ingest.recorder import Recorder
 from skywatch.ingest.relays import Relays
 from skywatch.ingest.slices import publish_slices
-from skywatch.ingest.sweep import SWEEP_S, Feeders
+from skywatch.ingest.sweep import Feeders
 from skywatch.intake.records import TICK_S, Batch
 from skywatch.log import Writer
 
@@ -31,7 +31,8 @@ FAREWELL_S: Final = 1.0
 """How long feeders that were sent away have to finish sending and hang up."""
 LAST_COMMIT_S: Final = 5.0
 
-_SWEEP_LEAD_S = 0.015  # a sweep starts this long before a tick, so that it ends within it
+_TIMER_S = 0.004  # more than a timer is usually off by
+_POLL_S = 0.05
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 
@@ -113,7 +114,7 @@ class _Ingest:
     async def _send_feeders_away(self) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FAREWELL_S):
-                await asyncio.sleep(SWEEP_S)  # for handshakes under way
+                await asyncio.sleep(_POLL_S)  # for handshakes under way
                 self._feeders.send_away()
                 await _until(lambda: not self._feeders)
         self._sweep()
@@ -149,14 +150,15 @@ class _Ingest:
         return socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
 
     async def _read(self) -> None:
-        now = self._node.now
+        """Sweep just early enough to end before the tick, since what comes after it must wait."""
+        now, sweep_s = self._node.now, 0.0
         while True:
-            await asyncio.sleep(SWEEP_S - (now() + _SWEEP_LEAD_S) % SWEEP_S)
+            due = tick_before(now()) + TICK_S
+            await asyncio.sleep(max(due - now() - min(1.5 * sweep_s, TICK_S / 2) - _TIMER_S, 0))
+            began = now()
             self._sweep()
-            if (wait_s := TICK_S - now() % TICK_S) < SWEEP_S / 2:
-                await asyncio.sleep(wait_s + 0.001)
-            else:
-                await asyncio.sleep(0.002)  # timers fire up to 1 ms early
+            sweep_s += 0.2 * (min(now() - began, TICK_S) - sweep_s)
+            await asyncio.sleep(min(max(due - now() + _TIMER_S / 2, 0), TICK_S))
             if cut := self._cutter.cut(now()):
                 self._recorder.add(cut)
                 self._node.facts["feeders"] = len(self._feeders)
@@ -186,4 +188,4 @@ class _Ingest:
 
 async def _until(condition: Callable[[], object]) -> None:
     while not condition():
-        await asyncio.sleep(SWEEP_S)
+        await asyncio.sleep(_POLL_S)

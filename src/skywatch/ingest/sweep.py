@@ -1,4 +1,4 @@
-"""Reads all feeders' sockets in one sweep, and parses what they sent in one call.
+"""Reads all feeders' sockets in one sweep a tick, and parses what they sent in one call.
 
 An event loop would wake for every flush of every feeder. Between sweeps, the kernel's socket
 buffers hold the bytes instead, and TCP slows any feeder that sends more than a sweep takes.
@@ -18,15 +18,14 @@ from skywatch.base.jit import Array, kernel
 from skywatch.intake.beast import SHORTEST_FRAME_BYTES, parse_into
 from skywatch.intake.records import FRAME
 
-SWEEP_S: Final = 0.05
-MOST_READ_BYTES: Final = 16 * 1024
+MOST_READ_BYTES: Final = 32 * 1024
 """From one connection in one sweep: 320 KiB a second, five times what a radio can decode."""
-SWEEP_BYTES: Final = 4 * 1024 * 1024
+SWEEP_BYTES: Final = 8 * 1024 * 1024
 """Shared out when many connections have data."""
 CONNECTIONS_PER_RECEIVER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
-_LEAST_READ_BYTES = 4 * 1024
+_LEAST_READ_BYTES = 8 * 1024
 
 
 @dataclass(slots=True)
