@@ -11,6 +11,7 @@ from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.engine.outcome import LOST, VERDICT
 from skywatch.engine.state import MAX_COPIES, MAX_OPEN, TRACK
 from skywatch.engine.timing.ranges import MAX_RANGES, RANGE
+from skywatch.engine.warming import BLOCK
 from skywatch.learning.samples import SAMPLE
 from skywatch.model.model import Model
 
@@ -30,6 +31,7 @@ def feeds_of(model: Model) -> Array:
 
 class Work(NamedTuple):
     open: Array  # the visited aircraft's open messages, oldest first
+    cursors: Array
     heard: Array  # COPY: one message's witnesses
     seen: Array  # by receiver: the `gatherings` count at which it was last put in `heard`
     gatherings: Array
@@ -41,6 +43,7 @@ class Work(NamedTuple):
 def new_work(receivers: int) -> Work:
     return Work(
         np.zeros(MAX_OPEN, np.int32),
+        np.zeros(4 * BLOCK, np.int32),
         np.zeros(MAX_COPIES, COPY),
         np.zeros(receivers, np.int64),
         np.zeros(1, np.int64),

@@ -16,7 +16,7 @@ from skywatch.engine.listening import Listening
 from skywatch.engine.outcome import Outcome
 from skywatch.engine.roster import Roster
 from skywatch.engine.snapshot import Keep, Snapshot
-from skywatch.engine.visit import Tick, visit_due
+from skywatch.engine.visit import Tick, visit
 from skywatch.engine.wording import describe
 from skywatch.intake.records import Batch
 from skywatch.learning.samples import Lessons, Samples
@@ -55,7 +55,7 @@ class Engine:
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
             self.listening.spans, self._crowd, self._scratch,
         )  # fmt: skip
-        visit_due(roster.sky, tick, self._work, self._out)
+        visit(roster.sky, np.flatnonzero(roster.sky.due <= now), tick, self._work, self._out)
         roster.release_gone()
         return self._collect(model, issued)
 

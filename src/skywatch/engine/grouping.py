@@ -15,12 +15,14 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.engine.context import UNKNOWN_SPREAD_S
 from skywatch.engine.position import cpr
 from skywatch.engine.state import BLANK_MESSAGE, MAX_COPIES, MAX_OPEN, NONE, REMEMBERED, Sky
+from skywatch.engine.warming import warm_receptions
 from skywatch.intake.clock import clock_seconds, is_marker
 from skywatch.intake.records import BACKLOG, CLOCKED, HEARSAY
 
 UNKNOWN_AGE_S = 5.0
 """The spread of a copy from a clockless backlog."""
 
+_SETTLED = -2
 _SAME_S = 0.2  # half the least interval between two messages
 _ECHO_S = 0.1  # some decoders report one reception two or three times
 _LONGEST_BATCH_S = 0.6
@@ -31,6 +33,7 @@ _HABIT_S = 60.0
 @kernel
 def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -> None:
     for row in range(len(receptions)):
+        warm_receptions(sky, receptions, slots, row)
         reception = receptions[row]
         if is_marker(reception.clock):
             continue  # a relayed result, not a transmission
@@ -43,10 +46,12 @@ def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -
             spread_s = UNKNOWN_AGE_S
         sent = reception.server_time - reception.lag_s - delay_s
         aircraft = sky.aircraft[slots[row]]
-        index = _match(aircraft, sky.messages, sky.copies, reception, sent, spread_s)
+        index = NONE
+        if _is_familiar(aircraft, sky.messages, np.int64(reception.body)):
+            index = _match(aircraft, sky.messages, sky.copies, reception, sent, spread_s)
+        if index == _SETTLED or (index == NONE and aircraft.open == MAX_OPEN):
+            continue
         if index == NONE:
-            if aircraft.open == MAX_OPEN or _is_late_copy(aircraft, reception):
-                continue
             index = _open(aircraft, sky.messages, sky.free[0], reception, now)
         message = sky.messages[index]
         _join(message, sky.copies, sky.free[0], reception, known)
@@ -77,10 +82,8 @@ def gather(message: Record, copies: Array, heard: Array, seen: Array, gatherings
 
 @inner
 def close(aircraft: Record, messages: Array, copies: Array, free: Record, index: int) -> None:
-    """Give back a message that is already out of its aircraft's list, but remember its bytes."""
+    """Give back a message that is already out of its aircraft's list."""
     message = messages[index]
-    aircraft.remembered[aircraft.settled % REMEMBERED] = _digest(message.body)
-    aircraft.settled += 1
     aircraft.open -= 1
     last = message.copies
     while copies[last].next != NONE:
@@ -100,13 +103,14 @@ def _match(
     sent: float,
     spread_s: float,
 ) -> int:
+    """The open message that this is a copy of. Else NONE if it is a new one, or `_SETTLED`."""
     body: Any = np.int64(reception.body)
-    best, best_apart_s = NONE, math.inf
+    best, best_apart_s, any_open = NONE, math.inf, False
     index = aircraft.newest
     while index != NONE:
         message = messages[index]
         if message.body == body and message.head == reception.head:
-            apart_s = abs(sent - message.claim.time)
+            apart_s, any_open = abs(sent - message.claim.time), True
             if apart_s < _SAME_S and not _is_repeating(aircraft, body):
                 return int(index)
             earlier_s = _since_own_copy_s(message, copies, reception)
@@ -118,6 +122,8 @@ def _match(
             elif apart_s < best_apart_s:
                 best, best_apart_s = index, apart_s
         index = message.older
+    if not any_open and _has_moved_on(aircraft, reception):
+        return _SETTLED
     if best == NONE or reception.flags & HEARSAY:
         return best
     spread_s += messages[best].spread_s
@@ -149,13 +155,25 @@ def _since_own_copy_s(message: Record, copies: Array, reception: Record) -> floa
 
 
 @inner
-def _is_late_copy(aircraft: Record, reception: Record) -> bool:
-    """Whether these bytes were settled already, and the aircraft has moved on since."""
-    body: Any = np.int64(reception.body)
-    digest, matches = _digest(body), 0
+def _is_familiar(aircraft: Record, messages: Array, body: Any) -> bool:
+    if aircraft.open and (messages[aircraft.newest].body == body or aircraft.open > REMEMBERED):
+        return True
+    return _is_remembered(aircraft, body)
+
+
+@inner
+def _is_remembered(aircraft: Record, body: int) -> bool:
+    digest, found = _digest(body), False
     for place in range(REMEMBERED):
-        matches += aircraft.remembered[place] == digest
-    if not matches or _is_repeating(aircraft, body):
+        found |= aircraft.remembered[place] == digest
+    return found
+
+
+@inner
+def _has_moved_on(aircraft: Record, reception: Record) -> bool:
+    """Whether these bytes were sent before, from a place that the aircraft has since left."""
+    body: Any = np.int64(reception.body)
+    if _is_repeating(aircraft, body) or not _is_remembered(aircraft, body):
         return False
     standing_still = cpr.position_bits(aircraft.last_body[cpr.is_odd(body)] ^ body) == 0
     return bool(reception.flags & BACKLOG or not standing_still)
@@ -170,6 +188,8 @@ def _open(aircraft: Record, messages: Array, free: Record, reception: Record, no
     message = messages[index]
     message.body, message.head, message.arrived = reception.body, reception.head, now
     message.older, aircraft.newest = aircraft.newest, index
+    aircraft.remembered[aircraft.opened % REMEMBERED] = _digest(message.body)
+    aircraft.opened += 1
     aircraft.open += 1
     return index
 

@@ -33,7 +33,9 @@ def follow(
     if verdict.verdict == Verdict.SUSPECT.value:
         radius_km = math.inf if math.isnan(verdict.true_radius_km) else verdict.true_radius_km
         if not incident.began:
-            incident.began, change = int(issued), Change.OPENED.value
+            # In a fast catch-up two incidents may open within a second, and need different ids.
+            incident.began = incident.last_began = max(int(issued), incident.last_began + 1)
+            change = Change.OPENED.value
         elif 3.0 * radius_km < incident.told_radius_km or verdict.time > incident.told + _RETELL_S:
             change = Change.UPDATED.value
         if change >= 0:

@@ -13,7 +13,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.position.tracks import lead_s
 from skywatch.engine.state import NONE
 
-SETTLE_S = 2.5
+SETTLE_S = 2.3
 """By this long after it was sent, a message has all the copies that count as evidence."""
 
 _NO_ROOM_S = 0.78

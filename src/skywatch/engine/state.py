@@ -24,7 +24,7 @@ MAX_OPEN: Final = 1024
 MAX_COPIES: Final = 1024
 """Copies of one message that the engine looks at."""
 REMEMBERED: Final = 128
-"""Settled messages of one aircraft whose late copies are still recognised."""
+"""The latest messages of one aircraft, whose late copies are still recognised."""
 
 ROUTE = np.dtype([(name, "f4") for name in ("lat", "lon", "true_lat", "true_lon")], align=True)
 
@@ -86,6 +86,7 @@ TRACK = np.dtype(
 INCIDENT = np.dtype(
     [
         ("began", "u4"),  # 0 if none is open
+        ("last_began", "u4"),
         ("offset_km", "f4"),
         ("clean_s", "f4"),
         ("told_radius_km", "f4"),
@@ -99,6 +100,8 @@ AIRCRAFT = np.dtype(
     [
         ("newest", "i8"),  # open message
         ("open", "i8"),
+        ("opened", "u4"),  # messages so far
+        ("hovering", "?"),
         ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
         ("repeated_at", "f8"),
         ("last_time", "f8"),  # of the last verdict's message
@@ -110,9 +113,7 @@ AIRCRAFT = np.dtype(
         ("loose_time", "f8", 2),
         ("next_seq", "u4"),
         ("generations", "u4"),
-        ("settled", "u4"),
         ("lost", "?"),
-        ("hovering", "?"),
         ("route", ROUTE),
         ("incident", INCIDENT),
         ("remembered", "u4", REMEMBERED),

@@ -21,11 +21,13 @@ from skywatch.engine.position import motion
 from skywatch.engine.position import tracks as tracking
 from skywatch.engine.state import GONE, NONE, Sky
 from skywatch.engine.timing import ranges, steady
+from skywatch.engine.warming import BLOCK, warm_visits
 
 LOST_S = 10.0
 
 _FORGOTTEN_S = 120.0
 _JUMP_WAIT_S = 0.6  # for copies that could convict
+_LINGER_S = 0.6  # so that settling shares the next message's visit
 _PROMPT_S = 1.5
 _GROSS_JUMP_M = 30_000.0
 _VERIFIED_KM = 10.0
@@ -43,9 +45,10 @@ class Tick(NamedTuple):
 
 
 @kernel
-def visit_due(sky: Sky, tick: Tick, work: Work, out: Output) -> None:
-    for slot in range(len(sky.due)):
-        if sky.due[slot] <= tick.now:
+def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> None:
+    for first in range(0, len(slots), BLOCK):
+        warm_visits(sky, slots[first : first + BLOCK], work.cursors)
+        for slot in slots[first : first + BLOCK]:
             sky.due[slot] = _visit(sky, slot, tick, work, out)
 
 
@@ -72,6 +75,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
             break
         _settle(sky, slot, work.open[place], tick, work, out)
         count = _close(sky, aircraft, work.open, count, place)
+    settle_at += _LINGER_S
     return min(judge_at, settle_at, _mind_silence(aircraft, sky.addresses[slot], tick.now, out))
 
 
