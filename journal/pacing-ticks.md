@@ -1,0 +1,42 @@
+# When a shard ticks, and when it stops waiting
+
+A shard may judge up to a moment only once every ingest node's log has reached it. One stalled log must not stop the
+shard, and passing a log over has a price: a message heard only through it may come after a later one was judged, and
+then takes no `seq`. So the rule has to be quick in a stall and must never fire otherwise.
+
+Three rules were worked through on paper and dropped, each for a case that it gets wrong:
+
+| rule | the case that breaks it |
+| --- | --- |
+| a log is stalled when it is 1 s behind the clock | After an outage every log is far behind, so none is waited for. |
+| when it is 1 s behind the furthest log | In a backlog one reader runs ahead of another by chance. |
+| when it has been silent for 1 s | A log on a slow disk trickles, is never silent, and delays everyone without limit. |
+
+The rule in use is a debt. A log owes the time that the shard spent waiting for it while another log was ready, and
+pays it off with the input that it delivers. At 1 s of debt it is passed over until it catches up by itself. A steady
+0.7 s of lateness owes 0.7 s for ever, and is waited for. A backlog read at any speed above real time owes nothing. A
+trickle is passed over after about a second of lag. Waiting is counted in steps of at most 0.2 s, so a scorer that wakes
+from a freeze blames nobody for its own absence.
+
+Two faults turned up in the first version:
+
+- Catching up in strides of exactly 1 s put the watermark between two entries. The tick's record then said that every
+  log was being passed over, which operators would have seen as `delayed`. The simulated outage found it. A tick now
+  always ends where an entry does.
+- If the only live log died while another was returning from a stall, the returning log's queue filled with old
+  entries. Nothing could advance the watermark, so nothing took them. A full queue of late entries now causes a tick
+  by itself.
+
+## Wrong clocks
+
+The first plan was to defend against a stepped clock here. It cannot be done: receptions stamped five minutes ahead are
+either held, which is silence, or given to the engine, which is disorder. So the cure is at the source. Every node
+reads a steady cluster time, which follows the median of the machines' clocks and never steps. One guard remains in the
+pacer: while a log is being passed over, the watermark may not run ahead of the scorer's own clock.
+
+## Which model a backlog is judged by
+
+Using the newest model is wrong when one shard is behind and the rest are not. Its clocks are a minute newer than the
+receptions, and a clock that jumped in that minute would be applied, with full confidence, to readings from before the
+jump. So each version carries the time of the traffic that it was made from, and a shard adopts it only when its own
+watermark has reached that time.

@@ -1,0 +1,45 @@
+# Standbys, checkpoints and changing the number of shards
+
+## One way to move an engine on
+
+A tick's entry names its input (a position in each reception log), its model and its two times. So anyone can run it
+again. The standby does that for every tick, a restarted scorer from the last checkpoint, a new shard for its share of
+each old one, and `replay` for a few aircraft. They share one class, and all but `replay` compare every tick bit for
+bit. Determinism is therefore tested all day in production, on a second machine.
+
+It doubles the engine's cost: at peak the three standbys take as much as the three writers. A cold standby would save
+that, but would have to load a checkpoint and run up to 20 s of ticks, about 6 s of work, and the deadline is 5 s.
+
+## A newer engine
+
+A release that changes the engine cannot run the old ticks again. Starting empty would restart every `seq` and open
+each incident a second time. Each checkpoint therefore holds a ledger in a layout that never changes: next `seq` and
+open incident for each aircraft. Committed outcomes bring it up to date without running anything.
+
+We first trusted the engine's version number to tell when this is needed. Within the hour a layout changed and the
+number did not, and every scorer of a test cluster crashed in a loop on its own checkpoint. Now any of three signs
+sends a scorer to the ledger: the number, the layout, or a tick that comes out differently.
+
+## Changing the number of shards
+
+| design | why not |
+| --- | --- |
+| many fixed shards, moved between processes | Cursors never change. But each shard costs ten commits a second and a copy of the model, and growth needs several times as many as peak can afford. |
+| split only | Each new shard has one parent, so no common cut is needed. A cluster could never shrink. |
+| all old shards agree on a cut first | One dead shard, or one dead ingest node, blocks it. |
+
+We use generations. Any new shard fences each old log and ends it with a seal, so the old scorers need not cooperate or
+even be alive. The old shards will have stopped at different places in the reception logs. The new shard starts from
+the furthest, and its first checkpoint carries the receptions that the others still owed. Readers finish every log of
+one generation before they begin the next, which keeps each aircraft's order. The price is a pause while the new
+scorers start and rebuild their state, which operators see as `delayed`.
+
+## What was not worth doing
+
+Laying records out byte plane by byte plane before compressing is what makes reception entries small, and we expected
+the same of ticks and checkpoints. At peak it took one tick's verdicts from 55 to 49 kB, and one checkpoint from 13.6
+to 11.8 MB. Most of both is floating-point noise. They are compressed as they are.
+
+Model versions are different, since most of one is the same as the one before. XORed with it and laid out in planes, a
+version for 4,000 receivers takes about 170 kB in place of 450 kB, and an unchanged part takes nothing. That is under
+5% of the archive at peak.

@@ -1,0 +1,34 @@
+"""The benchmark and `replay`, through the command line, on a small real cluster."""
+
+import json
+
+import pytest
+
+from tests.support.cluster import Cluster, skywatch
+
+pytestmark = pytest.mark.cluster
+
+SMALL = ("mixed", *(f"--set={change}" for change in ("receivers=30", "aircraft=40", "operators=2")))
+
+
+def test_a_run_is_timed_and_its_verdicts_replay(tmp_path):
+    skywatch("simulate", *SMALL, "--world-only", "--out", tmp_path)
+    inputs = tmp_path / "receivers.csv", tmp_path / "operators.geojson"
+    with Cluster.up(tmp_path / "cluster", *inputs) as cluster:
+        assert "no verdict yet" in cluster.run("replay", "--sample", 5, check=False).stderr
+        cluster.run("bench", *SMALL, "--set=duration_s=15", "--set=quiet_s=5", "--out", tmp_path)
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert report["verdict_wait_s"]["count"] > 300
+        assert report["verdict_wait_s"]["missing"] < 5
+        assert report["load"]["receptions_per_s"] > 100 and report["cost"]["cores"] > 0
+
+        sampled = cluster.run("replay", "--sample", 200).stdout.splitlines()
+        ids = [json.loads(line)["id"] for line in sampled]
+        assert len(set(ids)) == 200
+        assert cluster.run("replay", ids[0]).stdout.splitlines() == sampled[:1]
+        for unknown, why in (
+            ("abcdef-1-0-1799150000", "there is no verdict"),
+            ("x", "not a verdict"),
+        ):
+            refused = cluster.run("replay", unknown, check=False)
+            assert refused.returncode == 1 and why in refused.stderr

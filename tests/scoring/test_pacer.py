@@ -1,0 +1,98 @@
+import random
+
+import pytest
+
+from skywatch.intake.records import empty_batch
+from skywatch.scoring.pacer import PATIENCE_S, STRIDE_S, Cut, Pacer
+from skywatch.scoring.tick import Consumed
+
+
+def run(*logs, until_s=30.0):
+    """Each log is a list of (arrival, through). Returns (clock, step) for every tick."""
+    pacer = Pacer(0.0, dict.fromkeys(range(len(logs)), Consumed()))
+    offered, ticks = [0] * len(logs), []
+    for clock in (step / 100 for step in range(round(until_s * 100))):
+        for ingest, log in enumerate(logs):
+            while offered[ingest] < len(log) and pacer.has_room(ingest):
+                arrival, through = log[offered[ingest]]
+                if arrival > clock:
+                    break
+                offered[ingest] += 1
+                pacer.offer(ingest, Cut(offered[ingest], through, through, empty_batch()))
+        if step := pacer.step(clock):
+            ticks.append((clock, step))
+    return ticks
+
+
+def log(arrival=lambda through: through, first=1, last=200):
+    return [(arrival(tick / 10), tick / 10) for tick in range(first, last + 1)]
+
+
+def lags_s(ticks, since_s=0.0):
+    return [clock - step.now for clock, step in ticks if clock > since_s]
+
+
+def taken(ticks):
+    return sum(len(step.cuts) for _, step in ticks)
+
+
+def test_a_log_that_is_steadily_a_little_late_is_waited_for():
+    ticks = run(log(), log(lambda through: through + 0.7))
+    assert all(read.through == step.now for _, step in ticks for read in step.consumed.values())
+
+
+def test_a_log_that_trickles_ever_later_is_passed_over():
+    ticks = run(log(), log(lambda through: through * 1.4), until_s=20)
+    assert max(lags_s(ticks)) < PATIENCE_S + 0.3
+    assert max(lags_s(ticks, since_s=6)) < 0.05
+
+
+def test_a_stalled_log_is_passed_over_once_then_taken_and_waited_for_again():
+    late = log(lambda through: 12.0 if 5 < through < 12 else through + 0.3 * (through > 15))
+    ticks = run(log(), late)
+    assert taken(ticks) == 400
+    assert max(clock - step.now for clock, step in ticks if 6.3 < clock < 12) < 0.05
+    assert min(lags_s(ticks, since_s=16)) > 0.25
+
+
+def test_no_log_is_passed_over_in_a_backlog_that_is_read_at_different_speeds():
+    ticks = run(log(lambda _: 20.0), log(lambda through: 20 + through / 4))
+    assert all(read.through == step.now for _, step in ticks for read in step.consumed.values())
+    assert ticks[-1][1].now == 20
+
+
+def test_an_outage_is_crossed_in_one_tick_and_a_backlog_in_strides():
+    both = log(last=10) + log(lambda _: 2.0, first=864_000, last=864_050)
+    nows = [step.now for _, step in run(both, both) if step.now > 1]
+    assert len(nows) <= 6 and nows[0] <= 86_400 + STRIDE_S and nows[-1] == 86_405
+
+
+def test_a_returning_log_is_drained_though_the_only_live_one_has_died():
+    ticks = run(log(last=100), log(lambda through: through if through < 2 else max(through, 12.0)))
+    assert taken(ticks) == 300 and ticks[-1][1].now == 20
+
+
+def test_a_log_far_in_the_future_cannot_drag_the_watermark_there():
+    ahead = [(arrival, through + 300 * (through > 5)) for arrival, through in log()]
+    ticks = run(log(lambda through: 12.0 if 8 < through < 12 else through), ahead)
+    assert ticks[-1][1].now == 20
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_entry_is_taken_once_and_in_order(seed):
+    chance = random.Random(seed)
+
+    def stalling():
+        entries, free = [], 0.0
+        for tick in range(1, 150):
+            free = max(free, tick / 10) + (chance.uniform(0, 4) if chance.random() < 0.02 else 0)
+            if chance.random() < 0.8:
+                entries.append((free, tick / 10))
+        return [*entries, (50.0, 49.0)]
+
+    logs = [stalling() for _ in range(3)]
+    ticks = run(*logs, until_s=55)
+    nows = [step.now for _, step in ticks]
+    assert nows == sorted(nows)
+    assert taken(ticks) == sum(map(len, logs))
+    assert [read.number for read in ticks[-1][1].consumed.values()] == list(map(len, logs))
