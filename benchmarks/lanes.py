@@ -21,7 +21,7 @@ import uvloop
 from skywatch.log import Log, Store
 from skywatch.log.jetstream import NatsLane
 from tests.log.servers import Servers
-from tests.log.traffic import background, until
+from tests.log.traffic import background, supervise, until
 
 ENTRY_BYTES = 100_000
 WATCH_S = 12
@@ -71,7 +71,8 @@ async def trial(servers: Servers, fault: str, victim: str) -> dict[tuple[int, st
             logs = [await open_log(store, f"log-{number}", lanes) for store in ends]
             probes[lanes].append(Probe(*logs))
         works = [work() for p in probes[1] + probes[2] for work in (p.write, p.follow)]
-        await stack.enter_async_context(background(*works))
+        keepers = [supervise(servers, machine) for machine in "abc"]
+        await stack.enter_async_context(background(*works, *keepers))
         await asyncio.sleep(5)
         await until(lambda: not any(store.problem() for store in stores))
 

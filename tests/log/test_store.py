@@ -7,9 +7,11 @@ import pytest
 
 from skywatch.base.errors import SkywatchError
 from skywatch.log import Fenced, Store, Trimmed
+from skywatch.log.access import SYSTEM
+from skywatch.log.connection import connection
 from skywatch.log.disk import META, Disk
 from skywatch.log.storage import find_server
-from skywatch.log.system import ask_server
+from skywatch.log.system import raft_states
 from tests.log.traffic import background, traffic
 
 
@@ -62,12 +64,10 @@ async def test_the_gate_reads_a_disk_as_its_server_does(servers):
         await flow.write(10)
         await servers.healthy()
     servers.kill("b", "c")  # so that nothing more is written
-    told = await ask_server(servers.access, servers.access.server("a"), "RAFTZ", account="skywatch")
+    async with connection(servers.access, servers.access.server("a"), SYSTEM) as client:
+        states, _ = await raft_states(client, "a")
     disk = Disk(servers.data_dir("a"))
-    groups = told["data"]["skywatch"].items()
-    assert {group: (state["pterm"], state["pindex"]) for group, state in groups} == {
-        group: position for group, position in disk.positions().items() if group != META
-    }
+    assert disk.positions() == {name: (state.pterm, state.pindex) for name, state in states.items()}
     servers.stop("a")
     disk.inspect()
     assert disk.damaged() == []

@@ -10,17 +10,17 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
-import nats.errors
 import structlog
 
-from skywatch.log.access import ACCOUNT, SYSTEM, Access, Server
+from skywatch.log.access import SYSTEM, Access, Server
 from skywatch.log.admission import Admission, Report
+from skywatch.log.connection import BROKEN, connection
 from skywatch.log.disk import META, Disk, Position, Positions
 from skywatch.log.jetstream import REPLICAS, NatsLane
 from skywatch.log.lane import backoff
 from skywatch.log.scrub import is_held_elsewhere, other_holders
 from skywatch.log.store import Store
-from skywatch.log.system import ask_server
+from skywatch.log.system import raft_states
 
 AT_START: Final = "positions"  # the server's metadata: what its disk held when it started
 
@@ -86,7 +86,7 @@ async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> None:
 
 async def _report_of(access: Access, server: Server) -> Report | None:
     tls = access.tls.client_context() if access.tls else None
-    with suppress(OSError, ValueError, nats.errors.Error):  # a TimeoutError is an OSError
+    with suppress(ValueError, *BROKEN):
         async with asyncio.timeout(_ASK_S):
             reader, writer = await asyncio.open_connection(
                 server.host, server.port, ssl=tls, limit=1 << 22
@@ -102,18 +102,14 @@ async def _report_of(access: Access, server: Server) -> Report | None:
 
 
 async def _running_report(access: Access, server: Server) -> Report | None:
-    positions: Positions = {}
-    for account in (SYSTEM, ACCOUNT):
-        answer = await ask_server(access, server, "RAFTZ", account=account)
-        for group, state in (answer.get("data") or {}).get(account, {}).items():
-            positions[group] = Position(state["pterm"], state["pindex"])
-    if META not in positions:
+    async with connection(access, server, SYSTEM) as client:
+        states, metadata = await raft_states(client, server.machine)
+    if META not in states:
         return None  # JetStream has stopped itself, as it does on a full disk
     # A server that has only just started has not yet opened all its groups.
-    at_start = msgspec.json.decode(answer["server"]["metadata"][AT_START], type=Positions)
-    return Report(
-        True, {group: end for group, end in (at_start | positions).items() if end.entries}
-    )
+    positions = msgspec.json.decode(metadata[AT_START], type=Positions)
+    positions |= {group: Position(state.pterm, state.pindex) for group, state in states.items()}
+    return Report(True, {group: end for group, end in positions.items() if end.entries})
 
 
 async def _mend(lane: NatsLane, machine: str, disk: Disk) -> None:

@@ -1,6 +1,7 @@
-"""Looks after one machine's storage server: finds damage, and sees to a disk that was full.
+"""Looks after one machine's storage server: hurries its elections, and finds damage.
 
-JetStream repairs neither while it runs, so the cure is a restart, in which the gate mends.
+While it runs, JetStream recovers neither from damage nor from a disk that was full. So the cure for
+both is a restart, in which the gate mends.
 """
 
 import asyncio
@@ -10,11 +11,13 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
-import nats.errors
 import psutil
 import structlog
 
+from skywatch.log.access import SYSTEM
+from skywatch.log.connection import BROKEN, connection
 from skywatch.log.disk import Disk
+from skywatch.log.elections import hurry_elections
 from skywatch.log.health import KEEPER_SUBJECT, lane_groups
 from skywatch.log.jetstream import DAMAGE_SUBJECT, NatsLane
 from skywatch.log.placement import Group, group_of
@@ -38,6 +41,7 @@ async def keep(store: Store, machine: str, data_dir: Path) -> None:
     async with asyncio.TaskGroup() as tasks:
         for work in (keeper.answer, keeper.take_reports, keeper.scrub, keeper.cure):
             tasks.create_task(work())
+        tasks.create_task(hurry_elections(store.links, machine))
 
 
 class _Keeper:
@@ -109,8 +113,9 @@ class _Keeper:
 
     async def _ask_complaints(self) -> str:
         access = self._store.links.access
-        with suppress(OSError, nats.errors.Error):
-            answer = await ask_server(access, access.server(self._machine), "HEALTHZ", details=True)
+        with suppress(*BROKEN):
+            async with connection(access, access.server(self._machine), SYSTEM) as client:
+                answer = await ask_server(client, self._machine, "HEALTHZ", details=True)
             return str(answer.get("data", {}).get("errors"))
         return ""
 

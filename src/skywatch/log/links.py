@@ -6,17 +6,17 @@ A frozen or cut-off server shows within four probes, long before TCP would notic
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Final
 
-import nats.errors
 import structlog
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 from nats.aio.subscription import Subscription
 
-from skywatch.log.access import ACCOUNT, Access, Server, address
+from skywatch.log.access import ACCOUNT, Access, Server
+from skywatch.log.connection import BROKEN, connection
 
 PROBE_S: Final = 0.1
 _DOUBTED_PROBES: Final = 2  # unheard for this many, and probes go out through every server
@@ -24,41 +24,9 @@ _SILENT_PROBES: Final = 4
 _PROBATION_PROBES: Final = 30  # a server that is back needs a moment for its routes and replicas
 _DEAD_PROBES: Final = 50  # the connection is dropped and made anew
 _RECONNECT_S: Final = 0.25
-_CONNECT_S: Final = 3
 
 Handler = Callable[[Msg], Awaitable[None]]
 _log = structlog.get_logger()
-
-
-async def _ignore(_error: Exception) -> None:
-    """Failures show as unanswered probes and requests."""
-
-
-@asynccontextmanager
-async def connection(access: Access, server: Server, user: str) -> AsyncIterator[Client]:
-    client = Client()
-    try:
-        await client.connect(
-            f"nats://{address(server.host, server.port)}",
-            user=user,
-            password=access.password,
-            tls=access.tls.client_context() if access.tls else None,
-            tls_handshake_first=access.tls is not None,
-            connect_timeout=_CONNECT_S,
-            allow_reconnect=False,
-            max_reconnect_attempts=1,
-            reconnect_time_wait=0,
-            pending_size=0,  # never wait to send: a server that does not read is soon dropped
-            error_cb=_ignore,
-        )
-        yield client
-    finally:
-        # Closing waits to send what is buffered, which a frozen server never takes.
-        with suppress(TimeoutError, OSError):
-            async with asyncio.timeout(PROBE_S):
-                await client.close()
-        if writer := getattr(client._transport, "_io_writer", None):
-            writer.transport.abort()
 
 
 class Link:
@@ -69,7 +37,7 @@ class Link:
         self.client: Client | None = None
         self.unheard = _DEAD_PROBES  # probes since one came back through this server
         self.unlinked = _DEAD_PROBES  # and since one passed between it and another server
-        self.probation = 0  # probes until it is preferred again
+        self._probation = 0  # probes until it is preferred again
         self._replies = f"reply.{secrets.token_hex(8)}"
         self._requests = 0
         self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
@@ -83,6 +51,10 @@ class Link:
     def linked(self) -> bool:
         return self.responsive and self.unlinked < _SILENT_PROBES
 
+    @property
+    def steady(self) -> bool:
+        return self.linked and not self._probation
+
     async def maintain(self, access: Access, probes: str, on_probe: Handler) -> None:
         while True:
             try:
@@ -92,7 +64,7 @@ class Link:
                     self.client, self.unheard, self._subscribed = client, _SILENT_PROBES, {}
                     while client.is_connected and self.unheard < _DEAD_PROBES:
                         await asyncio.sleep(_RECONNECT_S)
-            except (OSError, TimeoutError, nats.errors.Error) as error:
+            except BROKEN as error:
                 if "authorization" in str(error).lower():
                     _log.error("storage refuses our password", server=self.server.machine)
             finally:
@@ -103,9 +75,9 @@ class Link:
         self.unheard += 1
         self.unlinked += 1
         if self.unlinked == _SILENT_PROBES:
-            self.probation = _PROBATION_PROBES
-        elif self.linked and self.probation:
-            self.probation -= 1
+            self._probation = _PROBATION_PROBES
+        elif self.linked and self._probation:
+            self._probation -= 1
         if self.client and not self.client.is_connected:
             self.client = None
         if not self.responsive:
@@ -115,10 +87,11 @@ class Link:
     async def publish(
         self, subject: str, data: bytes, reply: str = "", headers: dict[str, str] | None = None
     ) -> bool:
-        if not (self.client and self.client.is_connected):
-            return False
-        await self.client.publish(subject, data, reply, headers)
-        return True
+        if self.client and self.client.is_connected:
+            with suppress(OSError, RuntimeError):
+                await self.client.publish(subject, data, reply, headers)
+                return True
+        return False
 
     async def ask(
         self,
@@ -148,7 +121,7 @@ class Link:
 
     async def subscribe_to(self, wanted: dict[Handler, str]) -> None:
         client, subscribed = self.client, self._subscribed
-        with suppress(nats.errors.ConnectionClosedError):
+        with suppress(*BROKEN):
             for handler in subscribed.keys() - wanted.keys():
                 await subscribed.pop(handler).unsubscribe()
             for handler in wanted.keys() - subscribed.keys():
@@ -175,7 +148,7 @@ class Links:
     def usable(self) -> list[Link]:
         """Nearest first, except for those that are cut off from the others, or lately were."""
         responsive = (link for link in self.all.values() if link.responsive)
-        return sorted(responsive, key=lambda link: (not link.linked, link.probation > 0))
+        return sorted(responsive, key=lambda link: (not link.linked, not link.steady))
 
     async def subscribe(self, handler: Handler, subject: str, servers: int) -> None:
         """Through that many of the best servers, whichever they are at the time."""

@@ -9,10 +9,12 @@ from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
 from skywatch.log.jetstream import call
+from skywatch.log.lane import Lane
 from skywatch.log.links import Links
 from skywatch.log.writer import Writer
 
 _SECOND_LOOK_S: Final = 0.15
+_REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
 _BEHIND_RECORDS: Final = 10  # a replica of a busy lane is always a record or two behind
 _SILENT_NS: Final = 2_500_000_000  # a replica answers a heartbeat every second
 
@@ -62,20 +64,43 @@ def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
     return next(moves, None)
 
 
-async def improve(links: Links, writer: Writer, machine: str) -> bool:
-    """Move at most one leader. True if the leaders were found in their places."""
-    lanes = list(writer.lanes)
-    groups = [group for lane in lanes if (group := await group_of(links, lane.name))]
-    if len(groups) < len(lanes):
-        return False
-    if not (move := next_move(groups, machine)):
-        return True
-    lane, leader = lanes[move[0]], move[1]
-    head = await lane.find(None)
-    if head and head.record.epoch > writer.epoch:
-        writer.fenced = True  # an idle writer would not find out, and would undo its heir's moves
-    elif head:
-        writer.prefer(lanes[move[0] - 1])
-        request = {"placement": {"preferred": leader}}
-        await call(links, f"STREAM.LEADER.STEPDOWN.{lane.name}", request)
-    return False
+class Placer:
+    def __init__(self, links: Links) -> None:
+        self.placed: set[Writer] = set()  # as of the last look
+        self._links = links
+        self._moved_at: dict[Lane, float] = {}
+
+    async def improve(self, writers: list[Writer], machine: str) -> None:
+        """Move at most one leader for each, so that its other lane keeps working."""
+        placed = set()
+        for writer in writers:
+            lanes = list(writer.lanes)
+            groups = [group for lane in lanes if (group := await group_of(self._links, lane.name))]
+            if len(groups) < len(lanes):
+                continue
+            if move := next_move(groups, machine):
+                await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
+            else:
+                placed.add(writer)
+        self.placed = placed
+
+    async def _move(self, writer: Writer, lane: Lane, source: str, target: str) -> None:
+        now = asyncio.get_running_loop().time()
+        rested = now >= self._moved_at.get(lane, -_REST_S) + _REST_S
+        if not (rested and await self._can_lead(lane, source, target)):
+            return
+        if (await lane.tail()).record.epoch > writer.epoch:
+            writer.fenced = True  # an idle writer would not find out, and undo its heir's moves
+            return
+        self._moved_at[lane] = now
+        writer.prefer(next(other for other in writer.lanes if other is not lane))
+        request = {"placement": {"preferred": target}}
+        await call(self._links, f"STREAM.LEADER.STEPDOWN.{lane.name}", request)
+
+    async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
+        """A replica counts as current while it still copies records, but would refuse to lead."""
+        if not {source, target} <= {name for name, link in self._links.all.items() if link.steady}:
+            return False
+        head = await lane.fetch(source, None, 1)
+        await asyncio.sleep(_SECOND_LOOK_S)
+        return bool(head and await lane.fetch(target, head[0][0], 1))

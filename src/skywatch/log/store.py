@@ -3,16 +3,16 @@
 import asyncio
 import re
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from typing import Final, Self
 
-from skywatch.log import placement
 from skywatch.log.access import Access
 from skywatch.log.bus import Bus
 from skywatch.log.health import Health, survey
 from skywatch.log.jetstream import NatsBus, NatsLane, lane_names
 from skywatch.log.links import Links
 from skywatch.log.log import Ledger, Log
+from skywatch.log.placement import Placer
 from skywatch.log.system import remove_server
 from skywatch.log.writer import Writer
 
@@ -26,7 +26,7 @@ class Store:
         self._machine = machine
         self._logs: dict[str, Log] = {}
         self._ledgers: dict[str, Ledger] = {}
-        self._placed: set[Writer] = set()
+        self._placer = Placer(links)
 
     @classmethod
     @asynccontextmanager
@@ -39,9 +39,7 @@ class Store:
         finally:
             for task in tasks:
                 task.cancel()
-            for task in tasks:
-                with suppress(asyncio.CancelledError):
-                    await task
+            await asyncio.wait(tasks)
 
     async def log(self, name: str) -> Log:
         """Creates the log if it is new, which may wait for an election. So open logs at start."""
@@ -72,7 +70,7 @@ class Store:
 
     def problem(self) -> str | None:
         """Why a machine's death might stall a log that this process writes, if it might."""
-        unplaced = [writer.name for writer in self._writers() if writer not in self._placed]
+        unplaced = [writer.name for writer in self._writers() if writer not in self._placer.placed]
         return f"placing the lane leaders of {', '.join(unplaced)}" if unplaced else None
 
     async def _lanes(self, name: str, *suffixes: str) -> list[NatsLane]:
@@ -88,8 +86,4 @@ class Store:
     async def _place_leaders(self) -> None:
         while machine := self._machine:
             await asyncio.sleep(_PLACEMENT_S)
-            self._placed = {
-                writer
-                for writer in self._writers()
-                if await placement.improve(self.links, writer, machine)
-            }
+            await self._placer.improve(self._writers(), machine)
