@@ -68,7 +68,7 @@ class Engine:
     def unsettled(self) -> int:
         """How many messages may still get a verdict or a revision."""
         sky = self._roster.sky
-        return len(sky.messages) - int(sky.free[0]["messages"])
+        return len(sky.messages) - int(sky.spare_messages[0])
 
     def snapshot(self) -> Snapshot:
         return snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans)

@@ -14,7 +14,16 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.engine.context import UNKNOWN_SPREAD_S
 from skywatch.engine.position import cpr
-from skywatch.engine.state import BLANK_MESSAGE, MAX_COPIES, MAX_OPEN, NONE, REMEMBERED, Sky
+from skywatch.engine.state import (
+    BLANK_MESSAGE,
+    MAX_COPIES,
+    MAX_OPEN,
+    NONE,
+    REMEMBERED,
+    Sky,
+    give_row,
+    take_row,
+)
 from skywatch.engine.warming import warm_receptions
 from skywatch.intake.clock import clock_seconds, is_marker
 from skywatch.intake.records import BACKLOG, CLOCKED, HEARSAY
@@ -52,9 +61,9 @@ def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -
         if index == _SETTLED or (index == NONE and aircraft.open == MAX_OPEN):
             continue
         if index == NONE:
-            index = _open(aircraft, sky.messages, sky.free[0], reception, now)
+            index = _open(aircraft, sky.messages, sky.spare_messages, reception, now)
         message = sky.messages[index]
-        _join(message, sky.copies, sky.free[0], reception, known)
+        _join(message, sky.copies, sky.spare_copies, reception, known)
         message.share = max(message.share, share)
         if not message.judged:
             sky.due[slots[row]] = 0.0
@@ -81,17 +90,13 @@ def gather(message: Record, copies: Array, heard: Array, seen: Array, gatherings
 
 
 @inner
-def close(aircraft: Record, messages: Array, copies: Array, free: Record, index: int) -> None:
+def close(sky: Sky, index: int) -> None:
     """Give back a message that is already out of its aircraft's list."""
-    message = messages[index]
-    aircraft.open -= 1
-    last = message.copies
-    while copies[last].next != NONE:
-        last = copies[last].next
-    copies[last].next, free.copy = free.copy, message.copies
-    message.older, free.message = free.message, index
-    free.copies += message.count
-    free.messages += 1
+    give_row(sky.spare_messages, index)
+    copy = sky.messages[index].copies
+    while copy != NONE:
+        give_row(sky.spare_copies, copy)
+        copy = sky.copies[copy].next
 
 
 @inner
@@ -180,10 +185,8 @@ def _has_moved_on(aircraft: Record, reception: Record) -> bool:
 
 
 @inner
-def _open(aircraft: Record, messages: Array, free: Record, reception: Record, now: float) -> int:
-    index: int = free.message
-    free.message = messages[index].older
-    free.messages -= 1
+def _open(aircraft: Record, messages: Array, spare: Array, reception: Record, now: float) -> int:
+    index = take_row(spare)
     messages[index] = BLANK_MESSAGE[0]
     message = messages[index]
     message.body, message.head, message.arrived = reception.body, reception.head, now
@@ -195,13 +198,11 @@ def _open(aircraft: Record, messages: Array, free: Record, reception: Record, no
 
 
 @inner
-def _join(message: Record, copies: Array, free: Record, reception: Record, known: bool) -> None:
+def _join(message: Record, copies: Array, spare: Array, reception: Record, known: bool) -> None:
     if message.count == MAX_COPIES:
         return
-    index = free.copy
+    index = take_row(spare)
     copy = copies[index]
-    free.copy = copy.next
-    free.copies -= 1
     copy.id, copy.receiver, copy.signal = reception.id, reception.receiver, reception.signal
     copy.flags = reception.flags if known else reception.flags | HEARSAY
     copy.reading_s = clock_seconds(reception.clock, reception.flags)

@@ -6,7 +6,7 @@ from skywatch.base.jit import Array, kernel
 from skywatch.engine.copies import COPY
 from skywatch.engine.incidents import LEAST_OFFSET_KM
 from skywatch.engine.ledger import LEDGER
-from skywatch.engine.state import AIRCRAFT, FREE, GONE, MESSAGE, NONE, ROUTE, TRACK, Sky
+from skywatch.engine.state import AIRCRAFT, GONE, MESSAGE, NONE, ROUTE, TRACK, Sky
 
 
 class Roster:
@@ -18,7 +18,8 @@ class Roster:
             due=np.zeros(0),
             messages=np.zeros(0, MESSAGE),
             copies=np.zeros(0, COPY),
-            free=np.zeros(1, FREE),
+            spare_messages=np.zeros(1, np.int32),
+            spare_copies=np.zeros(1, np.int32),
         )
         self._index = np.full(1, NONE, np.int32)  # open addressing, from address to slot
         self._absent: dict[int, int] = {}  # the next seq of every aircraft that has no slot
@@ -55,13 +56,13 @@ class Roster:
 
     def reserve(self, messages: int, copies: int) -> None:
         """Make sure that this many more fit in the pools."""
-        sky, free = self.sky, self.sky.free[0]
-        if free["messages"] < messages:
-            self.sky = sky._replace(
-                messages=_grown(sky.messages, "older", free, "message", messages)
-            )
-        if free["copies"] < copies:
-            self.sky = self.sky._replace(copies=_grown(sky.copies, "next", free, "copy", copies))
+        sky = self.sky
+        if sky.spare_messages[0] < messages:
+            pool, spare = _grown(sky.messages, sky.spare_messages, messages)
+            self.sky = self.sky._replace(messages=pool, spare_messages=spare)
+        if sky.spare_copies[0] < copies:
+            pool, spare = _grown(sky.copies, sky.spare_copies, copies)
+            self.sky = self.sky._replace(copies=pool, spare_copies=spare)
 
     def ledger(self) -> Array:
         slots = np.flatnonzero(self.sky.addresses != NONE)
@@ -107,14 +108,13 @@ def _extended(rows: Array, count: int) -> Array:
     return longer
 
 
-def _grown(pool: Array, link: str, free: Array, head: str, needed: int) -> Array:
-    """The pool with at least `needed` more rows, which join its free list."""
-    added = needed + len(pool) // 4
-    grown = _extended(pool, added)
-    grown[link][len(pool) :] = np.arange(len(pool) + 1, len(grown) + 1)
-    grown[link][-1], free[head] = free[head], len(pool)
-    free["messages" if head == "message" else "copies"] += added
-    return grown
+def _grown(pool: Array, spare: Array, needed: int) -> tuple[Array, Array]:
+    """New rows go under the spare ones, so that they stay untouched until they are needed."""
+    grown = _extended(pool, needed + len(pool) // 4)
+    rows = np.append(np.arange(len(pool), len(grown))[::-1], spare[1 : 1 + spare[0]])
+    spare = np.zeros(1 + len(grown), np.int32)
+    spare[0], spare[1 : 1 + len(rows)] = len(rows), rows
+    return grown, spare
 
 
 @kernel

@@ -8,7 +8,7 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.engine.copies import COPY
 from skywatch.engine.roster import Roster
-from skywatch.engine.state import MESSAGE, NONE, Sky
+from skywatch.engine.state import MESSAGE, NONE, Sky, take_row
 
 Keep = Callable[[Array], Array]
 """Takes aircraft addresses, and returns a mask of those to keep."""
@@ -27,10 +27,10 @@ class Snapshot(NamedTuple):
 
 
 def take(roster: Roster, engine: str, spans: Array) -> Snapshot:
-    sky, free = roster.sky, roster.sky.free[0]
+    sky = roster.sky
     slots = np.flatnonzero(sky.addresses != NONE)
-    messages = np.zeros(len(sky.messages) - free["messages"], MESSAGE)
-    copies = np.zeros(len(sky.copies) - free["copies"], COPY)
+    messages = np.zeros(len(sky.messages) - sky.spare_messages[0], MESSAGE)
+    copies = np.zeros(len(sky.copies) - sky.spare_copies[0], COPY)
     _flatten(sky, slots, messages, copies)
     has_track = sky.tracks["generation"][slots] != 0
     rows, columns = np.nonzero(has_track)
@@ -79,20 +79,18 @@ def _flatten(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
 @kernel
 def _link(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
     """The reverse of `_flatten`, from the far end, so that each row links to the one before."""
-    free, message_count, copy_count = sky.free[0], len(messages), len(copies)
+    message_count, copy_count = len(messages), len(copies)
     for place in range(len(slots) - 1, -1, -1):
         aircraft = sky.aircraft[slots[place]]
         aircraft.newest = NONE
         for _ in range(aircraft.open):
             message_count -= 1
-            index, free.message = free.message, sky.messages[free.message].older
+            index = take_row(sky.spare_messages)
             sky.messages[index] = messages[message_count]
             message = sky.messages[index]
             message.older, aircraft.newest, message.copies = aircraft.newest, index, NONE
             for _ in range(message.count):
                 copy_count -= 1
-                index, free.copy = free.copy, sky.copies[free.copy].next
+                index = take_row(sky.spare_copies)
                 sky.copies[index] = copies[copy_count]
                 sky.copies[index].next, message.copies = message.copies, index
-    free.messages -= len(messages)
-    free.copies -= len(copies)

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, inner
 from skywatch.engine.copies import CLAIM
 from skywatch.engine.fingerprint.evidence import FINGERPRINT
 from skywatch.engine.position.motion import MOTION
@@ -121,9 +121,6 @@ AIRCRAFT = np.dtype(
     align=True,
 )
 
-FREE = np.dtype([(name, "i8") for name in ("message", "copy", "messages", "copies")], align=True)
-"""The heads of the two free lists, and their lengths."""
-
 
 class Sky(NamedTuple):
     aircraft: Array  # AIRCRAFT, by slot
@@ -132,7 +129,20 @@ class Sky(NamedTuple):
     due: Array  # by slot: when it next needs a visit
     messages: Array  # MESSAGE pool
     copies: Array  # COPY pool
-    free: Array  # one FREE
+    spare_messages: Array  # a count, then that many free rows of the pool
+    spare_copies: Array
+
+
+@inner
+def take_row(spare: Array) -> int:
+    spare[0] -= 1
+    return int(spare[spare[0] + 1])
+
+
+@inner
+def give_row(spare: Array, row: int) -> None:
+    spare[0] += 1
+    spare[spare[0]] = row
 
 
 BLANK_MESSAGE = np.zeros(1, MESSAGE)

@@ -235,7 +235,8 @@ def _close(sky: Sky, aircraft: Record, open_: Array, count: int, place: int) -> 
         sky.messages[open_[place + 1]].older = sky.messages[index].older
     for later in range(place + 1, count):
         open_[later - 1] = open_[later]
-    grouping.close(aircraft, sky.messages, sky.copies, sky.free[0], index)
+    grouping.close(sky, index)
+    aircraft.open -= 1
     return count - 1
 
 
