@@ -18,6 +18,7 @@ from skywatch.engine.fingerprint.panel import (
     seat_silent,
 )
 from skywatch.engine.fingerprint.tally import TALLY, claimed
+from skywatch.engine.listening import SPAN
 from skywatch.model.radios import is_witness
 
 _BELOW_HORIZON_ONE_IN: Final = 8
@@ -57,8 +58,16 @@ def joined(tallies: list[Array]) -> Array:
 
 
 def testify(tallies: Array, crowd: Crowd, spans: Array) -> Array:
-    """Doubted tallies give no rows. Quarantined receivers do, to earn their return."""
+    """Tallies that are doubted, or name receivers newer than the model, give no rows.
+
+    Quarantined receivers do get rows, so that they can earn their return.
+    """
     scratch = new_scratch()
+    if len(spans) < len(crowd.masts):
+        spans = np.append(spans, np.zeros(len(crowd.masts) - len(spans), SPAN))
+    tallies = tallies.compress(
+        ~tallies["doubted"] & (tallies["receiver"] < len(crowd.masts)).all(1)
+    )
     rows = np.empty(len(tallies) * len(scratch.panel), TESTIMONY)
     return rows[: _testify(tallies, crowd, spans, scratch, rows)]
 
@@ -68,8 +77,6 @@ def _testify(tallies: Array, crowd: Crowd, spans: Array, scratch: Scratch, rows:
     panel, place = scratch.panel, scratch.places[0]
     count = below = 0
     for tally in tallies:
-        if tally.doubted:
-            continue
         claim, height_km = claimed(tally)
         hearers = seat_hearers(panel, tally, crowd, spans, True)
         size = seat_silent(panel, hearers, tally, claim, NOWHERE, crowd, spans, True)

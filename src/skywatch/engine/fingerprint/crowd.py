@@ -25,11 +25,12 @@ _MOST_LISTED: Final = 256
 MAST = np.dtype(
     [(name, "f8") for name in ("x", "y", "z")]
     + [(name, "f4") for name in ("east_x", "east_y", "north_x", "north_y", "north_z")]
-    + [("height_km", "f4"), ("dip", "f4"), ("priority", "i4")],
+    + [("height_km", "f4"), ("dip", "f4"), ("say", "f4"), ("priority", "i4")],
     align=True,
 )
 """A site with its compass, and how far its horizon dips below level, in radians.
 
+Receivers at one site share their terrain, their fading and their owner, so they share one `say`.
 Where there are too many receivers to weigh, those of highest priority are used. Priority favours
 isolated receivers and ignores what they heard, so the choice biases nothing.
 """
@@ -70,6 +71,8 @@ def _layout(places: Array) -> tuple[Array, Array, Array]:
             return layout
     masts = np.zeros(len(places), MAST)
     masts["priority"] = _priorities(places)
+    _, site, housed = np.unique(_cubes(places, 1), return_inverse=True, return_counts=True)
+    masts["say"] = 1 / housed[site]
     _erect(masts, places)
     order = np.argsort(-masts["priority"])
     counts = np.zeros(_ROWS * _COLUMNS, np.int64)
@@ -83,14 +86,17 @@ def _layout(places: Array) -> tuple[Array, Array, Array]:
 
 def _priorities(places: Array) -> Array:
     """The first receiver in each cube of space gets the cube's size. Later rows change nothing."""
-    points = np.stack([places["x"], places["y"], places["z"]], axis=1)
     isolation = np.ones(len(places), np.int64)
     for rank, size_km in enumerate((12, 24, 48, 96, 192), start=2):
-        cubes = np.floor(points / (size_km * 1000)).astype(np.int64) @ [1 << 32, 1 << 16, 1]
-        isolation[np.unique(cubes, return_index=True)[1]] = rank
+        isolation[np.unique(_cubes(places, size_km), return_index=True)[1]] = rank
     shuffled = np.arange(len(places)) * 2654435761 % (1 << 24)
     priorities: Array = isolation << 24 | shuffled
     return priorities
+
+
+def _cubes(places: Array, size_km: int) -> Array:
+    x, y, z = (np.floor(places[axis] / (size_km * 1000)).astype(np.int64) for axis in "xyz")
+    return np.asarray((x << 32) + (y << 16) + z)
 
 
 @kernel

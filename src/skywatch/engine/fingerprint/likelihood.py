@@ -34,7 +34,8 @@ def aim(panel: Array, size: int, point: Point, height_km: float, crowd: Crowd) -
             if witness.band >= 0 and witness.outcome >= 0:
                 coverage = crowd.coverage[witness.receiver]
                 share = coverage.share[ring_of(witness.km, _POWER_SHIFTS[power])]
-                total += crowd.log_odds[coverage.plateau, witness.sight, share, witness.outcome]
+                log_odds = crowd.log_odds[coverage.plateau, witness.sight, share, witness.outcome]
+                total += witness.say * log_odds
         if total > best:
             shift, best = _POWER_SHIFTS[power], total
     return shift
@@ -79,7 +80,7 @@ def fit(
         for channel in range(2):
             total += _fit_readings(panel[:hearers], places[index], index, channel)
         for witness in panel:
-            total += witness.fit[index]
+            total += witness.say * witness.fit[index]
         places[index].fit = total
 
 
@@ -92,8 +93,9 @@ def _fit_readings(hearers: Array, place: Record, index: int, channel: int) -> fl
     weight, weighted = _COMMON_WEIGHT[channel], 0.0
     for witness in hearers:
         if witness.weight[channel] > 0:
-            weight += witness.weight[channel]
-            weighted += witness.weight[channel] * min(max(witness.error[channel, index], -15), 15)
+            pull = witness.say * witness.weight[channel]
+            weight += pull
+            weighted += pull * min(max(witness.error[channel, index], -15), 15)
     common = weighted / weight
     place.common[channel], place.common_weight[channel] = common, weight
     for witness in hearers:

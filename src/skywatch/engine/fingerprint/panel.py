@@ -29,6 +29,7 @@ WITNESS = np.dtype(
         ("heard", "i4"),
         ("outcome", "i4"),  # -1 if it heard some, but may not have listened to all
         ("trusted", "?"),
+        ("say", "f8"),  # its share of its site's evidence
         ("reading", "f8", 2),  # mean LEVEL in dBFS (NaN if unknown), and lateness for ORDER
         ("weight", "f8", 2),  # one over each one's variance; 0 if it is of no use
         ("km", "f8"),  # this and the next three are of the place last aimed at
@@ -72,7 +73,7 @@ def seat_hearers(panel: Array, tally: Record, crowd: Crowd, spans: Array, all_st
         witness = panel[size]
         size += 1
         heard, measured = tally.heard[slot], tally.measured[slot]
-        _seat(witness, receiver, radio, heard)
+        _seat(witness, receiver, crowd.masts[receiver], radio, heard)
         if not _listened(spans[receiver], radio, tally):
             witness.outcome = -1
         if measured and radio.steady_since < tally.start:
@@ -111,14 +112,14 @@ def seat_silent(
         for slot in range(tally.hearers):
             silent &= tally.receiver[slot] != receiver
         if silent:
-            _seat(panel[size], receiver, radio, 0)
+            _seat(panel[size], receiver, mast, radio, 0)
             size += 1
     return size
 
 
 @inner
-def _seat(witness: Record, receiver: int, radio: Record, heard: int) -> None:
-    witness.receiver, witness.heard = receiver, heard
+def _seat(witness: Record, receiver: int, mast: Record, radio: Record, heard: int) -> None:
+    witness.receiver, witness.say, witness.heard = receiver, mast.say, heard
     witness.outcome = OUTCOME_OF_COUNT[min(heard, WINDOW)]
     witness.trusted = radio.state == RadioState.TRUSTED.value
     witness.reading[LEVEL] = math.nan
@@ -127,8 +128,10 @@ def _seat(witness: Record, receiver: int, radio: Record, heard: int) -> None:
 
 @inner
 def _listened(span: Record, radio: Record, tally: Record) -> bool:
-    delay_s = radio.delay_s
-    return bool(span.since <= tally.start + delay_s and tally.end + delay_s <= span.through)
+    """Nearly all of the tally will do, since slow feeds have not yet vouched for its very end."""
+    since, through = span.since - radio.delay_s, span.through - radio.delay_s
+    vouched_s = min(through, tally.end) - max(since, tally.start)
+    return bool(vouched_s >= 0.7 * (tally.end - tally.start))
 
 
 @inner

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.exact import exp, sin_cos
+from skywatch.base.exact import exp, log, sin_cos
 from skywatch.base.geo import Point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.fingerprint.locate import put
@@ -35,8 +35,10 @@ _HIGHEST_RATIO: Final = 40.0
 _LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
-_CLEAN_ODDS: Final = (8.0, 4.0, 20.0)
+_CLEAN_ODDS: Final = (8.0, 3.0, 20.0)
 """The claim must be this much likelier than the mean of each ring."""
+_LEAST_SUPPORT: Final = -0.7
+"""One hearer cannot overrule the rest: without it, the claim must be half as likely or better."""
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
 _LONG_JUMP_KM: Final = 80.0
@@ -46,6 +48,7 @@ RIVALS = np.dtype(
     [
         ("jump_east_km", "f4"),  # from the claim to the track that it jumped from; 0 if none
         ("jump_north_km", "f4"),
+        ("support", "f4"),  # for the claim over the middle ring, without its best hearer
         ("ratio", "f4", _BEFORE_JUMP + 1),  # of each rival over the claim
         ("case", "f4", _BEFORE_JUMP + 1),  # the same, without each tally's most damning receiver
     ],
@@ -65,7 +68,13 @@ def lay_out(rivals: Record, places: Array, claim: Point, among_hearers: Point) -
 
 @inner
 def add_tally(
-    rivals: Record, scratch: Scratch, size: int, count: int, weight: float, since_s: float
+    rivals: Record,
+    scratch: Scratch,
+    hearers: int,
+    size: int,
+    count: int,
+    weight: float,
+    since_s: float,
 ) -> float:
     """Add the fits just made. Returns the strongest case against the claim."""
     kept = exp(-min(since_s / _MEMORY_S, 100.0))
@@ -77,6 +86,7 @@ def add_tally(
         rivals.ratio[index] = min(max(ratio, -_HIGHEST_RATIO), _HIGHEST_RATIO)
         rivals.case[index] = min(max(case, _LOWEST_CASE), _HIGHEST_RATIO)
         strongest = max(strongest, case)
+    rivals.support = rivals.support * kept + weight * _least_support(scratch, hearers)
     if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS:
         rivals.jump_east_km = rivals.jump_north_km = 0.0
         rivals.ratio[_BEFORE_JUMP] = rivals.case[_BEFORE_JUMP] = 0.0
@@ -84,14 +94,28 @@ def add_tally(
 
 
 @inner
+def _least_support(scratch: Scratch, hearers: int) -> float:
+    """The log-odds of the claim over the middle ring, with its most helpful hearer left out."""
+    first, last = _RING_STARTS[1], _RING_STARTS[2]
+    most = 1e-9
+    for witness in scratch.panel[:hearers]:
+        odds = 0.0
+        for index in range(first, last):
+            lead = witness.fit[index] - witness.fit[CLAIM]
+            odds += exp(min(scratch.places[index].fit - scratch.places[CLAIM].fit - lead, 20.0))
+        most = max(most, odds / (last - first))
+    return -log(most)
+
+
+@inner
 def _discount(panel: Array, index: int) -> float:
-    """The part of a rival's lead that is owed to one receiver, or to those not yet trusted."""
+    """The part of a rival's lead that is owed to one site, or to those not yet trusted."""
     worst = untrusted = 0.0
     for witness in panel:
         lead = float(witness.fit[index] - witness.fit[CLAIM])
         if not witness.trusted and lead > 0:
             lead /= 2
-            untrusted += lead
+            untrusted += witness.say * lead
         worst = max(worst, lead)
     return worst + untrusted
 
@@ -118,7 +142,7 @@ def ruled_out_km(rivals: Record) -> float:
         if odds * _CLEAN_ODDS[ring] > last - first or _jump_km(rivals) > 0.8 * _RING_KM[ring]:
             break
         resolution_km = _RING_KM[ring]
-    return resolution_km
+    return resolution_km if rivals.support > _LEAST_SUPPORT else math.inf
 
 
 @inner

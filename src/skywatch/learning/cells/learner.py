@@ -53,7 +53,8 @@ class CellLearner:
         self._deaf_s = np.append(self._deaf_s, np.zeros(added))
 
     def observe(self, lessons: Lessons, spans: Array, model: ModelParts) -> None:
-        self._fresh.append(lessons.tallies)
+        if len(lessons.tallies) and lessons.tallies["hearers"].max() >= 2:
+            self._fresh.append(lessons.tallies)
         self._latest = model, spans
 
     def publish(self, now: float) -> Cells:

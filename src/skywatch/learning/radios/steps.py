@@ -39,6 +39,7 @@ STEP: Final = np.dtype(
         ("links", _LINK, _LINKS),
         ("case", "f8", 2),  # log-likelihood ratios of a rise and of a fall
         ("backing", "i8", 2),  # a bit for each link behind them
+        ("caution", "f8"),  # added to `_SURE` by recent false alarms
         ("change_db", "f8"),  # the sum of changes while measuring
         ("changes", "f8"),
         ("measuring", "i4"),  # rounds left until a step has been measured
@@ -91,7 +92,8 @@ def _accuse(radio: Record, slot: int, change_db: float, variance_db2: float) -> 
         radio.backing[side] |= (ratio > 0) << slot
         if radio.case[side] <= 0:
             radio.case[side] = radio.backing[side] = 0
-        elif radio.case[side] > _SURE and _bits(radio.backing[side]) >= _FEWEST_AIRCRAFT:
+        sure = radio.case[side] > _SURE + radio.caution
+        if sure and _bits(radio.backing[side]) >= _FEWEST_AIRCRAFT:
             radio.measuring = _MEASURE_ROUNDS
             radio.case[side] = radio.backing[side] = 0
 
@@ -111,9 +113,11 @@ def end_round(steps: Array) -> None:
         radio.step_db = math.nan
         if radio.measuring == 1:
             radio.step_db = radio.change_db / max(radio.changes, 1.0)
+            radio.caution += abs(radio.step_db) < _STEP_DB / 2
             for slot in range(_LINKS):
                 radio.links[slot].usual_db[0] += radio.step_db
                 radio.links[slot].usual_db[1] += radio.step_db
+        radio.caution *= 0.999
         radio.measuring = max(radio.measuring - 1, 0)
         if radio.measuring > 2:
             radio.change_db = radio.changes = 0.0
