@@ -134,9 +134,7 @@ def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
     count = rivals.lay_out(state.rivals, scratch.places, claim, centre)
     fit(scratch, hearers, size, count, height_km, aim(panel, size, claim, height_km, crowd), crowd)
     _count_oddities(finding, panel[:size])
-    finding.strength = rivals.add_tally(
-        state.rivals, scratch, hearers, size, count, tally.weight, since_s
-    )
+    finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)
     finding.suspect = finding.strength > _SUSPECT or rivals.never_jumped(state.rivals)
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     if finding.suspect:

@@ -11,10 +11,11 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.exact import exp, log, sin_cos
-from skywatch.base.geo import Point
+from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.fingerprint.locate import put
 from skywatch.engine.fingerprint.panel import Scratch
+from skywatch.engine.fingerprint.tally import claimed
 
 _RING_KM: Final = (50.0, 100.0, 200.0)
 _RING_STARTS: Final = (1, 7, 15, 25)
@@ -32,6 +33,7 @@ _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 
 _MEMORY_S: Final = 240.0
 _HIGHEST_RATIO: Final = 40.0
+_MOST_FROM_SILENCE: Final = 3.0
 _LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
@@ -63,29 +65,26 @@ def lay_out(rivals: Record, places: Array, claim: Point, among_hearers: Point) -
         put(places[index], claim, _OFFSETS_KM[index, 0], _OFFSETS_KM[index, 1])
     put(places[_AMONG_HEARERS], among_hearers, 0.0, 0.0)
     put(places[_BEFORE_JUMP], claim, float(rivals.jump_east_km), float(rivals.jump_north_km))
-    return _BEFORE_JUMP + (_jump_km(rivals) > 0)
+    return _place_count(rivals)
 
 
 @inner
 def add_tally(
-    rivals: Record,
-    scratch: Scratch,
-    hearers: int,
-    size: int,
-    count: int,
-    weight: float,
-    since_s: float,
+    rivals: Record, scratch: Scratch, hearers: int, size: int, tally: Record, since_s: float
 ) -> float:
-    """Add the fits just made. Returns the strongest case against the claim."""
-    kept = exp(-min(since_s / _MEMORY_S, 100.0))
+    """Add the fits just made. Returns the strongest case for being 100 km or more out."""
+    kept, weight, places = exp(-min(since_s / _MEMORY_S, 100.0)), tally.weight, scratch.places
+    claim, height_km = claimed(tally)
     strongest = -math.inf
-    for index in range(CLAIM + 1, count):
-        ratio = scratch.places[index].fit - scratch.places[CLAIM].fit
-        case = rivals.case[index] * kept + weight * (ratio - _discount(scratch.panel[:size], index))
-        ratio = rivals.ratio[index] * kept + weight * ratio
+    for index in range(CLAIM + 1, _place_count(rivals)):
+        place = places[index]
+        ratio = rivals.ratio[index] * kept + weight * (place.fit - places[CLAIM].fit)
         rivals.ratio[index] = min(max(ratio, -_HIGHEST_RATIO), _HIGHEST_RATIO)
+        case = rivals.case[index] * kept
+        if index == _BEFORE_JUMP or distance_m(claim, (place.x, place.y, place.z)) > 90_000:
+            case += weight * _case(scratch.panel[:size], index, height_km)
+            strongest = max(strongest, case)
         rivals.case[index] = min(max(case, _LOWEST_CASE), _HIGHEST_RATIO)
-        strongest = max(strongest, case)
     rivals.support = rivals.support * kept + weight * _least_support(scratch, hearers)
     if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS:
         rivals.jump_east_km = rivals.jump_north_km = 0.0
@@ -108,16 +107,25 @@ def _least_support(scratch: Scratch, hearers: int) -> float:
 
 
 @inner
-def _discount(panel: Array, index: int) -> float:
-    """The part of a rival's lead that is owed to one site, or to those not yet trusted."""
-    worst = untrusted = 0.0
+def _case(panel: Array, index: int, height_km: float) -> float:
+    """A rival's lead, counting only what an honest aircraft could not bring about.
+
+    The most damning site is left out, and receivers not yet trusted count half. So do the cells of
+    a low aircraft, which lingers in them and may be in front of the hill that blocks them. Silence
+    is capped, since a failing transponder silences many receivers at once.
+    """
+    cell_trust = min(0.4 + height_km / 7, 1.0)
+    hearing = silence = worst_hearing = worst_silence = 0.0
     for witness in panel:
         lead = float(witness.fit[index] - witness.fit[CLAIM])
-        if not witness.trusted and lead > 0:
-            lead /= 2
-            untrusted += witness.say * lead
-        worst = max(worst, lead)
-    return worst + untrusted
+        if lead > 0:
+            lead *= (1.0 if witness.trusted else 0.5) * (1.0 if witness.band < 0 else cell_trust)
+        if witness.heard:
+            hearing, worst_hearing = hearing + witness.say * lead, max(worst_hearing, lead)
+        else:
+            silence, worst_silence = silence + witness.say * lead, max(worst_silence, lead)
+    without_hearer = hearing - worst_hearing + min(silence, _MOST_FROM_SILENCE)
+    return min(without_hearer, hearing + min(silence - worst_silence, _MOST_FROM_SILENCE))
 
 
 @inner
@@ -149,3 +157,8 @@ def ruled_out_km(rivals: Record) -> float:
 def _jump_km(rivals: Record) -> float:
     east_km, north_km = float(rivals.jump_east_km), float(rivals.jump_north_km)
     return math.sqrt(east_km * east_km + north_km * north_km)
+
+
+@inner
+def _place_count(rivals: Record) -> int:
+    return _BEFORE_JUMP + (_jump_km(rivals) > 0)
