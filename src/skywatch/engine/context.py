@@ -7,6 +7,8 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.engine.copies import CLAIM, COPY
+from skywatch.engine.fingerprint.crowd import Crowd
+from skywatch.engine.fingerprint.panel import Scratch
 from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.engine.outcome import LOST, VERDICT
 from skywatch.engine.state import MAX_COPIES, MAX_OPEN, TRACK
@@ -27,6 +29,17 @@ def feeds_of(model: Model) -> Array:
     feeds["spread_s"] = np.minimum(model.radios["delay_spread_s"], UNKNOWN_SPREAD_S)
     feeds["share"] = model.clocks["share"]
     return feeds
+
+
+class Tick(NamedTuple):
+    now: float
+    issued: float
+    sites: Array
+    clocks: Array
+    feeds: Array
+    spans: Array
+    crowd: Crowd
+    scratch: Scratch
 
 
 class Work(NamedTuple):

@@ -8,7 +8,7 @@ import numpy as np
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.engine import snapshot as snapshots
-from skywatch.engine.context import feeds_of, new_output, new_work
+from skywatch.engine.context import Tick, feeds_of, new_output, new_work
 from skywatch.engine.fingerprint.crowd import crowd_of
 from skywatch.engine.fingerprint.panel import new_scratch
 from skywatch.engine.grouping import group
@@ -16,7 +16,7 @@ from skywatch.engine.listening import Listening
 from skywatch.engine.outcome import Outcome
 from skywatch.engine.roster import Roster
 from skywatch.engine.snapshot import Keep, Snapshot
-from skywatch.engine.visit import Tick, visit
+from skywatch.engine.visit import visit
 from skywatch.engine.wording import describe
 from skywatch.intake.records import Batch
 from skywatch.learning.samples import Lessons, Samples

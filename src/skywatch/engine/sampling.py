@@ -6,7 +6,6 @@ from skywatch.engine import standing
 from skywatch.engine.context import Output
 from skywatch.engine.timing import steady
 
-_SETTLED_EVERY = 5
 _LEAST_COPIES = 6
 _LOCATED_M = 3000.0
 
@@ -57,8 +56,6 @@ def send_prompt(
 
 @inner
 def send_settled(message: Record, track: Record, heard: Array, count: int, out: Output) -> None:
-    if message.seq % _SETTLED_EVERY:
-        return
     counts = out.counts[0]
     for index in range(count):
         out.settled_copies[counts.settled_copies + index] = heard[index]

@@ -9,11 +9,12 @@
 
 import math
 
-from skywatch.base.geo import to_lat_lon
+from skywatch.base.geo import distance_m, dot, to_lat_lon, to_point
 from skywatch.base.jit import Record, inner
 from skywatch.engine.context import Reason
 from skywatch.engine.fingerprint.evidence import resolution_km as fingerprint_resolution_km
 from skywatch.engine.outcome import Verdict
+from skywatch.engine.position import motion
 from skywatch.engine.timing import steady, window
 
 COARSEST_KM = 100.0
@@ -24,6 +25,7 @@ _COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what 
 _UNSEEN_DRAG_KM_S = 0.04
 _STRAIN_GAIN = 4.0  # a track that bends hard could be a freeze, this many times its misses out
 _TRUTH_LASTS_S = 60.0
+_CRAWL_M_S, _CRUISE_HEIGHT_M = 45.0, 6000.0
 
 
 @inner
@@ -47,7 +49,7 @@ def resolution_km(track: Record, time: float) -> float:
     if is_timing_against(track, time):
         return math.inf
     by_timing = timing_resolution_km(track, time)
-    if by_timing < math.inf:
+    if by_timing < math.inf or is_crawling(track):
         return by_timing
     return float(fingerprint_resolution_km(track.fingerprint, time))
 
@@ -63,6 +65,14 @@ def timing_resolution_km(track: Record, time: float) -> float:
 
 
 @inner
+def is_crawling(track: Record) -> bool:
+    """Too slow for its height, as spoofed tracks often are. A balloon is too, so it is no proof."""
+    speed = motion.velocity(track.motion)
+    slow = dot(speed, speed) < _CRAWL_M_S * _CRAWL_M_S
+    return bool(slow and track.messages > 8 and track.alt_m > _CRUISE_HEIGHT_M)
+
+
+@inner
 def is_timing_against(track: Record, time: float) -> bool:
     return bool(track.timing_against >= 1.0 and time - track.window.time < _TIMING_LASTS_S)
 
@@ -74,7 +84,7 @@ def is_doubted(track: Record, time: float) -> bool:
         return False
     unproven = track.jumped and not track.clean_since
     finding = track.fingerprint.finding
-    return bool(unproven or is_timing_against(track, time) or finding.doubt or finding.suspect)
+    return bool(unproven or is_timing_against(track, time) or finding.doubt or is_crawling(track))
 
 
 @inner
@@ -103,4 +113,6 @@ def truth(track: Record, claim: Record) -> tuple[float, float, float, float]:
         return math.nan, math.nan, math.nan, 1e-3 * track.misfit_m
     if math.isnan(coarse_km):
         return math.nan, math.nan, math.nan, COARSEST_KM
-    return finding.true_lat, finding.true_lon, coarse_km, COARSEST_KM
+    heard = to_point(finding.true_lat, finding.true_lon, claim.alt_m)
+    apart_km = 1e-3 * distance_m(heard, (claim.x, claim.y, claim.z))
+    return finding.true_lat, finding.true_lon, coarse_km, max(apart_km - coarse_km, 0.5 * apart_km)

@@ -18,6 +18,7 @@ LATENCY_S = 0.3
 
 _CONVICTING_S = 5.0
 _FRESH_S = 2.0
+_SURE_M = 450.0
 _LINEAR_M = 3000.0  # up to this offset, the window's straight-line fit is exact enough
 
 
@@ -26,6 +27,15 @@ def height_error_m(body: int) -> float:
     """One sigma. Pressure altitude is not height, and the scale of GNSS heights is disputed."""
     barometric = cpr.type_code(body) < 20 and not math.isnan(cpr.altitude_m(body))
     return 350.0 if barometric else 3000.0
+
+
+@inner
+def is_wanted(track: Record, time: float) -> bool:
+    """A track that is confirmed to a few hundred metres needs only every other message."""
+    sure = (
+        track.timing_against < 0.25 and track.timing_resolution_m + track.motion.strain_m < _SURE_M
+    )
+    return bool(not sure or time - track.window.time > 0.75)
 
 
 @inner
