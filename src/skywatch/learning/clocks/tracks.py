@@ -138,7 +138,7 @@ def is_fresh(track: Record, now: float) -> bool:
 def note_move(track: Record, shift_m: float, site_m2: float) -> None:
     """One change of site mends a wrong entry. Another soon after means that the site moves."""
     if shift_m * shift_m > 16.0 * (site_m2 + track.site_m2):  # else it only sharpens the last
-        track.moves = 2.0 * MOVING if track.moves > 0.4 else 1.0
+        track.moves = 2.0 * MOVING if track.moves > 0.15 else 1.0
     track.site_m2 = site_m2
 
 

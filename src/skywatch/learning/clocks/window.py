@@ -10,7 +10,7 @@ from skywatch.base.jit import Array, Record, inner, kernel
 MAX_COPIES: Final = 16
 """A message with more copies is dealt into several, which bounds the cost of a robust fit."""
 
-_COPIES_PER_RECEIVER: Final = 512
+_COPIES_PER_RECEIVER: Final = 256
 
 MESSAGE = np.dtype(
     [
@@ -44,14 +44,14 @@ class Window(NamedTuple):
 
 def capacity(receivers: int) -> int:
     """How many copies to keep. A power of two, so that a mask turns a serial number into a row."""
-    return 1 << (max(receivers, 512) * _COPIES_PER_RECEIVER - 1).bit_length()
+    return 1 << (max(receivers, 1024) * _COPIES_PER_RECEIVER - 1).bit_length()
 
 
 def empty_window(receivers: int) -> Window:
     size = capacity(receivers)
     written = np.zeros(1, _CURSOR)
     written["copies"] = 2 * size  # so that serial number 0, meaning none, is long overwritten
-    return Window(np.zeros(size // 2, MESSAGE), np.zeros(size, READING), written)
+    return Window(np.zeros(size // 4, MESSAGE), np.zeros(size, READING), written)
 
 
 @inner
@@ -72,7 +72,8 @@ def message_of(window: Window, copy_serial: int) -> Record:
 @inner
 def is_kept(window: Window, serial: int) -> bool:
     """Whether this copy, and the rest of its message, are still there."""
-    return bool(window.written[0].copies - serial <= len(window.copies) - MAX_COPIES)
+    recent = window.written[0].copies - serial <= len(window.copies) - MAX_COPIES
+    return bool(recent and message_of(window, serial).first <= serial)
 
 
 @inner
