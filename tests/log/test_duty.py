@@ -129,6 +129,27 @@ async def test_a_standby_is_as_quick_the_fifth_time(world):
 
 
 @on_many_seeds
+async def test_an_outage_of_all_storage_causes_no_takeover(world):
+    pair = await Pair.settled(world)
+    world.stopped.update("abc")
+    await asyncio.sleep(3)
+    world.stopped.discard("a")
+    world.stopped.discard("b")
+    await asyncio.sleep(20)
+    assert pair.turns == "a"
+    assert pair.longest_pause_s(now() - 5) < 0.4
+
+
+@on_many_seeds
+async def test_a_writer_that_cannot_write_is_relieved(world):
+    pair = await Pair.settled(world)
+    for lane in (await pair.preferred.store.log("x")).writer.lanes:
+        lane.append = lambda *_: asyncio.sleep(1, False)
+    await asyncio.sleep(7)
+    assert pair.turns == "ab"
+
+
+@on_many_seeds
 async def test_rivals_that_cannot_hear_each_other_take_long_turns(world):
     pair = await Pair.settled(world)
     for node in (pair.preferred, pair.standby):

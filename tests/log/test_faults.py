@@ -1,15 +1,19 @@
 """Real servers that are killed, frozen, and given empty, old or damaged disks."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
 from skywatch.cluster.certificates import Authority
 from skywatch.cluster.config import Machine, Tls
-from skywatch.log import Server, Store
+from skywatch.log import Server, Store, elections
+from skywatch.log.access import SYSTEM
+from skywatch.log.connection import connection
 from skywatch.log.disk import SET_ASIDE
 from skywatch.log.gate import trust
 from skywatch.log.health import lane_groups
+from skywatch.log.system import raft_states
 from tests.log.servers import Servers, free_ports
 from tests.log.traffic import background, supervise, traffic, until
 
@@ -53,6 +57,25 @@ async def test_everything_killed_at_once_recovers_by_itself(tls_servers):
         await flow.advance()
         await servers.healthy()
         await flow.check()
+
+
+async def test_a_dead_leader_is_replaced_on_the_keepers_request(servers, monkeypatch):
+    """The request uses the servers' own wire format, so this fails if a release changes it."""
+    pack = elections._VOTE_REQUEST.pack
+
+    def far_ahead(term, candidate):
+        return pack(term + 1000, candidate)
+
+    monkeypatch.setattr(elections, "_VOTE_REQUEST", SimpleNamespace(pack=far_ahead))
+    async with traffic(servers) as flow, background(supervise(servers, "a")):
+        await flow.write(1)
+        await until(lambda: not flow.store.problem())
+        await servers.healthy()
+        servers.kill("b")
+        await flow.log.last()
+        async with connection(servers.access, servers.access.server("c"), SYSTEM) as client:
+            states, _ = await raft_states(client, "c")
+        assert any(state.term > 1000 for state in states.values())
 
 
 async def test_an_old_disk_and_a_stale_one_cannot_outvote_the_third(servers):

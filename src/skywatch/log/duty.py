@@ -18,14 +18,16 @@ RANK_BEATS: Final = 3  # more for each rank after the first standby's
 SETTLED_BEATS: Final = 30  # ready for this long before taking the duty back
 SECURE_BEATS: Final = 300  # a turn this long shows that the node is fit
 LONGEST_PENALTY: Final = 16
-STALLED_S: Final = 3.0  # a writer that cannot write stops its heartbeat
+STALLED_S: Final = 3.0  # a writer that cannot write says so, and counts as silent
+RECOVERY_S: Final = 1.5  # its time to resume once the lanes work, as it may not be at fault
 
-_BEAT: Final = struct.Struct("<QB")
+_BEAT: Final = struct.Struct("<QB?")
 
 
 class _Beat(NamedTuple):
     epoch: int
     rank: int
+    stalled: bool
 
 
 class Duty:
@@ -50,6 +52,7 @@ class Duty:
         self._short_turns = 0  # in a row
         self._silent = 0
         self._settled = 0
+        self._rival_stalled = False
         self.active = False
 
     @asynccontextmanager
@@ -67,11 +70,11 @@ class Duty:
                     self.active = True
                     yield writer
             finally:
-                self.active = False
+                self.active, writer.fenced = False, True
                 beating.cancel()
 
     async def _stand_by(self, inbox: Inbox) -> Writer:
-        self._silent = self._settled = 0
+        self._silent, self._settled, self._rival_stalled = 0, 0, False
         attempt: asyncio.Task[Writer] | None = None
         try:
             while not (attempt and attempt.done()):
@@ -92,13 +95,16 @@ class Duty:
     async def _take_over(self) -> Writer:
         # Fencing one lane while the other has no leader would leave the log with no writer at all.
         await self._log.last()
+        if self._rival_stalled:
+            await asyncio.sleep(RECOVERY_S)
         return await self._log.take_over()
 
     def _listen(self, inbox: Inbox) -> None:
         beat = self._newest(inbox)
         if beat and beat.rank != self._rank:
-            self._unheard_turns = 0
-        self._silent = 0 if beat or not self._bus.connected else self._silent + 1
+            self._unheard_turns, self._rival_stalled = 0, beat.stalled
+        excused = (beat and not beat.stalled) or not self._bus.connected
+        self._silent = 0 if excused else self._silent + 1
         outranked = beat is not None and beat.rank <= self._rank
         fit = self._bus.connected and self._ready()
         self._settled = self._settled + 1 if fit and not outranked else 0
@@ -121,10 +127,10 @@ class Duty:
         return settled and self._silent < RANK_BEATS
 
     async def _beat(self, writer: Writer, inbox: Inbox, term: asyncio.Timeout) -> None:
-        heartbeat, beats = _BEAT.pack(writer.epoch, self._rank), 0
+        beats = 0
         while not writer.fenced and self._epoch == writer.epoch:
-            if writer.stalled_s < STALLED_S:
-                await self._bus.publish(self._subject, heartbeat, redundant=True)
+            heartbeat = _BEAT.pack(writer.epoch, self._rank, writer.stalled_s > STALLED_S)
+            await self._bus.publish(self._subject, heartbeat, redundant=True)
             await asyncio.sleep(BEAT_S)
             self._newest(inbox)
             beats += 1

@@ -18,15 +18,15 @@ from nats.aio.client import Client
 from skywatch.log.access import SYSTEM
 from skywatch.log.connection import BROKEN, connection
 from skywatch.log.links import Links
-from skywatch.log.system import RaftState, raft_states
+from skywatch.log.system import raft_states
 
 _LOOK_S: Final = 0.2
 _CALM_LOOK_S: Final = 1.0
 _GONE_PROBES: Final = 10  # before a leader's server is given up
+_ANSWER_S: Final = 0.3
+_LEADER: Final = "LEADER"
 _CAMPAIGN_S: Final = 1.2
 _VOTE_REQUEST: Final = struct.Struct("<Q16x8s")  # term, the candidate's empty log, and its id
-
-States = dict[str, dict[str, RaftState]]  # by machine, then by group
 
 
 async def hurry_elections(links: Links, machine: str) -> None:
@@ -52,25 +52,26 @@ async def _watch(client: Client, links: Links, machine: str) -> None:
 
 
 async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, int]:
+    """The highest term of each group that has no leader, and that is this machine's to hurry."""
     if not links.all[machine].steady:  # it may not have heard from every leader yet
         return {}
-    present = [name for name, link in links.all.items() if link.unlinked < _GONE_PROBES]
+    present = {name for name, link in links.all.items() if link.unlinked < _GONE_PROBES}
     mine, _ = await raft_states(client, machine)
-    if all(state.state == "LEADER" or state.leader_name in present for state in mine.values()):
+    if all(state.state == _LEADER or state.leader_name in present for state in mine.values()):
         return {}
-    if not all(links.all[name].linked for name in present):
-        return {}
-    answers = await asyncio.gather(*(raft_states(client, name) for name in present))
-    states = {name: groups for name, (groups, _) in zip(present, answers, strict=True)}
-    return vacancies(states, [name for name in present if links.all[name].steady], machine)
+    states = {machine: mine}
 
+    async def ask(name: str) -> None:
+        with suppress(*BROKEN):
+            async with asyncio.timeout(_ANSWER_S):
+                states[name], _ = await raft_states(client, name)
 
-def vacancies(states: States, steady: list[str], machine: str) -> dict[str, int]:
-    """The highest term of each group that has no leader, and that is this machine's to hurry."""
-    vacant = {}
-    for group in states[machine]:
+    await asyncio.gather(*map(ask, present - {machine}))
+    unanswered, vacant = present - states.keys(), {}
+    for group in mine:
         members = {name: groups[group] for name, groups in states.items() if group in groups}
-        led = any(state.state == "LEADER" for state in members.values())
-        if not led and len(members) > 1 and min(members.keys() & steady, default="") == machine:
-            vacant[group] = max(state.term for state in members.values())
+        led = any(m.state == _LEADER or m.leader_name in unanswered for m in members.values())
+        earlier = any(name < machine and links.all[name].steady for name in members)
+        if len(members) > 1 and not led and not earlier:
+            vacant[group] = max(member.term for member in members.values())
     return vacant

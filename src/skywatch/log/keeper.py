@@ -81,10 +81,12 @@ class _Keeper:
             await asyncio.sleep(_LOOK_S * random.uniform(1, 3))  # so that keepers seldom coincide
             if not (server := self._server()):
                 continue
+            # A server that is merely shutting down makes the same complaint, but only once.
+            failed_before = self._has_failed_a_write()
             self._complaints = await self._ask_complaints()
             if self._disk.is_full:
                 _log.error("the disk is full", folder=str(self._disk.folder))
-            elif self._has_failed_a_write() or await self._can_mend():
+            elif (failed_before and self._has_failed_a_write()) or await self._can_mend():
                 _log.warning("restarting storage to mend it", damaged=self._disk.damaged())
                 (self._disk.folder / RESTART_FILE).touch()
                 with suppress(psutil.NoSuchProcess):
@@ -165,7 +167,8 @@ class _Keeper:
         whole = await is_whole(NatsLane(self._store.links, name), self._machine, pace)
         if whole is False:
             later = await group_of(self._store.links, name)
-            if later is None or self._machine in later.behind:
+            copying = name in await self._ask_complaints()
+            if copying or later is None or self._machine in later.behind:
                 return False
             _log.error("a replica is damaged", lane=name)
             self._disk.note_damage(name)
