@@ -42,6 +42,7 @@ def short_memories(monkeypatch):
     monkeypatch.setattr(steps, "CHECKPOINT_STEPS", 8)
     monkeypatch.setattr(turn, "CHECKPOINT_STEPS", 8)
     monkeypatch.setattr(saved, "RECENT_ALERTS", 3)
+    monkeypatch.setattr(saved, "BATCH_ALERTS", 4)
     monkeypatch.setattr(feed, "KEEP_TICKS", 4)
 
 

@@ -16,7 +16,7 @@ export class IncidentPage {
   incident = null;
 
   constructor(element, api, id, onMark) {
-    Object.assign(this, { api, onMark, path: `incidents/${encodeURIComponent(id)}` });
+    Object.assign(this, { api, id, onMark, path: `incidents/${encodeURIComponent(id)}` });
     element.replaceChildren(
       html("a", { href: "#", className: "back" }, "← All incidents"),
       this.#head,
@@ -27,17 +27,20 @@ export class IncidentPage {
     );
   }
 
-  async refresh() {
+  /** Reading the alerts is costly, so it waits until the incident's `summary` has changed. */
+  async refresh(summary) {
+    const content = JSON.stringify(summary);
+    if (this.incident) this.#refreshChart();
+    if (content === this.#content) return;
+    this.#content = content;
     try {
       this.incident = await this.api.request(this.path);
     } catch (error) {
+      if (error.status !== 404) this.#content = null;
       if (!this.incident) this.#head.replaceChildren(html("p", { className: "problem" }, error.message));
       return;
     }
     this.#refreshChart();
-    const content = JSON.stringify(this.incident);
-    if (content === this.#content) return;
-    this.#content = content;
     this.#showHead(this.incident);
     const fresh = this.incident.alerts.slice(this.#alerts.children.length);
     this.#alerts.append(...fresh.map((alert) => this.#alertRow(alert)));

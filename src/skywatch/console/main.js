@@ -93,7 +93,6 @@ class Console {
   async poll() {
     for (;;) {
       await Promise.all([this.loadIncidents().catch(() => {}), pause(POLL_MS)]);
-      this.page?.refresh();
     }
   }
 
@@ -101,6 +100,7 @@ class Console {
     const { incidents, delayed } = await this.api.request("incidents", { timeoutMs: DOUBT_MS });
     if (!delayed) this.heard.incidents = performance.now();
     this.groups = group(incidents);
+    this.page?.refresh(incidents.find(({ incident }) => incident === this.page.id));
     if (!this.past) this.list.show(this.groups, "No aircraft in this region is under suspicion.");
     const waiting = this.groups.filter((each) => each.incidents.some(needsPerson)).length;
     document.title = waiting ? `(${waiting}) Skywatch` : "Skywatch";
@@ -131,7 +131,7 @@ class Console {
     } catch (error) {
       alert(`That was not saved: ${error.message}`);
     }
-    await Promise.all([this.showPast(this.past), this.page?.refresh()]);
+    await this.showPast(this.past);
   }
 
   async route() {

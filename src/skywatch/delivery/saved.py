@@ -16,7 +16,7 @@ from skywatch.log.search import bisect_log
 RECENT_ALERTS = 5000
 """Kept in memory for each operator."""
 BATCH_ALERTS = 500
-_SCAN_STEPS = 64
+_SCAN_STEPS = 4096  # reading this many in a row takes about as long as two bisections
 
 
 class SavedAlerts:
