@@ -27,24 +27,37 @@ export function chart(samples, began) {
   const onset = Math.min(Math.max(x(began), LEFT), RIGHT);
   const picture = svg(
     "svg",
-    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Receivers, expected and heard" },
+    {
+      viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+      role: "img",
+      "aria-label": "Receivers, expected and heard",
+    },
     grid,
     svg("path", { class: "onset", d: `M${onset} ${TOP - 4}V${BOTTOM + 18}` }),
     text("alert", { x: onset, y: TOP - 6, "text-anchor": "middle" }),
-    SERIES.map(([name, , value]) => svg("path", { class: name, d: line(counted, x, (each) => y(value(each))) })),
+    SERIES.map(([name, , value]) =>
+      svg("path", { class: name, d: line(counted, x, (each) => y(value(each))) }),
+    ),
     samples.map((each) => stripe(each, x)),
     text(utc(first), { x: LEFT, y: HEIGHT - 4 }),
     text(utc(last), { x: RIGHT, y: HEIGHT - 4, "text-anchor": "end" }),
   );
   const keys = SERIES.map(([name, words]) =>
-    html("li", {}, svg("svg", { width: 20, height: 8 }, svg("path", { class: name, d: "M0 4H20" })), words),
+    html(
+      "li",
+      {},
+      svg("svg", { width: 20, height: 8 }, svg("path", { class: name, d: "M0 4H20" })),
+      words,
+    ),
   );
   return html("figure", { className: "chart" }, picture, html("ul", {}, keys));
 }
 
 function line(samples, x, y) {
   const joined = (index) => index > 0 && samples[index].time - samples[index - 1].time < GAP_S;
-  return samples.map((each, index) => `${joined(index) ? "L" : "M"}${x(each.time)} ${y(each)}`).join("");
+  return samples
+    .map((each, index) => `${joined(index) ? "L" : "M"}${x(each.time)} ${y(each)}`)
+    .join("");
 }
 
 function stripe({ time, verdict }, x) {

@@ -18,7 +18,11 @@ export function svg(tag, attributes, ...children) {
 /** A definition list of [term, value] pairs, without those that have no value. */
 export function facts(pairs) {
   const known = pairs.filter(([, value]) => value);
-  return html("dl", {}, known.flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)]));
+  return html(
+    "dl",
+    {},
+    known.flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)]),
+  );
 }
 
 export const utc = (seconds) => `${new Date(seconds * 1000).toISOString().slice(11, 19)}Z`;

@@ -37,7 +37,8 @@ export class IncidentPage {
       this.incident = await this.api.request(this.path);
     } catch (error) {
       if (error.status !== 404) this.#content = null;
-      if (!this.incident) this.#head.replaceChildren(html("p", { className: "problem" }, error.message));
+      if (!this.incident)
+        this.#head.replaceChildren(html("p", { className: "problem" }, error.message));
       return;
     }
     this.#refreshChart();
@@ -49,7 +50,12 @@ export class IncidentPage {
   #showHead(incident) {
     const radius = incident.true_radius_km !== null && ` ± ${km(incident.true_radius_km)}`;
     this.#head.replaceChildren(
-      html("h2", {}, html("span", { className: "address" }, incident.aircraft.toUpperCase()), badge([incident])),
+      html(
+        "h2",
+        {},
+        html("span", { className: "address" }, incident.aircraft.toUpperCase()),
+        badge([incident]),
+      ),
       html("p", { className: "evidence" }, incident.evidence),
       facts([
         ["Began", utc(incident.began)],
@@ -69,7 +75,11 @@ export class IncidentPage {
     this.#charted.at = Infinity;
     try {
       const { samples, complete } = await this.api.request(`${this.path}/evidence`);
-      const none = html("p", { className: "quiet" }, "The verdicts of that time are no longer at hand.");
+      const none = html(
+        "p",
+        { className: "quiet" },
+        "The verdicts of that time are no longer at hand.",
+      );
       this.#chart.replaceChildren(samples.length ? chart(samples, this.incident.began) : none);
       this.#charted.complete = complete;
     } catch (error) {
@@ -82,7 +92,10 @@ export class IncidentPage {
     const result = html("output", {});
     const replay = async ({ target }) => {
       target.disabled = true;
-      Object.assign(result, { className: "quiet", value: "Computing it again from the stored receptions…" });
+      Object.assign(result, {
+        className: "quiet",
+        value: "Computing it again from the stored receptions…",
+      });
       Object.assign(result, await this.#replay(verdict_id));
       target.disabled = false;
     };

@@ -10,13 +10,15 @@ export function group(incidents) {
     if (!groups.has(key)) groups.set(key, { key, area: incident.area_event, incidents: [] });
     groups.get(key).incidents.push(incident);
   }
-  const order = (a, b) => urgency(b.incidents) - urgency(a.incidents) || began(b.incidents) - began(a.incidents);
+  const order = (a, b) =>
+    urgency(b.incidents) - urgency(a.incidents) || began(b.incidents) - began(a.incidents);
   return [...groups.values()].sort(order);
 }
 
 const STANDINGS = ["closed", "dismissed", "acknowledged", "new"];
 const standing = ({ state, mark }) => (state === "closed" ? "closed" : (mark ?? "new"));
-const urgency = (incidents) => Math.max(...incidents.map((each) => STANDINGS.indexOf(standing(each))));
+const urgency = (incidents) =>
+  Math.max(...incidents.map((each) => STANDINGS.indexOf(standing(each))));
 const began = (incidents) => Math.min(...incidents.map((each) => each.began));
 
 export function badge(incidents) {
@@ -30,9 +32,21 @@ export function markButtons(incidents, onMark) {
   const button = (words, mark, chosen) =>
     chosen.length > 0 && html("button", { onclick: () => onMark(chosen, mark) }, words);
   return [
-    button("Acknowledge", "acknowledged", open.filter(({ mark }) => !mark)),
-    button("Dismiss", "dismissed", open.filter(({ mark }) => mark !== "dismissed")),
-    button("Restore", null, open.filter(({ mark }) => mark === "dismissed")),
+    button(
+      "Acknowledge",
+      "acknowledged",
+      open.filter(({ mark }) => !mark),
+    ),
+    button(
+      "Dismiss",
+      "dismissed",
+      open.filter(({ mark }) => mark !== "dismissed"),
+    ),
+    button(
+      "Restore",
+      null,
+      open.filter(({ mark }) => mark === "dismissed"),
+    ),
   ];
 }
 
@@ -91,10 +105,21 @@ function summary(incident) {
 function members(incidents, open) {
   const standing = incidents.filter(({ state }) => state !== "closed").length;
   const rows = incidents.map((each) =>
-    html("li", {}, link(each), html("span", {}, offset(each) && `${offset(each)} out`), badge([each])),
+    html(
+      "li",
+      {},
+      link(each),
+      html("span", {}, offset(each) && `${offset(each)} out`),
+      badge([each]),
+    ),
   );
   return [
-    html("p", {}, html("b", {}, `${incidents.length} aircraft`), ` suspected in one area; ${standing} still open.`),
+    html(
+      "p",
+      {},
+      html("b", {}, `${incidents.length} aircraft`),
+      ` suspected in one area; ${standing} still open.`,
+    ),
     html("details", { open }, html("summary", {}, "Aircraft"), html("ul", {}, rows)),
   ];
 }

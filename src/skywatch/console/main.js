@@ -30,7 +30,10 @@ class Console {
     const onPick = (incident) => incident && (location.hash = `incident=${incident}`);
     this.scope = new Scope(byId("map"), operator.region, () => this.view(), onPick);
     this.onMark = (incidents, mark) => this.mark(incidents, mark);
-    this.list = new List(byId("items"), { onMark: this.onMark, onShow: (all) => this.scope.show(all) });
+    this.list = new List(byId("items"), {
+      onMark: this.onMark,
+      onShow: (all) => this.scope.show(all),
+    });
     byId("operator").textContent = operator.id;
     byId("show-now").onclick = () => this.showPast(false);
     byId("show-past").onclick = () => this.showPast(true);
@@ -65,7 +68,8 @@ class Console {
 
   trouble() {
     const silent = (name) => performance.now() - this.heard[name] > DOUBT_MS;
-    if (silent("status")) return "Connection lost. The picture is out of date. Trying every gateway…";
+    if (silent("status"))
+      return "Connection lost. The picture is out of date. Trying every gateway…";
     if (this.status?.delayed) {
       const lag = `${Math.round(this.status.lag_s)} s`;
       if (this.status.stalled || this.now() - this.traffic.newest > FRESH_S) {
@@ -81,7 +85,9 @@ class Console {
     Object.assign(byId("banner"), { hidden: !trouble });
     if (trouble && byId("banner").textContent !== trouble) byId("banner").textContent = trouble;
     const live = this.status && !trouble;
-    byId("link").textContent = live ? `Live · ${this.status.lag_s.toFixed(1)} s behind` : "Not live";
+    byId("link").textContent = live
+      ? `Live · ${this.status.lag_s.toFixed(1)} s behind`
+      : "Not live";
     byId("link").className = live ? "live" : "";
     byId("clock").textContent = utc(this.now());
     for (const [symbol, count] of Object.entries(this.traffic.sweep(this.now()))) {
@@ -113,7 +119,7 @@ class Console {
     if (!past) return this.loadIncidents();
     const found = new Map();
     try {
-      for (let since = this.now() - DAY_S; since !== null; ) {
+      for (let since = this.now() - DAY_S; since !== null;) {
         const { incidents, next } = await this.api.request(`incidents?since=${since}`);
         for (const incident of incidents) found.set(incident.incident, incident);
         since = next;

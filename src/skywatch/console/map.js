@@ -30,7 +30,9 @@ async function addLand(map, centre) {
   const style = { color: "#2c3b4e", weight: 0.8, fillColor: "#17212e", fillOpacity: 1 };
   for (const polygon of countries.flatMap(({ geometry }) => polygonsOf(geometry))) {
     const rings = placed([polygon.map(unbroken)], centre);
-    L.polygon(rings, { ...style, interactive: false }).addTo(map).bringToBack();
+    L.polygon(rings, { ...style, interactive: false })
+      .addTo(map)
+      .bringToBack();
   }
 }
 

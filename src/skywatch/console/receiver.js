@@ -11,7 +11,12 @@ async function status(uuid) {
     return [
       html("h2", {}, id, html("span", { className: TONES[state] ?? "problem" }, state)),
       html("p", {}, why),
-      facts([["Radio", radio.why], ["Clock", clock.why]].filter(([, words]) => words !== why)),
+      facts(
+        [
+          ["Radio", radio.why],
+          ["Clock", clock.why],
+        ].filter(([, words]) => words !== why),
+      ),
     ];
   } catch (error) {
     return [html("p", { className: "problem" }, error.message)];

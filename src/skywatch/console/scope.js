@@ -29,7 +29,13 @@ export class Scope {
 
   /** Bring incidents into view: both their claims and where they are heard. */
   show(incidents) {
-    this.#fit(incidents.flatMap((each) => [[each.heard_lat, each.heard_lon], [each.lat, each.lon]]), 120);
+    this.#fit(
+      incidents.flatMap((each) => [
+        [each.heard_lat, each.heard_lon],
+        [each.lat, each.lon],
+      ]),
+      120,
+    );
   }
 
   /** A region can be far larger than its coverage. Close in, unless the view has been moved. */
@@ -53,7 +59,10 @@ export class Scope {
     this.#drawThin(traffic.thinCells(now));
     for (const verdict of traffic.aircraft.values()) this.#drawAircraft(verdict, now);
     const live = (incident) => current(incident, traffic.aircraft.get(incident.aircraft));
-    const shown = groups.map(({ area, incidents }) => ({ area, open: incidents.filter(stands).map(live) }));
+    const shown = groups.map(({ area, incidents }) => ({
+      area,
+      open: incidents.filter(stands).map(live),
+    }));
     for (const { area, open } of shown) {
       for (const incident of open) this.#drawOffset(incident, area && open.length > 5 ? 0.16 : 0.8);
     }
@@ -124,7 +133,10 @@ export class Scope {
       if (opacity === 1) drawSymbol(pen, "suspect", claim);
     }
     if (incident.true_radius_km && opacity > 0.5) {
-      const edge = this.#point(incident.heard_lat + incident.true_radius_km / 111.2, incident.heard_lon);
+      const edge = this.#point(
+        incident.heard_lat + incident.true_radius_km / 111.2,
+        incident.heard_lon,
+      );
       pen.beginPath();
       pen.arc(heard.x, heard.y, heard.distanceTo(edge), 0, 2 * Math.PI);
       stroke(pen, colour.heard, 0.8, [2, 3]);

@@ -11,14 +11,24 @@ export const colour = Object.fromEntries(
 const SYMBOLS = {
   clean(pen, x, y, heading = 0) {
     const [sin, cos] = [Math.sin(heading), Math.cos(heading)];
-    for (const [side, ahead] of [[0, 6], [4, -4.5], [0, -2], [-4, -4.5]]) {
+    for (const [side, ahead] of [
+      [0, 6],
+      [4, -4.5],
+      [0, -2],
+      [-4, -4.5],
+    ]) {
       pen.lineTo(x + side * cos + ahead * sin, y + side * sin - ahead * cos);
     }
     pen.fillStyle = colour.clean;
     pen.fill();
   },
   suspect(pen, x, y) {
-    for (const [right, down] of [[0, -6.5], [6.5, 0], [0, 6.5], [-6.5, 0]]) {
+    for (const [right, down] of [
+      [0, -6.5],
+      [6.5, 0],
+      [0, 6.5],
+      [-6.5, 0],
+    ]) {
       pen.lineTo(x + right, y + down);
     }
     pen.closePath();

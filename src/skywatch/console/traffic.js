@@ -71,6 +71,7 @@ function course(known, { lat, lon }) {
   if (!known?.from || lat === null) return { from: lat === null ? null : [lat, lon] };
   const north = lat - known.from[0];
   const east = (lon - known.from[1]) * Math.cos((lat * Math.PI) / 180);
-  if (Math.hypot(north, east) < HEADING_DEGREES) return { from: known.from, heading: known.heading };
+  if (Math.hypot(north, east) < HEADING_DEGREES)
+    return { from: known.from, heading: known.heading };
   return { from: [lat, lon], heading: Math.atan2(east, north) };
 }

@@ -19,6 +19,7 @@ POLL_S = 0.1
 _BUSY_POLL_S = 0.002
 _EVENT_BYTES = 128 << 10
 """An event ends, and so does a shard's turn, with the tick that takes it past this."""
+_TURN_TICKS = 16  # encoding is for all operators at once, so even a small share takes time
 _READ_AHEAD_TICKS = 8
 
 
@@ -102,7 +103,7 @@ class VerdictStream:
                 place.position.numbers[shard], self._through[shard] = share.number, share.through
                 if share.lost:
                     yield event(b"lost", place.id(), share.lost)
-                if (room := room - len(share.verdicts)) < 0:
+                if (room := room - max(len(share.verdicts), _EVENT_BYTES // _TURN_TICKS)) < 0:
                     self.pause_s = _BUSY_POLL_S
                     break
             if sum(map(len, parts)) > _EVENT_BYTES:
