@@ -1,5 +1,6 @@
 """Real servers that are killed, frozen, and given empty, old or damaged disks."""
 
+import os
 import shutil
 from types import SimpleNamespace
 
@@ -53,6 +54,9 @@ async def test_everything_killed_at_once_recovers_by_itself(tls_servers):
         servers.kill(*"abc")
         assert not (await flow.store.health()).majority
         shutil.rmtree(servers.data_dir("b"))
+        # Only Raft logs are synced at once, so a loss of power tears the lanes' own files.
+        for block in servers.folder.glob("?/jetstream/skywatch/streams/*/msgs/*.blk"):
+            os.truncate(block, block.stat().st_size * 2 // 3)
         servers.start(*"abc")
         await flow.advance()
         await servers.healthy()

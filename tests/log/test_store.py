@@ -69,14 +69,12 @@ async def test_the_gate_reads_a_disk_as_its_server_does(servers):
     disk = Disk(servers.data_dir("a"))
     assert disk.positions() == {name: (state.pterm, state.pindex) for name, state in states.items()}
     servers.stop("a")
-    disk.inspect()
-    assert disk.damaged() == []
+    assert disk.inspect() == []
     for snapshot in disk.folder.rglob("snap.*"):
         data = bytearray(snapshot.read_bytes())
         data[random.Random(0).randrange(len(data))] ^= 1
         snapshot.write_bytes(data)
-    disk.inspect()
-    assert disk.damaged() == [META, "x_a", "x_b"]
+    assert disk.inspect() == [META, "x_a", "x_b"]
 
 
 def test_an_old_server_on_the_path_is_refused(tmp_path, monkeypatch):

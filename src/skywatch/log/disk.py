@@ -24,7 +24,7 @@ _MESSAGE: Final = struct.Struct("<IQ8xH")  # length, sequence, time, subject len
 _HASH_BYTES: Final = 8
 _HAS_HEADERS: Final = 1 << 31
 _REMOVED: Final = 3 << 62  # set in the sequence of an erased message or a tombstone
-_RAFT_TERM: Final = struct.Struct("<8xQ")  # after the leader's id
+_RAFT_TERM: Final = slice(8, 16)  # after the leader's id
 
 
 class Position(NamedTuple):
@@ -61,17 +61,16 @@ class Disk:
         """The lanes noted, and META if it is."""
         return sorted(note.name for note in self._notes.glob("*"))
 
-    def inspect(self) -> None:
-        """Note the damage that a server must not start with.
+    def inspect(self) -> list[str]:
+        """What is damaged, as far as a quick look shows.
 
-        It would not open a group with a bad snapshot, and must not lead a lane whose end it lost.
+        Bad records are not noted: if they are recent, the server restores them from its Raft log.
         """
-        for lane in self._lanes.glob("*"):
-            if not _ends_well(lane):
-                self.note_damage(lane.name)
         for group in self._groups.glob("*"):
             if not _snapshots_check(group) and (name := _lane_of(group)):
                 self.note_damage(name)
+        doubtful = [lane.name for lane in self._lanes.glob("*") if not _ends_well(lane)]
+        return sorted({*self.damaged(), *doubtful})
 
     def set_aside(self, lane: str) -> Path:
         """Move a replica to where the server will not find it, so that it copies a new one."""
@@ -81,7 +80,7 @@ class Disk:
         groups = [group for group in self._groups.glob("*") if _lane_of(group) == lane]
         for folder in [*groups, *self._lanes.glob(lane)]:
             folder.rename(target / folder.name)
-        (self._notes / lane).unlink()
+        (self._notes / lane).unlink(missing_ok=True)
         return target
 
 
@@ -108,17 +107,15 @@ def _blocks(store: Path) -> list[Path]:
 
 
 def _messages(block: Path) -> Iterator[tuple[int, bytes]]:
-    """Each live message's sequence and payload. Raises FormatError where they stop making sense."""
+    """Each live message's sequence and payload, up to any torn write."""
     data, start = block.read_bytes(), 0
-    while start < len(data):
-        length, sequence, subject = _MESSAGE.unpack(
-            data[start : start + _MESSAGE.size].ljust(_MESSAGE.size, b"\0")
-        )
+    while start + _MESSAGE.size <= len(data):
+        length, sequence, subject = _MESSAGE.unpack_from(data, start)
         body, end = start + _MESSAGE.size + subject, start + (length & ~_HAS_HEADERS)
         if length & _HAS_HEADERS:
             body += 4 + int.from_bytes(data[body : body + 4], "little")
         if not body + _HASH_BYTES <= end <= len(data):
-            raise FormatError(f"{block} breaks off at byte {start}")
+            return
         if sequence and not sequence & _REMOVED:
             yield sequence, data[body : end - _HASH_BYTES]
         start = end
@@ -127,14 +124,9 @@ def _messages(block: Path) -> Iterator[tuple[int, bytes]]:
 def _position(group: Path) -> Position:
     ends = [Position(*map(int, path.name.split(".")[1:])) for path in _snapshots(group)]
     for block in reversed(_blocks(group)):
-        last = None
-        try:
-            for index, entry in _messages(block):
-                last = Position(_RAFT_TERM.unpack_from(entry)[0], index)
-        except (FormatError, struct.error):
-            pass  # a torn write, where the server too will cut the log
-        if last:
-            return max([last, *ends])
+        if messages := list(_messages(block)):
+            index, entry = messages[-1]
+            return max([Position(int.from_bytes(entry[_RAFT_TERM], "little"), index), *ends])
     return max(ends, default=Position())
 
 

@@ -40,8 +40,7 @@ def trust(data_dir: Path) -> None:
 
 
 async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
-    disk.inspect()
-    positions, damaged = disk.positions(), disk.damaged()
+    positions, damaged = disk.positions(), disk.inspect()
     # A damaged disk claims nothing, so the others go first and it can be mended from them.
     mine = Report(False, {} if damaged else positions, blank=not positions)
 
@@ -54,10 +53,11 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
         answer, access.listen, access.server(machine).port, ssl=tls
     )
     try:
-        await _wait(access, machine, disk, mine)
+        sound_peers = await _wait(access, machine, disk, mine)
         if META in damaged:  # once admitted, the others are known to hold all that it did
             disk.set_aside(META)
-        if damaged := disk.damaged():
+            damaged.remove(META)
+        if damaged and sound_peers >= REPLICAS - 1:
             async with Store.connect(access) as store:
                 lanes = [NatsLane(store.links, name) for name in damaged]
                 await asyncio.gather(*(_mend(lane, machine, disk) for lane in lanes))
@@ -65,7 +65,8 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
         listener.close()
 
 
-async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> None:
+async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> int:
+    """Returns how many of the other servers claim to hold anything."""
     admission, said, pauses = Admission(machine), None, backoff(*_LOOK_S)
     peers = [server for server in access.servers if server.machine != machine]
     while not (disk.folder / _TRUST_FILE).exists():
@@ -75,13 +76,14 @@ async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> None:
         if disk.is_full:
             obstacle = f"free space in {disk.folder}"
         if obstacle is None:
-            return
+            return sum(1 for report in answers if report and report.positions)
         if obstacle != said:
             _log.info(f"storage is waiting for {obstacle}")
             said = obstacle
         await asyncio.sleep(next(pauses))
     _log.warning("storage joins on the administrator's word")
     (disk.folder / _TRUST_FILE).unlink()
+    return 0
 
 
 async def _report_of(access: Access, server: Server) -> Report | None:

@@ -25,6 +25,7 @@ DAMAGE_SUBJECT: Final = "damage"
 _ACK_S: Final = 1.0
 _READ_S: Final = 3.0
 _API_S: Final = 1.0
+_MEMORY_S: Final = 10.0  # for detours, and between reports of the same damage
 _WRONG_SEQUENCE: Final = (10071, 10164)
 _BEYOND_ALL: Final = 1 << 62
 _NO_RESPONDERS: Final = "503"
@@ -68,6 +69,7 @@ class NatsLane(Lane):
         self._links = links
         self._detour = 0  # which server to write through; moves on when one gets no answer
         self._strangers: set[str] = set()  # servers that had no replica when last asked
+        self._forget_at = 0.0  # both of the above, so that traffic returns to the local server
         self._listening = False
         self._refusal = ""
         self._reports: dict[str, asyncio.Task[object]] = {}
@@ -93,15 +95,16 @@ class NatsLane(Lane):
             await asyncio.sleep(pause_s)
 
     async def append(self, after: int, raw: bytes) -> bool:
+        self._forget()
         if not (usable := self._links.usable()):
             return False
         link = usable[self._detour % len(usable)]
         condition = {"Nats-Expected-Last-Sequence": str(after)}
-        self._detour += 1
+        detour, self._detour = self._detour, self._detour + 1
         replies = await link.ask(f"lane.{self.name}", raw, _ACK_S, condition)
         if not replies or _status(replies[0]):
             return False
-        self._detour -= 1
+        self._detour = detour
         answer = msgspec.json.decode(replies[0].data)
         if error := answer.get("error"):
             if error["err_code"] not in _WRONG_SEQUENCE and error["description"] != self._refusal:
@@ -116,6 +119,7 @@ class NatsLane(Lane):
         return succeeded(await call(self._links, f"STREAM.PURGE.{self.name}", {"seq": before}, 10))
 
     def replicas(self) -> list[str]:
+        self._forget()
         machines = (link.server.machine for link in self._links.usable())
         return sorted(machines, key=self._strangers.__contains__)
 
@@ -157,9 +161,13 @@ class NatsLane(Lane):
             await self._links.all[replica].publish(
                 f"{DAMAGE_SUBJECT}.{replica}", self.name.encode()
             )
-            await asyncio.sleep(10)
+            await asyncio.sleep(_MEMORY_S)
 
         self._reports[replica] = asyncio.create_task(report())
+
+    def _forget(self) -> None:
+        if (now := asyncio.get_running_loop().time()) > self._forget_at:
+            self._detour, self._strangers, self._forget_at = 0, set(), now + _MEMORY_S
 
     @property
     def _bell(self) -> str:
