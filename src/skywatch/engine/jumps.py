@@ -12,7 +12,8 @@ from skywatch.base.geo import Point, dot, moved, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.context import Reason, Work
 from skywatch.engine.fingerprint.crowd import Crowd
-from skywatch.engine.fingerprint.jump import compare
+from skywatch.engine.fingerprint.jump import CONVINCING, compare
+from skywatch.engine.fingerprint.panel import Scratch
 from skywatch.engine.grouping import gather
 from skywatch.engine.position import motion
 from skywatch.engine.position.tracks import decode_on
@@ -24,7 +25,6 @@ from skywatch.engine.timing.steady import LATENCY_S, height_error_m
 _TESTED_S = 12.0  # after which the old track's prediction says too little
 _MESSAGE_CHI2 = 6.0
 _TOTAL_CHI2 = 24.0
-_FINGERPRINT_LLR = 8.0
 
 
 @inner
@@ -44,7 +44,7 @@ def abandoned_track(tracks: Array, message: Record) -> int:
 
 @inner
 def test(
-    sky: Sky, work: Work, clocks: Array, crowd: Crowd, old: Record, count: int
+    sky: Sky, work: Work, clocks: Array, crowd: Crowd, scratch: Scratch, old: Record, count: int
 ) -> tuple[int, int]:
     """Weigh every open message since the old track's last. Returns a `Reason`, and their count."""
     messages = timed = compared = 0
@@ -68,11 +68,11 @@ def test(
         total_chi2 += max(min(chi2, _TOTAL_CHI2), -_TOTAL_CHI2)
         if decoded and witnesses >= 2:
             there = expected_claim(old, time, work.claims[0])
-            total_llr += compare(work.heard, witnesses, claim, there, crowd)
+            total_llr += compare(work.heard, witnesses, claim, there, crowd, scratch)
             compared += 1
     if timed >= 2 and total_chi2 > _TOTAL_CHI2:
         return Reason.JUMP_TIMING.value, messages
-    if compared >= 3 and total_llr / compared > _FINGERPRINT_LLR and total_chi2 >= 0.0:
+    if compared >= 3 and total_llr / compared > CONVINCING and total_chi2 >= 0.0:
         return Reason.JUMP_FINGERPRINT.value, messages
     return Reason.NONE.value, messages
 

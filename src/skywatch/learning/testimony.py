@@ -11,7 +11,6 @@ from skywatch.engine.fingerprint.link import ring_of
 from skywatch.engine.fingerprint.locate import put
 from skywatch.engine.fingerprint.panel import (
     LEVEL,
-    NOWHERE,
     Scratch,
     new_scratch,
     seat_hearers,
@@ -79,7 +78,7 @@ def _testify(tallies: Array, crowd: Crowd, spans: Array, scratch: Scratch, rows:
     for tally in tallies:
         claim, height_km = claimed(tally)
         hearers = seat_hearers(panel, tally, crowd, spans, True)
-        size = seat_silent(panel, hearers, tally, claim, NOWHERE, crowd, spans, True)
+        size = seat_silent(panel, hearers, tally, claim, crowd, spans, True)
         shift = aim(panel, size, claim, height_km, crowd)
         put(place, claim, 0.0, 0.0)
         fit(scratch, hearers, hearers, 1, height_km, shift, crowd)

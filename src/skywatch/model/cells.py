@@ -37,6 +37,9 @@ OUTCOME_OF_COUNT: Final = np.array([0, 1, 2, 2, 3, 3, 3, 4, 4, 4, 4])
 OUTCOMES: Final = 5
 TABLE_SHAPE: Final = (len(PLATEAUS) + 1, len(SIGHTS), len(SHARES), OUTCOMES)
 
+LEAST_MARGIN: Final = 1.2
+"""Log-odds that fewer than 1 in 20 aircraft 100 km out reach, however poor the crowd."""
+
 COVERAGE = np.dtype(
     [
         ("sight", "i1", (SECTORS, BANDS)),  # index into SIGHTS
@@ -67,6 +70,7 @@ class Cells(NamedTuple):
     coverage: Array  # COVERAGE for each receiver
     log_odds: Array  # of each outcome, by plateau, sight and share
     curve_db: Array  # how levels depart from a straight slope in each ring, network-wide
+    margin: Array  # one number: the log-odds over being 100 km out that clean takes
     experience: Array  # EXPERIENCE for each receiver, in bytes, so that learning can carry on
     outcomes: Array  # the counts behind `log_odds`
 
@@ -75,8 +79,9 @@ def blank_cells(count: int) -> Cells:
     """Physics alone: a likely horizon and range, with wide odds."""
     outcomes = np.zeros(TABLE_SHAPE, np.float32)
     experience = np.zeros((count, EXPERIENCE.itemsize // 4), np.int8)
-    curve_db = np.zeros(RINGS, np.float32)
-    return Cells(_blank_coverage(count), log_odds_of(outcomes), curve_db, experience, outcomes)
+    curve_db, margin = np.zeros(RINGS, np.float32), np.array([LEAST_MARGIN], np.float32)
+    coverage = _blank_coverage(count)
+    return Cells(coverage, log_odds_of(outcomes), curve_db, margin, experience, outcomes)
 
 
 def remap(cells: Cells, old_rows: Array) -> Cells:

@@ -13,14 +13,12 @@ from skywatch.model.sites import Sites
 
 RADIO_EARTH_KM: Final = 8495.0
 """Refraction bends 1090 MHz as if the Earth were a third larger."""
-NEAR_KM: Final = 580.0
-"""Receivers this near a claim may hear it, or hear the places that it is compared with."""
 
 _SQUARE_DEG: Final = 2
 _COLUMNS: Final = 360 // _SQUARE_DEG
 _ROWS: Final = 180 // _SQUARE_DEG
-_LISTED_KM: Final = NEAR_KM + 160.0  # from the middle of a square
-_MOST_LISTED: Final = 256
+_LISTED_KM: Final = 740.0  # from a square's middle: its corner, a rival, and that rival's horizon
+MOST_LISTED: Final = 256
 
 MAST = np.dtype(
     [(name, "f8") for name in ("x", "y", "z")]
@@ -44,6 +42,7 @@ class Crowd(NamedTuple):
     coverage: Array  # COVERAGE
     log_odds: Array
     curve_db: Array
+    margin: float
 
 
 class ModelParts(Protocol):
@@ -61,7 +60,14 @@ _recent_layouts: list[tuple[Array, tuple[Array, Array, Array]]] = []
 def crowd_of(model: ModelParts) -> Crowd:
     cells = model.cells
     layout = _layout(model.sites.places)
-    return Crowd(*layout, model.radios, cells.coverage, cells.log_odds, cells.curve_db)
+    return Crowd(
+        *layout,
+        model.radios,
+        cells.coverage,
+        cells.log_odds,
+        cells.curve_db,
+        float(cells.margin[0]),
+    )
 
 
 def _layout(places: Array) -> tuple[Array, Array, Array]:
@@ -127,7 +133,7 @@ def _list_neighbours(
         for row in range(first, last + 1):
             for step in range(-across, min(across + 1, _COLUMNS // 2)):
                 square = row * _COLUMNS + (middle + step) % _COLUMNS
-                if counts[square] == _MOST_LISTED:
+                if counts[square] == MOST_LISTED:
                     continue
                 if distance_m(_middle(square), (place.x, place.y, place.z)) < _LISTED_KM * 1000:
                     if len(listed):

@@ -17,23 +17,22 @@ from skywatch.engine.fingerprint.crowd import Crowd
 from skywatch.engine.fingerprint.likelihood import aim, fit
 from skywatch.engine.fingerprint.locate import locate
 from skywatch.engine.fingerprint.panel import (
-    NOWHERE,
     Scratch,
     centre_of_hearers,
     seat_hearers,
     seat_silent,
 )
-from skywatch.engine.fingerprint.tally import TALLY, add, begin, claimed
+from skywatch.engine.fingerprint.tally import TALLY, add, begin, claimed, is_well_heard
 from skywatch.model.cells import WINDOW
 
 _FADING_S: Final = 60.0
 """Tallies this far apart count as independent."""
 _LONGEST_TALLY_S: Final = 20.0
 _STALE_S: Final = 60.0
-_COARSEST_KM: Final = 100.0
+_THIN_MARGIN: Final = 2.0
+"""With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
 
 _DOUBT: Final = 4.0
-_SUSPECT: Final = 14.0
 
 FINDING = np.dtype(
     [
@@ -122,27 +121,28 @@ def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
     tally.weight = min(since_s / _FADING_S, 1.0)
     finding.time, finding.resolution_km = tally.end, math.inf
     finding.true_lat = finding.true_lon = finding.radius_km = math.nan
-    finding.suspect = False
+    finding.suspect, tally.margin = False, math.nan
     hearers = finding.witnesses = seat_hearers(panel, tally, crowd, spans, False)
     if hearers < 2:
         return
     claim, height_km = claimed(tally)
-    centre = centre_of_hearers(panel, hearers, distance_m(claim, NOWHERE), crowd)
-    size = seat_silent(panel, hearers, tally, claim, NOWHERE, crowd, spans, False)
+    centre = centre_of_hearers(panel, hearers, math.sqrt(dot(claim, claim)), crowd)
+    size = seat_silent(panel, hearers, tally, claim, crowd, spans, False)
     if distance_m(claim, centre) > 200_000:
-        size = seat_silent(panel, size, tally, centre, claim, crowd, spans, False)
+        size = seat_silent(panel, size, tally, centre, crowd, spans, False)
     count = rivals.lay_out(state.rivals, scratch.places, claim, centre)
     fit(scratch, hearers, size, count, height_km, aim(panel, size, claim, height_km, crowd), crowd)
     _count_oddities(finding, panel[:size])
     finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)
-    finding.suspect = finding.strength > _SUSPECT or rivals.never_jumped(state.rivals)
+    tally.margin = rivals.margin_over(state.rivals, rivals.MIDDLE)
+    finding.suspect = rivals.convicts(state.rivals, finding.strength)
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     if finding.suspect:
         true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
     elif not finding.doubt and hearers >= 3:
-        ruled_out_km = rivals.ruled_out_km(state.rivals)
-        finding.resolution_km = ruled_out_km if ruled_out_km <= _COARSEST_KM else math.inf
+        margin = crowd.margin + _THIN_MARGIN * (not is_well_heard(tally))
+        finding.resolution_km = rivals.ruled_out_km(state.rivals, margin)
 
 
 @inner

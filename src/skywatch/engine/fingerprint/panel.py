@@ -5,20 +5,21 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.base.geo import Point, distance_m, to_lat_lon
+from skywatch.base.geo import Point, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
-from skywatch.engine.fingerprint.crowd import NEAR_KM, Crowd, square_of
-from skywatch.engine.fingerprint.link import range_km
+from skywatch.engine.fingerprint.crowd import MOST_LISTED, Crowd, square_of
+from skywatch.engine.fingerprint.link import band_of, range_km
 from skywatch.engine.fingerprint.tally import MOST_HEARERS
 from skywatch.model.cells import OUTCOME_OF_COUNT, WINDOW
 from skywatch.model.radios import RadioState, is_witness
 
-NOWHERE: Final = (0.0, 0.0, 0.0)
+_BEYOND_HORIZON_KM: Final = 110.0
+"""A receiver this far out of the claim's reach may still be in reach of its rivals."""
 
 MOST_SILENT: Final = 72
 """Around each place that a panel is gathered for."""
 
-MOST_PLACES: Final = 28
+MOST_PLACES: Final = 31
 
 LEVEL: Final = 0
 ORDER: Final = 1
@@ -66,64 +67,72 @@ def seat_hearers(panel: Array, tally: Record, crowd: Crowd, spans: Array, all_st
     """Start a panel with those who heard, and return how many they are."""
     size = 0
     for slot in range(tally.hearers):
-        receiver = tally.receiver[slot]
+        receiver, heard, measured = tally.receiver[slot], tally.heard[slot], tally.measured[slot]
         radio = crowd.radios[receiver]
-        if not (all_states or is_witness(radio)):
-            continue
-        witness = panel[size]
-        size += 1
-        heard, measured = tally.heard[slot], tally.measured[slot]
-        _seat(witness, receiver, crowd.masts[receiver], radio, heard)
-        if not _listened(spans[receiver], radio, tally):
-            witness.outcome = -1
-        if measured and radio.steady_since < tally.start:
-            witness.reading[LEVEL] = tally.quarter_db[slot] / (4 * measured)
-            if is_witness(radio) and not math.isnan(radio.gain_db):
-                spread_db = crowd.coverage[receiver].level_spread_db
-                witness.weight[LEVEL] = 1 / (spread_db * spread_db * (0.85 + 0.6 / measured))
-        witness.reading[ORDER] = tally.late_ms[slot] / (1000 * heard)
-        witness.weight[ORDER] = 1 / (radio.delay_spread_s * radio.delay_spread_s + 1e-6)
+        if all_states or is_witness(radio):
+            witness = panel[size]
+            size += 1
+            seat(witness, receiver, heard, _listened(spans[receiver], radio, tally), crowd)
+            if measured and radio.steady_since < tally.start:
+                read_level(witness, tally.quarter_db[slot] / (4 * measured), measured, crowd)
+            witness.reading[ORDER] = tally.late_ms[slot] / (1000 * heard)
+            witness.weight[ORDER] = 1 / (radio.delay_spread_s * radio.delay_spread_s + 1e-6)
     return size
 
 
 @inner
 def seat_silent(
     panel: Array,
-    size: int,
+    seated: int,
     tally: Record,
     around: Point,
-    except_around: Point,
     crowd: Crowd,
     spans: Array,
     all_states: bool,
 ) -> int:
-    """Add the receivers near a place that listened throughout and heard nothing."""
+    """Add the receivers near a place that listened and heard nothing. Returns the panel's size."""
     lat, lon = to_lat_lon(around)
     square = square_of(lat, lon)
-    full = size + MOST_SILENT
-    for index in range(crowd.starts[square], crowd.starts[square + 1]):
-        receiver = crowd.listed[index]
+    listed = crowd.listed[crowd.starts[square] : crowd.starts[square + 1]]
+    size, height_km = seated, tally.alt_m / tally.messages / 1000
+    floor = crowd.masts[listed[-1]].priority if len(listed) == MOST_LISTED else 0
+    for receiver in listed:
         mast, radio = crowd.masts[receiver], crowd.radios[receiver]
-        if mast.priority <= tally.floor or size == full:
+        if mast.priority <= tally.floor or size == seated + MOST_SILENT:
+            floor = mast.priority
             break
-        if range_km(mast, around) > NEAR_KM or range_km(mast, except_around) <= NEAR_KM:
+        if band_of(mast, max(range_km(mast, around) - _BEYOND_HORIZON_KM, 1.0), height_km) < 0:
             continue
         silent = (all_states or is_witness(radio)) and _listened(spans[receiver], radio, tally)
-        for slot in range(tally.hearers):
-            silent &= tally.receiver[slot] != receiver
+        for other in panel[:seated]:
+            silent &= other.receiver != receiver
         if silent:
-            _seat(panel[size], receiver, mast, radio, 0)
+            seat(panel[size], receiver, 0, True, crowd)
             size += 1
+    for witness in panel[:seated]:
+        # Had this hearer been silent it would not be here, so its count is no fair sample.
+        if witness.heard and crowd.masts[witness.receiver].priority <= floor:
+            witness.outcome = -1
     return size
 
 
 @inner
-def _seat(witness: Record, receiver: int, mast: Record, radio: Record, heard: int) -> None:
-    witness.receiver, witness.say, witness.heard = receiver, mast.say, heard
-    witness.outcome = OUTCOME_OF_COUNT[min(heard, WINDOW)]
-    witness.trusted = radio.state == RadioState.TRUSTED.value
+def seat(witness: Record, receiver: int, heard: int, listened: bool, crowd: Crowd) -> None:
+    witness.receiver, witness.say, witness.heard = receiver, crowd.masts[receiver].say, heard
+    witness.outcome = OUTCOME_OF_COUNT[min(heard, WINDOW)] if listened else -1
+    witness.trusted = crowd.radios[receiver].state == RadioState.TRUSTED.value
     witness.reading[LEVEL] = math.nan
     witness.weight[LEVEL] = witness.weight[ORDER] = 0.0
+
+
+@inner
+def read_level(witness: Record, level_db: float, copies: int, crowd: Crowd) -> None:
+    """Most of a level's error lasts, so more copies add little weight."""
+    radio = crowd.radios[witness.receiver]
+    spread_db = crowd.coverage[witness.receiver].level_spread_db
+    witness.reading[LEVEL] = level_db
+    if is_witness(radio) and not math.isnan(radio.gain_db):
+        witness.weight[LEVEL] = 1 / (spread_db * spread_db * (0.85 + 0.6 / copies))
 
 
 @inner
@@ -137,7 +146,7 @@ def _listened(span: Record, radio: Record, tally: Record) -> bool:
 @inner
 def centre_of_hearers(panel: Array, hearers: int, radius_m: float, crowd: Crowd) -> Point:
     """Their middle, at this distance from the Earth's centre. A far outlier hardly moves it."""
-    centre = NOWHERE
+    centre = (0.0, 0.0, 0.0)
     for step in range(3):
         x = y = z = 0.0
         for index in range(hearers):
@@ -145,6 +154,6 @@ def centre_of_hearers(panel: Array, hearers: int, radius_m: float, crowd: Crowd)
             km = range_km(mast, centre) if step else 0.0
             weight = panel[index].heard / (1 + km * km / 90_000)
             x, y, z = x + weight * mast.x, y + weight * mast.y, z + weight * mast.z
-        scale = radius_m / max(distance_m((x, y, z), NOWHERE), 1e-9)
+        scale = radius_m / math.sqrt(x * x + y * y + z * z)
         centre = (x * scale, y * scale, z * scale)
     return centre

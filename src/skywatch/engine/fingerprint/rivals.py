@@ -17,8 +17,9 @@ from skywatch.engine.fingerprint.locate import put
 from skywatch.engine.fingerprint.panel import Scratch
 from skywatch.engine.fingerprint.tally import claimed
 
+_INNER, MIDDLE, _OUTER = range(3)
 _RING_KM: Final = (50.0, 100.0, 200.0)
-_RING_STARTS: Final = (1, 7, 15, 25)
+_RING_STARTS: Final = (1, 7, 19, 29)
 _OFFSETS_KM: Final = np.array(
     [(0.0, 0.0)]
     + [
@@ -37,19 +38,21 @@ _MOST_FROM_SILENCE: Final = 3.0
 _LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
-_CLEAN_ODDS: Final = (8.0, 3.0, 20.0)
-"""The claim must be this much likelier than the mean of each ring."""
+_INNER_MARGIN: Final = 2.5
+_OUTER_MARGIN: Final = 3.0
 _LEAST_SUPPORT: Final = -0.7
 """One hearer cannot overrule the rest: without it, the claim must be half as likely or better."""
+_CONVICTS: Final = 10.0
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
-_LONG_JUMP_KM: Final = 80.0
+LONG_JUMP_KM: Final = 80.0
 _JUMP_ACQUITS: Final = 4.0
 
 RIVALS = np.dtype(
     [
         ("jump_east_km", "f4"),  # from the claim to the track that it jumped from; 0 if none
         ("jump_north_km", "f4"),
+        ("weight", "f4"),  # of the tallies behind these sums
         ("support", "f4"),  # for the claim over the middle ring, without its best hearer
         ("ratio", "f4", _BEFORE_JUMP + 1),  # of each rival over the claim
         ("case", "f4", _BEFORE_JUMP + 1),  # the same, without each tally's most damning receiver
@@ -82,9 +85,10 @@ def add_tally(
         rivals.ratio[index] = min(max(ratio, -_HIGHEST_RATIO), _HIGHEST_RATIO)
         case = rivals.case[index] * kept
         if index == _BEFORE_JUMP or distance_m(claim, (place.x, place.y, place.z)) > 90_000:
-            case += weight * _case(scratch.panel[:size], index, height_km)
+            case += weight * case_for(scratch.panel[:size], index, height_km)
             strongest = max(strongest, case)
         rivals.case[index] = min(max(case, _LOWEST_CASE), _HIGHEST_RATIO)
+    rivals.weight = rivals.weight * kept + weight
     rivals.support = rivals.support * kept + weight * _least_support(scratch, hearers)
     if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS:
         rivals.jump_east_km = rivals.jump_north_km = 0.0
@@ -95,7 +99,7 @@ def add_tally(
 @inner
 def _least_support(scratch: Scratch, hearers: int) -> float:
     """The log-odds of the claim over the middle ring, with its most helpful hearer left out."""
-    first, last = _RING_STARTS[1], _RING_STARTS[2]
+    first, last = _RING_STARTS[MIDDLE], _RING_STARTS[MIDDLE + 1]
     most = 1e-9
     for witness in scratch.panel[:hearers]:
         odds = 0.0
@@ -107,7 +111,7 @@ def _least_support(scratch: Scratch, hearers: int) -> float:
 
 
 @inner
-def _case(panel: Array, index: int, height_km: float) -> float:
+def case_for(panel: Array, index: int, height_km: float) -> float:
     """A rival's lead, counting only what an honest aircraft could not bring about.
 
     The most damning site is left out, and receivers not yet trusted count half. So do the cells of
@@ -129,28 +133,34 @@ def _case(panel: Array, index: int, height_km: float) -> float:
 
 
 @inner
-def never_jumped(rivals: Record) -> bool:
-    """Whether the aircraft is still on the track that its claim jumped from.
+def convicts(rivals: Record, strongest: float) -> bool:
+    """The bar rises as tallies add up, since what the model lacks adds up too.
 
-    One of the two places is certainly false, so this takes far less evidence than other rivals.
+    It is far lower for the track that the claim jumped from: one of the two is certainly false.
     """
-    needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > _LONG_JUMP_KM else _JUMP_CONVICTS
-    return bool(rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0)
+    needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > LONG_JUMP_KM else _JUMP_CONVICTS
+    stayed = rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0
+    return bool(stayed or strongest > _CONVICTS + rivals.weight)
 
 
 @inner
-def ruled_out_km(rivals: Record) -> float:
-    """The smallest ring that the claim beats along with all beyond it, or infinity."""
-    resolution_km = math.inf
-    for ring in range(len(_RING_KM) - 1, -1, -1):
-        first, last = _RING_STARTS[ring], _RING_STARTS[ring + 1]
-        odds = 0.0
-        for index in range(first, last):
-            odds += exp(float(rivals.ratio[index]))
-        if odds * _CLEAN_ODDS[ring] > last - first or _jump_km(rivals) > 0.8 * _RING_KM[ring]:
-            break
-        resolution_km = _RING_KM[ring]
-    return resolution_km if rivals.support > _LEAST_SUPPORT else math.inf
+def margin_over(rivals: Record, ring: int) -> float:
+    """The log-odds of the claim over being somewhere on a ring."""
+    first, last = _RING_STARTS[ring], _RING_STARTS[ring + 1]
+    odds = 0.0
+    for index in range(first, last):
+        odds += exp(float(rivals.ratio[index]))
+    return -log(odds / (last - first))
+
+
+@inner
+def ruled_out_km(rivals: Record, margin: float) -> float:
+    """The inner or middle ring, if the claim beats it and all beyond it. Otherwise infinity."""
+    beaten = margin_over(rivals, MIDDLE) > margin and margin_over(rivals, _OUTER) > _OUTER_MARGIN
+    if not beaten or rivals.support < _LEAST_SUPPORT or _jump_km(rivals) > LONG_JUMP_KM:
+        return math.inf
+    finer = margin_over(rivals, _INNER) > _INNER_MARGIN and not _jump_km(rivals)
+    return _RING_KM[_INNER if finer else MIDDLE]
 
 
 @inner

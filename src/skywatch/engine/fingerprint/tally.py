@@ -10,6 +10,7 @@ from skywatch.base.geo import Point
 from skywatch.base.jit import Array, Record, inner
 
 MOST_HEARERS: Final = 24
+WELL_HEARD_COPIES: Final = 33
 
 LEVEL_DB: Final = np.array([20 * log(max(byte, 1) / 255) / log(10) for byte in range(256)])
 """The Beast signal byte in dBFS. A byte of 0 means that the level is unknown."""
@@ -23,6 +24,7 @@ TALLY = np.dtype(
         ("aircraft", "u4"),
         ("resolution_km", "f4"),  # of the track's verdict; infinite unless clean
         ("weight", "f4"),  # how far it is independent of the track's last tally, 0 to 1
+        ("margin", "f4"),  # the track's log-odds of its claim over being 100 km out
         ("floor", "i4"),  # only receivers of a higher priority than this were counted
         ("receiver", "i4", MOST_HEARERS),
         ("quarter_db", "i2", MOST_HEARERS),  # sums of levels
@@ -87,6 +89,14 @@ def _slot(tally: Record, receiver: int, masts: Array) -> int:
     tally.receiver[slot] = receiver
     tally.quarter_db[slot] = tally.late_ms[slot] = tally.heard[slot] = tally.measured[slot] = 0
     return slot
+
+
+@inner
+def is_well_heard(tally: Record) -> bool:
+    copies = 0
+    for slot in range(tally.hearers):
+        copies += tally.heard[slot]
+    return copies >= WELL_HEARD_COPIES
 
 
 @inner
