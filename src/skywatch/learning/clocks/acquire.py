@@ -5,6 +5,7 @@ An island begins with two clocks that agree, and grows outwards through the wind
 """
 
 import math
+from enum import Enum
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -31,6 +32,13 @@ _REVIEW_S: Final = 20.0
 _SITE_AIRCRAFT: Final = 6  # twice what a site and an offset need
 _SITE_M: Final = 100.0  # the least shift worth making
 _VAGUE_SITE_M: Final = 400.0
+
+
+class _Aim(Enum):
+    NOTHING = 0
+    LINE = 1
+    SITE = 2  # and a line there
+    BRIDGE = 3  # to a larger island
 
 
 class Scratch(NamedTuple):
@@ -75,7 +83,7 @@ def acquire(
                 _found_island(window, tracks, ruler, island)
             if _try_fit(window, tracks, receiver, serials, island, now, scratch):
                 tail = _enqueue_neighbours(window, tracks, serials, now, scratch.queue, tail)
-            elif ruler:
+            elif ruler:  # if every clock is useless, try seldom, and not all in one second
                 tracks[copy_at(window, ruler).receiver].island = 0
                 track.due += min(track.failures // 3 * (2 + receiver % 7), _LONGEST_RETRY_S * 2.0)
 
@@ -102,40 +110,54 @@ def _try_fit(
 ) -> bool:
     """Returns whether the clock gained a line."""
     track = tracks[receiver]
-    if island and track.island != island and not is_fresh(track, now):
-        track.island = 0  # nothing ties it to its own island, so it can be no bridge
-    joining = 0 < island < track.island
-    resite = track.failures % 3 == 1
-    if track.island:
-        track.due, resite = now + (2.0 if joining else _REVIEW_S), not joining
-        if resite and (island != track.island or track.noise_m2 < USUAL_NOISE_M**2):
-            return False
-    if not island:
+    aim = _choose_aim(track, island, now)
+    if aim == _Aim.NOTHING:
         return False
     # Aircraft shifted together look just like a shifted site. So a site is fitted only to
     # positions that the other receivers fix by themselves.
+    resite = aim == _Aim.SITE
     _, witnesses, marks, work, _ = scratch
     marks = marks[: take_marks(window, tracks, serials, island, not resite, witnesses, marks)]
     if len(marks) < FEWEST_MARKS * (1 + resite):
-        track.failures += resite and not track.island
-        track.due = max(track.due, now + 1.5)
+        _postpone(track, now, resite)
         return False
     line = fit_line(marks, point_of(track), track.alt_m, resite, work)
     if not _is_sound(line, len(marks)) or (resite and not _has_moved(track, line)):
-        if not track.island and track.tries == 1 and (resite or line.noise_m2 > MAX_NOISE_M**2):
-            track.failures += 1
-            track.due = now + min(1.5 ** min(track.failures, 10) - 1.5, _LONGEST_RETRY_S)
+        _postpone(track, now, resite or not line.noise_m2 < MAX_NOISE_M**2)
         return False
-    copy = copy_at(window, serials[0])
-    if joining:
-        _merge(tracks, track, line, copy.reading_s, island)
+    reading_s = copy_at(window, serials[0]).reading_s
+    if aim == _Aim.BRIDGE:
+        _merge(tracks, track, line, reading_s, island)
         return False
     if resite:
         note_move(track, distance_m(line.site, point_of(track)), line.site_m2)
-    begin(track, island, message_of(window, serials[0]).time, copy.reading_s)
+    begin(track, island, message_of(window, serials[0]).time, reading_s)
     _adopt(track, line)
     track.due = now + _REVIEW_S / 4.0
     return True
+
+
+@inner
+def _choose_aim(track: Record, island: int, now: float) -> _Aim:
+    """What a fit against this island would be for."""
+    if island and track.island != island and not is_fresh(track, now):
+        track.island = 0  # nothing ties it to its own island, so it can be no bridge
+    if not track.island:
+        return _Aim.NOTHING if not island else _Aim.SITE if track.failures % 3 == 1 else _Aim.LINE
+    if 0 < island < track.island:
+        track.due = now + 2.0
+        return _Aim.BRIDGE
+    track.due = now + _REVIEW_S
+    noisy = track.noise_m2 > USUAL_NOISE_M**2
+    return _Aim.SITE if noisy and island == track.island else _Aim.NOTHING
+
+
+@inner
+def _postpone(track: Record, now: float, failed: bool) -> None:
+    """Back off from a clock that has no line, if the fit failed for more than want of marks."""
+    if failed and not track.island and track.tries == 1:
+        track.failures += 1
+        track.due = now + min(1.5 ** min(track.failures, 10) - 1.5, _LONGEST_RETRY_S)
 
 
 @inner

@@ -14,26 +14,19 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.learning.clocks.consensus import Consensus, expected
 from skywatch.learning.clocks.tracks import VOUCHERS, WANDER_M2_S3, correct
 
-_ITERATIONS: Final = 60
+_ITERATIONS: Final = 60  # each carries a correction one receiver's range further
 _LASTING_M: Final = 30.0  # aircraft errors persist, so a second's mean is never better than this
-_RESTLESS_M2_S3: Final = 50.0
+_MOST_WANDER_M2_S3: Final = 50.0
 _FLOOR: Final = 1000.0**-2  # a prior, so that what one second barely shows is not guessed at
 _COMPANY_S: Final = 15.0
 
 TERM = np.dtype(
-    [
-        ("time", "f8"),
-        ("late_m", "f4"),
-        ("weight", "f4"),
-        # A message's part of the normal matrix is diag(weight) less the outer products of these.
-        ("a", "f4"),
-        ("b", "f4"),
-        ("c", "f4"),
-        ("receiver", "i4"),
-        ("count", "i4"),  # terms in the same message
-    ],
+    [*((name, "f4") for name in ("weight", "a", "b", "c")), ("receiver", "i4"), ("count", "i4")],
     align=True,
 )
+"""One of a message's `count` copies. The message's part of the normal matrix is diag(weight), less
+the outer product of each of a, b and c with itself."""
+
 UNKNOWN = np.dtype(
     [(name, "f8") for name in ("late_m", "residual", "direction", "product", "diagonal", "time")],
     align=True,
@@ -41,33 +34,30 @@ UNKNOWN = np.dtype(
 
 
 @inner
-def add_terms(terms: Array, count: int, witnesses: Array, fit: Consensus, time: float) -> int:
-    """Append a message's equations, with its time of sending and position error eliminated."""
+def add_terms(terms: Array, unknowns: Array, witnesses: Array, fit: Consensus, time: float) -> None:
+    """Write a message's equations, with its time of sending and position error eliminated."""
     mean = 1.0 / math.sqrt(fit.weight)
-    ee = math.sqrt(fit.covariance.ee)
+    ee = math.sqrt(fit.covariance.ee)  # this and the next two are its Cholesky factor
     en = fit.covariance.en / ee
     nn = math.sqrt(max(fit.covariance.nn - en * en, 0.0))
+    row = 0
     for witness in witnesses:
         if witness.agrees:
-            term, weight = terms[count], witness.weight
+            term, unknown, weight = terms[row], unknowns[witness.receiver], witness.weight
             de, dn = witness.east - fit.east, witness.north - fit.north
-            term.time, term.receiver, term.count = time, witness.receiver, fit.agreeing
-            term.late_m = witness.sent_m - expected(fit, witness.east, witness.north)[0]
-            term.weight, term.a = weight, weight * mean
-            term.b, term.c = weight * (ee * de + en * dn), weight * nn * dn
-            count += 1
-    return count
+            term.receiver, term.count, term.weight = witness.receiver, fit.agreeing, weight
+            term.a, term.b, term.c = weight * mean, weight * (ee * de + en * dn), weight * nn * dn
+            sent_m, variance_m2 = expected(fit, witness.east, witness.north)
+            information = max(weight * (1.0 - weight * variance_m2), 1e-12)
+            unknown.diagonal += information
+            unknown.time += information * time
+            unknown.residual += weight * (witness.sent_m - sent_m)
+            row += 1
 
 
 @kernel
 def adjust(tracks: Array, terms: Array, unknowns: Array) -> None:
-    """Solve for how late each clock runs, into zeroed `unknowns`, and correct the tracks."""
-    for term in terms:
-        unknown = unknowns[term.receiver]
-        information = max(term.weight - term.a**2 - term.b**2 - term.c**2, 1e-12)
-        unknown.diagonal += information
-        unknown.time += information * term.time
-        unknown.residual += term.weight * term.late_m
+    """Solve for how late each clock runs, and correct the tracks."""
     _solve(terms, unknowns)
     for receiver in range(len(tracks)):
         if tracks[receiver].island and unknowns[receiver].diagonal > 0.0:
@@ -123,6 +113,5 @@ def _apply(track: Record, unknown: Record) -> None:
     # Corrections that keep one sign mean a clock that wanders faster than its filter follows.
     track.lag_m += (unknown.late_m - track.lag_m) * 0.25 * _LASTING_M / math.sqrt(variance_m2)
     growth = min(track.lag_m * track.lag_m / variance_m2, 0.5) - 0.03
-    track.wander_m2_s3 = min(
-        max(track.wander_m2_s3 * (1.0 + growth), WANDER_M2_S3), _RESTLESS_M2_S3
-    )
+    wander_m2_s3 = track.wander_m2_s3 * (1.0 + growth)
+    track.wander_m2_s3 = min(max(wander_m2_s3, WANDER_M2_S3), _MOST_WANDER_M2_S3)

@@ -61,10 +61,10 @@ class ClockCalibrator:
         self._tracks["latest"] = 0
 
     def _follow(self) -> None:
-        tracks = self._tracks
-        count = watch(self._window, tracks, self._checked, self._scratch.witnesses, self._terms)
+        tracks, terms, unknowns = self._tracks, self._terms, np.zeros(len(self._tracks), UNKNOWN)
+        count = watch(self._window, tracks, self._checked, self._scratch.witnesses, terms, unknowns)
         self._checked = int(self._window.written["messages"][0])
-        adjust(tracks, self._terms[:count], np.zeros(len(tracks), UNKNOWN))
+        adjust(tracks, terms[:count], unknowns)
 
     def _acquire(self, due: Array, now: float) -> None:
         tracks = self._tracks

@@ -6,6 +6,7 @@ from typing import Final
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.learning.clocks.tracks import (
+    FRESH_S,
     MAX_NOISE_M,
     MOVING,
     USUAL_NOISE_M,
@@ -17,8 +18,7 @@ from skywatch.learning.clocks.window import point_of
 from skywatch.model.clocks import ClockState
 
 _COAST_S: Final = 120.0
-_FRESH_S: Final = 10.0
-_TRIAL_S: Final = 30.0
+_TRIAL_S: Final = 30.0  # for a new line to be vouched for
 _FORGIVE_S: Final = 90.0
 _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
@@ -42,9 +42,8 @@ def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
             _set_share(track, elapsed_s)
         track.tries = 0
         sound = track.island and is_fresh(track, now) and track.noise_m2 < USUAL_NOISE_M**2
-        due[receiver] = (
-            (track.borders or not sound) and track.due <= now and now - track.heard < _FRESH_S
-        )
+        needy = track.borders or not sound
+        due[receiver] = needy and track.due <= now and now - track.heard < FRESH_S
 
 
 @inner
@@ -78,6 +77,8 @@ def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
 @inner
 def _state(track: Record, place: Record, now: float) -> ClockState:
     vouched = track.vouched[VOUCHERS - 1]
+    if not track.island and now - track.heard > _TRIAL_S:
+        return ClockState.UNHEARD
     if track.outliers > _MAX_OUTLIERS * (0.5 if track.state == ClockState.MISTIMED.value else 1.0):
         return ClockState.MISTIMED
     if track.moves > MOVING:
@@ -89,8 +90,6 @@ def _state(track: Record, place: Record, now: float) -> ClockState:
             return ClockState.COASTING
         misplaced = distance_m(point_of(track), point_of(place)) > 100.0
         return ClockState.RELOCATED if misplaced else ClockState.CALIBRATED
-    if now - track.heard > _TRIAL_S:
-        return ClockState.UNHEARD
     if track.faults > 2.0:
         return ClockState.UNSTABLE
     if track.failures > 3:
@@ -105,5 +104,5 @@ def _describe(track: Record, now: float, clock: Record) -> None:
     clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
     clock.bias_m = math.sqrt(lasting_m2 + _LEAST_BIAS_M**2)
-    coasted_s = now - clock.vouched + _FRESH_S
+    coasted_s = now - clock.vouched + FRESH_S
     clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + track.wander_m2_s3 * coasted_s / 3.0)

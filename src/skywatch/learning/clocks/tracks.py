@@ -23,7 +23,7 @@ WANDER_M2_S3: Final = 0.05
 MOVING: Final = 1.5
 """The value of `moves` above which a site is taken to move."""
 
-_FRESH_S: Final = 10.0
+FRESH_S: Final = 10.0
 _LONGEST_WAIT_S: Final = 24.0
 
 TRACK = np.dtype(
@@ -131,7 +131,7 @@ def begin(track: Record, island: int, time: float, reading_s: float) -> None:
 @inner
 def is_fresh(track: Record, now: float) -> bool:
     """Whether enough aircraft have vouched for the line lately."""
-    return bool(now - track.vouched[VOUCHERS - 1] < _FRESH_S)
+    return bool(now - track.vouched[VOUCHERS - 1] < FRESH_S)
 
 
 @inner

@@ -20,49 +20,57 @@ from skywatch.learning.clocks.window import Window, copy_at, is_kept, message_at
 
 _STEP_M: Final = 300.0  # the smallest step looked for: a microsecond
 _ALARM_NATS: Final = 12.5
-_MOST_NATS: Final = 3.2  # from one copy, so that it takes four to raise the alarm
+_MOST_NATS: Final = 3.2  # from one ordinary copy, so that it takes four to raise the alarm
 _TELLING_M: Final = 250.0  # the others must fix the time this well for a copy to vouch
 _WARY_M: Final = 400.0  # the error allowed to every claim that corrects a clock
+_OUTLIER_MEMORY: Final = 128.0  # copies
 _STALE_S: Final = 1.0
-_RESTART_S: Final = 10.0  # a counter this far from server time needs no peers to convict it
+_RESTART_S: Final = 10.0  # the most that a counter may slip against server time
 
 
 @kernel
-def watch(window: Window, tracks: Array, first: int, witnesses: Array, terms: Array) -> int:
+def watch(
+    window: Window, tracks: Array, first: int, witnesses: Array, terms: Array, unknowns: Array
+) -> int:
     """Check the messages from serial number `first` on. Returns how many `terms` they gave."""
     count, last = 0, window.written[0].messages
     for serial in range(max(first, last - len(window.messages)), last):
         message = message_at(window, serial)
-        island = _largest_island(window, tracks, message) if is_kept(window, message.first) else 0
+        if not is_kept(window, message.first):
+            continue
+        _check_counters(window, tracks, message)
+        island = _next_island(window, tracks, message, 0)
         while island:
             present = witnesses[: gather(window, tracks, message, island, -1, witnesses)]
-            if len(present) >= 2:
-                fit = agree(message, present, not message.doubted)
-                if fit.agreeing:
-                    wary = refit(present, fit, _WARY_M)
-                    _judge(tracks, message, present, fit, wary)
-                    count = add_terms(terms, count, present, wary, message.time)
-                else:
-                    _accuse_all(tracks, message, present)
             island = _next_island(window, tracks, message, island)
+            if len(present) < 2:
+                continue
+            fit = agree(message, present, not message.doubted)
+            if fit.agreeing:
+                wary = refit(present, fit, _WARY_M)
+                _judge(tracks, message, present, fit, wary)
+                add_terms(terms[count:], unknowns, present, wary, message.time)
+                count += fit.agreeing
+            else:
+                _accuse_all(tracks, message, present)
     return count
 
 
 @inner
-def _largest_island(window: Window, tracks: Array, message: Record) -> int:
+def _check_counters(window: Window, tracks: Array, message: Record) -> None:
+    """Catch restarts and wraps, even those that neighbours share, as GPS clocks do at midnight."""
     for serial in range(message.first, message.first + message.count):
         copy = copy_at(window, serial)
         track = tracks[copy.receiver]
-        if track.island and message.time > track.since:
-            slip_s = copy.reading_s - track.reading_s - (message.time - track.anchored)
-            if abs(slip_s) > _RESTART_S:
-                track.wild += _MOST_NATS
-                _sound_alarm(track, message.time)
-    return _next_island(window, tracks, message, 0)
+        slip_s = copy.reading_s - track.reading_s - (message.time - track.anchored)
+        if track.island and message.time > track.since and abs(slip_s) > _RESTART_S:
+            track.wild += _MOST_NATS
+            _sound_alarm(track, message.time)
 
 
 @inner
 def _next_island(window: Window, tracks: Array, message: Record, after: int) -> int:
+    """The message's largest island that is smaller than `after`, or 0."""
     found = 0
     for serial in range(message.first, message.first + message.count):
         track = tracks[copy_at(window, serial).receiver]
@@ -95,15 +103,17 @@ def _accuse(
     track: Record, message: Record, late_m: float, variance_m2: float, fit: Consensus
 ) -> None:
     """Count an outlier. A step shows as the same error from one aircraft after another."""
-    if message.aircraft != track.accuser:
-        same = (late_m - track.accused_m) ** 2 < 2.0 * OUTLIER_SIGMAS * variance_m2
-        same &= abs(late_m) > 3.0 * _STEP_M
-        track.wild += _MOST_NATS * (3.0 if same else 1.0) * (1.0 if fit.agreeing > 3 else 0.5)
-        if abs(late_m) < 3.0 * _STEP_M:
-            _weigh_step(track, message, late_m, variance_m2)
+    small = abs(late_m) < 3.0 * _STEP_M
+    same = (late_m - track.accused_m) ** 2 < 2.0 * OUTLIER_SIGMAS * variance_m2
+    repeated = message.aircraft == track.accuser
     track.accuser, track.accused_m = message.aircraft, late_m
-    if fit.agreeing > 2:
-        track.outliers += (1.0 - track.outliers) / 128.0
+    if not repeated:
+        nats = _MOST_NATS if fit.agreeing > 3 else _MOST_NATS / 2.0
+        track.wild += 3.0 * nats if same and not small else nats
+        if small:
+            _weigh_step(track, message, late_m, variance_m2)
+    if fit.agreeing > 2 and not (repeated and same):  # else it may be the aircraft's height
+        track.outliers += (1.0 - track.outliers) / _OUTLIER_MEMORY
         if late_m * late_m < 4.0 * OUTLIER_SIGMAS**2 * variance_m2:
             _learn_noise(track, late_m, variance_m2)
 
@@ -149,7 +159,8 @@ def _learn_noise(track: Record, late_m: float, variance_m2: float) -> None:
 
 @inner
 def _vouch(track: Record, message: Record) -> None:
-    track.outliers -= track.outliers / 128.0
+    """Move the aircraft to the front of the vouchers."""
+    track.outliers -= track.outliers / _OUTLIER_MEMORY
     aircraft, time = message.aircraft, max(message.time, track.vouched[0])
     for place in range(VOUCHERS):
         aircraft, track.vouchers[place] = track.vouchers[place], aircraft
