@@ -1,0 +1,127 @@
+"""The fault suite: `python -m tests.faults --help`."""
+
+import os
+import random
+import shutil
+import sys
+import time
+import traceback
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+
+import click
+
+from tests.faults import rig
+from tests.faults.bugs import BUGS, plant
+from tests.faults.catalogue import FAULTS
+from tests.faults.promises import check
+
+FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
+out_option = click.option("--out", type=FOLDER, required=True, help="Gets the record.")
+cluster_option = click.option("--dir", "cluster", type=FOLDER, required=True, help="Any machine's.")
+seed_option = click.option("--seed", default=0)
+jobs_option = click.option("--jobs", default=1, help="Clusters at a time. Each needs two cores.")
+
+
+def world_option(default):
+    return click.option("--world", type=click.Choice(list(rig.WORLDS)), default=default)
+
+
+@click.group()
+def main():
+    """Harm a cluster under load, and check its promises from outside."""
+
+
+@main.command()
+@click.argument("faults", nargs=-1, type=click.Choice(list(FAULTS)), metavar="[FAULT]...")
+@out_option
+@world_option("medium")
+@seed_option
+@jobs_option
+@click.option("--each", default=6, help="Faults for each cluster.")
+def local(faults, out, world, seed, jobs, each):
+    """Run the named faults, or all in a seeded order. Keeps the records of runs that fail."""
+    faults = faults or random.Random(seed).sample(list(FAULTS), len(FAULTS))
+    batches = [faults[first : first + each] for first in range(0, len(faults), each)]
+    with ProcessPoolExecutor(jobs) as pool:
+        runs = [pool.submit(_run, out, world, seed + i, batch) for i, batch in enumerate(batches)]
+    sys.exit(not all(run.result() for run in runs))
+
+
+def _run(out, world, seed, faults):
+    folder = out / f"seed-{seed}"
+    folder.mkdir(parents=True)
+    try:
+        rig.run_locally(folder, replace(rig.WORLDS[world], seed=seed), faults)
+        report = check(folder)
+        passed = not report.breaches
+    except Exception:
+        report, passed = traceback.format_exc(), False
+    again = f"local --world {world} --seed {seed} --each {len(faults)} {' '.join(faults)}"
+    click.echo(f"{'passed' if passed else 'FAILED'}: {again}\n{report}\n")
+    if passed:
+        shutil.rmtree(folder)
+    return passed
+
+
+@main.command()
+@click.argument("names", nargs=-1, type=click.Choice(list(BUGS)), metavar="[BUG]...")
+@out_option
+@jobs_option
+def bugs(names, out, jobs):
+    """Plant each bug in a cluster of its own. Passes if each breaks the promise that it should."""
+    with ProcessPoolExecutor(jobs) as pool:
+        runs = [pool.submit(_catch, out, name) for name in names or BUGS]
+    sys.exit(not all(run.result() for run in runs))
+
+
+def _catch(out, name):
+    bug, folder = BUGS[name], out / name.replace(" ", "-")
+    os.environ["PYTHONPATH"] = str(plant(bug, folder))
+    rig.run_locally(folder, rig.WORLDS["medium"], [bug.fault], other_processor=False)
+    broken = check(folder).breaches
+    caught = bug.breaks in broken
+    counts = ", ".join(f"{name} ({breach.during.total()})" for name, breach in broken.items())
+    click.echo(f"{'caught' if caught else 'MISSED'}: {name}: broke {counts or 'nothing'}")
+    if caught:
+        shutil.rmtree(folder)
+    return caught
+
+
+@main.command()
+@out_option
+@world_option("peak")
+def inputs(out, world):
+    """Write the receivers and operators, for `skywatch init`."""
+    rig.write_inputs(out, rig.WORLDS[world])
+
+
+@main.command()
+@out_option
+@cluster_option
+@world_option("peak")
+@seed_option
+@click.option("--seconds", default=600)
+def load(out, cluster, world, seed, seconds):
+    """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl."""
+    scenario = replace(rig.WORLDS[world], seed=seed)
+    rig.write_inputs(out, scenario)
+    with rig.load(out, scenario, cluster):
+        click.echo(f"feeding from {time.time():.0f}")
+        time.sleep(seconds)
+
+
+@main.command("check")
+@out_option
+@click.option("--dir", "cluster", type=FOLDER, help="Export and replay from this cluster first.")
+def check_record(out, cluster):
+    """Check a record."""
+    if cluster:
+        rig.collect(out, cluster)
+    click.echo(report := check(out))
+    sys.exit(bool(report.breaches))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,171 @@
+"""Bugs to plant in a copy of the source, to show that each check can fail."""
+
+import shutil
+from pathlib import Path
+from typing import NamedTuple
+
+import skywatch
+
+
+class Bug(NamedTuple):
+    breaks: str  # the promise
+    fault: str  # which brings it out
+    file: str
+    old: str
+    new: str
+
+
+BUGS = {
+    "old disks may vote": Bug(
+        "recorded once",
+        "old-majority",
+        "log/gate.py",
+        "if obstacle is None:",
+        "if True:",
+    ),
+    "ingest drops what waits": Bug(
+        "recorded once",
+        "crash-two-replicas",
+        "ingest/recorder.py",
+        "not any(map(len, self._cuts[-1].batch))",
+        "True",
+    ),
+    "verdicts name the wrong copies": Bug(
+        "shown only if recorded",
+        "crash-scorer",
+        "engine/tables.py",
+        "from_arrays(offsets, used)",
+        "from_arrays(offsets, used + 1)",
+    ),
+    "scorers skip a backlog": Bug(
+        "no silence",
+        "crash-every-scorer",
+        "scoring/pacer.py",
+        "return Step(now, self.consumed, cuts)",
+        "return Step(now, self.consumed, cuts if clock - now < 5 else [])",
+    ),
+    "revisions are not numbered": Bug(
+        "one seq a message",
+        "freeze-ingest",
+        "engine/tables.py",
+        'rows["revision"].astype(np.int64)',
+        'rows["revision"].astype(np.int64) * 0',
+    ),
+    "gateways reverse a burst": Bug(
+        "in order",
+        "crash-scorer",
+        "gateway/verdicts.py",
+        'b",".join(parts)',
+        'b",".join(parts[::-1])',
+    ),
+    "gateways disagree": Bug(
+        "one id, one content",
+        "crash-gateway",
+        "gateway/encoding.py",
+        "verdicts = shown.verdicts",
+        'verdicts = shown.verdicts; verdicts["time"] += __import__("os").getpid() / 1e3',
+    ),
+    "resuming repeats a tick": Bug(
+        "numbered revisions",
+        "crash-gateway",
+        "gateway/events.py",
+        'int(each.rstrip("v"))',
+        'int(each.rstrip("v")) - 1',
+    ),
+    "resuming skips a tick": Bug(
+        "nothing skipped",
+        "crash-gateway",
+        "gateway/events.py",
+        'int(each.rstrip("v"))',
+        'int(each.rstrip("v")) + 1',
+    ),
+    "gateways never say delayed": Bug(
+        "delay is shown",
+        "crash-every-scorer",
+        "gateway/verdicts.py",
+        "delayed = not through or is_delayed(self.feed, lag_s)",
+        "delayed = False",
+    ),
+    "gateways stay slow after a start": Bug(
+        "on time (speed)",
+        "crash-gateway",
+        "gateway/feed.py",
+        "self.rings[shard].add(Page(number, tick))",
+        "self.rings[shard].add(Page(number, tick)); await asyncio.sleep(6 * (number % 100 == 0))",
+    ),
+    "thin coverage is shown as clean": Bug(
+        "no false clean",
+        "crash-ingest",
+        "gateway/encoding.py",
+        "verdicts = shown.verdicts",
+        'verdicts = shown.verdicts; verdicts["verdict"]['
+        'verdicts["verdict"] == Verdict.INSUFFICIENT_COVERAGE] = Verdict.CLEAN',
+    ),
+    "alerts name the wrong aircraft": Bug(
+        "no false incident",
+        "crash-dispatcher",
+        "delivery/alerts.py",
+        "heard_lat=lat,",
+        "aircraft=change.aircraft[::-1], heard_lat=lat,",
+    ),
+    "a takeover forgets incidents": Bug(
+        "one incident an episode",
+        "crash-scorer",
+        "scoring/scorer.py",
+        "self._bookmark = self._replica.progress.checkpoint",
+        "self._bookmark = self._replica.progress.checkpoint; self._replica.engine = Engine()",
+    ),
+    "acks are not kept": Bug(
+        "each alert once",
+        "crash-gateway",
+        "gateway/streams.py",
+        "await gateway.acks.advance(operator.id, body.seq)",
+        "pass",
+    ),
+    "dispatchers skip a backlog": Bug(
+        "alerts are kept",
+        "crash-every-dispatcher",
+        "delivery/turn.py",
+        "self._unsaved += self._state.dispatch(tick.outcome, tick.routes)",
+        "self._unsaved += self._state.dispatch(tick.outcome, tick.routes) "
+        "if self._now() - tick.progress.issued < 5 else []",
+    ),
+    "a takeover is not recorded": Bug(
+        "replays exactly",
+        "crash-scorer",
+        "scoring/scorer.py",
+        "self._bookmark = self._replica.progress.checkpoint",
+        "self._bookmark = self._replica.progress.checkpoint; self._replica.engine = Engine()",
+    ),
+    "ingest never refuses": Bug(
+        "no majority, no pretence",
+        "crash-two-replicas",
+        "ingest/recorder.py",
+        "if self._ticks_waited > STALLED_TICKS:",
+        "if False:",
+    ),
+    "status overlooks keepers": Bug(
+        "status is true",
+        "crash-keeper",
+        "cluster/health.py",
+        "ready=not problems",
+        'ready=all("keeper" in problem for problem in problems)',
+    ),
+    "gateways queue for slow clients": Bug(
+        "bounded memory",
+        "overload",
+        "gateway/streams.py",
+        "await self.response.write(events)",
+        "self._request.transport.set_write_buffer_limits(1 << 40); "
+        "await self.response.write(events)",
+    ),
+}
+
+
+def plant(bug, folder):
+    """Returns the folder to put on PYTHONPATH."""
+    source = shutil.copytree(Path(skywatch.__file__).parent, folder / "src" / "skywatch")
+    text = (source / bug.file).read_text()
+    assert text.count(bug.old) == 1, f"{bug.file} has changed: find a new place for this bug"
+    (source / bug.file).write_text(text.replace(bug.old, bug.new))
+    return source.parent

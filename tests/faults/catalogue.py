@@ -1,0 +1,253 @@
+"""Every fault that can be made on one machine. Each takes a `Nemesis`, harms, and repairs."""
+
+import contextlib
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from tests.faults.feeders import flood
+
+ROLES = "storage keeper ingest scorer calibrator learner dispatcher gateway archiver".split()  # noqa: SIM905
+DOWN_S = 12  # longer than an election
+FROZEN_S = 15
+
+
+def crash(choose, n):
+    n.kill(*(names := choose(n)))
+    n.hold(DOWN_S)
+    n.start(*names)
+
+
+def bounce(choose, n):
+    """Back before anyone has noticed."""
+    n.kill(*(names := choose(n)))
+    n.start(*names)
+
+
+def freeze(choose, n):
+    n.freeze(*(names := choose(n)))
+    n.hold(FROZEN_S)
+    n.thaw(*names)
+
+
+def stutter(choose, n):
+    """Freezes of about the length at which a standby takes over."""
+    names = choose(n)
+    for _ in range(8):
+        n.freeze(*names)
+        time.sleep(n.rng.uniform(0.5, 3))
+        n.thaw(*names)
+        time.sleep(n.rng.uniform(0.1, 2))
+
+
+def one(role):
+    return lambda n: [n.one(role)]
+
+
+def every(role):
+    return lambda n: n.named(role=role)
+
+
+def machine(n):
+    return n.machines()[0]
+
+
+def machine_of(role):
+    return lambda n: n.named(machine=n.nodes[n.one(role)]["machine"])
+
+
+def two_machines(n):
+    return [name for names in n.machines()[:2] for name in names]
+
+
+def two_replicas(n):
+    return n.rng.sample(n.named(role="storage"), 2)
+
+
+def everything(n):
+    return list(n.nodes)
+
+
+def crash_majority(choose, n):
+    n.kill(*(names := choose(n)))
+    with n.outage():
+        n.hold(20)
+    n.start(*names)
+
+
+def freeze_majority(choose, n):
+    n.freeze(*(names := choose(n)))
+    with n.outage():
+        n.hold(20)
+    n.thaw(*names)
+
+
+def crash_supervisor(n):
+    n.kill_supervisor()
+    n.hold(3)
+    n.cluster.launch()
+
+
+def rolling_restart(n):
+    for names in n.machines():
+        n.kill(*names, how=signal.SIGTERM)
+        n.start(*names)
+        n.cluster.wait_ready()
+        n.survey()
+
+
+def empty_disks(choose, n):
+    n.kill(*(names := choose(n)))
+    for name in _with_disks(n, names):
+        n.empty_disk(name)
+    n.hold(3)
+    n.start(*names)
+
+
+def old_disks(choose, n):
+    names = choose(n)
+    _copy_disks(n, names)
+    n.kill(*names)
+    for name in _with_disks(n, names):
+        n.put_back_copy(name)
+    n.start(*names)
+
+
+def damaged_disks(choose, how, n):
+    """Then another replica goes, so that reads have to use the one that was damaged."""
+    n.kill(*(names := choose(n)))
+    for name in _with_disks(n, names):
+        n.damage(name, how, count=6)
+    n.start(*names)
+    n.cluster.wait_ready()
+    n.survey()
+    crash(lambda n: [n.rng.choice(sorted({*n.named(role="storage")} - {*names}))], n)
+
+
+def flip_a_bit(data, rng):
+    data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+    return data
+
+
+def cut_short(data, rng):
+    return data[: rng.randrange(len(data))]
+
+
+def forgetful_majority(spoil, n):
+    """A and B hold writes that C missed. B forgets them, and B and C come back before A.
+
+    JetStream alone loses those writes if B has an old disk.
+    """
+    a, b, c = n.rng.sample(n.named(role="storage"), 3)
+    _copy_disks(n, [b])
+    n.kill(c)
+    n.hold(15)
+    n.kill(a, b)
+    spoil(n, b)
+    n.start(b, c)
+    n.hold(25)
+    n.start(a)
+
+
+def freeze_then_crash(choose, n):
+    n.freeze(*(names := choose(n)))
+    n.hold(6)
+    n.kill(*names)
+    n.start(*names)
+
+
+def overlap(n):
+    """A second fault strikes while the cluster is dealing with the first."""
+    first = machine(n)
+    others = [name for name in n.nodes if name not in first and n.nodes[name]["role"] != "storage"]
+    second = n.rng.sample(others, 3)
+    n.freeze(*first)
+    time.sleep(n.rng.uniform(0.5, 4))
+    n.kill(*second)
+    n.hold(8)
+    n.start(*second)
+    time.sleep(n.rng.uniform(0, 4))
+    n.thaw(*first)
+
+
+def one_after_another(n):
+    """A second machine dies before the first has caught up."""
+    first, second, _ = n.machines()
+    crash(lambda _: first, n)
+    time.sleep(n.rng.uniform(0, 5))
+    crash(lambda _: second, n)
+
+
+def overload(n):
+    """A flood on every feed address, idle connections, and clients that never read."""
+    n.fault.harmless = True
+    operator = n.cluster.token("op1")
+    request = f"GET /v1/verdicts HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {operator}\r\n\r\n"
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as threads:
+        for address in n.status["feed"] * 100:
+            stack.enter_context(_connect(address))
+        for url in n.status["api"] * 40:
+            stack.enter_context(_connect(url.split("//")[1])).sendall(request.encode())
+        list(threads.map(partial(flood, seconds=40), n.status["feed"]))
+
+
+def _connect(address):
+    host, port = address.rsplit(":", 1)
+    connection = socket.socket()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    connection.connect((host, int(port)))
+    return connection
+
+
+def _with_disks(n, names):
+    return [name for name in names if n.nodes[name]["data_dir"]]
+
+
+def _copy_disks(n, names):
+    """Then the cluster runs on, so that the copies grow old."""
+    n.kill(*names)
+    for name in _with_disks(n, names):
+        n.copy_disk(name)
+    n.start(*names)
+    n.cluster.wait_ready()
+    time.sleep(10)
+    n.survey()
+
+
+FAULTS = {
+    **{f"crash-{role}": partial(crash, one(role)) for role in ROLES},
+    **{f"freeze-{role}": partial(freeze, one(role)) for role in ROLES},
+    **{f"crash-every-{role}": partial(crash, every(role)) for role in ROLES[2:]},
+    "crash-machine": partial(crash, machine_of("scorer")),
+    "crash-ingest-machine": partial(crash, machine_of("ingest")),
+    "freeze-machine": partial(freeze, machine_of("scorer")),
+    "freeze-ingest-machine": partial(freeze, machine_of("ingest")),
+    "freeze-everything": partial(freeze, everything),
+    "bounce-machine": partial(bounce, machine),
+    "stutter-machine": partial(stutter, machine),
+    "stutter-scorer": partial(stutter, one("scorer")),
+    "stutter-dispatcher": partial(stutter, one("dispatcher")),
+    "freeze-then-crash-machine": partial(freeze_then_crash, machine),
+    "crash-two-replicas": partial(crash_majority, two_replicas),
+    "freeze-two-replicas": partial(freeze_majority, two_replicas),
+    "crash-two-machines": partial(crash_majority, two_machines),
+    "crash-everything": partial(bounce, everything),
+    "crash-supervisor": crash_supervisor,
+    "rolling-restart": rolling_restart,
+    "empty-replica": partial(empty_disks, one("storage")),
+    "empty-archive": partial(empty_disks, one("archiver")),
+    "empty-machine": partial(empty_disks, machine),
+    "old-replica": partial(old_disks, one("storage")),
+    "old-machine": partial(old_disks, machine),
+    "flipped-replica": partial(damaged_disks, one("storage"), flip_a_bit),
+    "truncated-replica": partial(damaged_disks, one("storage"), cut_short),
+    "flipped-machine": partial(damaged_disks, machine, flip_a_bit),
+    "truncated-machine": partial(damaged_disks, machine, cut_short),
+    "old-majority": partial(forgetful_majority, lambda n, name: n.put_back_copy(name)),
+    "empty-majority": partial(forgetful_majority, lambda n, name: n.empty_disk(name)),
+    "overlap": overlap,
+    "one-after-another": one_after_another,
+    "overload": overload,
+}

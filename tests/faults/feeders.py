@@ -1,0 +1,104 @@
+"""The simulated crowd, writing down all that it sends."""
+
+import contextlib
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from skywatch.intake.frames import frame_bytes
+from skywatch.intake.records import FRAME
+from skywatch.simulator import beast, live
+from skywatch.simulator.simulation import Simulation
+from tests.faults.record import FLOOD, FLOOD_ADDRESS
+from tests.support.cluster import uuid_of
+
+
+def run_feeders(part, folder, scenario, addresses, together, start, stop):
+    """One process's share. All wait at the barrier `together`, which sets the shared `start`."""
+    simulation = Simulation(scenario, part=part)
+    live.warm()
+    together.wait()
+    together.wait()
+    with contextlib.ExitStack() as stack:
+        sent = stack.enter_context(_table_file(folder / f"sent-{part[0]}.parquet"))
+        messages = stack.enter_context(_table_file(folder / "messages.parquet"))
+        writing = stack.enter_context(ThreadPoolExecutor(1))
+        seconds = stack.enter_context(
+            contextlib.closing(live.feed(simulation, addresses, start.value))
+        )
+        jobs = []
+        for fed in seconds:
+            jobs.append(writing.submit(sent, _receptions, fed, part[0]))
+            if part[0] == 0:
+                jobs.append(writing.submit(messages, _messages, fed.second.messages))
+            if stop.is_set():
+                break
+    for job in jobs:
+        job.result()
+    rows = [{"part": part[0], "number": n, **vars(c)} for n, c in enumerate(fed.connections)]
+    lines = msgspec.json.Encoder().encode_lines(rows)
+    (folder / f"connections-{part[0]}.jsonl").write_bytes(lines)
+
+
+@contextlib.contextmanager
+def _table_file(path):
+    """Gives `write(make_table, *arguments)`, so that another thread can do all the work."""
+    with contextlib.ExitStack() as stack:
+        writers = []
+
+        def write(make_table, *arguments):
+            table = make_table(*arguments)
+            if not writers:
+                writers.append(stack.enter_context(pq.ParquetWriter(path, table.schema)))
+            writers[0].write_table(table)
+
+        yield write
+
+
+def _receptions(fed, part):
+    frames = fed.second.frames
+    kind, code = frames["data"][:, 0], frames["data"][:, 4] >> 3
+    squitter = (kind >> 3 == 17) | (kind == 18 << 3)
+    chosen = squitter & (code >= 9) & (code <= 22) & (code != 19) & (fed.connection >= 0)
+    columns = {name: frames[name][chosen] for name in ("receiver", "clock", "signal")}
+    return pa.table(
+        columns
+        | {
+            "frame": _binary(frames["data"][chosen]),
+            "written": fed.written[chosen],
+            "part": np.full(chosen.sum(), part, np.int8),
+            "connection": fed.connection[chosen],
+        }
+    )
+
+
+def _messages(messages):
+    columns = {name: messages[name] for name in ("time", "aircraft", "flight", "episode")}
+    frames = _binary(frame_bytes(messages["head"], messages["body"]))
+    return pa.table(columns | {"frame": frames, "error_km": messages["error_m"] / 1000})
+
+
+def _binary(rows):
+    data = pa.py_buffer(np.ascontiguousarray(rows))
+    return pa.Array.from_buffers(pa.binary(14), len(rows), [None, data])
+
+
+def flood(address, seconds):
+    """Send positions and noise down one connection as fast as the server takes them."""
+    rng, frames = np.random.default_rng(0), np.zeros(20_000, FRAME)
+    heads = 0x8D << 24 | FLOOD_ADDRESS + rng.integers(256, size=len(frames), dtype=np.uint32)
+    bodies = np.uint64(0x58 << 48) | rng.integers(1 << 48, size=len(frames), dtype=np.uint64)
+    frames["data"], frames["length"], frames["signal"] = frame_bytes(heads, bodies), 14, 100
+    data = beast.encode(frames)[0].tobytes() + rng.bytes(50_000)
+    host, port = address.rsplit(":", 1)
+    deadline = time.time() + seconds
+    with socket.create_connection((host, int(port)), timeout=1) as connection:
+        connection.sendall(beast.greeting(uuid_of(FLOOD)))
+        while time.time() < deadline:
+            with contextlib.suppress(TimeoutError):
+                connection.sendall(data)

@@ -1,0 +1,161 @@
+"""Operators' clients, writing down all that they receive. They share no code with the product's."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import random
+import ssl
+import time
+from enum import StrEnum
+from typing import NamedTuple
+
+import aiohttp
+import zstandard
+
+SILENCE_S = 3.0
+"""Both streams speak once a second, so a client leaves a gateway that is silent for this long."""
+LAST_WORDS_S = 240.0
+_BROKEN = aiohttp.ClientError, TimeoutError, OSError
+
+
+class Habit(StrEnum):
+    STEADY = "steady"  # leaves a gateway only when it fails
+    RESTLESS = "restless"  # changes gateway every few seconds, and resumes alerts by its acks
+    LATECOMER = "latecomer"  # takes one event, and comes back for the rest when the run is over
+
+
+class Listener(NamedTuple):
+    operator: str
+    habit: Habit
+    token: str
+
+    @property
+    def name(self):
+        return f"{self.operator}.{self.habit}"
+
+
+def run_operators(listeners, folder, urls, authority, together, finish):
+    """Listen until every verdict up to the time in `finish` has come, once that is set."""
+
+    async def main():
+        context = ssl.create_default_context(cafile=authority)
+        timeout = aiohttp.ClientTimeout(sock_connect=1.0, sock_read=SILENCE_S)
+        connector = aiohttp.TCPConnector(ssl=context, limit=0, force_close=True)
+        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
+            clients = [_Client(folder, each, urls, session, finish) for each in listeners]
+            running = asyncio.gather(*(client.run() for client in clients))
+            await asyncio.gather(*(client.begun.wait() for client in clients))
+            for _ in range(2):
+                await asyncio.to_thread(together.wait)
+            await running
+
+    asyncio.run(main())
+
+
+class _Client:
+    def __init__(self, folder, listener, urls, session, finish):
+        self._folder, self._listener, self._urls = folder, listener, urls
+        self._session, self._finish = session, finish
+        self._rng = random.Random(listener.name)
+        self._headers = {"Authorization": f"Bearer {listener.token}"}
+        self._files, self._count, self._through = {}, itertools.count(), 0.0
+        self.begun = asyncio.Event()
+
+    async def run(self):
+        with contextlib.ExitStack() as files:
+            for kind in ("verdicts", "status", "alerts", "refusals"):
+                path = self._folder / f"{kind}-{self._listener.name}.jsonl.zst"
+                self._files[kind] = files.enter_context(
+                    zstandard.open(path, "wb", zstandard.ZstdCompressor(1))
+                )
+            async with asyncio.TaskGroup() as tasks:
+                streams = [tasks.create_task(each) for each in (self._verdicts(), self._alerts())]
+                await self._run_over()
+                while self._through < self._finish.value > time.time() - LAST_WORDS_S:
+                    await asyncio.sleep(0.2)
+                await asyncio.sleep(5)  # for the last alerts
+                for stream in streams:
+                    stream.cancel()
+
+    async def _run_over(self):
+        while not self._finish.value:
+            await asyncio.sleep(0.2)
+
+    async def _verdicts(self):
+        resume = {}
+        for url in self._gateways():
+            async for kind, event_id, data in self._events(f"{url}/v1/verdicts", resume):
+                resume = {"Last-Event-ID": event_id}
+                if kind in self._files:
+                    self._note(kind, data)
+                if kind == "status" and not (status := json.loads(data))["delayed"]:
+                    self._through = status["time"] - status["lag_s"]
+                self.begun.set()
+                if self._away():
+                    break
+            if self._away():
+                await self._run_over()
+
+    async def _alerts(self):
+        if self._listener.habit is Habit.LATECOMER:
+            await self._run_over()
+        seq = 0
+        for url in self._gateways():
+            resume = {"Last-Event-ID": str(seq)}
+            if self._listener.habit is Habit.RESTLESS:
+                await self._acknowledge(seq)
+                resume = {}
+            async for _, event_id, data in self._events(f"{url}/v1/alerts", resume):
+                self._note("alerts", data)
+                seq = int(event_id)
+
+    def _away(self):
+        latecomer = self._listener.habit is Habit.LATECOMER
+        return latecomer and self.begun.is_set() and not self._finish.value
+
+    async def _acknowledge(self, seq):
+        for url in self._gateways():
+            with contextlib.suppress(*_BROKEN):
+                path, body = f"{url}/v1/alerts/ack", {"seq": seq}
+                async with self._session.post(path, json=body, headers=self._headers) as response:
+                    if await self._accepted(response):
+                        return
+            await asyncio.sleep(0.2)
+
+    def _gateways(self):
+        return itertools.cycle(self._rng.sample(self._urls, len(self._urls)))
+
+    async def _events(self, url, resume):
+        """Those of one connection. A restless client hangs up after any event."""
+        restless = self._listener.habit is Habit.RESTLESS
+        leave = time.time() + (self._rng.uniform(0.5, 6) if restless else 1e9)
+        with contextlib.suppress(*_BROKEN):
+            async with self._session.get(url, headers=self._headers | resume) as response:
+                if await self._accepted(response):
+                    async for fields in _server_sent(response.content):
+                        if b"event" in fields:
+                            yield fields[b"event"].decode(), fields[b"id"].decode(), fields[b"data"]
+                        if time.time() > leave:
+                            return
+        await asyncio.sleep(0.1)
+
+    async def _accepted(self, response):
+        if response.status not in (200, 503):
+            text = f"{response.url.path}: {response.status} {await response.text()}"
+            self._note("refusals", json.dumps(text).encode())
+        return response.status == 200
+
+    def _note(self, kind, data):
+        self._files[kind].write(
+            b'{"client":"%b","event":%d,"received":%.3f,"data":%b}\n'
+            % (self._listener.name.encode(), next(self._count), time.time(), data)
+        )
+
+
+async def _server_sent(content):
+    unfinished = b""
+    async for chunk in content.iter_any():
+        *events, unfinished = (unfinished + chunk).split(b"\n\n")
+        for event in events:
+            yield dict(line.split(b": ", 1) for line in event.split(b"\n"))

@@ -1,0 +1,74 @@
+"""Checks a run's record against each promise in promises.sql."""
+
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+
+from tests.faults.tables import open_record
+
+PROMISES = dict(
+    part.split("\n", 1)
+    for part in Path(__file__).with_suffix(".sql").read_text().split("-- promise: ")[1:]
+)
+_EXAMPLES = 4
+_FIGURES = {
+    "receptions sent": "select sum(sent) from copies",
+    "lost with a crashed ingest node": "select sum(sent - recorded) from copies",
+    "messages": "select sum(repeats) from messages",
+    "verdicts": "select count(*) from verdicts",
+    "clean verdicts": "select count(*) from verdicts where verdict = 'clean'",
+    "incidents": "select count(*) from incidents",
+    "alerts received": "select count(*) from alerts",
+    "verdicts replayed": "select sum(given) from replays",
+    "faults": "select count(*) from faults",
+    "seconds": "select round(max(time) - min(time))::int from messages",
+}
+_COSTS = """
+    with late as (from waits where wait_s > 5), shown as (from statuses where delayed)
+    select name, round(ended - began),
+        (select round(max(wait_s), 1) from waits where time between began - 5 and ended + 20),
+        (select round(max(received) - ended, 1) from late where time between began - 5 and ended + 20),
+        (select round(max(received) - ended, 1) from shown where received between began and ended + 25)
+    from faults order by began
+"""
+
+
+class Breach(NamedTuple):
+    during: Counter  # how many rows, by the last fault that had begun
+    examples: list[dict]
+
+    def __str__(self):
+        return "\n      ".join([str(dict(self.during)), *map(str, self.examples)])
+
+
+class Report(NamedTuple):
+    breaches: dict[str, Breach]
+    figures: dict[str, int]
+    costs: list[tuple]
+
+    def __str__(self):
+        lines = [", ".join(f"{value or 0:,} {name}" for name, value in self.figures.items())]
+        heading = "fault", "lasted", "longest wait", "late until", "delayed until"
+        for row in [heading, *self.costs]:
+            lines.append(f"  {row[0]:28}" + "".join(f"{str(each):>14}" for each in row[1:]))
+        lines += [f"  BROKEN: {name}: {breach}" for name, breach in self.breaches.items()]
+        lines.append(f"  {len(PROMISES) - len(self.breaches)} of {len(PROMISES)} promises held")
+        return "\n".join(lines)
+
+
+def check(folder):
+    db = open_record(folder)
+    breaches = {name: breach for name, query in PROMISES.items() if (breach := _breach(db, query))}
+    figures = {name: db.execute(query).fetchone()[0] for name, query in _FIGURES.items()}
+    return Report(breaches, figures, db.execute(_COSTS).fetchall())
+
+
+def _breach(db, query):
+    db.execute(f"create or replace table broken as {query}")
+    rows = db.sql("""
+        select coalesce(f.name, 'no fault') as fault, round(b.time - f.began, 2) as after_s, b.*
+        from broken b asof left join faults f on coalesce(b.time, 0) + 5 >= f.began
+    """)
+    during = Counter(dict(rows.aggregate("fault, count(*)").fetchall()))
+    examples = rows.order("hash(time)").limit(_EXAMPLES).to_arrow_table().to_pylist()
+    return Breach(during, examples) if during else None

@@ -1,0 +1,164 @@
+-- Each promise is a query for the rows that break it. `time` says when, to find the fault.
+-- Those marked (speed) also fail on a machine that is too busy.
+
+-- promise: recorded once
+-- Every reception that a feeder sent is in the export once, a crashed ingest node's last second aside.
+select written as time, case when recorded < owed then 'lost' else 'extra' end as what, sent, recorded
+from copies where recorded < owed or recorded > sent
+union all
+select min(server_time), 'one id, two receptions', null, count(*) from exported group by id having count(*) > 1;
+
+-- promise: shown only if recorded
+-- Each reception that a verdict names is in the export, and is a copy of that message.
+select issued as time, v.id, reception
+from (select id, issued, bytes, unnest(receptions) as reception from verdicts) v
+anti join exported e on e.id = reception and e.bytes = v.bytes;
+
+-- promise: no silence
+-- Every recorded message has a verdict, unless a later one had been judged before it came.
+with judged as (select bytes, min(issued) as issued from verdicts where revision = 0 group by all),
+told as (
+    select m.*, issued,
+        min(issued) over (
+            partition by aircraft order by time desc rows between unbounded preceding and 1 preceding
+        ) as overtaken
+    from messages m left join judged using (bytes) where plain or repeats > 1
+),
+unjudged as materialized (from told where issued is null and plain)
+select time, aircraft, copies, first_seen - time as came_after_s, overtaken - first_seen as overtaken_after_s
+from unjudged
+where overtaken is null or overtaken - first_seen > case when excused(first_seen) then 2 else 0.25 end;
+
+-- promise: one seq a message
+-- No message takes two, and no verdict is for a message that was never recorded.
+select min(issued) as time, min(id) as id, max(id) as other_id, count(*) as seqs, any_value(repeats) as messages
+from verdicts left join messages using (bytes) where revision = 0
+group by bytes having count(*) > coalesce(any_value(repeats), 0);
+
+-- promise: in order
+-- An aircraft's seq rises by one, in the order that the messages were sent, and arrives so.
+select issued as time, id, 'a gap or a repeat' as what from verdicts where revision = 0
+qualify seq != lag(seq) over (partition by aircraft order by seq) + 1
+union all
+select issued, id, 'before an earlier message'
+from verdicts v join messages m using (bytes) where revision = 0 and plain
+qualify m.time > lead(m.time) over (partition by v.aircraft order by seq)
+union all
+select received, id, 'overtook, to ' || client from received where revision = 0
+qualify seq <= lag(seq) over (partition by client, aircraft order by turn);
+
+-- promise: one id, one content
+-- Whoever is sent a verdict, whenever and by whichever gateway, gets the same.
+select min(received) as time, id from received group by id having min(content) != max(content)
+union all
+select min(issued), min(id) from verdicts group by aircraft, seq, revision having count(*) > 1;
+
+-- promise: numbered revisions
+-- A client gets revisions 0, 1, 2 of a message in turn, each once, and all that anyone got.
+select received as time, client, id from received
+qualify revision != row_number() over (partition by client, aircraft, seq order by turn) - 1
+union all
+select v.issued, r.client, v.id
+from verdicts v join received r on r.aircraft = v.aircraft and r.seq = v.seq and r.revision = 0
+anti join received had on had.client = r.client and had.id = v.id
+where v.revision > 0;
+
+-- promise: nothing skipped
+-- Each client gets every verdict in its region, however often it reconnects, and is never refused.
+with clients as (select distinct client from received)
+select issued as time, c.client, v.id as what
+from verdicts v
+join regions g on lat > south + 1e-4 and lat < north - 1e-4 and lon > west + 1e-4 and lon < east - 1e-4
+join clients c on split_part(c.client, '.', 1) = g.id
+anti join received r on r.client = c.client and r.id = v.id
+where revision = 0
+union all
+select received, client, data from refusals;
+
+-- promise: delay is shown
+-- No status says that all is on time while a verdict is over 5 s late.
+with late as (from waits where wait_s > 5), calm as (from statuses where not delayed)
+select w.time, w.client, id, wait_s, s.time - w.time as called_on_time_after_s
+from late w asof join calm s on s.client = w.client and s.received < w.received
+where s.time > w.time + 5;
+
+-- promise: on time (speed)
+-- With no fault, and from 20 s after a repair, verdicts come within 5 s and none is called delayed.
+with late as materialized (from waits where wait_s > 5),
+shown as materialized (from statuses where delayed)
+select time, client, id, wait_s from late where not excused(time)
+union all
+select received, client, 'called delayed', lag_s from shown
+where not excused(received) and received > (select min(time) from messages);
+
+-- promise: no false clean
+-- No message that is 100 km or more out is clean.
+select time, id, error_km, resolution_km from verdicts join messages using (bytes)
+where verdict = 'clean' and error_km >= 100;
+
+-- promise: no false incident
+-- Only an aircraft that has been spoofed has an incident.
+select issued as time, incident from incidents left join episodes using (aircraft)
+where aircraft < getvariable('flood_address') and (onset is null or issued < onset);
+
+-- promise: one incident an episode
+-- Never two, and one for every gross spoof of which 20 messages were each heard by 6 in good time.
+select max(issued) as time, aircraft, count(*) as incidents from incidents
+where aircraft in (select aircraft from episodes) group by aircraft having count(*) > 1
+union all
+select min(time), aircraft, 0 from messages anti join incidents using (aircraft)
+where plain and error_km >= 150 and copies >= 6 and last_seen < time + 2
+group by aircraft having count(*) >= 20;
+
+-- promise: each alert once
+-- A client's alerts are numbered 1, 2, 3, with `opened` first and once, and nothing after `closed`.
+select received as time, client, seq, 'out of sequence' as what from alerts
+qualify seq != coalesce(lag(seq) over (partition by client order by event), 0) + 1
+union all
+select received, client, seq, state || ' out of turn' from alerts
+window story as (partition by client, incident order by event)
+qualify (state = 'opened') != (row_number() over story = 1) or lag(state) over story = 'closed'
+union all
+select max(received), client, max(seq), 'said twice' from alerts
+group by client, incident, state, verdict_id, content ->> 'area_event', issued having count(*) > 1;
+
+-- promise: alerts are kept
+-- All of an operator's clients, the latecomer too, get the same alerts, for every incident named.
+with clients as (select distinct client, split_part(client, '.', 1) as operator from received)
+select a.received as time, c.client, 'not alert ' || a.seq as what
+from alerts a join clients c using (operator)
+anti join alerts b on b.client = c.client and b.content = a.content
+where a.aircraft < getvariable('flood_address')
+union all
+select min(received), client, 'not ' || incident from received anti join alerts using (client, incident)
+where incident is not null group by client, incident
+union all
+select a.received, client, 'no verdict ' || verdict_id from alerts a anti join verdicts v on v.id = verdict_id
+where a.aircraft < getvariable('flood_address');
+
+-- promise: replays exactly
+-- `replay` agrees with itself, and with what operators were sent.
+select null::double as time, what, errors from replays where code != 0 or given != asked
+union all
+select issued, id, 'not what was sent' from replayed join verdicts on id = v.id where hash(v) != content;
+
+-- promise: no majority, no pretence
+-- With no majority, nothing new is judged, feeders are turned away, and clients are told.
+select m.time, 'judged' as what from waits m join outages on m.time > began and received < ended
+union all
+select opened, 'kept a feeder' from connections join outages
+    on opened < ended - 2 and coalesce(closed, 'inf') > ended and ended > began + 10
+where address not in (select address from crashes)
+union all
+select began, 'told nobody' from outages
+where not exists (from statuses where delayed and received between began and ended);
+
+-- promise: status is true
+-- `status` fails while a node is down, and passes again with no help but the repair.
+select began as time, called_ready, recovered from faults where called_ready or not recovered;
+
+-- promise: bounded memory
+-- Overload and clients that never read swell no node by more than 200 MiB.
+select min(m.time) as time, node, max(mib) - arg_min(mib, m.time) as grew_mib
+from memory m join faults on harmless and m.time between began and ended
+group by pid, node, began having grew_mib > 200;

@@ -1,0 +1,53 @@
+"""What a run leaves in its folder. The checker reads nothing else.
+
+| file                   | holds                                                           |
+| ---------------------- | --------------------------------------------------------------- |
+| `faults.jsonl`         | a `Fault` a line                                                |
+| `messages.parquet`     | the truth about every message transmitted                       |
+| `sent-*.parquet`       | every reception that a feeder wrote, with when and to which     |
+| `connections-*.jsonl`  | the feeders' connections                                        |
+| `verdicts-*.jsonl.zst` | one client's `verdicts` events, with the time that each arrived |
+| `status-*.jsonl.zst`   | the same for its `status` events                                |
+| `alerts-*.jsonl.zst`   | and for its alerts                                              |
+| `refusals-*.jsonl.zst` | answers to it that were neither 200 nor 503                     |
+| `memory.jsonl`         | the size of each local node, once a second                      |
+| `export.parquet`       | what `skywatch export receptions` gave at the end               |
+| `replay.json`          | a list of `Replay`                                              |
+"""
+
+import msgspec
+
+FLOOD = "flood"
+"""The receiver that overloads the cluster. Nothing is promised about what it sends."""
+FLOOD_ADDRESS = 0xFFFF00
+"""Its aircraft have this address and the next 255."""
+
+
+class Fault(msgspec.Struct):
+    """Times are Unix seconds, on the clock of the machine that ran the feeders and clients."""
+
+    name: str
+    began: float
+    ended: float = 0.0  # when the last repair was made
+    crashed: list[tuple[str, float]] = []  # feed addresses, and when each stopped for good
+    outage: tuple[float, float] | None = None  # while there was no majority
+    harmless: bool = False  # it excuses no lateness
+    called_ready: bool = False  # `status` exited 0 while a node was down
+    recovered: bool = True  # `status` exited 0 afterwards, with no help
+
+
+class Replay(msgspec.Struct):
+    what: str
+    asked: int
+    code: int
+    errors: str
+    verdicts: list[msgspec.Raw]
+
+
+def append(path, value):
+    with path.open("ab") as file:
+        file.write(msgspec.json.encode(value) + b"\n")
+
+
+def read_faults(path):
+    return msgspec.json.Decoder(Fault).decode_lines(path.read_bytes()) if path.exists() else []

@@ -1,0 +1,192 @@
+"""Runs feeders and operators against a cluster, while something else harms it."""
+
+import contextlib
+import json
+import math
+import multiprocessing
+import os
+import random
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import msgspec
+import psutil
+import shapely
+from shapely.geometry import mapping, shape
+
+from skywatch.simulator.saving import write_world
+from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Jamming, Scenario, Spoof
+from skywatch.simulator.simulation import Simulation
+from tests.faults.catalogue import FAULTS
+from tests.faults.feeders import run_feeders
+from tests.faults.nemesis import Nemesis
+from tests.faults.operators import Habit, Listener, run_operators
+from tests.faults.record import FLOOD, Replay, append
+from tests.faults.tables import verdicts_after_faults
+from tests.support.cluster import SKYWATCH, Cluster, skywatch, uuid_of
+
+QUIET_S = 15
+"""For the clocks to be learned, before the first spoof or fault."""
+CALM_S = 28
+"""After a repair: the 20 s that are excused, and some that are not."""
+
+_SPOOFS = Scenario(
+    duration_s=7200,
+    quiet_s=QUIET_S,
+    attacks=(
+        FAR_AIRPORT,
+        Attack(Spoof.JUMP, 200),
+        Attack(Spoof.JUMP, 20),
+        Attack(Spoof.FROZEN),
+        Attack(Spoof.JUMP, 200, entering=True),
+    ),
+    attack_s=45,
+    other_frames=1,
+)
+WORLDS = {
+    "small": replace(
+        _SPOOFS,
+        receivers=50,
+        aircraft=100,
+        copies=8,
+        operators=2,
+        attacks_per_minute=12,
+        jamming=Jamming(aircraft=20, after_s=2, lasts_s=60),
+    ),
+    "medium": replace(
+        _SPOOFS,
+        receivers=300,
+        aircraft=800,
+        attacks_per_minute=40,
+        jamming=Jamming(aircraft=100, after_s=2, lasts_s=120),
+    ),
+    "peak": replace(
+        SCENARIOS["peak"],
+        duration_s=7200,
+        quiet_s=QUIET_S,
+        attacks=_SPOOFS.attacks,
+        jamming=Jamming(after_s=25),
+    ),
+}
+_RECEIVERS_PER_PROCESS = 1400
+
+
+def write_inputs(folder, scenario):
+    """The simulator's world, with a receiver to flood from and an operator for all other air."""
+    simulation = Simulation(scenario)
+    write_world(folder, simulation)
+    with (folder / "receivers.csv").open("a") as receivers:
+        print(f"{FLOOD},{uuid_of(FLOOD)},-60,-150,0", file=receivers)
+    regions = simulation.operators
+    taken = shapely.union_all([shape(each["geometry"]) for each in regions["features"]])
+    rest = mapping(shapely.box(-180, -90, 180, 90) - taken)
+    regions["features"].append({"type": "Feature", "properties": {"id": "rest"}, "geometry": rest})
+    (folder / "operators.geojson").write_text(json.dumps(regions))
+    return folder / "receivers.csv", folder / "operators.geojson"
+
+
+def run_locally(folder, scenario, faults, calm_s=CALM_S, other_processor=True):
+    """Start a cluster, put it through the named faults in turn, and leave the record."""
+    inputs = write_inputs(folder, scenario)
+    with Cluster.up(folder / "cluster", *inputs, "--no-restart") as cluster:
+        nemesis = Nemesis(cluster, folder, random.Random(scenario.seed))
+        with load(folder, scenario, cluster.folder), _weighing(folder, cluster):
+            time.sleep(QUIET_S)
+            for name in faults:
+                fault = nemesis.inflict(name, FAULTS[name])
+                if not fault.recovered:
+                    break
+                time.sleep(max(fault.ended + calm_s - time.time(), 3))
+        collect(folder, cluster.folder, other_processor)
+
+
+@contextlib.contextmanager
+def load(folder, scenario, cluster_folder):
+    """The sky runs from the start of the block to its end."""
+    status = json.loads(skywatch("status", "--json", "--dir", cluster_folder, check=False).stdout)
+    authority = next(cluster_folder.glob("tls/ca.pem"), None)
+    listeners = _listeners(scenario, cluster_folder)
+    parts, spawn = math.ceil(scenario.receivers / _RECEIVERS_PER_PROCESS), _spawning()
+    together, stop = spawn.Barrier(2 * parts + 1, timeout=600), spawn.Event()
+    began, finish = spawn.Value("d"), spawn.Value("d")
+    feeding = folder, scenario, status["feed"], together, began, stop
+    listening = folder, status["api"], authority, together, finish
+    with contextlib.ExitStack() as stack:
+        for i in range(parts):
+            stack.enter_context(_process(run_operators, listeners[i::parts], *listening))
+        stack.callback(lambda: setattr(finish, "value", time.time() + 3))
+        for i in range(parts):
+            stack.enter_context(_process(run_feeders, (i, parts), *feeding))
+        stack.callback(stop.set)
+        together.wait()
+        began.value = math.ceil(time.time()) + 2 + 2 * parts
+        together.wait()
+        time.sleep(max(began.value - time.time(), 0))
+        yield
+
+
+def _spawning():
+    return multiprocessing.get_context("spawn")
+
+
+@contextlib.contextmanager
+def _process(target, *arguments):
+    process = _spawning().Process(target=target, args=arguments, daemon=True)
+    process.start()
+    yield
+    process.join()
+    assert process.exitcode == 0, f"{target.__name__} failed"
+
+
+def _listeners(scenario, cluster_folder):
+    operators = [f"op{number + 1}" for number in range(scenario.operators)] + ["rest"]
+
+    def token(operator):
+        return skywatch("token", operator, "--dir", cluster_folder).stdout.strip()
+
+    with ThreadPoolExecutor(4) as threads:
+        tokens = dict(zip(operators, threads.map(token, operators), strict=True))
+    middle = operators[scenario.operators // 2 :]  # where the jamming is
+    habits = {Habit.STEADY: operators, Habit.RESTLESS: middle[:4], Habit.LATECOMER: middle[:1]}
+    return [Listener(each, habit, tokens[each]) for habit in Habit for each in habits[habit]]
+
+
+@contextlib.contextmanager
+def _weighing(folder, cluster):
+    done = threading.Event()
+
+    def weigh():
+        while not done.wait(1):
+            with contextlib.suppress(psutil.Error):
+                for child in psutil.Process(cluster.process.pid).children():
+                    size = {"pid": child.pid, "mib": child.memory_info().rss >> 20}
+                    size |= {"node": child.cmdline()[-1:], "time": time.time()}
+                    append(folder / "memory.jsonl", size)
+
+    with ThreadPoolExecutor(1) as thread:
+        weighed = thread.submit(weigh)
+        try:
+            yield
+        finally:
+            done.set()
+        weighed.result()
+
+
+def collect(folder, cluster_folder, other_processor=True):
+    """Ask the cluster for its receptions, and to replay verdicts that operators were sent."""
+    skywatch("export", "receptions", "--dir", cluster_folder, "--out", folder / "export.parquet")
+    ids = verdicts_after_faults(folder)
+    replays = [_replay("after each fault", len(ids), cluster_folder, ids)] if ids else []
+    generic = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""} if other_processor else {}
+    replays.append(_replay("a sample", 200, cluster_folder, ["--sample", "200"], generic))
+    (folder / "replay.json").write_bytes(msgspec.json.encode(replays))
+
+
+def _replay(what, asked, cluster_folder, arguments, environment=None):
+    command = [*SKYWATCH, "replay", "--dir", cluster_folder, *arguments]
+    done = subprocess.run(command, capture_output=True, env=os.environ | (environment or {}))
+    verdicts = [*map(msgspec.Raw, done.stdout.splitlines())]
+    return Replay(what, asked, done.returncode, done.stderr.decode()[-2000:], verdicts)

@@ -1,0 +1,91 @@
+"""Opens a run's record as DuckDB tables, which tables.sql describes."""
+
+import json
+from pathlib import Path
+
+import duckdb
+import msgspec
+from shapely.geometry import shape
+
+from tests.faults.record import FLOOD, FLOOD_ADDRESS, Replay, read_faults
+
+_VERDICT = """struct(
+    id text, aircraft text, seq bigint, revision int, verdict text, resolution_km double,
+    frame text, "time" double, issued double, lat double, lon double, model text,
+    receptions bigint[], incident text
+)"""
+
+
+def open_record(folder):
+    db = _connect(folder)
+    _add_regions(db, folder)
+    _add_replays(db, folder)
+    db.execute("create table memory (time double, pid int, node text[], mib int)")
+    if (folder / "memory.jsonl").exists():
+        db.execute("insert into memory by name from read_json('memory.jsonl')")
+    db.execute(Path(__file__).with_suffix(".sql").read_text())
+    return db
+
+
+def verdicts_after_faults(folder):
+    """The ids of the first verdicts that follow each harm and repair, suspects and others."""
+    query = """
+        with moments as (select unnest([began + 2, ended + 2]) as moment from faults)
+        select unnest(min_by(v.id, v.issued, 3)) from moments, verdict_events
+        where v.issued between moment and moment + 10 group by moment, v.verdict = 'suspect'
+    """
+    return sorted({row[0] for row in _connect(folder).execute(query).fetchall()})
+
+
+def _connect(folder):
+    db = duckdb.connect(config={"temp_directory": str(folder / "spill")})
+    db.execute("set file_search_path = ?", [str(folder)])
+    db.execute("set preserve_insertion_order = false; set enable_progress_bar = false")
+    db.execute(f"set variable flood = '{FLOOD}'; set variable flood_address = '{FLOOD_ADDRESS:x}'")
+    db.execute(f"""
+        create view verdict_events as
+        select client, event, received, unnest(data) as v, generate_subscripts(data, 1) as place
+        from read_json('verdicts-*.jsonl.zst', format = 'newline_delimited', columns = {{
+            client: 'text', event: 'bigint', received: 'double', data: '{_VERDICT}[]'
+        }})
+    """)
+    _add_faults(db, read_faults(folder / "faults.jsonl"))
+    return db
+
+
+def _add_faults(db, faults):
+    _table(
+        db,
+        "faults (name text, began double, ended double, harmless bool, called_ready bool, "
+        "recovered bool)",
+        [(f.name, f.began, f.ended, f.harmless, f.called_ready, f.recovered) for f in faults],
+    )
+    crashes = [(*crash, f.ended) for f in faults for crash in f.crashed]
+    _table(db, "crashes (address text, time double, repaired double)", crashes)
+    _table(db, "outages (began double, ended double)", [f.outage for f in faults if f.outage])
+
+
+def _add_regions(db, folder):
+    """The simulator's regions are boxes."""
+    features = json.loads((folder / "operators.geojson").read_text())["features"][:-1]
+    rows = [(each["properties"]["id"], *shape(each["geometry"]).bounds) for each in features]
+    _table(db, "regions (id text, west double, south double, east double, north double)", rows)
+
+
+def _add_replays(db, folder):
+    replays = msgspec.json.decode((folder / "replay.json").read_bytes(), type=list[Replay])
+    rows = [(r.what, r.asked, len(r.verdicts), r.code, r.errors) for r in replays]
+    _table(db, "replays (what text, asked int, given int, code int, errors text)", rows)
+    lines = [(bytes(each).decode(),) for replay in replays for each in replay.verdicts]
+    _table(db, "replayed_lines (line json)", lines)
+    db.execute(f"""
+        create view replayed as
+        select from_json(line, to_json('{_VERDICT}')) as v from replayed_lines
+    """)
+
+
+def _table(db, definition, rows):
+    db.execute(f"create table {definition}")
+    if rows:
+        marks = ", ".join("?" * len(rows[0]))
+        db.executemany(f"insert into {definition.split()[0]} values ({marks})", rows)
