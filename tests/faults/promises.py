@@ -27,8 +27,10 @@ _COSTS = """
     with late as (from waits where wait_s > 5), shown as (from statuses where delayed)
     select name, round(ended - began),
         (select round(max(wait_s), 1) from waits where time between began - 5 and ended + 20),
-        (select round(max(received) - ended, 1) from late where time between began - 5 and ended + 20),
-        (select round(max(received) - ended, 1) from shown where received between began and ended + 25)
+        (select round(max(received) - ended, 1) from late
+            where time between began - 5 and ended + 20),
+        (select round(max(received) - ended, 1) from shown
+            where received between began and ended + 22)
     from faults order by began
 """
 
@@ -50,7 +52,7 @@ class Report(NamedTuple):
         lines = [", ".join(f"{value or 0:,} {name}" for name, value in self.figures.items())]
         heading = "fault", "lasted", "longest wait", "late until", "delayed until"
         for row in [heading, *self.costs]:
-            lines.append(f"  {row[0]:28}" + "".join(f"{str(each):>14}" for each in row[1:]))
+            lines.append(f"  {row[0]:28}" + "".join(f"{each!s:>14}" for each in row[1:]))
         lines += [f"  BROKEN: {name}: {breach}" for name, breach in self.breaches.items()]
         lines.append(f"  {len(PROMISES) - len(self.breaches)} of {len(PROMISES)} promises held")
         return "\n".join(lines)
