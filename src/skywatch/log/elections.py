@@ -71,7 +71,9 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
     for group in mine:
         members = {name: groups[group] for name, groups in states.items() if group in groups}
         led = any(m.state == _LEADER or m.leader_name in unanswered for m in members.values())
-        earlier = any(name < machine and links.all[name].steady for name in members)
-        if len(members) > 1 and not led and not earlier:
+        # Of the keepers that will notice, only the first acts.
+        aware = (name for name, member in members.items() if member.leader_name not in present)
+        first = min((name for name in aware if links.all[name].steady), default=None)
+        if len(members) > 1 and not led and first == machine:
             vacant[group] = max(member.term for member in members.values())
     return vacant
