@@ -133,3 +133,13 @@ def test_an_incident_lasts_through_gaps_and_closes_after_30_minutes_unheard():
     assert states(stage) == ["opened", "closed"]
     assert stage.incidents[-1].issued - T0 == pytest.approx(3020, abs=1)
     assert stage.incidents[-1].verdict_id == first(verdicts, 0, 2000)[-1]["id"]
+
+
+def test_a_first_pair_with_a_false_frame_in_it_opens_no_incident():
+    stage = Stage()
+    stage.send(0, near(-15.0 + 6 * 10.9, 0), cruise(0), by=[4], odd=0)
+    stage.hear(T0 + 0.1, int(stage.frames[0], 16) ^ 1 << 31, 5)
+    stage.fly(0.5, 40)
+    verdicts = stage.run()
+    assert not stage.incidents
+    assert kinds(verdicts, 8) == {"clean"}

@@ -13,6 +13,7 @@ from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.engine.outcome import LOST, VERDICT
 from skywatch.engine.state import MAX_COPIES, MAX_OPEN, TRACK
 from skywatch.engine.timing.ranges import MAX_RANGES, RANGE
+from skywatch.engine.timing.rivals import DEBT
 from skywatch.engine.warming import BLOCK
 from skywatch.learning.samples import SAMPLE
 from skywatch.model.model import Model
@@ -49,6 +50,7 @@ class Work(NamedTuple):
     seen: Array  # by receiver: the `gatherings` count at which it was last put in `heard`
     gatherings: Array
     ranges: Array
+    debts: Array
     claims: Array
     blank_track: Array
 
@@ -61,6 +63,7 @@ def new_work(receivers: int) -> Work:
         np.zeros(receivers, np.int64),
         np.zeros(1, np.int64),
         np.zeros(MAX_RANGES + 1, RANGE),
+        np.zeros(64, DEBT),
         np.zeros(1, CLAIM),
         np.zeros(1, TRACK),
     )

@@ -34,9 +34,7 @@ def judge(
             return wait_until
     old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value
     if old != NONE and message.corroborated:
-        reason, tested = jumps.test(
-            sky, work, tick.clocks, tick.crowd, tick.scratch, tracks[old], count
-        )
+        reason, tested = jumps.test(sky, tracks, tracks[old], count, tick, work)
         undecided = not reason and tested >= 2 and not aircraft.incident.began
         if undecided and tick.now < claim.time + _JUMP_WAIT_S:
             return float(claim.time + _JUMP_WAIT_S)

@@ -6,21 +6,17 @@ it, since it would have to fit the old track. So two messages convict. One never
 honest transponders send the odd wild position.
 """
 
-import math
-
-from skywatch.base.geo import Point, dot, moved, to_lat_lon
+from skywatch.base.geo import Point, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
-from skywatch.engine.context import Reason, Work
-from skywatch.engine.fingerprint.crowd import Crowd
+from skywatch.engine.context import Reason, Tick, Work
 from skywatch.engine.fingerprint.jump import CONVINCING, compare
-from skywatch.engine.fingerprint.panel import Scratch
 from skywatch.engine.grouping import gather
 from skywatch.engine.position import motion
-from skywatch.engine.position.tracks import decode_on
+from skywatch.engine.position.tracks import decode_on, is_confirmed
 from skywatch.engine.state import NONE, Sky
 from skywatch.engine.timing import ranges as rg
-from skywatch.engine.timing import window
-from skywatch.engine.timing.steady import LATENCY_S, height_error_m
+from skywatch.engine.timing import rivals, window
+from skywatch.engine.timing.steady import LATENCY_S
 
 _TESTED_S = 12.0  # after which the old track's prediction says too little
 _MESSAGE_CHI2 = 6.0
@@ -44,11 +40,12 @@ def abandoned_track(tracks: Array, message: Record) -> int:
 
 @inner
 def test(
-    sky: Sky, work: Work, clocks: Array, crowd: Crowd, scratch: Scratch, old: Record, count: int
+    sky: Sky, tracks: Array, old: Record, count: int, tick: Tick, work: Work
 ) -> tuple[int, int]:
     """Weigh every open message since the old track's last. Returns a `Reason`, and their count."""
     messages = timed = compared = 0
     total_chi2 = total_llr = 0.0
+    rivals.begin(work.debts)
     for place in range(count):
         message = sky.messages[work.open[place]]
         time = message.claim.time
@@ -62,15 +59,15 @@ def test(
             continue
         messages += 1
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
-        loaded = rg.load(work.ranges, work.heard, witnesses, clocks, time)
-        chi2 = _prefers_old(work.ranges, loaded, old, message, here)
+        loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time)
+        chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
         timed += chi2 > _MESSAGE_CHI2
-        total_chi2 += max(min(chi2, _TOTAL_CHI2), -_TOTAL_CHI2)
-        if decoded and witnesses >= 2:
+        total_chi2 += chi2
+        if decoded and witnesses >= 2 and is_confirmed(tracks[message.track]):
             there = expected_claim(old, time, work.claims[0])
-            total_llr += compare(work.heard, witnesses, claim, there, crowd, scratch)
+            total_llr += compare(work.heard, witnesses, claim, there, tick.crowd, tick.scratch)
             compared += 1
-    if timed >= 2 and total_chi2 > _TOTAL_CHI2:
+    if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         return Reason.JUMP_TIMING.value, messages
     if compared >= 3 and total_llr / compared > CONVINCING and total_chi2 >= 0.0:
         return Reason.JUMP_FINGERPRINT.value, messages
@@ -93,30 +90,3 @@ def expected(old: Record, message: Record) -> tuple[Point, float]:
     time = message.claim.time
     there = motion.predict(old.motion, time + LATENCY_S)
     return there, motion.reach_m(old.motion, time, message.spread_s)
-
-
-@inner
-def _prefers_old(ranges: Array, count: int, old: Record, message: Record, here: Point) -> float:
-    """The chi-square by which the old track beats the claim, without its best witness."""
-    if count < 3:
-        return 0.0
-    time = message.claim.time
-    height_m = height_error_m(message.body)
-    speed = motion.velocity(old.motion)
-    unsure_m2 = dot(speed, speed) * message.spread_s * message.spread_s
-    prior_m2 = window.HONEST_M2 + motion.prediction_m2(old.motion, time) + unsure_m2
-    there = motion.predict(old.motion, time + LATENCY_S)
-    rg.aim(ranges, count, there, height_m)
-    count = rg.drop_outliers(ranges, count, prior_m2)
-    old_fits = count >= 3 and rg.fits(rg.total(ranges, count)[0], prior_m2)
-    sums, centre = rg.total(ranges, count)
-    for index in range(count):
-        rest = rg.add(sums, rg.share(ranges, index, centre), -1.0)
-        ranges[index].rival_chi2 = rg.solve(rest, prior_m2)[2]
-    rg.aim(ranges, count, moved(here, speed, LATENCY_S), height_m)
-    sums, centre = rg.total(ranges, count)
-    least = math.inf
-    for index in range(count):
-        rest = rg.add(sums, rg.share(ranges, index, centre), -1.0)
-        least = min(least, rg.solve(rest, window.HONEST_M2)[2] - ranges[index].rival_chi2)
-    return least if old_fits else min(least, 0.0) if rg.fits(sums, window.HONEST_M2) else 0.0

@@ -21,6 +21,8 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
     which = tracking.track_of(tracks, message)
     if which == NONE or message.spread_s >= grouping.UNKNOWN_AGE_S:
         return
+    if not tracking.is_confirmed(tracks[which]):
+        return
     track, claim, warned = tracks[which], message.claim, aircraft.incident.began != 0
     track.well_heard += 0.1 * (message.corroborated - track.well_heard)
     to_time = warned or steady.is_wanted(track, claim.time)

@@ -67,6 +67,7 @@ TRACK = np.dtype(
         ("messages", "u4"),
         ("corroborated", "u4"),
         ("jumped", "?"),
+        ("parities", "u1"),  # a bit for each parity that has borne its decoding out
         ("well_heard", "f4"),  # the share of its recent messages that had two witnesses in the end
         ("reason", "i8"),  # a `Reason`, while `convicted` stands
         ("convicted", "f8"),  # when evidence last showed that the claim is false
@@ -111,6 +112,7 @@ AIRCRAFT = np.dtype(
         ("last_body", "i8", 2),  # by parity
         ("loose_body", "i8", 2),  # the last message of each parity that joined no track
         ("loose_time", "f8", 2),
+        ("loose_corroborated", "u1", 2),
         ("next_seq", "u4"),
         ("generations", "u4"),
         ("lost", "?"),

@@ -16,6 +16,7 @@ GAP_S = 10.0
 
 _FORGOTTEN_S = 40.0
 _PAIR_S = 10.0
+_BOTH = 0b11
 _MOVING_M_S = 50.0
 _HOVERING_M_S = 15.0
 _USUAL_HEIGHT_M = 6000.0
@@ -29,9 +30,12 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
     message.placed = True
     claim.time = max(claim.time, aircraft.last_time + 0.001)
     which, lat, lon, point = _continued(tracks, message)
+    odd = cpr.is_odd(message.body)
+    parities = 1 << odd | (0 if which == NONE else tracks[which].parities)
     if which == NONE:
-        lat, lon = _decode_stray(aircraft, tracks, messages, message)
-        odd = cpr.is_odd(message.body)
+        lat, lon, partner_corroborated = _decode_stray(aircraft, tracks, messages, message)
+        parities = _BOTH if message.corroborated and partner_corroborated else 0
+        aircraft.loose_corroborated[odd] = message.corroborated
         aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
         if math.isnan(lat):
             return
@@ -48,7 +52,7 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
-    track.messages += 1
+    track.messages, track.parities = track.messages + 1, parities
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
     track.corroborated += message.corroborated
@@ -83,6 +87,12 @@ def lead_s(tracks: Array, message: Record) -> float:
 
 
 @inner
+def is_confirmed(track: Record) -> bool:
+    """A pair with one false frame decodes to a wrong zone, which only one parity then follows."""
+    return bool(track.parities == _BOTH)
+
+
+@inner
 def track_of(tracks: Array, message: Record) -> int:
     """The message's track, unless that has since been replaced."""
     if message.track != NONE and tracks[message.track].generation == message.generation:
@@ -101,39 +111,43 @@ def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point
             miss_m = motion.miss_m(track.motion, point, time)
             reach_m = motion.reach_m(track.motion, time, message.spread_s)
             # The surer track wins, or an abandoned one's widening reach would steal messages.
-            if miss_m < reach_m and miss_m + reach_m < least:
-                best, least = (which, lat, lon, point), miss_m + reach_m
+            cost = miss_m + reach_m + 1e6 * (track.messages > 2 and not is_confirmed(track))
+            if miss_m < reach_m and cost < least:
+                best, least = (which, lat, lon, point), cost
     return best
 
 
 @inner
 def _decode_stray(
     aircraft: Record, tracks: Array, messages: Array, message: Record
-) -> tuple[float, float]:
+) -> tuple[float, float, bool]:
     """Pair with the nearest stray in time: the last one judged, or one that is still waiting."""
     other = 1 - cpr.is_odd(message.body)
     partner, apart_s = aircraft.loose_body[other], message.claim.time - aircraft.loose_time[other]
-    index = aircraft.newest
+    index, corroborated = aircraft.newest, aircraft.loose_corroborated[other] != 0
     while index != NONE:
         waiting = messages[index]
         away_s = abs(waiting.claim.time - message.claim.time)
         useful = not waiting.placed and cpr.is_odd(waiting.body) == other and away_s < apart_s
         if useful and _continued(tracks, waiting)[0] == NONE:
-            partner, apart_s = waiting.body, away_s
+            partner, apart_s, corroborated = waiting.body, away_s, waiting.corroborated
         index = waiting.older
-    if apart_s > _PAIR_S:
-        return math.nan, math.nan
-    lat, lon = cpr.decode_pair(message.body, partner)
-    if math.isnan(lat):
-        return lat, lon
-    # Unrelated messages also decode as a pair, but most then lie too far apart for one aircraft.
-    partner_lat, partner_lon = cpr.decode_near(partner, lat, lon)
-    if math.isnan(partner_lat):
-        return math.nan, math.nan
-    reach_m = 300.0 + 400.0 * (apart_s + 2.0 * message.spread_s)
-    if distance_m(to_point(lat, lon, 0.0), to_point(partner_lat, partner_lon, 0.0)) > reach_m:
-        return math.nan, math.nan
-    return lat, lon
+    lat, lon = _decode_pair(message.body, partner, apart_s, message.spread_s)
+    return lat, lon, corroborated
+
+
+@inner
+def _decode_pair(body: int, partner: int, apart_s: float, spread_s: float) -> tuple[float, float]:
+    """Unrelated messages also decode as a pair, but most then lie too far apart to be one."""
+    lat, lon = cpr.decode_pair(body, partner)
+    if apart_s <= _PAIR_S and not math.isnan(lat):
+        partner_lat, partner_lon = cpr.decode_near(partner, lat, lon)
+        if math.isnan(partner_lat):
+            return math.nan, math.nan
+        apart_m = distance_m(to_point(lat, lon, 0.0), to_point(partner_lat, partner_lon, 0.0))
+        if apart_m < 300.0 + 400.0 * (apart_s + 2.0 * spread_s):
+            return lat, lon
+    return math.nan, math.nan
 
 
 @inner

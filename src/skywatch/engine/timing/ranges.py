@@ -161,10 +161,15 @@ def worst_range(
     """The range whose removal helps the fit most, and by how much chi-square."""
     worst, least = 0, math.inf
     for index in range(count):
-        chi2 = solve(add(sums, share(ranges, index, centre), -1.0), prior_m2)[2]
+        chi2 = chi2_without(ranges, index, sums, centre, prior_m2)
         if chi2 < least:
             worst, least = index, chi2
     return worst, solve(sums, prior_m2)[2] - least
+
+
+@inner
+def chi2_without(ranges: Array, index: int, sums: Sums, centre: Centre, prior_m2: float) -> float:
+    return solve(add(sums, share(ranges, index, centre), -1.0), prior_m2)[2]
 
 
 @inner
