@@ -43,7 +43,10 @@ def next_in_order(
 
 @inner
 def ready_at(aircraft: Record, message: Record) -> float:
-    return float(max(message.claim.time + 2.0, message.arrived + _BURST_S))
+    sent: float = message.claim.time
+    if sent - aircraft.last_time + message.spread_s + aircraft.last_spread_s > _NO_ROOM_S:
+        return max(sent + _GAP_WAIT_S, float(message.arrived) + _BURST_S)
+    return 0.0
 
 
 @inner
