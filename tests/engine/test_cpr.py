@@ -14,7 +14,7 @@ from skywatch.engine.position import cpr
 from skywatch.intake.frames import frame_bytes
 from skywatch.simulator.squitter import position_body
 from tests.engine.stage import HEAD, Stage
-from tests.real_data import real_file
+from tests.simulator.runs import real_data
 
 seeded = settings(derandomize=True, deadline=None, max_examples=500)
 places = st.tuples(st.floats(-86, 86), st.floats(-180, 180))
@@ -55,7 +55,7 @@ def test_every_altitude_code_agrees_with_another_decoder():
 
 @pytest.fixture(scope="module")
 def real_flight():
-    with gzip.open(real_file("flights/full_flight_short.jsonl.gz")) as lines:
+    with gzip.open(real_data("flights/full_flight_short.jsonl.gz")) as lines:
         rows = [json.loads(line) for line in lines]
     return [row for row in rows if row.get("bds") == "05" and row["df"] == "17"]
 

@@ -1,6 +1,6 @@
 """The one encoding of stored values: MessagePack with NumPy arrays, under a named format.
 
-Arrays carry their dtype, so stored bytes describe themselves.
+Arrays carry their dtype, so stored bytes describe themselves. Equal values give equal bytes.
 """
 
 import functools
@@ -10,6 +10,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.typing import NDArray
 
 from skywatch.base.errors import FormatError
 
@@ -65,8 +66,19 @@ def _aligned(dtype: np.dtype[Any]) -> np.dtype[Any]:
 def _encode_array(value: object) -> object:
     if not isinstance(value, np.ndarray):
         raise NotImplementedError(f"cannot pack {type(value)}")
-    flat = np.ascontiguousarray(value).reshape(-1)
-    return _describe(value.dtype), value.shape, flat.view(np.uint8).data
+    rows = np.ascontiguousarray(value).reshape(-1, 1).view(np.uint8)
+    if not (in_fields := _in_fields(value.dtype)).all():
+        rows = rows & in_fields
+    return _describe(value.dtype), value.shape, rows.reshape(-1).data
+
+
+@functools.cache
+def _in_fields(dtype: np.dtype[Any]) -> NDArray[np.uint8]:
+    """A mask of the bytes that are not padding, where NumPy leaves whatever was in memory."""
+    mask = np.full(dtype.itemsize, 0 if dtype.fields else 0xFF, np.uint8)
+    for field, offset, *_ in (dtype.fields or {}).values():
+        mask[offset : offset + field.itemsize] = np.resize(_in_fields(field.base), field.itemsize)
+    return mask
 
 
 def _decode_array(_kind: type, value: Any) -> object:

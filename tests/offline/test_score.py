@@ -1,0 +1,119 @@
+"""`skywatch score` as a user runs it, learning everything from the traffic."""
+
+import json
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from click.testing import CliRunner
+
+from skywatch.cli import main
+from tests.simulator.runs import real_data, skywatch
+
+SMALL = ["receivers=60", "aircraft=200", "copies=10", "other_frames=0.5", "quiet_s=30"]
+
+
+def simulate(folder, scenario, *changes, seed=1):
+    settings = [part for change in [*SMALL, *changes] for part in ("--set", change)]
+    skywatch("simulate", scenario, "--seed", seed, "--out", folder, *settings)
+    return folder
+
+
+def score(world, out, *options, recordings=None, receivers=None):
+    recordings = recordings or [world / "recording.parquet"]
+    receivers = receivers or world / "receivers.csv"
+    skywatch("score", *recordings, "--receivers", receivers, "--out", out, *options)
+    return pq.read_table(out / "verdicts.parquet"), pq.read_table(out / "alerts.parquet")
+
+
+def evaluate(world, out):
+    return json.loads(skywatch("evaluate", out, "--truth", world, "--json"))
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    world = simulate(tmp_path_factory.mktemp("world"), "mixed", "duration_s=150", "attack_s=60")
+    score(world, world, "--operators", world / "operators.geojson", "--save-model", world / "model")
+    return world
+
+
+def test_spoofs_are_alerted_and_honest_traffic_is_clean(world):
+    figures = evaluate(world, world)
+    jumps = figures["attacks"]["all jumps of 2 km or more"]
+    assert jumps["well_covered"] >= 10
+    assert jumps["in_5_s_share"] >= 0.95 and jumps["median_s"] < 2
+    assert figures["attacks"]["all with no jump to see"]["in_30_s_share"] >= 0.9
+    assert figures["incidents"]["false"] == 0
+    assert figures["honest"]["well_covered_clean_share"] >= 0.98
+    assert figures["clean"]["clean_100_km_out"] == 0
+    assert figures["stream"]["own_seq_share"] >= 0.999
+
+
+def test_a_verdict_names_the_rows_that_held_its_message(world):
+    frames = pq.read_table(world / "recording.parquet", columns=["frame", "server_time"])
+    verdicts = pq.read_table(world / "verdicts.parquet")
+    for verdict in verdicts.take(list(range(0, len(verdicts), 97))).to_pylist():
+        rows = frames.take(verdict["receptions"]).to_pylist()
+        assert {row["frame"].hex() for row in rows} == {verdict["frame"]}
+        assert max(row["server_time"] for row in rows) <= verdict["issued"] + 1e-6
+
+
+def test_alerts_name_a_suspect_verdict_and_their_operators(world):
+    verdicts = pq.read_table(world / "verdicts.parquet")
+    suspects = verdicts.filter(pc.equal(verdicts["verdict"], "suspect"))
+    incident_of = dict(zip(*suspects.select(["id", "incident"]).to_pydict().values(), strict=True))
+    alerts = pq.read_table(world / "alerts.parquet").to_pylist()
+    opened = [alert for alert in alerts if alert["state"] == "opened"]
+    assert len(opened) == len(set(incident_of.values())) > 10
+    assert all(incident_of[alert["verdict_id"]] == alert["incident"] for alert in opened)
+    assert any(alert["operators"] for alert in opened)
+
+
+def test_there_is_no_look_ahead_and_files_join_seamlessly(world, tmp_path):
+    recording = pq.read_table(world / "recording.parquet")
+    third = len(recording) // 3
+    parts = [tmp_path / "a.parquet", tmp_path / "b.parquet"]
+    pq.write_table(recording[:third], parts[0])
+    pq.write_table(recording[third : 2 * third], parts[1])
+    before_the_cut = pc.field("issued") < recording["server_time"][2 * third].as_py()
+    whole = pq.read_table(world / "verdicts.parquet").filter(before_the_cut)
+    assert score(world, tmp_path, recordings=parts)[0].filter(before_the_cut).equals(whole)
+
+
+def test_a_saved_model_serves_another_run_with_receivers_gone_and_reordered(world, tmp_path):
+    later = simulate(tmp_path, "honest", "duration_s=60", seed=2)
+    header, *rows = (later / "receivers.csv").read_text().splitlines()
+    changed = tmp_path / "changed.csv"
+    changed.write_text("\n".join([header, "new,,48,10,100", *reversed(rows[3:])]))
+    score(later, tmp_path, "--model", world / "model", receivers=changed)
+    figures = evaluate(later, tmp_path)
+    assert figures["incidents"]["false"] == 0
+    assert figures["honest"]["well_covered_clean_share"] >= 0.98
+    assert figures["honest"]["median_resolution_km"] < 2
+
+
+def test_a_damaged_model_is_refused_by_name(world, tmp_path):
+    saved = bytearray((world / "model" / "model.zst").read_bytes())
+    saved[len(saved) // 2] ^= 1
+    (tmp_path / "model.zst").write_bytes(saved)
+    arguments = [world / "recording.parquet", "--receivers", world / "receivers.csv"]
+    arguments += ["--out", tmp_path / "out", "--model", tmp_path]
+    result = CliRunner().invoke(main, ["score", *map(str, arguments)])
+    assert result.exit_code == 1 and "model.zst" in result.output
+    assert not (tmp_path / "out").exists()
+
+
+def test_an_empty_recording_gives_empty_tables(world, tmp_path):
+    pq.write_table(pq.read_table(world / "recording.parquet")[:0], tmp_path / "empty.parquet")
+    verdicts, alerts = score(world, tmp_path, recordings=[tmp_path / "empty.parquet"])
+    assert (len(verdicts), len(alerts)) == (0, 0)
+    assert verdicts.schema == pq.read_schema(world / "verdicts.parquet")
+
+
+def test_the_really_spoofed_flight_opens_one_incident_across_its_gaps(tmp_path):
+    flight = real_data("flights/noisy_spoofing.json.gz")
+    changes = [f"spoofed_flight={flight}", "centre=[50.0,21.5]", "duration_s=4200"]
+    world = simulate(tmp_path, "honest", *changes, "receivers=60", "aircraft=80", "copies=6")
+    alerts = score(world, tmp_path)[1].to_pylist()
+    assert [alert["state"] for alert in alerts].count("opened") == 1
+    assert evaluate(world, tmp_path)["attacks"]["recorded"]["alerted_share"] == 1
