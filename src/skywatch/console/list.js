@@ -15,6 +15,7 @@ export function group(incidents) {
   return [...groups.values()].sort(order);
 }
 
+const FEW = 5; // an event of no more aircraft than this starts unfolded
 const STANDINGS = ["closed", "dismissed", "acknowledged", "new"];
 const standing = ({ state, mark }) => (state === "closed" ? "closed" : (mark ?? "new"));
 const urgency = (incidents) =>
@@ -62,7 +63,8 @@ export class List {
     const items = new Map();
     for (const each of groups) {
       const [before, content] = [this.#items.get(each.key), JSON.stringify(each)];
-      const unfolded = before?.element.querySelector("details")?.open ?? false;
+      const unfolded =
+        before?.element.querySelector("details")?.open ?? each.incidents.length <= FEW;
       const element = before?.content === content ? before.element : this.#item(each, unfolded);
       items.set(each.key, { content, element });
     }
