@@ -18,7 +18,7 @@ from skywatch.cluster.health import (
     node_status,
 )
 
-STATUS_TIMEOUT_S: Final = 4.0
+STATUS_TIMEOUT_S: Final = 5.0
 _SUPERVISOR: Final = "supervisor"
 
 

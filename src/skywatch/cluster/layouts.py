@@ -1,14 +1,14 @@
 """Keeps a machine's nodes on the layout in the registry, as machines and shards come and go."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable
 from typing import Final, NoReturn
 
 import structlog
 
 from skywatch.cluster.access import StoredRegistry, access_of
-from skywatch.cluster.config import Role
+from skywatch.cluster.clock import uptime
+from skywatch.cluster.config import Machine, Role
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.registry import Change, Proposal
 from skywatch.cluster.restore import load_if_waiting
@@ -17,6 +17,7 @@ from skywatch.log import Store
 
 SETTLE_S: Final = 60.0
 """How long a restarted node may hold up the next one."""
+_POLL_S: Final = 0.25
 
 _log = structlog.get_logger()
 
@@ -49,10 +50,7 @@ async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
             supervisor.start_all()
         survey.registry = registry
         if supervisor.layout_version < supervisor.config.layout.version:
-            _log.info("moving to a new layout", version=supervisor.config.layout.version)
-            await supervisor.reshard()
-            await _wait_for_turn(survey)
-            await supervisor.renew(lambda name: _settle(survey, name))
+            await _renew(survey)
         while not supervisor.adopt(registry.layout):
             await changed.wait()
             changed.clear()
@@ -69,20 +67,34 @@ async def _redirect_storage(survey: Survey) -> None:
                 await supervisor.start_afresh(node.name)
 
 
-async def _wait_for_turn(survey: Survey) -> None:
-    """Machines restart their nodes in turn, so that a job never loses both of its nodes."""
-    config = survey.supervisor.config
+async def _renew(survey: Survey) -> None:
+    """Restart nodes one at a time, and machines in turn, so that no job loses both its nodes.
+
+    A newer layout cuts this short: it may be a reshard, which no machine can be late for.
+    """
+    supervisor, config = survey.supervisor, survey.supervisor.config
+    _log.info("moving to a new layout", version=config.layout.version)
+    await supervisor.reshard()
     for machine in config.layout.machines[: config.layout.machines.index(config.own_machine)]:
-        while True:
-            status = await survey.peers.ask_machine(machine, "/machine", MachineStatus)
-            if status is None or status.layout_version >= config.layout.version:
-                break
-            await asyncio.sleep(0.5)
+        while not _superseded(survey) and await _is_renewing(survey, machine):
+            await asyncio.sleep(_POLL_S)
+    for name in supervisor.outdated():
+        if _superseded(survey):
+            return
+        await supervisor.start_afresh(name)
+        node, deadline = config.layout.node(name), uptime() + SETTLE_S
+        while (
+            (await survey.node(node)).problems and uptime() < deadline and not _superseded(survey)
+        ):
+            await asyncio.sleep(_POLL_S)
+    supervisor.layout_version = config.layout.version
 
 
-async def _settle(survey: Survey, name: str) -> None:
-    spec = survey.supervisor.config.layout.node(name)
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(SETTLE_S):
-            while (await survey.node(spec)).problems:
-                await asyncio.sleep(0.25)
+async def _is_renewing(survey: Survey, machine: Machine) -> bool:
+    status = await survey.peers.ask_machine(machine, "/machine", MachineStatus)
+    return status is not None and status.layout_version < survey.supervisor.config.layout.version
+
+
+def _superseded(survey: Survey) -> bool:
+    newest = survey.registry and survey.registry.layout
+    return bool(newest and newest.version > survey.supervisor.config.layout.version)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Awaitable, Callable
 
 import structlog
 from msgspec.structs import replace
@@ -66,13 +65,13 @@ class Supervisor:
         await asyncio.gather(*map(self._remove, old))
         self.start_role(Role.SCORER)
 
-    async def renew(self, settle: Callable[[str], Awaitable[None]]) -> None:
-        """Restart the outdated nodes one at a time, awaiting `settle` after each."""
-        for node in self.config.local_nodes:
-            if _outdated(node.role, self._started_on[node.name], self.config.layout):
-                await self.start_afresh(node.name)
-                await settle(node.name)
-        self.layout_version = self.config.layout.version
+    def outdated(self) -> list[str]:
+        """The nodes that must restart to learn of the adopted layout's machines."""
+        return [
+            node.name
+            for node in self.config.local_nodes
+            if _outdated(node.role, self._started_on[node.name], self.config.layout)
+        ]
 
     async def start_afresh(self, name: str) -> None:
         await self._remove(name)

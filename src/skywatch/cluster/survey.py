@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Final
 
 import msgspec
 
@@ -23,6 +24,8 @@ from skywatch.cluster.supervisor import Supervisor
 from skywatch.cluster.timekeeper import Timekeeper
 from skywatch.log import Store
 
+HASTE_S: Final = 0.75
+
 
 @dataclass
 class Survey:
@@ -35,16 +38,17 @@ class Survey:
 
     async def cluster(self) -> ClusterStatus:
         config = self.supervisor.config
-        storage, machines = await asyncio.gather(
-            self._storage_problems(),
-            asyncio.gather(self.machine(), *map(self._other, config.other_machines)),
-        )
-        nodes = [node for machine in machines for node in machine.nodes]
-        problems = [
-            *(f"{m.name}: {problem}" for m in machines for problem in m.problems),
-            *(f"{node.name}: {problem}" for node in nodes for problem in node.problems),
-            *storage,
-        ]
+        asking = asyncio.create_task(self._storage_problems())
+        try:
+            machines = await asyncio.gather(
+                self.machine(), *map(self._other, config.other_machines)
+            )
+            problems = [each for machine in machines for each in _problems_of(machine)]
+            # Storage is slow to answer during an election, and need not be waited out to say no.
+            await asyncio.wait([asking], timeout=HASTE_S if problems else None)
+            problems += asking.result() if asking.done() else ["storage is slow to answer"]
+        finally:
+            asking.cancel()
         alarms = [alarm for machine in machines for alarm in alarms_of(machine)]
         return cluster_status(config, problems, alarms, list(machines))
 
@@ -95,6 +99,11 @@ class Survey:
         specs = [node for node in config.layout.nodes if node.machine == machine.name]
         nodes = [node_status(config, spec, None, NodeHealth([])) for spec in specs]
         return MachineStatus(name=machine.name, nodes=nodes, problems=["does not answer"])
+
+
+def _problems_of(machine: MachineStatus) -> Iterator[str]:
+    for part in (machine, *machine.nodes):
+        yield from (f"{part.name}: {problem}" for problem in part.problems)
 
 
 def alarms_of(machine: MachineStatus) -> Iterator[str]:
