@@ -17,6 +17,7 @@ from nats.aio.client import Client
 
 from skywatch.log.access import SYSTEM
 from skywatch.log.connection import BROKEN, connection
+from skywatch.log.lane import backoff
 from skywatch.log.links import Links
 from skywatch.log.system import raft_states
 
@@ -25,7 +26,7 @@ _CALM_LOOK_S: Final = 1.0
 _GONE_PROBES: Final = 10  # before a leader's server is given up
 _ANSWER_S: Final = 0.3
 _LEADER: Final = "LEADER"
-_CAMPAIGN_S: Final = 1.2
+_CAMPAIGN_S: Final = (1.2, 20.0)  # longer each time, or a slow disk's campaigns would never end
 _VOTE_REQUEST: Final = struct.Struct("<Q16x8s")  # term, the candidate's empty log, and its id
 
 
@@ -39,6 +40,7 @@ async def hurry_elections(links: Links, machine: str) -> None:
 
 async def _watch(client: Client, links: Links, machine: str) -> None:
     before: dict[str, int] = {}
+    campaigns = backoff(*_CAMPAIGN_S)
     while True:
         vacant = await _vacancies(client, links, machine)
         # A term that has moved since the last look shows an election under way.
@@ -48,7 +50,9 @@ async def _watch(client: Client, links: Links, machine: str) -> None:
             await client.publish(f"$NRG.V.{group}", request, reply="nobody")
         before = {} if stuck else vacant
         calm = not vacant and all(link.steady for link in links.all.values())
-        await asyncio.sleep(_CAMPAIGN_S if stuck else _CALM_LOOK_S if calm else _LOOK_S)
+        if not vacant:
+            campaigns = backoff(*_CAMPAIGN_S)
+        await asyncio.sleep(next(campaigns) if stuck else _CALM_LOOK_S if calm else _LOOK_S)
 
 
 async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, int]:
@@ -74,6 +78,8 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
         # Of the keepers that will notice, only the first acts.
         aware = (name for name, member in members.items() if member.leader_name not in present)
         first = min((name for name in aware if links.all[name].steady), default=None)
-        if len(members) > 1 and not led and first == machine:
+        # Replicas that are all empty would vote for the empty candidate, and never stand.
+        begun = any(member.pindex for member in members.values())
+        if len(members) > 1 and begun and not led and first == machine:
             vacant[group] = max(member.term for member in members.values())
     return vacant
