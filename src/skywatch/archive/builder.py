@@ -31,7 +31,7 @@ MOST_ENTRIES: Final = 1200
 ANCHOR_EVERY: Final = 4
 """Segments from one archived checkpoint to the next, which is how far a replay must run."""
 
-_PART_RECEPTIONS, _PART_VERDICTS, _PART_BYTES = 1_000_000, 200_000, 16 << 20
+_PART_RECEPTIONS, _PART_VERDICTS, _PART_BYTES = 500_000, 100_000, 16 << 20
 _THREADS = 2
 _T = TypeVar("_T")
 

@@ -11,6 +11,7 @@ import os
 from typing import Final
 
 import numpy as np
+import pyarrow as pa
 
 from skywatch.archive import sources
 from skywatch.archive.builder import Builder
@@ -101,6 +102,7 @@ class Archiver:
     async def _publish(self, builder: Builder) -> Segment | None:
         try:
             segment = await builder.build()
+            pa.default_memory_pool().release_unused()
             await self._have_copied(segment)
             await self._catalogue.add(segment)
         except OSError as error:

@@ -15,7 +15,6 @@ from skywatch.archive.parts import (
     Tables,
     decode_manifest,
     decode_table,
-    encode_manifest,
 )
 from skywatch.archive.shelf import MANIFEST, Shelf
 from skywatch.base.errors import FormatError, SkywatchError
@@ -76,10 +75,14 @@ class Sources:
 
     async def stage(self, name: str, shelf: Shelf) -> None:
         """Copy a segment, each file from any shelf that has it sound."""
-        manifest = await self.manifest(name)
-        for file in manifest.files:
-            await asyncio.to_thread(shelf.stage, name, {file.name: await self.file(name, file)})
-        await asyncio.to_thread(shelf.stage, name, {MANIFEST: encode_manifest(manifest)})
+        for read in self._readers(name):  # one shelf's copy may be thinned, and another's not
+            with contextlib.suppress(FormatError, Unavailable):
+                manifest = await read(MANIFEST)
+                for file in decode_manifest(manifest).files:
+                    contents = {file.name: await self.file(name, file)}
+                    await asyncio.to_thread(shelf.stage, name, contents)
+                return await asyncio.to_thread(shelf.stage, name, {MANIFEST: manifest})
+        raise Unavailable(name)
 
     def _readers(self, name: str) -> list[Read]:
         near: list[Read] = [partial(_read_shelf, each, name) for each in self._shelves]

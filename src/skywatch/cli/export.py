@@ -10,6 +10,7 @@ from skywatch.cli._progress import progress_bar
 from skywatch.cluster.access import connect, majority_answers
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import reception_log
+from skywatch.cluster.stopped import storage_running
 from skywatch.files.writer import recording_writer
 
 
@@ -24,13 +25,13 @@ def command() -> None:
 def receptions(config: Config, out: Path) -> None:
     """Write every recorded reception once, as a recording with an `id` column.
 
-    OUT is Parquet, or CSV if its name ends in .csv. The cluster must be running.
+    OUT is Parquet, or CSV if its name ends in .csv. A cluster on several machines must be running.
     """
     click.echo(f"Wrote {asyncio.run(_export(config, out)):,} receptions to {out}")
 
 
 async def _export(config: Config, out: Path) -> int:
-    async with connect(config) as (store, registry):
+    async with storage_running(config), connect(config) as (store, registry):
         async with majority_answers(config):
             ingests = (registry.layout or config.layout).with_role(Role.INGEST)
             names = [reception_log(node.index) for node in ingests]

@@ -1,0 +1,35 @@
+"""Bytes for each reception in an archiver's folder, by table and by column.
+
+python benchmarks/archive_size.py CLUSTER/data/archiver-a
+"""
+
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pyarrow.parquet as pq
+
+from skywatch.archive.parts import decode_manifest
+
+
+def main(folder: Path) -> None:
+    sizes: Counter[str] = Counter()
+    rows: Counter[str] = Counter()
+    for path in folder.glob("segments/*/*/manifest.json"):
+        for part in decode_manifest(path.read_bytes()).parts:
+            log = min(part.ranges).partition("-")[0]
+            for table, file in part.files.items():
+                sizes[f"entries of {log}" if table == "entries" else table] += file.size
+                group = pq.read_metadata(path.with_name(file.name)).row_group(0)
+                rows[table] += group.num_rows
+                for column in map(group.column, range(group.num_columns * (table != "entries"))):
+                    sizes[f"{table} {column.path_in_schema}"] += column.total_compressed_size
+                sizes["all"] += file.size
+    print(f"{rows['receptions']:,} receptions, {rows['verdicts']:,} verdicts")
+    for name, size in sorted(sizes.items()):
+        if (each := size / rows["receptions"]) >= 0.05:
+            print(f"{each:6.2f}  {name}")
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))
