@@ -1,6 +1,7 @@
 """Real servers that are killed, frozen, and given empty, old or damaged disks."""
 
 import os
+import resource
 import shutil
 from types import SimpleNamespace
 
@@ -132,6 +133,17 @@ async def test_a_damaged_replica_is_read_around_and_mended(servers, offset):
             await servers.healthy()
         await flow.check()
         assert list(servers.data_dir("a").glob(f"{SET_ASIDE}/*/x_?/msgs/{block.name}"))
+
+
+async def test_a_server_whose_disk_refused_a_write_is_brought_back(servers):
+    async with traffic(servers) as flow, background(flow.flow(), supervise(servers, "a")):
+        await flow.advance()
+        failing = servers.processes["a"]
+        resource.prlimit(failing.pid, resource.RLIMIT_FSIZE, (100_000, 100_000))
+        await until(lambda: servers.processes["a"] is not failing)
+        await flow.advance()
+        await servers.healthy()
+        await flow.check()
 
 
 async def test_a_new_machine_takes_the_place_of_a_dead_one(servers):

@@ -190,6 +190,12 @@ def test_the_simulation_catches(bug, monkeypatch):
             simulate(ledger_writers if "ledger" in bug else usurpers, seed)
 
 
+def test_planting_a_harmless_edit_is_not_caught(monkeypatch):
+    expected = simulate(usurpers, 0)
+    plant(monkeypatch, writer, "if highest == epoch", "if epoch == highest")
+    assert simulate(usurpers, 0) == expected
+
+
 def plant(monkeypatch, module, right, wrong):
     """Give the module's functions and methods the code of a copy with one edit."""
     source = inspect.getsource(module)
