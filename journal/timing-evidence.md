@@ -1,0 +1,72 @@
+# Turning arrival times into verdicts
+
+## The problem
+
+With calibrated clocks, one message puts an aircraft to within a few hundred metres. The hard part
+is the false-incident budget: 1 in 1,000 flight-hours is 1 in 7 million messages, among receivers
+whose clocks jump about once an hour each, and a hundred times as often in the `sick` world. On
+paper, with quarantine taking 2 s, two of one aircraft's receivers are wrong together about once in
+ten flight-hours there. Leaving out the worst receiver is therefore not enough.
+
+## Two tests, since there are two kinds of spoof
+
+A bad clock changes arrival times while the claim carries on. A spoofed jump changes the claim
+while arrival times carry on. So after a jump we ask which of two named places the times fit: the
+claim, or the old track. No clock fault can make them fit the old track, so this needs no patience.
+
+A drag-off or a spoof that was there from the start has no such signature, and looks just like bad
+clocks for a moment. That test has to outlast the calibrator's reaction.
+
+## Options
+
+`mixed` and `sick`, seed 7, 600 s each, about 230 honest flight-hours each. Each row changes one
+thing. Jumps are the 77 well-covered ones of 2-100 km; "no jump" is 118 drag-offs, freezes and
+spoofs on entry.
+
+| variant | jump: median | no jump: median | no jump in 30 s | false, `mixed` | false, `sick` |
+| --- | --- | --- | --- | --- | --- |
+| **as built** | 0.66 s | 2.95 s | 100% | 0 | 0 |
+| no jump test | 5.91 s | 2.95 s | 100% | 0 | not run |
+| a jump convicts on one message | 0.17 s | 2.95 s | 100% | 0 | 0 |
+| a misfit convicts at once, on any clocks | 0.66 s | 0.54 s | 100% | 6 | 10 |
+| no receiver left out of the window | 0.66 s | 2.44 s | 100% | 0 | 0 |
+| no window: each message alone | 0.66 s | 4.57 s | 91% | 0 | not run |
+
+With three times the timestamp noise and wander, the window finds 98% of spoofs with no jump in
+30 s, and single messages 83%.
+
+**One message would be four times as quick, and we did not take it.** Our simulator has no wild
+positions, so its zero proves nothing. Real transponders and decoders do send them, a wild position
+is a false claim in every respect, and the only thing that tells it from spoofing is that it does
+not recur. Half a second is cheap for that.
+
+**Leaving a receiver out bought nothing here either**, as dropping outliers and quarantine catch the
+same faults first. It stays, because it is the one defence that does not depend on a liar behaving
+like our simulated ones. It costs 0.5 s on spoofs with no jump.
+
+## Adding up messages
+
+Residuals could be averaged for each receiver, but every message has its own unknown time of sending
+and its own set of receivers, so the averages do not share a zero. We add up each message's normal
+equations instead, with the time of sending already eliminated. Taking one receiver out of a message
+is then a rank-one correction, and those corrections add up too. So the window holds seven numbers
+for the total and seven for each receiver, and leaves any one out of several seconds of messages
+exactly. A third of each error is taken to be lasting, so six messages count as about two.
+
+A gross spoof gives residuals of 100 km, which would sit in a fading sum for a minute. Each message
+is therefore scaled down to a chi-square of 40 for each degree of freedom. The same sums then serve
+for errors of 1 km and 1,000 km.
+
+## What went wrong on the way
+
+- **Leaving a receiver out of each message of a jump** threw away every message with two timed
+  copies. While 15% of receivers dropped out, 93% of 2 km jumps were alerted in 5 s. Leaving it out
+  of all the jump's messages together gave 98% (217 jumps, seed 50).
+- **A freeze was called clean** 7 s in, 1.61 km out at a stated 1.46 km. Good old messages outweighed
+  the new ones, and the growing error read as noise. A message that does not fit now fades the
+  window faster, and a bent track coarsens the resolution.
+- **A wrong decode was convicted.** An aircraft's first pair held a liar's invented frame, and
+  decoded to the Indian Ocean. Only one parity then followed that track, and timing rightly said
+  that the aircraft was not there. A track now gathers evidence only once both parities bear it out.
+- **The threshold was 550 m** in good geometry, by accident of the prior. Honest positions can be a
+  second old, which is 250 m. Errors under 620 m are now never called spoofing.
