@@ -44,7 +44,7 @@ COVERAGE = np.dtype(
     [
         ("sight", "i1", (SECTORS, BANDS)),  # index into SIGHTS
         ("share", "i1", RINGS),  # index into SHARES
-        ("plateau", "i1"),  # index into PLATEAUS
+        ("plateau", "i2"),  # index into PLATEAUS; two bytes leave the record no padding
         ("level_db", "f4", SECTORS),  # how much stronger than gain and slope predict
         ("level_spread_db", "f4"),  # one sigma of a tally's mean level around that
     ],

@@ -24,8 +24,8 @@ ADVICE: Final = {
     RadioState.TRUSTED: "What it hears agrees with other receivers.",
     RadioState.GAIN_CHANGED: "Its signal levels just changed, and are being measured again. "
     "This takes seconds. If it happens often, set a fixed gain.",
-    RadioState.DEAF: "It is connected, but misses aircraft that it used to hear. "
-    "Check the antenna, the cable, the gain and any range or altitude filter.",
+    RadioState.DEAF: "It is connected, but misses aircraft that it should hear. Check the antenna, "
+    "the cable, the gain, any range or altitude filter, and that the feed is not seconds late.",
     RadioState.MISPLACED: "It reports aircraft that are below the horizon of its registered site. "
     "Check the site's latitude and longitude. A moving receiver or a relayed feed cannot be used.",
     RadioState.UNCORROBORATED: "It reports aircraft that none of the receivers near them hear. "
@@ -40,7 +40,7 @@ RADIO = np.dtype(
         ("delay_spread_s", "f4"),  # one sigma of that; infinite until it is learned
         ("gain_db", "f4"),  # dBFS of an average transponder 100 km away; NaN until it is learned
         ("slope_db", "f4"),  # how much weaker at ten times the range
-        ("state", "u1"),
+        ("state", "i8"),  # wide enough to leave no padding, whose stray bytes would be hashed
     ],
     align=True,
 )

@@ -22,13 +22,14 @@ from skywatch.engine.fingerprint.panel import (
     seat_hearers,
     seat_silent,
 )
-from skywatch.engine.fingerprint.tally import TALLY, add, begin, claimed, is_well_heard
+from skywatch.engine.fingerprint.tally import TALLY, add, begin, claimed, copies_per_message
 from skywatch.model.cells import WINDOW
 
 _FADING_S: Final = 60.0
 """Tallies this far apart count as independent."""
 _LONGEST_TALLY_S: Final = 20.0
 _STALE_S: Final = 60.0
+_THIN_COPIES: Final = 3.3
 _THIN_MARGIN: Final = 2.0
 """With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
 
@@ -52,7 +53,7 @@ FINDING = np.dtype(
 )
 
 FINGERPRINT = np.dtype(
-    [("tally", TALLY), ("finding", FINDING), ("rivals", rivals.RIVALS), ("rest_until", "f8")],
+    [("rest_until", "f8"), ("finding", FINDING), ("tally", TALLY), ("rivals", rivals.RIVALS)],
     align=True,
 )
 """All zeros is a fresh track."""
@@ -141,7 +142,7 @@ def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
         true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
     elif not finding.doubt and hearers >= 3:
-        margin = crowd.margin + _THIN_MARGIN * (not is_well_heard(tally))
+        margin = crowd.margin + _THIN_MARGIN * (copies_per_message(tally) < _THIN_COPIES)
         finding.resolution_km = rivals.ruled_out_km(state.rivals, margin)
 
 

@@ -10,7 +10,6 @@ from skywatch.base.geo import Point
 from skywatch.base.jit import Array, Record, inner
 
 MOST_HEARERS: Final = 24
-WELL_HEARD_COPIES: Final = 33
 
 LEVEL_DB: Final = np.array([20 * log(max(byte, 1) / 255) / log(10) for byte in range(256)])
 """The Beast signal byte in dBFS. A byte of 0 means that the level is unknown."""
@@ -92,11 +91,11 @@ def _slot(tally: Record, receiver: int, masts: Array) -> int:
 
 
 @inner
-def is_well_heard(tally: Record) -> bool:
+def copies_per_message(tally: Record) -> float:
     copies = 0
     for slot in range(tally.hearers):
         copies += tally.heard[slot]
-    return copies >= WELL_HEARD_COPIES
+    return float(copies / tally.messages)
 
 
 @inner

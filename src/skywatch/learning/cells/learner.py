@@ -13,8 +13,9 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.engine.fingerprint.crowd import Crowd, ModelParts, crowd_of
-from skywatch.engine.fingerprint.tally import MOST_HEARERS, TALLY, WELL_HEARD_COPIES
+from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.learning.cells import experience as sums
+from skywatch.learning.cells.margins import Margins
 from skywatch.learning.cells.reach import shares_by_ring
 from skywatch.learning.cells.sight import chance_of_sight
 from skywatch.learning.samples import Lessons
@@ -29,8 +30,6 @@ _LONGEST_PROBATION_S: Final = 120.0
 _RELEARN_DEAF_S: Final = 600.0
 """A receiver that stays deaf this long has changed for good, and is learned afresh."""
 _TABLE_MEMORY_S: Final = 1800.0
-_UNCLEAN: Final = 0.04
-_MOST_MARGIN: Final = 8.0
 _CHUNK: Final = 20_000
 """Tallies unrolled at a time, which bounds memory."""
 
@@ -43,6 +42,7 @@ class CellLearner:
         self._age_s = 1200.0 if cells.outcomes.any() else 0.0
         self._published: float | None = None
         self._deaf_s = np.zeros(len(self._experience))
+        self._margins = Margins()
         self._fresh: list[Array] = []
         self._on_probation = np.zeros(0, TALLY)
         self._latest: tuple[ModelParts, Array] | None = None
@@ -81,7 +81,7 @@ class CellLearner:
             self._coverage(),
             grid.log_odds_of(self._outcomes),
             curve_db,
-            _affordable_margin(fresh, cells.margin),
+            self._margins.affordable(fresh, cells.margin),
             sums.to_bytes(self._experience),
             self._outcomes.astype(np.float32),
         )
@@ -142,20 +142,6 @@ class CellLearner:
         scatter_b2 = (known["scatter_b2"] + 15 * usual_b2) / (known["scattered"] + 15)
         coverage["level_spread_db"] = np.maximum(10 * np.sqrt(scatter_b2), 1.0)
         return coverage
-
-
-def _affordable_margin(tallies: Array, margin: Array) -> Array:
-    """Clean takes all the margin that nearly every well-heard aircraft has to spare.
-
-    So in a good network, far fewer than 1 in 20 aircraft that are 100 km out are called clean.
-    """
-    counted = np.arange(MOST_HEARERS) < tallies["hearers"][:, None]
-    well_heard = (tallies["heard"] * counted).sum(axis=1) >= WELL_HEARD_COPIES + 7
-    sample = tallies.compress(well_heard & ~tallies["doubted"] & ~np.isnan(tallies["margin"]))
-    if len(sample) < 100:
-        return margin
-    spare = np.quantile(sample["margin"], _UNCLEAN, weights=sample["weight"], method="inverted_cdf")
-    return np.array([min(max(spare, grid.LEAST_MARGIN), _MOST_MARGIN)], np.float32)
 
 
 def _with_neighbours(by_sector: Array) -> Array:

@@ -1,0 +1,36 @@
+"""How far a claim must beat being 100 km out, to be called clean.
+
+Clean takes all the margin that nearly every well-heard aircraft has to spare. So in a good network
+far fewer than 1 in 20 aircraft that are 100 km out pass, and a poor one still has clean verdicts.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.engine.fingerprint.tally import MOST_HEARERS
+from skywatch.model.cells import LEAST_MARGIN, WINDOW
+
+_WELL_HEARD_COPIES: Final = 4 * WINDOW
+_GIVEN_UP: Final = 0.04
+"""The share of well-heard honest flying that may go without a clean verdict."""
+_MOST_MARGIN: Final = 8.0
+_FEWEST_TALLIES, _ENOUGH_TALLIES = 100, 500
+
+
+class Margins:
+    def __init__(self) -> None:
+        self._recent: Array = np.zeros((2, 0))  # margins and their weights
+
+    def affordable(self, tallies: Array, margin: Array) -> Array:
+        """The margin to publish after these tallies. It stays as it is until there are enough."""
+        counted = np.arange(MOST_HEARERS) < tallies["hearers"][:, None]
+        well_heard = (tallies["heard"] * counted).sum(axis=1) >= _WELL_HEARD_COPIES
+        chosen = well_heard & ~tallies["doubted"] & ~np.isnan(tallies["margin"])
+        recent = np.hstack([self._recent, [tallies["margin"][chosen], tallies["weight"][chosen]]])
+        margins, weights = self._recent = recent[:, -max(_ENOUGH_TALLIES, chosen.sum()) :]
+        if len(margins) < _FEWEST_TALLIES:
+            return margin
+        spare = np.quantile(margins, _GIVEN_UP, weights=weights, method="inverted_cdf")
+        return np.array([min(max(spare, LEAST_MARGIN), _MOST_MARGIN)], np.float32)
