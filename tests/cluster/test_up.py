@@ -77,7 +77,8 @@ def test_status_lists_every_process(cluster):
 
 def test_a_frozen_node_or_supervisor_is_not_ready_but_is_listed(cluster):
     (pid,) = cluster.signal(signal.SIGSTOP, "learner-b")
-    assert cluster.run("status", "--json", check=False).returncode == 1
+    done = cluster.run("status", "--json", check=False)
+    assert (done.returncode, "learner-b: frozen" in done.stdout) == (1, True)
     cluster.process.send_signal(signal.SIGSTOP)
     status = cluster.status()
     cluster.process.send_signal(signal.SIGCONT)

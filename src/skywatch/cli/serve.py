@@ -43,6 +43,13 @@ def command(
             data=data.resolve() if data else config.data,
             proxy_protocol=config.proxy_protocol if proxy_protocol is None else proxy_protocol,
         )
+        old_data, new_data = (each.folder / each.data for each in (config, chosen))
+        if _holds_files(old_data) and not _holds_files(new_data):
+            raise InputError(f"this machine's data is in {old_data}: move it to {new_data} first")
         if chosen != config:
             chosen.save()
         run_host(chosen, functools.partial(first_registry, chosen), restart=restart)
+
+
+def _holds_files(folder: Path) -> bool:
+    return any(folder.glob("*/*"))

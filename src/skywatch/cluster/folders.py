@@ -74,6 +74,7 @@ def copy_model(model: Path, folder: Path) -> None:
     draft, target = folder / "model.new", folder / "model"
     shutil.rmtree(draft, ignore_errors=True)
     shutil.copytree(model, draft)
+    draft.chmod(0o700)  # it holds where the receivers are
     shutil.rmtree(target, ignore_errors=True)
     draft.rename(target)
 

@@ -12,6 +12,7 @@ from logging.handlers import RotatingFileHandler
 from pathlib import Path
 from typing import Final
 
+import psutil
 import structlog
 
 STOP_GRACE_S: Final = 5.0
@@ -97,6 +98,11 @@ class Child:
 
     def start(self) -> None:
         self._asked.set()
+
+    def is_frozen(self) -> bool:
+        with contextlib.suppress(psutil.Error):
+            return bool(self.pid and psutil.Process(self.pid).status() == psutil.STATUS_STOPPED)
+        return False
 
     async def stop(self) -> None:
         self._task.cancel()

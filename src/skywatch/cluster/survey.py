@@ -68,6 +68,8 @@ class Survey:
         health, child = await self._health(spec), self.supervisor.children.get(spec.name)
         if child is None or child.pid is None:
             health = NodeHealth(["stopped" if child else "not started yet"])
+        elif child.is_frozen():
+            health = NodeHealth(["frozen"])
         return node_status(self.supervisor.config, spec, child.pid if child else None, health)
 
     async def _health(self, spec: NodeSpec) -> NodeHealth:
@@ -76,7 +78,7 @@ class Survey:
         version = self.registry.version if self.registry else 0
         body = await ask_node(self.supervisor.config, spec, "health")
         if not body:
-            return NodeHealth(["starting, or frozen"])
+            return NodeHealth(["starting, or stuck"])
         health = msgspec.json.decode(body, type=NodeHealth)
         if health.registry_version < version:
             health.problems.append("its registry is behind")
@@ -102,8 +104,8 @@ class Survey:
 
 
 def _problems_of(machine: MachineStatus) -> Iterator[str]:
-    for part in (machine, *machine.nodes):
-        yield from (f"{part.name}: {problem}" for problem in part.problems)
+    yield from (f"{machine.name}: {problem}" for problem in machine.problems)
+    yield from (f"{node.name}: {problem}" for node in machine.nodes for problem in node.problems)
 
 
 def alarms_of(machine: MachineStatus) -> Iterator[str]:

@@ -1,0 +1,47 @@
+import pytest
+
+from skywatch.base.errors import FormatError, InputError
+from skywatch.cluster.backup_file import LOGS_FILE, SavedLogs
+from skywatch.cluster.logs import upstream_rank
+
+
+@pytest.fixture
+def backup(tmp_path):
+    with SavedLogs.writing(tmp_path, "one") as saved:
+        saved.begin_at("alerts", False, 5)
+        saved.add("alerts", 5, b"the fifth entry")
+    return tmp_path
+
+
+def test_an_update_that_fails_leaves_the_earlier_backup_whole(backup):
+    with pytest.raises(TimeoutError), SavedLogs.writing(backup, "one") as saved:
+        saved.begin_at("alerts", False, 9)
+        saved.add("alerts", 9, b"the ninth entry")
+        raise TimeoutError
+    with SavedLogs.reading(backup) as saved:
+        assert [saved.get("alerts", n) for n in saved.span("alerts")] == [b"the fifth entry"]
+
+
+def test_another_clusters_backup_is_not_overwritten(backup):
+    with pytest.raises(InputError, match="another cluster"), SavedLogs.writing(backup, "two"):
+        pass
+
+
+def test_a_damaged_entry_is_refused(backup):
+    path = backup / LOGS_FILE
+    path.write_bytes(path.read_bytes().replace(b"fifth", b"sixth"))
+    with pytest.raises(FormatError, match="entry 5 of alerts"), SavedLogs.reading(backup) as saved:
+        saved.get("alerts", 5)
+
+
+def test_a_first_backup_that_failed_cannot_be_restored(tmp_path):
+    with pytest.raises(TimeoutError), SavedLogs.writing(tmp_path, "one"):
+        raise TimeoutError
+    with pytest.raises(InputError, match="never finished"), SavedLogs.reading(tmp_path):
+        pass
+
+
+def test_logs_are_cut_before_the_logs_that_they_refer_to():
+    names = ["archive", "alerts", "shard-1-0", "shard-0-0", "checkpoints-0-0", "calibration"]
+    names += ["cells", "receptions-0", "registry"]
+    assert sorted(reversed(names), key=upstream_rank) == names
