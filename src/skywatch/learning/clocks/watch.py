@@ -64,7 +64,7 @@ def _check_counters(window: Window, tracks: Array, message: Record) -> None:
         track = tracks[copy.receiver]
         slip_s = copy.reading_s - track.reading_s - (message.time - track.anchored)
         if track.island and message.time > track.since and abs(slip_s) > _RESTART_S:
-            track.wild += _MOST_NATS
+            track.wild += 3.0 * _MOST_NATS
             _sound_alarm(track, message.time)
 
 
