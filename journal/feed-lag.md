@@ -32,8 +32,8 @@ version was wrong in four ways, each found by a test:
 - A stuck clock looked like an ever-growing backlog. So does a slow one, and so does a real queue on
   a thin uplink. We trust a clock that has been steady for 10 s, and otherwise drop it.
 - A capture replayed 300 times too fast was taken for a Radarcape, whose stamps run 89 times too fast
-  when read as 12 MHz. The test of the rate is now two-sided. A replay at 45 to 130 times still fools
-  it, and then passes for live.
+  when read as 12 MHz. The test of the rate is now two-sided. A replay at 90 times still fooled
+  it, until we also checked that the nanoseconds stay under a billion.
 
 A jump back of under 30 s cannot be told from one stray late copy until more frames come, so the
 first frame after it gets a wrong lag. We chose that over giving every stray late copy no lag.

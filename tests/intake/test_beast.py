@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skywatch.intake.beast import LONGEST_FRAME_BYTES, find_uuid, parse
+from skywatch.intake.beast import find_uuid, parse
 from tests.intake.streams import POSITION, beast, hello, real_capture
 
 seeded = settings(derandomize=True, deadline=None, max_examples=300)
@@ -26,7 +26,7 @@ def parse_in_pieces(data, cuts):
     found, tail = [], b""
     for start, end in zip([0, *cuts], [*cuts, len(data)], strict=True):
         frames, tail = parse(tail + data[start:end])
-        assert len(tail) < LONGEST_FRAME_BYTES
+        assert len(tail) < 44  # the longest frame, with every byte escaped
         found += fields(frames)
     return found
 

@@ -100,7 +100,7 @@ def test_a_radio_that_was_only_off_sends_no_backlog():
     assert not np.any(run(heard, flushed(heard, 0.5), 0)[0])
 
 
-@pytest.mark.parametrize("speed", [3, 10, 300])
+@pytest.mark.parametrize("speed", [3, 10, 90, 300])
 def test_a_fast_replay_is_never_live(speed):
     heard = heard_times(600, rate=20)
     server_time = flushed(START + (heard - START) / speed)

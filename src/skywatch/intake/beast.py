@@ -14,7 +14,6 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.intake.records import FRAME
 
 SHORTEST_FRAME_BYTES: Final = 11
-LONGEST_FRAME_BYTES: Final = 44
 _ESCAPE: Final = 0x1A
 _MODE_AC, _MODE_S_LONG = 0x31, 0x33
 _STAMP_BYTES: Final = 7  # six of clock and one of signal

@@ -26,6 +26,12 @@ def gps_seconds(clock: int) -> float:
 
 
 @inner
+def could_be_gps(clock: int) -> bool:
+    """A 12 MHz count fails this for 6 s in every 89."""
+    return clock & 0x3FFF_FFFF < 1_000_000_000
+
+
+@inner
 def is_marker(clock: int) -> bool:
     """The decoder says that its own radio did not hear this frame."""
     return clock >> 8 == _MARKER_PREFIX

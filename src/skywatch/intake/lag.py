@@ -20,7 +20,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Record, inner
-from skywatch.intake.clock import COUNTS_PER_S, gps_seconds
+from skywatch.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds
 
 LIVE_S: Final = 2.5
 """The most lag that batching and the network explain. More than this is a backlog."""
@@ -49,6 +49,7 @@ TRACK = np.dtype(
         ("unsteady_until", "f8"),
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
+        ("not_gps_until", "f8"),
         ("probe_time", "f8"),  # a past frame, to measure the clock's rate from
         ("probe_clock", "i8"),
         ("mean_lag_s", "f4"),
@@ -74,6 +75,8 @@ def follow(track: Record, clock: int, time: float) -> int:
         track.clock, track.changed = clock, time
     elif time - track.changed > _JUMP_BACK_S:
         return NO_EPOCH
+    if not could_be_gps(clock):  # tells a Radarcape from a capture replayed at 89 times its speed
+        track.not_gps_until = time + 3.0
     if time - track.probe_time >= 0.5:
         _check_format(track, clock, time)
     seconds = _reading_s(track, clock)
@@ -195,7 +198,7 @@ def _check_format(track: Record, clock: int, time: float) -> None:
             wrong = abs((clock - track.probe_clock) / COUNTS_PER_S - elapsed) < LIVE_S
         else:
             step = gps_seconds(clock) - gps_seconds(track.probe_clock)
-            wrong = 0.5 * elapsed < step < 1.5 * elapsed
+            wrong = 0.5 * elapsed < step < 1.5 * elapsed and time > track.not_gps_until
         if wrong and track.format_doubted:
             track.gps, track.epoch, track.run_frames = not track.gps, 0, 0
             track.gained_s = track.returns = track.merged_until = track.unsteady_until = 0.0
