@@ -24,11 +24,11 @@ COPIES = columns(
 )
 COPIES["machines"] = COPIES["machines"].astype(np.uint64)
 VERDICTS = columns(
-    "key aircraft seq revision issued arrived verdict",
-    (1, 7, 1, 0, 10.2, 10.25, "clean"),
-    (1, 7, 1, 0, 10.2, 10.5, "clean"),  # to a second operator
-    (1, 7, 1, 1, 12.0, 12.0, "suspect"),
-    (4, 7, 2, 0, 11.7, 11.75, "suspect"),
+    "operator key aircraft seq revision issued arrived verdict",
+    (0, 1, 7, 1, 0, 10.2, 10.25, "clean"),
+    (1, 1, 7, 1, 0, 10.2, 10.5, "clean"),  # to a second operator
+    (0, 1, 7, 1, 1, 12.0, 12.0, "suspect"),
+    (0, 4, 7, 2, 0, 11.7, 11.75, "suspect"),
 )
 
 
@@ -43,9 +43,11 @@ def test_a_wait_runs_from_transmission_to_the_last_operator_and_a_missing_one_is
 
 def test_an_alert_is_timed_from_the_message_that_opened_it():
     alerts = columns(
-        "state verdict_id arrived",
-        ("opened", "000007-2-0-11", 12.5),
-        ("closed", "000007-1-0-9", 50),
+        "operator state verdict_id arrived",
+        (0, "opened", "000007-2-0-11", 12.5),
+(1, "opened", "000007-2-0-11", 40.0),  # the aircraft entered its region later
+
+        (0, "closed", "000007-1-0-9", 50),
     )
     assert [each.tolist() for each in alert_waits(SENT, VERDICTS, alerts)] == [[11.5], [1.0]]
 

@@ -59,9 +59,8 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
 def _stranded(plan: Plan, waits: Waits, failure: Failure | None) -> Array:
     if not failure:
         return np.zeros(len(waits.time), bool)
-    began = plan.start + failure.after_s
-    around = _within(waits.time, began - FEED_DELAY_S, began + AFTER_FAILURE_S)
-    return np.asarray(around & (waits.machines == 1 << failure.machine))
+    since = waits.time >= plan.start + failure.after_s - FEED_DELAY_S
+    return np.asarray(since & (waits.machines == 1 << failure.machine))
 
 
 def _spread(waits_s: Array) -> Figures:
@@ -128,6 +127,9 @@ def _cost(plan: Plan, usage: Columns) -> Figures:
     times, readings = np.unique(usage["time"][rows], return_inverse=True)
     cores = usage["cpu_s"] * rows / max(len(times) * EVERY_S, 1.0)
 
+    gib = usage["memory_bytes"] * (usage["time"] == usage["time"].max()) / 2**30
+    roles = np.unique(usage["role"])
+
     def by(column: str, among: Array) -> Figures:
         names = np.unique(usage[column][among])
         return {name: round(float(cores[usage[column] == name].sum()), 2) for name in names}
@@ -136,6 +138,7 @@ def _cost(plan: Plan, usage: Columns) -> Figures:
     return {
         "cores": round(float(cores.sum()), 2),
         "memory_gib": round(float(memory) / 2**30, 2),
+        "gib_by_role": {role: round(float(gib[usage["role"] == role].sum()), 2) for role in roles},
         "cores_by_role": by("role", rows),
         "cores_by_scorer": by("node", usage["role"] == "scorer"),
     }

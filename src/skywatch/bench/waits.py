@@ -64,12 +64,16 @@ def verdict_waits(sent: Columns, copies: Columns, verdicts: Columns) -> Waits:
 
 
 def alert_waits(sent: Columns, verdicts: Columns, alerts: Columns) -> tuple[Array, Array]:
-    """For each operator's `opened`: when the message that caused it was sent, and the wait."""
+    """For each `opened`: when the message that caused it was sent, and the wait.
+
+    An operator whose region the aircraft entered only later was not owed the alert until then.
+    """
     alerts = _take(alerts, np.flatnonzero(alerts["state"] == "opened"))
     causes = [name.split("-") for name in alerts["verdict_id"]]
-    wanted = np.array([int(cause[0], 16) << 32 | int(cause[1]) for cause in causes], np.int64)
-    names, firsts = np.unique(verdicts["aircraft"] << 32 | verdicts["seq"], return_index=True)
-    rows, places = look_up(names, wanted)
+    wanted = np.array([int(cause[0], 16) << 24 | int(cause[1]) for cause in causes], np.int64)
+    given = verdicts["operator"] << 48 | verdicts["aircraft"] << 24 | verdicts["seq"]
+    names, firsts = np.unique(given, return_index=True)
+    rows, places = look_up(names, alerts["operator"] << 48 | wanted)
     sent = _take(sent, unique_rows(sent["key"]))
     known, messages = look_up(sent["key"], verdicts["key"][firsts[places]])
     return sent["time"][messages], alerts["arrived"][rows[known]] - sent["time"][messages]
