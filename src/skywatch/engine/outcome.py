@@ -80,6 +80,17 @@ class Outcome(msgspec.Struct, frozen=True):
     incidents: list[IncidentChange]
 
 
+def with_verdicts(outcome: Outcome, rows: Array) -> Outcome:
+    """The outcome with only these rows of its verdicts, in this order, and their receptions."""
+    used = outcome.verdicts["used"].astype(np.int64)
+    starts, counts = (np.cumsum(used) - used)[rows], used[rows]
+    places = np.repeat(starts - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
+    verdicts = outcome.verdicts.take(rows)
+    return msgspec.structs.replace(
+        outcome, verdicts=verdicts, receptions=outcome.receptions[places]
+    )
+
+
 def verdict_id(aircraft: int, seq: int, revision: int, issued: float) -> str:
     """The second of issue is part of the id, so that `replay` knows where to look."""
     return f"{aircraft:06x}-{seq}-{revision}-{int(issued)}"

@@ -9,9 +9,8 @@ import msgspec
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.engine.outcome import Outcome, Verdict
+from skywatch.engine.outcome import Outcome, Verdict, with_verdicts
 from skywatch.engine.tables import verdict_table
-from skywatch.scoring.agreement import with_verdicts
 
 
 class Audience(NamedTuple):

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.engine.outcome import Outcome
+from skywatch.engine.outcome import Outcome, with_verdicts
 from skywatch.engine.snapshot import Keep
 
 
@@ -15,17 +15,6 @@ def everyone(addresses: Array) -> Array:
 def agree(committed: Outcome, rerun: Outcome, keep: Keep = everyone) -> bool:
     """Compare the kept aircraft bit for bit. The order between aircraft means nothing."""
     return _contents(committed, keep) == _contents(rerun, keep)
-
-
-def with_verdicts(outcome: Outcome, rows: Array) -> Outcome:
-    """The outcome with only these rows of its verdicts, in this order, and their receptions."""
-    used = outcome.verdicts["used"].astype(np.int64)
-    starts, counts = (np.cumsum(used) - used)[rows], used[rows]
-    places = np.repeat(starts - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
-    verdicts = outcome.verdicts.take(rows)
-    return msgspec.structs.replace(
-        outcome, verdicts=verdicts, receptions=outcome.receptions[places]
-    )
 
 
 def _contents(outcome: Outcome, keep: Keep) -> tuple[object, ...]:

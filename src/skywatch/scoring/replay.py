@@ -16,11 +16,11 @@ import numpy as np
 
 from skywatch.base.errors import InputError
 from skywatch.base.jit import Array
-from skywatch.engine.outcome import Outcome
+from skywatch.engine.outcome import Outcome, with_verdicts
 from skywatch.engine.sharding import shard_of
 from skywatch.engine.tables import verdict_table
 from skywatch.log import Trimmed
-from skywatch.scoring.agreement import agree, with_verdicts
+from skywatch.scoring.agreement import agree
 from skywatch.scoring.history import History, Readable, Shard
 from skywatch.scoring.replica import Replica
 from skywatch.scoring.tick import Bookmark, Tick, decode_progress, decode_tick
