@@ -2,8 +2,7 @@
 
 ## The problem
 
-The first engine scored 355,000 receptions a second on the peak world, and about twice that on a
-world of 1,500 aircraft. The same arithmetic taking twice as long pointed at memory. `perf` agreed:
+The first engine scored 355,000 receptions a second on the peak world. In `perf`,
 the four functions that only follow lists (an aircraft's open messages, a message's copies) took
 39% of the time, and the timing fits that we had expected to dominate took 6%.
 

@@ -4,7 +4,7 @@
 
 With calibrated clocks, one message puts an aircraft to within a few hundred metres. The hard part
 is the false-incident budget: 1 in 1,000 flight-hours is 1 in 7 million messages, among receivers
-whose clocks jump about once an hour each, and a hundred times as often in the `sick` world. On
+whose clocks fail about 0.4 times an hour each, and thirty times as often in the `sick` world. On
 paper, with quarantine taking 2 s, two of one aircraft's receivers are wrong together about once in
 ten flight-hours there. Leaving out the worst receiver is therefore not enough.
 

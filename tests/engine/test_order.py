@@ -91,3 +91,8 @@ def test_silence_is_reported_once_and_seq_outlasts_it():
     assert [v["seq"] for v in stage.run()] == list(range(1, 23))
     lost = [round(o.issued - T0) for o in stage.outcomes for _ in o.lost]
     assert lost == [15, 111, 315]
+
+
+def test_a_lone_copy_that_is_far_late_and_has_no_clock_takes_no_seq():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=12.2, clocked=False).fly(10.5, 30)
+    assert bodies(stage.run()) == stage.frames[:20] + stage.frames[21:]

@@ -86,11 +86,16 @@ def _is_before(tracks: Array, message: Record, other: Record) -> bool:
 @inner
 def _is_before_last(aircraft: Record, tracks: Array, message: Record) -> bool:
     apart_s = message.claim.time - aircraft.last_time
-    # Only a lone copy is passed over on its position, or a small jump back would go unanswered.
-    if _is_rough(apart_s, message.spread_s + aircraft.last_spread_s):
+    rough = _is_rough(apart_s, message.spread_s + aircraft.last_spread_s)
+    # A lone copy from behind a track that is still going is late or replayed, whatever its time
+    # says. With two witnesses it could be a jump back, which must be judged.
+    lone = not message.corroborated and apart_s < _ROUGHEST_S
+    if rough or lone:
         by_place_s = lead_s(tracks, message)
-        if by_place_s > 0.1 or (by_place_s < -0.1 and not message.corroborated):
-            return by_place_s < 0.0
+        if lone and by_place_s < (-0.1 if rough else -1.5):
+            return True
+        if rough and by_place_s > 0.1:
+            return False
     return bool(apart_s < -0.25)  # any nearer is another aircraft with the same address
 
 

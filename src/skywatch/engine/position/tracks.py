@@ -83,7 +83,8 @@ def lead_s(tracks: Array, message: Record) -> float:
     step = minus(decode_on(track, message.body)[2], to_point(track.lat, track.lon, track.alt_m))
     along_s = dot(step, speed) / speed2
     aside = moved(step, speed, -along_s)
-    return along_s if dot(aside, aside) < 300.0**2 and abs(along_s) < 4.0 else math.nan
+    width_m = 300.0 + along_s * along_s  # it may have turned
+    return along_s if dot(aside, aside) < width_m * width_m and -60.0 < along_s < 4.0 else math.nan
 
 
 @inner
