@@ -62,7 +62,7 @@ CLOCK = np.dtype(
         ("wander_m_s", "f4"),  # growth of that sigma since `vouched`
         ("island", "i4"),  # clocks compare only within an island; 0 means unusable
         ("share", "f4"),  # the share of this receiver's copies that calibration wants
-        ("state", "u1"),  # ClockState
+        ("state", "u4"),  # ClockState; wide enough to leave no padding, since models are hashed
     ],
     align=True,
 )
