@@ -10,6 +10,8 @@ PROMISES = dict(
     part.split("\n", 1)
     for part in Path(__file__).with_suffix(".sql").read_text().split("-- promise: ")[1:]
 )
+INFERRED_SHARE, INFERRED_SHARE_OF_A_SECOND, INFERRED_FEW = 0.001, 0.01, 5
+"""How many messages may break an inferred promise: in the run, and in any one second of it."""
 _EXAMPLES = 4
 _FIGURES = {
     "receptions sent": "select sum(sent) from copies",
@@ -38,6 +40,7 @@ _COSTS = """
 class Breach(NamedTuple):
     during: Counter  # how many rows, by the last fault that had begun
     examples: list[dict]
+    most_in_a_second: int
 
     def __str__(self):
         return "\n      ".join([str(dict(self.during)), *map(str, self.examples)])
@@ -45,6 +48,7 @@ class Breach(NamedTuple):
 
 class Report(NamedTuple):
     breaches: dict[str, Breach]
+    allowed: dict[str, Breach]
     figures: dict[str, int]
     costs: list[tuple]
 
@@ -53,6 +57,7 @@ class Report(NamedTuple):
         heading = "fault", "lasted", "longest wait", "late until", "delayed until"
         for row in [heading, *self.costs]:
             lines.append(f"  {row[0]:28}" + "".join(f"{each!s:>14}" for each in row[1:]))
+        lines += [f"  inexact: {name}: {dict(each.during)}" for name, each in self.allowed.items()]
         lines += [f"  BROKEN: {name}: {breach}" for name, breach in self.breaches.items()]
         lines.append(f"  {len(PROMISES) - len(self.breaches)} of {len(PROMISES)} promises held")
         return "\n".join(lines)
@@ -62,7 +67,18 @@ def check(folder):
     db = open_record(folder)
     breaches = {name: breach for name, query in PROMISES.items() if (breach := _breach(db, query))}
     figures = {name: db.execute(query).fetchone()[0] for name, query in _FIGURES.items()}
-    return Report(breaches, figures, db.execute(_COSTS).fetchall())
+    allowed = {
+        name: breaches.pop(name)
+        for name in list(breaches)
+        if "(inferred)" in name and _is_rare(breaches[name], figures)
+    }
+    return Report(breaches, allowed, figures, db.execute(_COSTS).fetchall())
+
+
+def _is_rare(breach, figures):
+    burst = max(INFERRED_SHARE_OF_A_SECOND * figures["messages"] / figures["seconds"], INFERRED_FEW)
+    few = breach.during.total() <= INFERRED_SHARE * figures["messages"]
+    return few and breach.most_in_a_second <= burst
 
 
 def _breach(db, query):
@@ -73,4 +89,5 @@ def _breach(db, query):
     """)
     during = Counter(dict(rows.aggregate("fault, count(*)").fetchall()))
     examples = rows.order("hash(time)").limit(_EXAMPLES).to_arrow_table().to_pylist()
-    return Breach(during, examples) if during else None
+    burst = rows.aggregate("count(*) as n", "floor(time)").max("n").fetchall()[0][0]
+    return Breach(during, examples, burst) if during else None

@@ -1,5 +1,6 @@
 -- Each promise is a query for the rows that break it. `time` says when, to find the fault.
--- Those marked (speed) also fail on a machine that is too busy.
+-- Those marked (speed) also fail on a machine that is too busy. Those marked (inferred) rest on the
+-- engine's estimate of when a message was sent, and have the allowance that promises.py gives.
 
 -- promise: recorded once
 -- Every reception that a feeder sent is in the export once, a crashed ingest node's last second aside.
@@ -14,7 +15,7 @@ select issued as time, v.id, reception
 from (select id, issued, bytes, unnest(receptions) as reception from verdicts) v
 anti join exported e on e.id = reception and e.bytes = v.bytes;
 
--- promise: no silence
+-- promise: no silence (inferred)
 -- Every recorded message has a verdict, unless a later one had been judged before it came.
 with judged as (select bytes, min(issued) as issued from verdicts where revision = 0 group by all),
 told as (
@@ -29,20 +30,21 @@ select time, aircraft, copies, first_seen - time as came_after_s, overtaken - fi
 from unjudged
 where overtaken is null or overtaken - first_seen > case when excused(first_seen) then 2 else 0.25 end;
 
--- promise: one seq a message
+-- promise: one seq a message (inferred)
 -- No message takes two, and no verdict is for a message that was never recorded.
-select min(issued) as time, min(id) as id, max(id) as other_id, count(*) as seqs, any_value(repeats) as messages
+select coalesce(any_value(time), min(issued)) as time, min(id) as id, max(id) as other_id, count(*) as seqs, any_value(repeats) as messages
 from verdicts left join messages using (bytes) where revision = 0
 group by bytes having count(*) > coalesce(any_value(repeats), 0);
 
--- promise: in order
--- An aircraft's seq rises by one, in the order that the messages were sent, and arrives so.
+-- promise: in message order (inferred)
+-- An aircraft's seq follows the order in which it really sent the messages.
+select m.time, id from verdicts v join messages m using (bytes) where revision = 0 and plain
+qualify m.time > lead(m.time) over (partition by v.aircraft order by seq);
+
+-- promise: in sequence
+-- An aircraft's seq rises by one, and reaches each client in that order.
 select issued as time, id, 'a gap or a repeat' as what from verdicts where revision = 0
 qualify seq != lag(seq) over (partition by aircraft order by seq) + 1
-union all
-select issued, id, 'before an earlier message'
-from verdicts v join messages m using (bytes) where revision = 0 and plain
-qualify m.time > lead(m.time) over (partition by v.aircraft order by seq)
 union all
 select received, id, 'overtook, to ' || client from received where revision = 0
 qualify seq <= lag(seq) over (partition by client, aircraft order by turn);

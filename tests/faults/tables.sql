@@ -68,6 +68,7 @@ select distinct on (id) * exclude (client, turn, received) from received;
 create table waits as
 select client, id, m.time, received, received - m.time as wait_s
 from received join messages m using (bytes)
+semi join (select bytes, min(seq) as seq from verdicts group by all) using (bytes, seq)
 where revision = 0 and plain and m.written - m.time <= 2 and client not like '%.latecomer';
 
 create table statuses as
