@@ -11,8 +11,9 @@ from skywatch.engine.tables import verdict_table
 from skywatch.gateway import feed, streams
 from skywatch.gateway.encoding import Audience, encode_verdicts
 from skywatch.gateway.gateway import GATEWAY
+from skywatch.scoring.tick import decode_tick
 from tests.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
-from tests.gateway.rig import Stream, bearer, until
+from tests.gateway.rig import Stream, bearer, tick_entry, until
 
 
 def aircraft(event):
@@ -99,6 +100,14 @@ async def test_a_stalled_shard_reads_as_delayed_and_holds_up_no_other(rig):
     await alerts.next("alert", seq=1, state="opened")
     rig.shards[0].paused = False
     await verdicts.next("status", delayed=False)
+
+
+def test_a_shard_that_leaps_ahead_counts_as_behind_until_it_has_judged_the_backlog():
+    ring, reported = feed.Ring(0, 1 << 20), []
+    for number, now in enumerate([100, 101, 116, 117, 118, 119], 1):
+        ring.add(feed.Page(number, decode_tick(tick_entry(outcome(issued=now + 0.2)))))
+        reported.append(ring.through(number))
+    assert reported == pytest.approx([100, 101, 101, 102, 103, 119])
 
 
 async def test_a_gateway_that_is_cut_off_says_so_and_refuses_nothing_wrongly(rig):

@@ -18,6 +18,8 @@ KEEP_TICKS = 150
 KEEP_BYTES = 256 << 20
 """Of decoded ticks, over all shards. A client that is further behind reads the logs itself."""
 STALL_S = 2.0
+_LEAP_S = 1.5  # further than a scorer goes in one tick, unless its input has a hole
+_HELD_S = 2.75  # the longest that the engine keeps a message before judging it
 
 
 class Share(NamedTuple):
@@ -58,13 +60,27 @@ class Ring:
         self.pages: deque[Page] = deque()
         self.last = last
         self._room = keep_bytes
+        self._reached = self._leap_s = self._judged_by = 0.0
 
     def add(self, page: Page) -> None:
+        page.through -= self._overstated_s(page.through)
         self.pages.append(page)
         self.last = page.number
         self._room -= page.size
         while len(self.pages) > KEEP_TICKS or (self._room < 0 and len(self.pages) > 1):
             self._room += self.pages.popleft().size
+
+    def _overstated_s(self, through: float) -> float:
+        """An ingest node that thaws stamps old receptions as new, so its log leaps ahead.
+
+        The leap counts only once the engine has had the time to judge them.
+        """
+        if through > self._judged_by:
+            self._leap_s = 0.0
+        if self._reached and (leap_s := through - self._reached) > _LEAP_S:
+            self._leap_s, self._judged_by = self._leap_s + leap_s, through + _HELD_S
+        self._reached = through
+        return self._leap_s
 
     def covers(self, after: int) -> bool:
         return after >= self.last - len(self.pages)
