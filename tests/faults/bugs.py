@@ -53,10 +53,10 @@ BUGS = {
     ),
     "a backlog is judged as it comes": Bug(
         "in message order (inferred)",
-        "freeze-ingest",
+        "freeze-everything",
         "ingest/cutter.py",
-        "return Batch(batch.receptions, batch.beats[:0])",
-        "flags[:], lag_s[:] = 0, 0.0; return Batch(batch.receptions, batch.beats[:0])",
+        "receptions = batch.receptions\n",
+        'receptions = batch.receptions; receptions["lag_s"] = 0\n',
     ),
     "gateways reverse a burst": Bug(
         "in sequence",

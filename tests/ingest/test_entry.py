@@ -9,7 +9,7 @@ from skywatch.ingest.cutter import Cutter
 from skywatch.ingest.entry import Header, decode_batch, decode_header, encode_entry, slices
 from skywatch.ingest.slices import follow_slices, publish_slices
 from skywatch.ingest.sweep import Stream
-from skywatch.intake.records import BACKLOG, Batch
+from skywatch.intake.records import BACKLOG, CLOCKED, Batch
 from tests.ingest.made_up import random_batch
 from tests.intake.streams import POSITION, START, beast
 from tests.log.fake import simulate
@@ -73,3 +73,17 @@ def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():
         cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind)
         flags += cutter.cut(START + now + 0.11).batch.receptions["flags"].tolist()
     assert flags == [0, BACKLOG, BACKLOG, BACKLOG, 0]
+
+
+def test_a_thawed_node_keeps_the_lags_that_a_clock_shows():
+    def heard(*seconds):
+        return [(Stream(0), b"".join(beast(POSITION, int(12e6 * (1 + s))) for s in seconds))]
+
+    cutter = Cutter(START)
+    for second in range(5):
+        cutter.add(START + second + 0.01, heard(second), False)
+        cutter.cut(START + second + 0.11)
+    cutter.add(START + 20.01, heard(10, 18, 19), False)
+    receptions = cutter.cut(START + 20.11).batch.receptions
+    assert receptions["lag_s"] == pytest.approx([10, 2, 1], abs=0.02)
+    assert set(receptions["flags"]) == {CLOCKED | BACKLOG}

@@ -98,9 +98,8 @@ class Cutter:
 
     def _after_thaw(self, batch: Batch) -> Batch:
         """After this node was frozen, what it reads may be old even if no clock shows that."""
-        flags, lag_s = batch.receptions["flags"], batch.receptions["lag_s"]
-        unsure = (flags & BACKLOG == 0) & (batch.receptions["server_time"] >= self._thawed)
-        flags[unsure], lag_s[unsure] = flags[unsure] & HEARSAY | BACKLOG, 0.0
+        receptions = batch.receptions
+        receptions["flags"][receptions["server_time"] >= self._thawed] |= BACKLOG
         self.intake.interrupted()
         return Batch(batch.receptions, batch.beats[:0])
 
