@@ -45,8 +45,7 @@ def test_an_alert_is_timed_from_the_message_that_opened_it():
     alerts = columns(
         "operator state verdict_id arrived",
         (0, "opened", "000007-2-0-11", 12.5),
-(1, "opened", "000007-2-0-11", 40.0),  # the aircraft entered its region later
-
+        (1, "opened", "000007-2-0-11", 40.0),  # the aircraft entered its region later
         (0, "closed", "000007-1-0-9", 50),
     )
     assert [each.tolist() for each in alert_waits(SENT, VERDICTS, alerts)] == [[11.5], [1.0]]

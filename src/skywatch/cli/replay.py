@@ -7,6 +7,7 @@ from skywatch.archive.history import History
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
+from skywatch.cluster.stopped import storage_running
 from skywatch.scoring import replay
 
 
@@ -27,7 +28,7 @@ def command(verdict_ids: tuple[str, ...], sample: int | None, config: Config) ->
 
 async def _replay(config: Config, verdict_ids: tuple[str, ...], sample: int | None) -> list[str]:
     problems = []
-    async with connect(config) as (store, registry):
+    async with storage_running(config), connect(config) as (store, registry):
         history = History(config, store)
         counts = (registry.layout or config.layout).shard_counts
         verdicts = await replay.sample(history, counts, sample) if sample else []

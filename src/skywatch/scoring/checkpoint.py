@@ -5,8 +5,10 @@ from typing import Final, NamedTuple
 import msgspec
 import zstandard
 
+from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.engine.engine import Engine
 from skywatch.engine.snapshot import Snapshot
 from skywatch.intake.records import Batch
 from skywatch.scoring.tick import Progress
@@ -35,8 +37,15 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
 
 def decode_checkpoint(payload: bytes) -> Checkpoint:
     state = zstandard.decompress(unpack(FORMAT, payload, _Stored).state)
-    return unpack(FORMAT, state, Checkpoint)
+    checkpoint = unpack(FORMAT, state, Checkpoint)
+    if _layout(checkpoint.snapshot) != _layout(Engine().snapshot()):
+        raise FormatError("another release's engine wrote the checkpoint, and only it can run it")
+    return checkpoint
 
 
 def decode_ledger(payload: bytes) -> Array:
     return unpack(FORMAT, payload, _Stored).ledger
+
+
+def _layout(snapshot: Snapshot) -> list[object]:
+    return [getattr(part, "dtype", part) for part in snapshot]

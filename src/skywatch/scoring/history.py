@@ -1,6 +1,6 @@
 """Where scoring reads the past from: the store's logs or, for a replay, the archive behind them."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -9,9 +9,9 @@ from skywatch.log import Entry
 
 
 class Readable(Protocol):
-    def follow(self, first: int) -> AsyncIterator[Entry]: ...
+    def follow(self, first: int) -> AsyncGenerator[Entry, None]: ...
 
-    def read(self, first: int, last: int) -> AsyncIterator[Entry]: ...
+    def read(self, first: int, last: int) -> AsyncGenerator[Entry, None]: ...
 
     async def get(self, number: int) -> Entry: ...
 
@@ -39,3 +39,11 @@ class Shard:
     @property
     def checkpoints(self) -> str:
         return checkpoint_log(self.generation, self.index)
+
+    def parents(self, count: int) -> list["Shard"]:
+        """Those of the generation before, of this many shards, that had any of its aircraft.
+
+        Shards divide the range of a hash evenly, so these are the ones whose spans overlap.
+        """
+        first, end = self.index * count // self.count, -(-(self.index + 1) * count // self.count)
+        return [Shard(self.generation - 1, index, count) for index in range(first, end)]

@@ -66,8 +66,7 @@ async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint
     def keep(addresses: Array) -> Array:
         return np.equal(shard_of(addresses, shard.count), shard.index)
 
-    count = counts[shard.generation - 1]
-    parents = [Shard(shard.generation - 1, index, count) for index in range(count)]
+    parents = shard.parents(counts[shard.generation - 1])
     seals = await asyncio.gather(*(_seal(store, parent, counts) for parent in parents))
     ends = [await _end_of(store, *each, keep) for each in zip(parents, seals, strict=True)]
     progress = _furthest([end.progress for end in ends])

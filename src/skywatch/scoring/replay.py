@@ -7,7 +7,7 @@ import bisect
 import random
 import re
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from itertools import groupby
 from typing import Any, Final, NamedTuple
@@ -20,8 +20,10 @@ from skywatch.engine.outcome import Outcome, with_verdicts
 from skywatch.engine.sharding import shard_of
 from skywatch.engine.tables import verdict_table
 from skywatch.log import Trimmed
+from skywatch.log.search import bisect_log
 from skywatch.scoring.agreement import agree
-from skywatch.scoring.history import History, Readable, Shard
+from skywatch.scoring.checkpoint import decode_checkpoint
+from skywatch.scoring.history import History, Shard
 from skywatch.scoring.replica import Replica
 from skywatch.scoring.tick import Bookmark, Tick, decode_progress, decode_tick
 
@@ -58,8 +60,11 @@ async def find(history: History, counts: Sequence[int], verdict_id: str) -> Stor
     for generation, count in enumerate(counts):
         shard = Shard(generation, int(shard_of(np.array(key[:1]), count)[0]), count)
         log = await history.log(shard.log)
-        last = await log.last_hint()
-        async for entry in log.read(await _first_issued_from(log, second, last), last):
+        first, last = await log.first(), await log.last_hint()
+        first = await bisect_log(
+            log.get, first, last, lambda e: decode_progress(e).issued >= second
+        )
+        async for entry in log.read(first, last):
             tick = decode_tick(entry.data)
             if tick.progress.issued >= second + 1:
                 break
@@ -91,27 +96,32 @@ async def sample(history: History, counts: Sequence[int], size: int) -> list[Sto
 async def replay(history: History, verdicts: Sequence[Stored]) -> AsyncIterator[Replayed]:
     """In the order of each shard's log."""
     named = {(stored.shard, stored.checkpoint) for stored in verdicts}
-    kept = {each: await _kept_checkpoint(history, *each) for each in named}
+    kept = {each: (await _kept_checkpoint(history, *each))[0] for each in named}
     for run in _runs([s._replace(checkpoint=kept[s.shard, s.checkpoint]) for s in verdicts]):
-        shard, start = run[0].shard, run[0].checkpoint
+        shard = run[0].shard
         keep = partial(np.isin, test_elements=np.array([stored.key[0] for stored in run]))
         wanted = {tick: list(group) for tick, group in groupby(run, lambda stored: stored.tick)}
-        with closing(await Replica.load(history, shard, start, keep)) as replica:
-            async for entry in (await history.log(shard.log)).read(start.tick + 1, run[-1].tick):
+        _, saved = await _kept_checkpoint(history, shard, run[0].checkpoint)  # trimming goes on
+        with closing(Replica(history, shard, decode_checkpoint(saved), keep)) as replica:
+            log = await history.log(shard.log)
+            async for entry in log.read(replica.number + 1, run[-1].tick):
                 outcome = await replica.rerun(decode_progress(entry.data))
                 for stored in wanted.get(entry.number, []):
                     yield _compare(stored, outcome)
 
 
-async def _kept_checkpoint(history: History, shard: Shard, bookmark: Bookmark) -> Bookmark:
+async def _kept_checkpoint(
+    history: History, shard: Shard, mark: Bookmark
+) -> tuple[Bookmark, bytes]:
     """The archive keeps only some checkpoints, so an earlier one may have to do."""
     log, checkpoints = await history.log(shard.log), await history.ledger(shard.checkpoints)
-    while not bookmark.fresh:
-        with suppress(Trimmed):
-            await checkpoints.get(bookmark.number)
-            break
-        bookmark = decode_progress((await log.get(bookmark.tick)).data).checkpoint
-    return bookmark
+    while True:
+        try:
+            return mark, (await checkpoints.get(mark.number)).data
+        except Trimmed:
+            if mark.fresh:
+                raise
+            mark = decode_progress((await log.get(mark.tick)).data).checkpoint
 
 
 def _runs(verdicts: Sequence[Stored]) -> Iterator[list[Stored]]:
@@ -158,14 +168,3 @@ async def _draw(history: History, shard: Shard, first: int, last: int, most: int
         index = bisect.bisect_right(starts, place) - 1
         drawn.append(_stored(shard, first + index, ticks[index], place - starts[index]))
     return drawn
-
-
-async def _first_issued_from(log: Readable, time: float, last: int) -> int:
-    low, high = await log.first(), last + 1
-    while low < high:
-        middle = (low + high) // 2
-        if decode_progress((await log.get(middle)).data).issued < time:
-            low = middle + 1
-        else:
-            high = middle
-    return low

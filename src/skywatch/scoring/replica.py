@@ -8,11 +8,11 @@ import asyncio
 from collections.abc import Callable
 from typing import Self
 
-from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.base.errors import SkywatchError
 from skywatch.delivery.regions import Regions
 from skywatch.engine.engine import Engine
 from skywatch.engine.outcome import Outcome
-from skywatch.engine.snapshot import Keep, Snapshot
+from skywatch.engine.snapshot import Keep
 from skywatch.intake.records import Batch, empty_batch
 from skywatch.learning.samples import Lessons
 from skywatch.log import Writer
@@ -49,8 +49,6 @@ class Replica:
     ) -> Self:
         entry = await (await history.ledger(shard.checkpoints)).get(bookmark.number)
         start = await asyncio.to_thread(decode_checkpoint, entry.data)
-        if _layout(start.snapshot) != _layout(Engine().snapshot()):
-            raise FormatError(f"another release's engine wrote this checkpoint of {shard.log}")
         return cls(history, shard, start, keep)
 
     def close(self) -> None:
@@ -106,7 +104,3 @@ class Replica:
 
     def _reach(self, progress: Progress) -> None:
         self.number, self.progress, self.spoiled = self.number + 1, progress, False
-
-
-def _layout(snapshot: Snapshot) -> list[object]:
-    return [getattr(part, "dtype", part) for part in snapshot]

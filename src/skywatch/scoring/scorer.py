@@ -159,13 +159,14 @@ class Scorer:
     async def _lead(self, writer: Writer) -> None:
         node = self._node
         replica = await self._prepare(writer.last)
-        replica.inputs.include(ingest.index for ingest in node.layout.with_role(Role.INGEST))
         await replica.models.at(max(replica.progress.calibration, 1))
         sender = Sender(node.store.bus, self._shard)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(replica.models.keep_current(lambda: replica.progress.now))
             saving: asyncio.Task[None] | None = None
             while True:
+                ingests = (node.registry.layout or node.layout).with_role(Role.INGEST)
+                replica.inputs.include(ingest.index for ingest in ingests)
                 began = replica.progress.now
                 tick, lessons = await replica.decide(
                     writer, node.now, self._current_regions, lambda: self._bookmark
