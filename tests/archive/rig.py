@@ -35,6 +35,7 @@ def random_outcome(random, issued, suspect):
             verdicts[name] = np.where(random.random(count) < 0.2, np.nan, random.normal(size=count))
         else:
             verdicts[name] = random.integers(0, 3, count)
+    verdicts["time"] = issued - random.random(count)
     verdicts["route_lat"][::2] = verdicts["lat"][::2]
     verdicts["head"] = 0x8D000000 | random.choice(AIRCRAFT, count)
     verdicts["body"] = random.integers(0, 2**56, count)

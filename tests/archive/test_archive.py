@@ -1,5 +1,6 @@
 import asyncio
 import shutil
+from functools import partial
 
 import duckdb
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from skywatch.archive import builder, export
 from skywatch.archive.sources import Unavailable
 from skywatch.cluster.registry import Change, Settings
+from skywatch.gateway.evidence import AFTER_S, read_evidence
 from skywatch.ingest.entry import decode_batch
 from skywatch.intake.frames import frame_bytes
 from skywatch.log import Trimmed
@@ -16,6 +18,7 @@ from skywatch.scoring.tick import decode_progress, decode_tick
 from skywatch.scoring.versions import decode_stamp
 from tests.archive.rig import RECEPTION_LOGS, STEP_S, Rig
 from tests.ingest.made_up import AIRCRAFT
+from tests.intake.streams import START
 from tests.log.fake import simulate
 
 
@@ -158,6 +161,20 @@ def test_logs_keep_what_scorers_the_dispatcher_and_operators_may_read(run):
         await asyncio.sleep(40)
         assert len(ticks) <= await rig.first("shard-0-0") <= len(ticks) + 1
         await rig.assert_nothing_is_lost(rig.history())
+
+    run(story)
+
+
+def test_an_old_incidents_evidence_comes_from_the_archive(run):
+    async def story(rig):
+        await asyncio.sleep(240)
+        began = int(rig.now()) - 130
+        ask = partial(read_evidence, shard_counts=[1], aircraft=AIRCRAFT[0], began=began)
+        from_log = await ask(rig.history())
+        rig.skipped_s = 7200
+        await asyncio.sleep(40)
+        assert await rig.first("shard-0-0") > (began + AFTER_S - START) / STEP_S
+        assert await ask(rig.history()) == from_log != []
 
     run(story)
 

@@ -8,6 +8,7 @@ import msgspec
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import logs
 from skywatch.log import Ledger, Store
+from skywatch.log.search import bisect_log
 
 FORMAT: Final = "segment/1"
 
@@ -46,16 +47,16 @@ class Catalogue:
         """Number 0 is the empty segment before the first."""
         if not number:
             return Segment()
-        return unpack(FORMAT, (await self._ledger.get(number)).data, Segment)
+        return _decode((await self._ledger.get(number)).data)
 
     async def follow(self, first: int) -> AsyncIterator[Segment]:
         async for entry in self._ledger.follow(first):
-            yield unpack(FORMAT, entry.data, Segment)
+            yield _decode(entry.data)
 
     async def bisect(self, count: int, reached: Callable[[Segment], bool]) -> int:
         """The first number up to `count` from which `reached` holds, or else `count + 1`."""
-        low, high = 1, count + 1
-        while low < high:
-            middle = (low + high) // 2
-            low, high = (low, middle) if reached(await self.get(middle)) else (middle + 1, high)
-        return low
+        return await bisect_log(self._ledger.get, 1, count, lambda data: reached(_decode(data)))
+
+
+def _decode(data: bytes) -> Segment:
+    return unpack(FORMAT, data, Segment)

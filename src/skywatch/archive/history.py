@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import sys
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from typing import Final, TypeAlias
 
@@ -18,6 +18,7 @@ from skywatch.ingest.entry import Header, decode_batch, decode_header
 from skywatch.intake.records import Batch
 from skywatch.log import Entry, Store, Trimmed
 from skywatch.log.log import Readable
+from skywatch.log.search import bisect_log
 
 _OPEN_PARTS: Final = 6  # readers of several logs move through the same few parts together
 
@@ -108,6 +109,12 @@ class Past:
 
     async def first(self) -> int:
         return 1
+
+    async def bisect(self, last: int, reached: Callable[[bytes], bool]) -> int:
+        """As `bisect_log` does, but leaving the archive alone if the log has the answer."""
+        kept = await self._log.first()
+        found = await bisect_log(self.get, kept, last, reached)
+        return found if found > kept else await bisect_log(self.get, 1, kept - 1, reached)
 
     def follow(self, first: int) -> AsyncGenerator[Entry, None]:
         return self.read(first, sys.maxsize)

@@ -7,11 +7,10 @@ from typing import Any
 
 import numpy as np
 
+from skywatch.archive.history import History, Past
 from skywatch.cluster.logs import shard_log
 from skywatch.engine.outcome import Verdict
 from skywatch.engine.sharding import shard_of
-from skywatch.log import Log, Store
-from skywatch.log.search import bisect_log
 from skywatch.scoring.tick import Tick, decode_progress, decode_tick
 
 BEFORE_S, AFTER_S = 30, 90
@@ -20,12 +19,12 @@ _FIELDS = ["time", "verdict", "witnesses", "unexpected", "missing"]
 
 
 async def read_evidence(
-    store: Store, shard_counts: Sequence[int], aircraft: int, began: int
+    history: History, shard_counts: Sequence[int], aircraft: int, began: int
 ) -> list[dict[str, Any]]:
-    """One sample for each second, from as much as the shard logs still hold."""
+    """One sample for each second in which the aircraft had a verdict."""
     samples = {}
     for generation, shards in enumerate(shard_counts):
-        log = await store.log(shard_log(generation, shard_of(np.array([aircraft]), shards)[0]))
+        log = await history.log(shard_log(generation, shard_of(np.array([aircraft]), shards)[0]))
         async with aclosing(_ticks(log, began - BEFORE_S, began + AFTER_S)) as ticks:
             async for tick in ticks:
                 rows = tick.outcome.verdicts
@@ -41,11 +40,9 @@ async def read_evidence(
     return [*samples.values()]
 
 
-async def _ticks(log: Log, since: float, until: float) -> AsyncGenerator[Tick, None]:
+async def _ticks(log: Past, since: float, until: float) -> AsyncGenerator[Tick, None]:
     last = await log.last_hint()
-    first = await bisect_log(
-        log.get, await log.first(), last, lambda data: decode_progress(data).issued >= since
-    )
+    first = await log.bisect(last, lambda data: decode_progress(data).issued >= since)
     async with aclosing(log.read(first, last)) as entries:
         async for entry in entries:
             if (tick := decode_tick(entry.data)).progress.issued > until:

@@ -10,6 +10,8 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import asdict
 
+from skywatch.archive.history import History
+from skywatch.archive.sources import Unavailable
 from skywatch.delivery.alerts import Alert
 from skywatch.gateway import geojson
 from skywatch.gateway.evidence import AFTER_S, read_evidence
@@ -70,10 +72,12 @@ async def evidence(request: web.Request) -> web.Response:
     opened = alerts[0]
     node, began = gateway.node, _began(opened.incident)
     complete = node.now() > began + AFTER_S and not gateway.feed.stalled()
-    async with patience():
-        samples = await read_evidence(
-            node.store, gateway.layout.shard_counts, int(opened.aircraft, 16), began
-        )
+    history, aircraft = History(node.config, node.store), int(opened.aircraft, 16)
+    try:
+        async with patience():
+            samples = await read_evidence(history, gateway.layout.shard_counts, aircraft, began)
+    except Unavailable as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
     return json_response({"samples": samples, "complete": complete})
 
 
