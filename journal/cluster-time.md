@@ -25,3 +25,7 @@ it right.
 
 With two machines left the median is ambiguous, and the one nearer cluster time wins. Two machines
 that start together and disagree wait up to 30 s for the third.
+
+The first version took one reading from each peer. Three machines on one host, and so with one wall
+clock, then started 95 ms apart: the reading had included a TLS handshake, all of it before the peer
+read its clock. It now keeps the quickest of up to five exchanges.

@@ -44,4 +44,4 @@ def test_a_first_backup_that_failed_cannot_be_restored(tmp_path):
 def test_logs_are_cut_before_the_logs_that_they_refer_to():
     names = ["archive", "alerts", "shard-1-0", "shard-0-0", "checkpoints-0-0", "calibration"]
     names += ["cells", "receptions-0", "registry"]
-    assert sorted(reversed(names), key=upstream_rank) == names
+    assert sorted(set(names), key=upstream_rank) == names

@@ -70,3 +70,18 @@ async def test_two_new_machines_that_disagree_wait_for_the_third(tmp_path):
     others.leads["c"] = (300, None)
     await setting
     assert keeper.read().cluster - time.time() == pytest.approx(300, abs=1)
+
+
+async def test_a_slow_first_answer_does_not_set_the_time(tmp_path):
+    class Shaking(Others):
+        handshake_s = 0.4
+
+        async def ask_machine(self, *question):
+            wait_s, self.handshake_s = self.handshake_s, 0
+            await asyncio.sleep(wait_s)
+            return await super().ask_machine(*question)
+
+    keeper = keeper_among(tmp_path, Shaking(b=(0, 100)))
+    await keeper.set()
+    clocks = keeper.read()
+    assert clocks.cluster - clocks.wall == pytest.approx(100, abs=0.1)

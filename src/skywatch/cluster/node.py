@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from structlog.typing import FilteringBoundLogger
 
-from skywatch.cluster.config import Config, Layout, NodeSpec
+from skywatch.cluster.config import Config, Layout, NodeSpec, Role
 
 if TYPE_CHECKING:
     from skywatch.cluster.access import StoredRegistry
@@ -25,7 +25,7 @@ Check = Callable[[], str | None]
 @dataclass
 class Node:
     config: Config
-    spec: NodeSpec
+    spec: NodeSpec, Role
     store: "Store"  # connected
     registry: "StoredRegistry"  # loaded, and kept current
     log: FilteringBoundLogger  # never give it a UUID, a token or a receiver's position
@@ -64,4 +64,9 @@ class Node:
     def problems(self) -> list[str]:
         if self._checks is None:
             return ["starting"]
-        return [problem for check in (*self._checks, self.store.problem) if (problem := check())]
+        problems = [problem for check in (*self._checks, self.store.problem) if (problem := check())]
+        # A handover moves lane leaders, and until they have moved a failure could stall verdicts.
+        preferred = self.spec.role in (Role.SCORER, Role.DISPATCHER) and self.spec == self.group[0]
+        if not problems and preferred and self.facts.get("duty") == "standby":
+            return ["about to take its duty back"]
+        return problems

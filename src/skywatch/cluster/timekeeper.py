@@ -13,6 +13,8 @@ from skywatch.cluster.peers import Peers
 
 EVERY_S: Final = 1.0
 WAIT_FOR_UMPIRE_S: Final = 30.0
+EXCHANGES: Final = 5
+GOOD_ROUND_TRIP_S: Final = 0.005
 LONGEST_ROUND_TRIP_S: Final = 0.5
 
 
@@ -53,10 +55,16 @@ class Timekeeper:
         return [Clocks(time.time() - uptime(), None), *filter(None, answers)]
 
     async def _offset(self, machine: Machine) -> Clocks | None:
-        asked = uptime()
-        clocks = await self._peers.ask_machine(machine, "/clocks", Clocks)
-        round_trip_s = uptime() - asked
-        if clocks is None or round_trip_s > LONGEST_ROUND_TRIP_S:
-            return None
-        middle = asked + round_trip_s / 2
-        return Clocks(clocks.wall - middle, clocks.cluster and clocks.cluster - middle)
+        """From the quickest of a few exchanges: a slow one, as with a handshake, is lopsided."""
+        best, best_trip_s = None, LONGEST_ROUND_TRIP_S
+        for _ in range(EXCHANGES):
+            asked = uptime()
+            clocks = await self._peers.ask_machine(machine, "/clocks", Clocks)
+            if clocks is None:
+                break
+            if (trip_s := uptime() - asked) < best_trip_s:
+                middle, best_trip_s = asked + trip_s / 2, trip_s
+                best = Clocks(clocks.wall - middle, clocks.cluster and clocks.cluster - middle)
+            if best_trip_s < GOOD_ROUND_TRIP_S:
+                break
+        return best
