@@ -25,7 +25,7 @@ Check = Callable[[], str | None]
 @dataclass
 class Node:
     config: Config
-    spec: NodeSpec, Role
+    spec: NodeSpec
     store: "Store"  # connected
     registry: "StoredRegistry"  # loaded, and kept current
     log: FilteringBoundLogger  # never give it a UUID, a token or a receiver's position
@@ -64,7 +64,9 @@ class Node:
     def problems(self) -> list[str]:
         if self._checks is None:
             return ["starting"]
-        problems = [problem for check in (*self._checks, self.store.problem) if (problem := check())]
+        problems = [
+            problem for check in (*self._checks, self.store.problem) if (problem := check())
+        ]
         # A handover moves lane leaders, and until they have moved a failure could stall verdicts.
         preferred = self.spec.role in (Role.SCORER, Role.DISPATCHER) and self.spec == self.group[0]
         if not problems and preferred and self.facts.get("duty") == "standby":
