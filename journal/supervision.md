@@ -31,7 +31,8 @@ scrape for each machine.
 A cold start is mostly Numba. Six scorers compiling the same engine on two cores would never be
 ready in two minutes, so one process for each role fills the cache while storage elects its leaders.
 From a wheel with an empty cache, pinned to two cores of a busy machine, the demo's cluster was
-ready in 74 s.
+ready in 74 s. Even with a full cache that step imports and loads every role before any node
+starts, while operators see `delayed`, so a folder now skips it for code that it has run before.
 
 Three supervisors that compiled into one cache, while the source was also being updated under them,
 once produced "can't unbox array from PyObject". I did not establish which of the two caused it.

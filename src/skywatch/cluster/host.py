@@ -14,6 +14,7 @@ import structlog
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.clock import uptime
+from skywatch.cluster.compiling import compile_roles
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.disk import DiskWatch
 from skywatch.cluster.endpoint import endpoint
@@ -96,7 +97,7 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
         try:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:
                 supervisor.start_role(Role.STORAGE)
-                compiled = tasks.create_task(supervisor.compile())
+                compiled = tasks.create_task(compile_roles(config.folder))
                 tasks.create_task(_watch(survey))
                 await timekeeper.set()
                 tasks.create_task(timekeeper.steer())

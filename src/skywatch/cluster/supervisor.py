@@ -2,15 +2,13 @@
 
 import asyncio
 import contextlib
-import os
 
 import structlog
 from msgspec.structs import replace
 
 from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.control import record_pids
-from skywatch.cluster.processes import Child, run_module
-from skywatch.cluster.roles import COMPILED
+from skywatch.cluster.processes import Child
 from skywatch.log.keeper import RESTART_FILE
 
 _log = structlog.get_logger()
@@ -28,18 +26,6 @@ class Supervisor:
         for node in self.config.local_nodes:
             if node.role is role and node.name not in self.children:
                 self._start(node.name)
-
-    async def compile(self) -> None:
-        """Fill Numba's cache once for each role, rather than once in each of its nodes."""
-        cores = asyncio.Semaphore(len(os.sched_getaffinity(0)))
-
-        async def compile_role(role: Role) -> None:
-            log_file = self.config.folder / "logs" / f"compile-{role}.log"
-            async with cores:
-                if await run_module(["skywatch.cluster.roles", role], log_file):
-                    _log.warning("compiling failed", role=role, log=str(log_file))
-
-        await asyncio.gather(*map(compile_role, COMPILED))
 
     def start_all(self) -> None:
         for role in Role:

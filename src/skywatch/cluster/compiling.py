@@ -1,0 +1,43 @@
+"""Fills Numba's cache once for each role, rather than once in each of its nodes."""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import sys
+from pathlib import Path
+
+import structlog
+
+from skywatch.cluster.processes import run_module
+from skywatch.cluster.roles import COMPILED
+
+_log = structlog.get_logger()
+
+
+async def compile_roles(folder: Path) -> None:
+    """Skipped if this folder has run the same code before, so that a machine returns quickly.
+
+    Should the cache have gone since, the nodes compile for themselves.
+    """
+    marker, stamp = folder / "run" / "compiled", _stamp()
+    if marker.exists() and marker.read_bytes() == stamp:
+        return
+    cores = asyncio.Semaphore(len(os.sched_getaffinity(0)))
+
+    async def compile_role(role: str) -> None:
+        log_file = folder / "logs" / f"compile-{role}.log"
+        async with cores:
+            if await run_module(["skywatch.cluster.roles", role], log_file):
+                _log.warning("compiling failed", role=role, log=str(log_file))
+
+    await asyncio.gather(*map(compile_role, COMPILED))
+    with contextlib.suppress(OSError):  # a full disk
+        marker.write_bytes(stamp)
+
+
+def _stamp() -> bytes:
+    sources = sorted(Path(__file__).parents[1].rglob("*.py"))
+    facts = [sys.version, os.uname().nodename, os.environ.get("NUMBA_CACHE_DIR")]
+    facts += [f"{path} {path.stat().st_mtime_ns}" for path in sources]
+    return hashlib.sha256(repr(facts).encode()).digest()
