@@ -108,6 +108,6 @@ def test_an_absent_server_that_shares_no_lane_holds_nobody_up():
 
 
 def test_a_new_cluster_starts_once_all_are_present():
-    blank = Report(False, {}, blank=True)
+    blank = Report(False, {})
     assert Admission("a").obstacle({"a": blank, "b": blank, "c": None})
     assert Admission("a").obstacle(dict.fromkeys("abc", blank)) is None

@@ -22,6 +22,17 @@ from tests.log.traffic import background, supervise, traffic, until
 pytestmark = pytest.mark.cluster
 
 
+def largest_block(data_dir):
+    blocks = data_dir.glob("jetstream/skywatch/streams/*/msgs/*.blk")
+    return max(blocks, key=lambda path: path.stat().st_size)
+
+
+def flip(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
 async def test_a_log_outlives_each_server_and_its_leaders_are_placed_again(servers):
     async with traffic(servers) as flow, background(flow.flow()):
         for strike, repair, machine in [
@@ -93,15 +104,17 @@ async def test_an_old_disk_and_a_stale_one_cannot_outvote_the_third(servers):
         servers.thaw("b")
         await flow.write(100)
         servers.kill("a", "b")
+        flip(largest_block(servers.data_dir("a")), 50_000)  # its Raft log must count all the same
         shutil.rmtree(servers.data_dir("b"))
         (servers.folder / "old").rename(servers.data_dir("b"))
 
         servers.start("b", "c")
         await until(lambda: all(servers.said(m, "waiting for a to answer") for m in "bc"))
         assert set((await flow.store.health()).servers.values()) == {"unreachable"}
-        servers.start("a")
-        await flow.write(5)
-        await servers.healthy()
+        async with background(supervise(servers, "a")):
+            servers.start("a")
+            await flow.write(5)
+            await servers.healthy()
         await flow.check()
 
 
@@ -121,11 +134,8 @@ async def test_a_damaged_replica_is_read_around_and_mended(servers, offset):
         await flow.write(50)
         await servers.healthy()
         servers.stop("a")
-        blocks = servers.data_dir("a").glob("jetstream/skywatch/streams/*/msgs/*.blk")
-        block = max(blocks, key=lambda path: path.stat().st_size)
-        damaged = bytearray(block.read_bytes())
-        damaged[offset] ^= 1
-        block.write_bytes(damaged)
+        block = largest_block(servers.data_dir("a"))
+        flip(block, offset)
         async with background(supervise(servers, "a")):
             servers.start("a")
             await flow.write(5)

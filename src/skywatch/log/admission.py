@@ -16,7 +16,6 @@ from skywatch.log.jetstream import REPLICAS
 class Report(NamedTuple):
     running: bool  # or else still at the gate
     positions: Positions
-    blank: bool = False  # its disk is empty
 
 
 class Admission:
@@ -43,8 +42,8 @@ class Admission:
             return None
         before_me = {m for m, report in present.items() if report.running or m in fresh}
         before_me |= {m for m in present if _rank(m, present) > _rank(self._me, present)}
-        if present[self._me].blank:  # JetStream itself keeps empty replicas from outvoting
-            before_me -= {m for m, report in present.items() if report.blank}
+        if not present[self._me].positions:  # JetStream itself keeps empty replicas from outvoting
+            before_me -= {m for m, report in present.items() if not report.positions}
 
         for group, held in holders.items():
             # Whatever this disk has forgotten was written before now, so no need to chase.
@@ -67,6 +66,5 @@ def _sole_furthest(group: str, held: Positions) -> str | None:
     return first if held[first] > held[second] else None
 
 
-def _rank(machine: str, reports: Mapping[str, Report]) -> tuple[bool, int, str]:
-    report = reports[machine]
-    return not report.blank, sum(p.entries for p in report.positions.values()), machine
+def _rank(machine: str, reports: Mapping[str, Report]) -> tuple[int, str]:
+    return sum(position.entries for position in reports[machine].positions.values()), machine

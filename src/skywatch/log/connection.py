@@ -17,9 +17,16 @@ _CONNECT_S: Final = 3
 _CLOSE_S: Final = 0.1
 
 
+class _Client(Client):
+    async def _close(self, status: int, do_cbs: bool = True) -> None:
+        if not self.is_connected:  # or it would write to the broken socket, and stop half way
+            self._pending, self._pending_data_size = [], 0
+        await super()._close(status, do_cbs)
+
+
 @asynccontextmanager
 async def connection(access: Access, server: Server, user: str) -> AsyncIterator[Client]:
-    client = Client()
+    client = _Client()
     try:
         with cancellable():
             await client.connect(

@@ -46,10 +46,14 @@ class Disk:
 
     @property
     def is_full(self) -> bool:
-        return shutil.disk_usage(self.folder).free < ROOM_BYTES
+        with suppress(FileNotFoundError):  # the folder is being replaced
+            return shutil.disk_usage(self.folder).free < ROOM_BYTES
+        return False
 
     def positions(self) -> Positions:
-        found = {group.name: _position(group) for group in self._groups.glob("*")}
+        """Of the groups that the server will be able to open."""
+        groups = filter(_snapshots_check, self._groups.glob("*"))
+        found = {group.name: _position(group) for group in groups}
         return {group: position for group, position in found.items() if position.entries}
 
     def note_damage(self, lane: str) -> None:
@@ -131,14 +135,14 @@ def _position(group: Path) -> Position:
 
 
 def _ends_well(lane: Path) -> bool:
-    previous = None
+    previous, after_gap, floor = None, -1, 0
     try:
         for block in _blocks(lane)[-_CHECKED_BLOCKS:]:
             for sequence, payload in _messages(block):
-                decode(payload)
+                record = decode(payload)
                 if previous not in (None, sequence - 1):
-                    return False
-                previous = sequence
+                    after_gap = record.number
+                previous, floor = sequence, record.floor
     except FormatError:
         return False
-    return True
+    return after_gap < floor  # trimmed records may linger in the files, with gaps among them

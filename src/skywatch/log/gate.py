@@ -41,8 +41,7 @@ def trust(data_dir: Path) -> None:
 
 async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
     positions, damaged = disk.positions(), disk.inspect()
-    # A damaged disk claims nothing, so the others go first and it can be mended from them.
-    mine = Report(False, {} if damaged else positions, blank=not positions)
+    mine = Report(False, positions)
 
     def answer(_reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.write(_GREETING + msgspec.json.encode(mine) + b"\r\n")
@@ -53,11 +52,11 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
         answer, access.listen, access.server(machine).port, ssl=tls
     )
     try:
-        sound_peers = await _wait(access, machine, disk, mine)
+        running_peers = await _wait(access, machine, disk, mine)
         if META in damaged:  # once admitted, the others are known to hold all that it did
             disk.set_aside(META)
             damaged.remove(META)
-        if damaged and sound_peers >= REPLICAS - 1:
+        if damaged and running_peers >= REPLICAS - 1:  # or else the keeper sees to it later
             async with Store.connect(access) as store:
                 lanes = [NatsLane(store.links, name) for name in damaged]
                 await asyncio.gather(*(_mend(lane, machine, disk) for lane in lanes))
@@ -66,7 +65,7 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
 
 
 async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> int:
-    """Returns how many of the other servers claim to hold anything."""
+    """Returns how many of the other servers are running."""
     admission, said, pauses = Admission(machine), None, backoff(*_LOOK_S)
     peers = [server for server in access.servers if server.machine != machine]
     while not (disk.folder / _TRUST_FILE).exists():
@@ -76,7 +75,7 @@ async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> int:
         if disk.is_full:
             obstacle = f"free space in {disk.folder}"
         if obstacle is None:
-            return sum(1 for report in answers if report and report.positions)
+            return sum(1 for report in answers if report and report.running)
         if obstacle != said:
             _log.info(f"storage is waiting for {obstacle}")
             said = obstacle

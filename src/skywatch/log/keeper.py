@@ -103,7 +103,7 @@ class _Keeper:
 
     def _problems(self) -> list[str]:
         problems = [f"the replica of {lane} is damaged" for lane in self._disk.damaged()]
-        if self._disk.folder.exists() and self._disk.is_full:
+        if self._disk.is_full:
             problems.append("the disk is full")
         if self._has_failed_a_write():
             problems.append("a write has failed")
