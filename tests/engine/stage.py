@@ -62,6 +62,10 @@ class Stage:
         lag_s, flags = late_s * clocked, flags | CLOCKED * clocked
         self._rows.append((0, time + late_s + 0.01, clock, body, head, receiver, lag_s, 60, flags))
 
+    def hold_back(self, copies, until_s):
+        """Deliver the last few copies at this time, with nothing to show that they are late."""
+        self._rows[-copies:] = [(0, T0 + until_s, *row[2:]) for row in self._rows[-copies:]]
+
     def batches(self):
         """Each tick's time and batch, leaping over silences."""
         rows = np.array(sorted(self._rows, key=lambda row: row[1]), RECEPTION)

@@ -143,3 +143,22 @@ def test_a_first_pair_with_a_false_frame_in_it_opens_no_incident():
     verdicts = stage.run()
     assert not stage.incidents
     assert kinds(verdicts, 8) == {"clean"}
+
+
+def test_a_minute_of_backlog_that_passes_for_live_opens_no_incident():
+    stage = Stage().fly(0, 150, by=range(5))
+    for k in range(140):  # the feeds' first frames, so nothing dates them
+        stage.send(k / 2, cruise(k / 2), cruise(k / 2), [5, 6, 7])
+        stage.hold_back(3, until_s=120 + k / 56)
+    verdicts = stage.run()
+    assert not stage.incidents
+    assert kinds(verdicts, 130) == {"clean"}
+
+
+def test_the_claim_is_told_as_soon_as_it_decodes():
+    spoofed = partial(cruise, north_km=500)
+    stage = Stage().fly(0, 20).fly(20, 22, claim=spoofed, odd=0).fly(22, 30, claim=spoofed)
+    stage.run()
+    opened, updated = stage.incidents[:2]
+    assert opened.lat is None
+    assert updated.lat == pytest.approx(spoofed(22)[0], abs=0.01) and updated.issued - T0 < 23

@@ -20,6 +20,7 @@ from skywatch.engine.state import (
     MAX_OPEN,
     NONE,
     REMEMBERED,
+    UNKNOWN_AGE_S,
     Sky,
     give_row,
     take_row,
@@ -27,9 +28,6 @@ from skywatch.engine.state import (
 from skywatch.engine.warming import warm_receptions
 from skywatch.intake.clock import clock_seconds, is_marker
 from skywatch.intake.records import BACKLOG, CLOCKED, HEARSAY
-
-UNKNOWN_AGE_S = 5.0
-"""The spread of a copy from a clockless backlog."""
 
 _SETTLED = -2
 _SAME_S = 0.2  # half the least interval between two messages
@@ -178,8 +176,11 @@ def _is_remembered(aircraft: Record, body: int) -> bool:
 def _has_moved_on(aircraft: Record, reception: Record) -> bool:
     """Whether these bytes were sent before, from a place that the aircraft has since left."""
     body: Any = np.int64(reception.body)
-    if _is_repeating(aircraft, body) or not _is_remembered(aircraft, body):
+    if not _is_remembered(aircraft, body):
         return False
+    if _is_repeating(aircraft, body):
+        undated = reception.flags & (BACKLOG | CLOCKED) == BACKLOG
+        return bool(undated and reception.receiver != aircraft.last_stamp.receiver)
     standing_still = cpr.position_bits(aircraft.last_body[cpr.is_odd(body)] ^ body) == 0
     return bool(reception.flags & BACKLOG or not standing_still)
 
@@ -190,6 +191,7 @@ def _open(aircraft: Record, messages: Array, spare: Array, reception: Record, no
     messages[index] = BLANK_MESSAGE[0]
     message = messages[index]
     message.body, message.head, message.arrived = reception.body, reception.head, now
+    message.stamp.receiver, message.stamp.clock = reception.receiver, reception.clock
     message.older, aircraft.newest = aircraft.newest, index
     aircraft.remembered[aircraft.opened % REMEMBERED] = _digest(message.body)
     aircraft.opened += 1

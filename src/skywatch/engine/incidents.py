@@ -3,7 +3,8 @@
 | state  | event                                                   | change  |
 | ------ | ------------------------------------------------------- | ------- |
 | none   | a suspect verdict                                       | opened  |
-| open   | the true position is 3 times sharper, or a minute older | updated |
+| open   | the claim decodes, or the truth is 3 times sharper      | updated |
+| open   | a minute since the last alert                           | updated |
 | open   | 30 s of clean verdicts with no suspect among them       | closed  |
 | open   | 30 minutes unheard                                      | closed  |
 
@@ -32,14 +33,17 @@ def follow(
     change = -1
     if verdict.verdict == Verdict.SUSPECT.value:
         radius_km = math.inf if math.isnan(verdict.true_radius_km) else verdict.true_radius_km
+        decoded = not math.isnan(verdict.lat)
+        sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
         if not incident.began:
             # In a fast catch-up two incidents may open within a second, and need different ids.
             incident.began = incident.last_began = max(int(issued), incident.last_began + 1)
             change = Change.OPENED.value
-        elif 3.0 * radius_km < incident.told_radius_km or verdict.time > incident.told + _RETELL_S:
+        elif sharper or verdict.time > incident.told + _RETELL_S:
             change = Change.UPDATED.value
         if change >= 0:
             incident.told, incident.told_radius_km = verdict.time, radius_km
+            incident.told_claim = decoded
         incident.offset_km = max(offset_km, LEAST_OFFSET_KM)
         incident.clean_s = incident.clean_at = 0.0
     elif verdict.verdict == Verdict.CLEAN.value and incident.began and not verdict.revision:

@@ -26,10 +26,11 @@ def judge(
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     claim = message.claim
     if not message.placed:
+        ordering.fix_time(aircraft, message, sky.messages, work.open, count)
         tracking.place(aircraft, tracks, sky.messages, index, work.blank_track)
         _note_gross_jump(aircraft, tracks, message, work)
     if not message.corroborated:
-        wait_until = ordering.gives_up_at(tracks, message)
+        wait_until = ordering.gives_up_at(aircraft, tracks, message)
         if tick.now < wait_until:
             return wait_until
     old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value
@@ -54,7 +55,7 @@ def judge(
     aircraft.last_time, aircraft.last_spread_s = claim.time, message.spread_s
     aircraft.last_issued, aircraft.last_heard = tick.issued, message.arrived
     aircraft.last_body[message.body >> 34 & 1] = message.body
-    aircraft.lost = False
+    aircraft.last_stamp, aircraft.lost = message.stamp, False
     return 0.0
 
 

@@ -12,7 +12,7 @@ from skywatch.engine.context import Reason, Tick, Work
 from skywatch.engine.fingerprint.jump import CONVINCING, compare
 from skywatch.engine.grouping import gather
 from skywatch.engine.position import motion
-from skywatch.engine.position.tracks import decode_on, is_confirmed
+from skywatch.engine.position.tracks import LEAST_INTERVAL_S, decode_on, is_confirmed
 from skywatch.engine.state import NONE, Sky
 from skywatch.engine.timing import ranges as rg
 from skywatch.engine.timing import rivals, window
@@ -44,12 +44,12 @@ def test(
 ) -> tuple[int, int]:
     """Weigh every open message since the old track's last. Returns a `Reason`, and their count."""
     messages = timed = compared = 0
-    total_chi2 = total_llr = 0.0
+    total_chi2 = total_llr = latest = 0.0
     rivals.begin(work.debts)
     for place in range(count):
         message = sky.messages[work.open[place]]
         time = message.claim.time
-        if not message.placed or time <= old.motion.time:
+        if not message.placed or message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
             continue
         # An undecoded claim is tested at its nearest reading. If that is false, all of them are.
         claim = message.claim
@@ -57,7 +57,7 @@ def test(
         here = (claim.x, claim.y, claim.z) if decoded else decode_on(old, message.body)[2]
         if not motion.miss_m(old.motion, here, time) > window.LEAST_ERROR_M:
             continue
-        messages += 1
+        messages, latest = messages + 1, max(latest, time)
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
         loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time)
         chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
@@ -67,6 +67,8 @@ def test(
             there = expected_claim(old, time, work.claims[0])
             total_llr += compare(work.heard, witnesses, claim, there, tick.crowd, tick.scratch)
             compared += 1
+    if latest - old.motion.time < 3.0 * LEAST_INTERVAL_S:  # the old track has not missed a beat
+        return Reason.NONE.value, messages
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         return Reason.JUMP_TIMING.value, messages
     if compared >= 3 and total_llr / compared > CONVINCING and total_chi2 >= 0.0:

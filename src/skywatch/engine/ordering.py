@@ -21,6 +21,8 @@ _GAP_WAIT_S = 1.95  # the missing message is at least 0.4 s older, so it has had
 _BURST_S = 0.15  # stalled feeds that recover together do so within this
 _ROUGH_S = 0.12  # two spreads that add up to more than this may have swapped their messages
 _ROUGHEST_S = 2.0
+_COMPARED_BY_PLACE = 12  # bounds the cost of a long backlog
+_CROWDED = 256
 
 
 @inner
@@ -28,32 +30,49 @@ def next_in_order(
     aircraft: Record, tracks: Array, messages: Array, open_: Array, count: int
 ) -> int:
     """The earliest message that can still take a `seq`. Marks those that no longer can."""
-    best = NONE
+    best, waiting = NONE, 0
     for place in range(count):
         message = messages[open_[place]]
         if message.judged:
             continue
         if message.placed:
             return int(open_[place])
-        message.missed = _is_before_last(aircraft, tracks, message)
-        if not message.missed and (best == NONE or _is_before(tracks, message, messages[best])):
+        waiting += 1
+        by_place = waiting <= _COMPARED_BY_PLACE
+        message.missed = _is_before_last(aircraft, tracks, message, by_place)
+        if message.missed:
+            continue
+        if best == NONE or _is_before(tracks, message, messages[best], by_place):
             best = open_[place]
     return best
 
 
 @inner
+def fix_time(aircraft: Record, message: Record, messages: Array, open_: Array, count: int) -> None:
+    """Make the time of the next message in order agree with that order."""
+    for place in range(count):
+        later = messages[open_[place]]
+        if not later.judged and not later.missed and later.spread_s < message.spread_s:
+            message.claim.time = min(message.claim.time, later.claim.time)
+    message.claim.time = max(message.claim.time, aircraft.last_time + 0.001)
+
+
+@inner
 def ready_at(aircraft: Record, message: Record) -> float:
     sent: float = message.claim.time
+    if aircraft.open > _CROWDED:
+        return 0.0
     if sent - aircraft.last_time + message.spread_s + aircraft.last_spread_s > _NO_ROOM_S:
         return max(sent + _GAP_WAIT_S, float(message.arrived) + _BURST_S)
     return 0.0
 
 
 @inner
-def gives_up_at(tracks: Array, message: Record) -> float:
+def gives_up_at(aircraft: Record, tracks: Array, message: Record) -> float:
     """How long a message waits for a second witness: longer if its track usually gets one."""
     usual = message.track != NONE and tracks[message.track].well_heard > 0.8
-    return float(message.claim.time + (_GAP_WAIT_S if usual else 0.6))
+    wait_s = _GAP_WAIT_S if usual else 0.6
+    return 0.0 if aircraft.open > _CROWDED else float(message.claim.time + wait_s)
 
 
 @inner
@@ -73,10 +92,12 @@ def settles_at(message: Record) -> float:
 
 
 @inner
-def _is_before(tracks: Array, message: Record, other: Record) -> bool:
+def _is_before(tracks: Array, message: Record, other: Record, by_place: bool) -> bool:
     """A tie goes to `other`, which arrived first."""
+    if _follows(message.stamp, other.stamp):
+        return False
     apart_s = other.claim.time - message.claim.time
-    if _is_rough(apart_s, message.spread_s + other.spread_s):
+    if by_place and _is_rough(apart_s, message.spread_s + other.spread_s):
         by_place_s = lead_s(tracks, other) - lead_s(tracks, message)
         if abs(by_place_s) > 0.1:
             return by_place_s > 0.0
@@ -84,19 +105,29 @@ def _is_before(tracks: Array, message: Record, other: Record) -> bool:
 
 
 @inner
-def _is_before_last(aircraft: Record, tracks: Array, message: Record) -> bool:
+def _is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: bool) -> bool:
+    if _follows(message.stamp, aircraft.last_stamp):
+        return False
     apart_s = message.claim.time - aircraft.last_time
     rough = _is_rough(apart_s, message.spread_s + aircraft.last_spread_s)
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
     lone = not message.corroborated and apart_s < _ROUGHEST_S
-    if rough or lone:
+    if by_place and (rough or lone):
         by_place_s = lead_s(tracks, message)
         if lone and by_place_s < (-0.1 if rough else -1.5):
             return True
         if rough and by_place_s > 0.1:
             return False
-    return bool(apart_s < -0.25)  # any nearer is another aircraft with the same address
+    # Within 0.25 s it is another aircraft with the same address, and takes its turn.
+    surer = message.corroborated and message.spread_s < aircraft.last_spread_s
+    return bool(apart_s < -max(0.25, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))
+
+
+@inner
+def _follows(stamp: Record, earlier: Record) -> bool:
+    """One receiver's own order is right even when its feed is replayed at the wrong speed."""
+    return bool(stamp.receiver == earlier.receiver and stamp.clock > earlier.clock > 0)
 
 
 @inner

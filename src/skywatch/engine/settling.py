@@ -8,7 +8,7 @@ from skywatch.engine.context import Output, Reason, Tick, Work
 from skywatch.engine.fingerprint import evidence as fingerprint
 from skywatch.engine.judging import issue
 from skywatch.engine.position import tracks as tracking
-from skywatch.engine.state import NONE, Sky
+from skywatch.engine.state import NONE, UNKNOWN_AGE_S, Sky
 from skywatch.engine.timing import ranges, steady
 
 _VERIFIED_KM = 10.0
@@ -19,9 +19,9 @@ _SETTLED_SAMPLE_EVERY = 5
 def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output) -> None:
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     which = tracking.track_of(tracks, message)
-    if which == NONE or message.spread_s >= grouping.UNKNOWN_AGE_S:
+    if which == NONE or message.spread_s >= UNKNOWN_AGE_S:
         return
-    if not tracking.is_confirmed(tracks[which]):
+    if message.hurried or not tracking.is_confirmed(tracks[which]):
         return
     track, claim, warned = tracks[which], message.claim, aircraft.incident.began != 0
     track.well_heard += 0.1 * (message.corroborated - track.well_heard)
@@ -34,7 +34,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
             timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time)
             if steady.weigh(track, message, work.ranges, timed, warned):
                 standing.convict(track, Reason.TIMING.value, claim.time)
-        _weigh_fingerprint(track, message, count, warned, tick, work, out)
+        _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
     if message.count > message.count_judged:
         issue(aircraft, tracks, message, sky.copies, tick, out)
     if to_sample and not aircraft.incident.began:
@@ -43,16 +43,27 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
 
 @inner
 def _weigh_fingerprint(
-    track: Record, message: Record, count: int, warned: bool, tick: Tick, work: Work, out: Output
+    track: Record,
+    other: Record,
+    message: Record,
+    count: int,
+    warned: bool,
+    tick: Tick,
+    work: Work,
+    out: Output,
 ) -> None:
-    """Arrival times that confirm the claim overrule the fingerprint, which is far coarser."""
+    """Arrival times that confirm the claim overrule the fingerprint, which is far coarser.
+
+    So does a clean twin track: this one is then more likely an echo of it than a spoof.
+    """
     time, finding = message.claim.time, track.fingerprint.finding
     by_timing_km = standing.timing_resolution_km(track, time)
     fingerprint.absorb(track.fingerprint, message.claim, work.heard, count, tick.crowd)
     verified = by_timing_km < _VERIFIED_KM
     if fingerprint.assess(track.fingerprint, verified, tick.crowd, tick.spans, tick.scratch):
         against = finding.suspect or (finding.doubt and standing.is_crawling(track))
-        if against and by_timing_km == math.inf:
+        echo = other.clean_since and other.motion.time > time
+        if against and by_timing_km == math.inf and not echo:
             standing.convict(track, Reason.FINGERPRINT.value, time)
         elif not warned:
             sampling.send_tally(message, track, out)

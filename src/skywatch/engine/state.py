@@ -19,14 +19,20 @@ NONE: Final = -1
 GONE: Final = -1.0
 """The `due` of an aircraft whose slot can be freed."""
 
-MAX_OPEN: Final = 1024
-"""Unsettled messages of one aircraft: eight minutes of backlog at once. More take no `seq`."""
+MAX_OPEN: Final = 2048
+"""Unsettled messages of one aircraft: 17 minutes of backlog at once. More take no `seq`."""
 MAX_COPIES: Final = 1024
 """Copies of one message that the engine looks at."""
 REMEMBERED: Final = 128
 """The latest messages of one aircraft, whose late copies are still recognised."""
 
+UNKNOWN_AGE_S: Final = 5.0
+"""The `spread_s` of a message from a backlog that no clock dates."""
+
 ROUTE = np.dtype([(name, "f4") for name in ("lat", "lon", "true_lat", "true_lon")], align=True)
+
+STAMP = np.dtype([("receiver", "i8"), ("clock", "i8")], align=True)
+"""A message's first copy, on its receiver's raw counter. It still orders a feed with no time."""
 
 MESSAGE = np.dtype(
     [
@@ -44,9 +50,11 @@ MESSAGE = np.dtype(
         ("missed", "?"),  # it came after a later message's verdict, and so takes no seq
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
         ("arrived", "f8"),
+        ("stamp", STAMP),
         ("track", "i1"),
         ("verdict", "u1"),
         ("count_judged", "u2"),
+        ("hurried", "?"),  # it followed its track's last sooner than a transponder can
         ("generation", "u4"),  # of that track
         ("head", "u4"),
         ("seq", "u4"),
@@ -92,6 +100,7 @@ INCIDENT = np.dtype(
         ("clean_s", "f4"),
         ("told_radius_km", "f4"),
         ("told", "f8"),
+        ("told_claim", "?"),
         ("clean_at", "f8"),
     ],
     align=True,
@@ -107,11 +116,13 @@ AIRCRAFT = np.dtype(
         ("repeated_at", "f8"),
         ("last_time", "f8"),  # of the last verdict's message
         ("last_spread_s", "f8"),
+        ("last_stamp", STAMP),
         ("last_issued", "f8"),
         ("last_heard", "f8"),
         ("last_body", "i8", 2),  # by parity
         ("loose_body", "i8", 2),  # the last message of each parity that joined no track
         ("loose_time", "f8", 2),
+        ("loose_clock", "i8", 2),
         ("loose_corroborated", "u1", 2),
         ("next_seq", "u4"),
         ("generations", "u4"),

@@ -9,10 +9,13 @@ import math
 from skywatch.base.geo import Point, distance_m, dot, minus, moved, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.position import cpr, motion
-from skywatch.engine.state import NONE
+from skywatch.engine.state import NONE, UNKNOWN_AGE_S
+from skywatch.intake.clock import COUNTS_PER_S
 
 GAP_S = 10.0
 """A track unheard for this long starts again with no evidence."""
+LEAST_INTERVAL_S = 0.2
+"""Positions go out at least 0.4 s apart. A quicker run is a backlog that nothing gave away."""
 
 _FORGOTTEN_S = 40.0
 _PAIR_S = 10.0
@@ -28,7 +31,6 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
     message = messages[index]
     claim = message.claim
     message.placed = True
-    claim.time = max(claim.time, aircraft.last_time + 0.001)
     which, lat, lon, point = _continued(tracks, message)
     odd = cpr.is_odd(message.body)
     parities = 1 << odd | (0 if which == NONE else tracks[which].parities)
@@ -36,6 +38,7 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
         lat, lon, partner_corroborated = _decode_stray(aircraft, tracks, messages, message)
         parities = _BOTH if message.corroborated and partner_corroborated else 0
         aircraft.loose_corroborated[odd] = message.corroborated
+        aircraft.loose_clock[odd] = message.stamp.clock
         aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
         if math.isnan(lat):
             return
@@ -49,6 +52,7 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
         _restart(aircraft, tracks, which, point, claim.time, blank_track)
         tracks[which].alt_m = alt_m
     else:
+        message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
@@ -124,17 +128,30 @@ def _decode_stray(
 ) -> tuple[float, float, bool]:
     """Pair with the nearest stray in time: the last one judged, or one that is still waiting."""
     other = 1 - cpr.is_odd(message.body)
-    partner, apart_s = aircraft.loose_body[other], message.claim.time - aircraft.loose_time[other]
+    partner = aircraft.loose_body[other]
+    apart_s = _apart_s(message, aircraft.loose_time[other], aircraft.loose_clock[other])
     index, corroborated = aircraft.newest, aircraft.loose_corroborated[other] != 0
     while index != NONE:
         waiting = messages[index]
-        away_s = abs(waiting.claim.time - message.claim.time)
-        useful = not waiting.placed and cpr.is_odd(waiting.body) == other and away_s < apart_s
+        away_s = _apart_s(message, waiting.claim.time, waiting.stamp.clock)
+        useful = (
+            not waiting.placed
+            and cpr.is_odd(waiting.body) == other
+            and away_s < min(apart_s, _PAIR_S)
+        )
         if useful and _continued(tracks, waiting)[0] == NONE:
             partner, apart_s, corroborated = waiting.body, away_s, waiting.corroborated
         index = waiting.older
     lat, lon = _decode_pair(message.body, partner, apart_s, message.spread_s)
     return lat, lon, corroborated
+
+
+@inner
+def _apart_s(message: Record, time: float, clock: int) -> float:
+    """An undated backlog arrives all at once, and only its raw counter shows the gaps in it."""
+    if message.spread_s >= UNKNOWN_AGE_S and message.stamp.clock and clock:
+        return float(abs(message.stamp.clock - clock) / COUNTS_PER_S)
+    return float(abs(message.claim.time - time))
 
 
 @inner
