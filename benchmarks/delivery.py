@@ -57,7 +57,8 @@ def serve(audiences: list[Audience], entry: bytes) -> None:
     for gateway in range(GATEWAYS):
         page, connected = Page(1, decode_tick(entry)), audiences[gateway::GATEWAYS]
         for audience in connected:
-            page.share(audience, connected)
+            Page.encode([page], audience, connected)
+            page.share(audience)
 
 
 def cores(work: Callable[..., object], second: list) -> str:

@@ -61,6 +61,20 @@ async def test_it_leaves_gateways_that_are_silent_cut_off_or_gone_and_loses_noth
     assert None in troubles
 
 
+async def test_a_stall_of_the_whole_cluster_does_not_set_it_circling(rig):
+    gateways = [await rig.gateway(machine) for machine in "ab"]
+    async with aclosing(Client([*map(url, gateways)], "west").verdicts()) as events:
+        await until_kind(events, "status")
+        rig.cut_off("a")
+        rig.cut_off("b")
+        stays = [0]
+        while len(stays) < 3:
+            (event,) = await take(events, 1)
+            stays[-1] += event.kind == "status" and event.data["stalled"]
+            stays += [0] * (event.kind == "disconnected")
+    assert stays == [2, 4, 0]
+
+
 def drop(gateway):
     for connection in gateway.server.runner.server.connections:
         connection.transport.abort()

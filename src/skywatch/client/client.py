@@ -19,10 +19,34 @@ SILENCE_S = 1.5
 """A gateway speaks twice a second, so one that is silent this long is frozen or unreachable."""
 RETRY_S = 0.2
 REQUEST_S = 15.0
+_RECOVERED_STATUSES = 20
 
 
 class RefusedError(SkywatchError):
     """A gateway gave an answer that trying again would not change."""
+
+
+class _Stalls:
+    """When to leave a stalled gateway. If moving did not help, it stays longer each time.
+
+    Otherwise a stall of the whole cluster would set every client circling the gateways, and
+    resuming them all would keep the gateways stalled.
+    """
+
+    def __init__(self) -> None:
+        self._stalled = self._healthy = 0
+        self._patience = 1
+
+    def should_leave(self, stalled: bool) -> bool:
+        """Call this for each status, of which there are two a second."""
+        self._stalled = self._stalled + 1 if stalled else 0
+        self._healthy = 0 if stalled else self._healthy + 1
+        if self._healthy >= _RECOVERED_STATUSES:
+            self._patience = 1
+        if self._stalled <= self._patience:
+            return False
+        self._stalled, self._patience = 0, min(3 * self._patience, _RECOVERED_STATUSES)
+        return True
 
 
 class _Cursor(msgspec.Struct, kw_only=True):
@@ -95,14 +119,14 @@ class Client:
         raise SkywatchError(f"no gateway answered; last was {reason}")
 
     async def _stream(self, path: str, cursor: _Cursor) -> AsyncGenerator[Event, None]:
-        timeout = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S)
+        timeout, stalls = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S), _Stalls()
         async with self._session(timeout) as http:
             for attempt in itertools.count(1):
                 url, headers = self._urls[0], {"Last-Event-ID": cursor.last} if cursor.last else {}
                 try:
                     async with http.get(url + path, headers=headers) as response:
                         await _check(response)
-                        async for event in self._until_stalled(response, cursor):
+                        async for event in self._until_stalled(response, cursor, stalls):
                             yield event
                     reason = f"{url}: the stream ended or stalled"
                 except (aiohttp.ClientError, TimeoutError) as error:
@@ -114,12 +138,12 @@ class Client:
                     await asyncio.sleep(RETRY_S)
 
     async def _until_stalled(
-        self, response: aiohttp.ClientResponse, cursor: _Cursor
+        self, response: aiohttp.ClientResponse, cursor: _Cursor, stalls: _Stalls
     ) -> AsyncGenerator[Event, None]:
         stream = response.headers.get("Skywatch-Stream")
         if cursor.stream not in (None, stream):
             raise RefusedError(f"the cursor is for {cursor.stream}, but this token reads {stream}")
-        cursor.stream, stalls = stream, 0
+        cursor.stream = stream
         async for event in read_events(response.content.iter_any()):
             cursor.last = event.id or cursor.last
             if event.kind == "comment":
@@ -130,8 +154,7 @@ class Client:
                     continue
                 stalled, delayed = event.data["stalled"], event.data["delayed"]
             self._note("the cluster or this gateway is behind" if delayed else None)
-            stalls = stalls + 1 if stalled else 0
-            if stalls > 1:  # staying for two keeps a stall of the whole cluster from spinning us
+            if stalls.should_leave(stalled):
                 return
 
     def _demote(self, url: str) -> None:

@@ -1,7 +1,7 @@
-"""Verdicts as JSON, made for several operators at once, since each call has a high fixed cost."""
+"""Verdicts as JSON, made for many operators and ticks at once: a call has a high fixed cost."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -18,23 +18,29 @@ class Audience(NamedTuple):
     resolution_km: float  # a coarser `clean` is shown as insufficient coverage
 
 
+Wanted = tuple[Outcome, Mapping[Audience, Array]]
+
+
 def encode_verdicts(outcome: Outcome, rows: Mapping[Audience, Array]) -> dict[Audience, bytes]:
     """For each audience, its rows as JSON objects with commas between them."""
-    counts = [len(each) for each in rows.values()]
-    if not any(counts):
-        return dict.fromkeys(rows, b"")
-    limits_km = np.repeat([audience.resolution_km for audience in rows], counts)
-    shown = _shown(outcome, np.concatenate([*rows.values()]), limits_km)
-    table = verdict_table(shown)
+    return encode_together([(outcome, rows)])[0]
+
+
+def encode_together(wanted: Sequence[Wanted]) -> list[dict[Audience, bytes]]:
+    shown = [_shown(outcome, rows) for outcome, rows in wanted if any(map(len, rows.values()))]
+    if not shown:
+        return [dict.fromkeys(rows, b"") for _, rows in wanted]
+    table = verdict_table(*shown)
     records = map(_record(*table.column_names), *(column.to_pylist() for column in table.columns))
-    return {
-        audience: msgspec.json.encode([*islice(records, count)])[1:-1]
-        for audience, count in zip(rows, counts, strict=True)
-    }
+    return [
+        {who: msgspec.json.encode([*islice(records, len(own))])[1:-1] for who, own in rows.items()}
+        for _, rows in wanted
+    ]
 
 
-def _shown(outcome: Outcome, rows: Array, limits_km: Array) -> Outcome:
-    shown = with_verdicts(outcome, rows)
+def _shown(outcome: Outcome, rows: Mapping[Audience, Array]) -> Outcome:
+    limits_km = np.repeat([who.resolution_km for who in rows], [*map(len, rows.values())])
+    shown = with_verdicts(outcome, np.concatenate([*rows.values()]))
     verdicts = shown.verdicts
     coarse = (verdicts["verdict"] == Verdict.CLEAN) & (verdicts["resolution_km"] > limits_km)
     verdicts["verdict"][coarse] = Verdict.INSUFFICIENT_COVERAGE

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import islice
 from typing import NamedTuple
 
@@ -10,7 +10,7 @@ import msgspec
 
 from skywatch.cluster.logs import shard_log
 from skywatch.delivery.shards import Position, read_generation
-from skywatch.gateway.encoding import Audience, encode_verdicts
+from skywatch.gateway.encoding import Audience, Wanted, encode_together
 from skywatch.log import Store
 from skywatch.scoring.tick import Tick
 
@@ -40,12 +40,22 @@ class Page:
         self.size = tick.outcome.verdicts.nbytes + tick.outcome.receptions.nbytes
         self._verdicts: dict[Audience, bytes] = {}
 
-    def share(self, audience: Audience, others: Iterable[Audience] = ()) -> Share:
+    @staticmethod
+    def encode(pages: Iterable["Page"], audience: Audience, others: Collection[Audience]) -> None:
+        """Encode the pages that this audience lacks, and for the others too while at it."""
+        lacking = [page for page in pages if audience not in page._verdicts]
+        wanted = [page._wanted({audience, *others}) for page in lacking]
+        for page, encoded in zip(lacking, encode_together(wanted), strict=True):
+            page._verdicts |= encoded
+
+    def _wanted(self, audiences: set[Audience]) -> Wanted:
+        recipients, new = self.tick.routes.verdicts, audiences.difference(self._verdicts)
+        return self.tick.outcome, {each: recipients.of(each.operator) for each in new}
+
+    def share(self, audience: Audience) -> Share:
         outcome, routes = self.tick.outcome, self.tick.routes
         if audience not in self._verdicts:
-            new = {audience, *others}.difference(self._verdicts)
-            rows = {each: routes.verdicts.of(each.operator) for each in new}
-            self._verdicts |= encode_verdicts(outcome, rows)
+            Page.encode([self], audience, ())
         lost = b""
         if audience.operator in routes.lost.operators:
             aircraft = outcome.lost["aircraft"][routes.lost.of(audience.operator)].tolist()

@@ -91,6 +91,7 @@ class VerdictStream:
 
     def _events(self) -> Iterator[bytes]:
         place, parts = self.place, list[bytes]()
+        Page.encode(self._upcoming(), self.audience, self.feed.audiences)
         for shard in range(len(self._through)):
             room = _EVENT_BYTES
             for share in self._shares(shard):
@@ -109,6 +110,11 @@ class VerdictStream:
             if sum(map(len, parts)) > _EVENT_BYTES:
                 yield self._flush(parts)
         yield self._flush(parts)
+
+    def _upcoming(self) -> Iterator[Page]:
+        for shard, number in enumerate(self.place.position.numbers):
+            if ring := self.ring(shard, number):
+                yield from ring.after(number)[: _TURN_TICKS + 1]
 
     def _flush(self, parts: list[bytes]) -> bytes:
         if not parts:
@@ -131,7 +137,7 @@ class VerdictStream:
         number = self.place.position.numbers[shard]
         if ring := self.ring(shard, number):
             for page in ring.after(number):
-                yield page.share(self.audience, self.feed.audiences)
+                yield page.share(self.audience)
         else:
             self._backlogs[shard] = _Backlog(self, shard)
 
