@@ -39,7 +39,7 @@ def test_names_and_addresses_are_unique(hosts, receivers):
 
 
 def test_a_dead_machines_shards_go_to_different_machines():
-    layout = plan(machines(12), 50_000)
+    layout = plan(machines(12), 50_000, shards=24)
     pairs = [tuple(n.machine for n in layout.group(Role.SCORER, s)) for s in range(layout.shards)]
     assert set(Counter(active for active, _ in pairs).values()) == {2}
     assert len(set(pairs)) == len(pairs)

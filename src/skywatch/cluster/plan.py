@@ -12,8 +12,11 @@ from skywatch.cluster.config import Layout, Machine, NodeSpec, Port, Role
 from skywatch.cluster.ports import BLOCK, unused_ports
 
 REPLICAS: Final = 3
-RECEIVERS_PER_INGEST: Final = 1400
-RECEIVERS_PER_SHARD: Final = 1400
+RECEIVERS_PER_FIRST_NODE: Final = 1400
+"""The first three of a kind come this soon, so that a machine's death disturbs a third."""
+RECEIVERS_PER_INGEST: Final = 2100
+RECEIVERS_PER_SHARD: Final = 4200
+MACHINES_PER_GATEWAY: Final = 3  # each gateway reads every verdict, so more are a cost
 SHARDS_PER_MACHINE: Final = 2
 INGESTS_PER_MACHINE: Final = 3
 
@@ -48,7 +51,7 @@ def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int])
         placer.add_next(Role.KEEPER, machine.name)
     for index in range(ingests):
         placer.add_next(Role.INGEST, machines[index % count].name)
-    for index in range(min(ingests, count)):
+    for index in range(max(min(ingests, REPLICAS), count // MACHINES_PER_GATEWAY)):
         placer.add_next(Role.GATEWAY, machines[-1 - index].name)
     for shard in range(shard_counts[-1]):
         placer.add_pair(Role.SCORER, shard)
@@ -106,7 +109,8 @@ def check_apart(machines: Sequence[Machine]) -> None:
 
 
 def _needed(receivers: int, each: int, least: int, most: int) -> int:
-    return min(max(math.ceil(receivers / each), least), most)
+    first = min(math.ceil(receivers / RECEIVERS_PER_FIRST_NODE), REPLICAS)
+    return min(max(math.ceil(receivers / each), first, least), most)
 
 
 class _Placer:

@@ -20,6 +20,8 @@ from skywatch.scoring.models import Models, cell_arrays, read_cells
 from skywatch.scoring.versions import Version, Versions, next_version
 
 WHOLE_EVERY: Final = 10
+BYTES_PER_S: Final = 500_000
+"""Every scorer downloads each version, so a large network's cells are published less often."""
 _STUDY_EVERY_S: Final = 0.5
 
 
@@ -51,6 +53,7 @@ class _Turn:
     def __init__(self, node: Node, writer: Writer, last: Version) -> None:
         self._node, self._writer, self._last = node, writer, last
         self._models = Models(node.store)
+        self._paid_off = 0.0
 
     async def run(self) -> None:
         if not self._last.number:
@@ -80,7 +83,7 @@ class _Turn:
             if joined:
                 sites = self._node.registry.sites()
                 learner.add_sites(sites)
-            if joined or receiver.now >= learner.due:
+            if joined or receiver.now >= max(learner.due, self._paid_off):
                 parts = await asyncio.to_thread(learner.publish, receiver.now)
                 await self._publish(sites, parts["cells"], receiver.now)
 
@@ -88,5 +91,5 @@ class _Turn:
         arrays = cell_arrays(sites, cells)
         version, entry = await asyncio.to_thread(next_version, self._last, arrays, WHOLE_EVERY, now)
         await self._writer.append(entry)
-        self._last = version
+        self._last, self._paid_off = version, now + len(entry) / BYTES_PER_S
         self._node.facts["cells"] = version.number
