@@ -6,6 +6,7 @@ aircraft teaches a cell for every height. Range, which weakens a signal on every
 learned in rings. One table for the whole network turns cell and ring into the odds of a tally.
 """
 
+import functools
 import math
 from typing import Final, NamedTuple
 
@@ -112,6 +113,7 @@ def log_odds_of(outcomes: Array) -> Array:
     return rounded.astype(np.float32)
 
 
+@functools.cache
 def _physical_odds() -> Array:
     """Slow fading spreads a link's rate as a beta distribution. Each message is then a toss."""
     steps = (np.arange(200) + 0.5) / 200

@@ -23,38 +23,40 @@ _BY_ROLE: Final = np.array(  # chances of those three, below, on and above the s
 )
 _SKYLINES: Final = np.array([4, 20, 20, 15, 12, 9, 7, 5, 3, 2, 1, 1, 1], np.float32) / 100
 _ROLE: Final = np.sign(np.arange(BANDS) - np.arange(BANDS + 1)[:, None]) + 1  # by skyline and band
-_HAS_ROLE: Final = np.stack([role == _ROLE for role in range(3)]).astype(np.float32)
+_HAS_ROLE: Final = np.stack([role == _ROLE for role in range(3)], axis=1).astype(np.float32)
 
 
 def chance_of_sight(heard: Array, missed: Array) -> Array:
     """All three arrays are by receiver, sector and band."""
-    states = np.exp(
-        np.multiply.outer(np.log(_CHANCE), heard) + np.multiply.outer(np.log(_MISS), missed)
-    )
+    # NumPy is several times faster with the short axis first.
+    passes = np.array([heard.T, missed.T])
+    states = np.exp(np.tensordot(np.log([_CHANCE, _MISS]).T, passes, 1))
     by_role = np.tensordot(_BY_ROLE, states, 1)
-    chance_by_role = np.tensordot(_BY_ROLE * _CHANCE, states, 1) / by_role
-    log_fit = sum(np.log(by_role[role]) @ _HAS_ROLE[role].T for role in range(3))
-    fit = np.exp(log_fit - np.max(log_fit, axis=-1, keepdims=True))
-    skyline = _skylines(fit, np.minimum((heard + missed).sum(axis=-1, keepdims=True) / 3, 1))
-    return np.asarray(sum(skyline @ _HAS_ROLE[role] * chance_by_role[role] for role in range(3)))
+    log_fit = np.tensordot(_HAS_ROLE, np.log(by_role), 2)
+    known = np.minimum(passes.sum(axis=(0, 1)) / 3, 1)
+    skylines = _skylines(np.exp(log_fit - log_fit.max(axis=0)), known)
+    roles = np.tensordot(_HAS_ROLE, skylines, (0, 0))
+    return np.asarray((roles * np.tensordot(_BY_ROLE * _CHANCE, states, 1) / by_role).sum(0).T)
 
 
 def _skylines(fit: Array, known: Array) -> Array:
-    """The chance of each skyline, given how well each fits and how much of the sector is known."""
+    """The chance of each skyline, by sector and receiver, given how well each fits the passes."""
     network = _SKYLINES
     for _ in range(4):
-        alone = _normalised(fit * network)
-        network = _normalised((alone * known).sum(axis=(0, 1)) + 100 * _SKYLINES)
-    others = _normalised((alone * known).sum(axis=1, keepdims=True) - alone * known + network)
+        share = known / np.tensordot(network, fit, 1)
+        network = _normalised(network * np.tensordot(fit, share, 2) + 100 * _SKYLINES)
+    network = network[:, None, None]
+    alone = _normalised(fit * network) * known
+    others = _normalised(alone.sum(axis=1, keepdims=True) - alone + network)
     guided = _normalised(fit * others)
-    beside = (np.roll(guided, 1, axis=1) + np.roll(guided, -1, axis=1)) / 2
-    guesses = np.stack([np.broadcast_to(network, fit.shape), others, beside])
-    merits = np.einsum("grsj,rsj->rsg", guesses, fit)
+    guesses = network, others, (np.roll(guided, 1, axis=1) + np.roll(guided, -1, axis=1)) / 2
+    merits = np.array([(guess * fit).sum(axis=0) for guess in guesses])
     trust = np.full(3, 1 / 3, np.float32)
     for _ in range(8):
-        trust = _normalised((_normalised(merits * trust) * known).sum(axis=(0, 1)) + 30)
-    return _normalised(fit * np.tensordot(trust, guesses, 1))
+        share = known / np.tensordot(trust, merits, 1)
+        trust = _normalised(trust * np.tensordot(merits, share, 2) + 30)
+    return _normalised(fit * sum(part * guess for part, guess in zip(trust, guesses, strict=True)))
 
 
 def _normalised(weights: Array) -> Array:
-    return np.asarray(weights / weights.sum(axis=-1, keepdims=True))
+    return np.asarray(weights / weights.sum(axis=0))
