@@ -110,7 +110,7 @@ def _note_gross_jump(aircraft: Record, tracks: Array, message: Record, work: Wor
     if message.track == NONE or aircraft.incident.began:
         return
     track, old, claim = tracks[message.track], tracks[1 - message.track], message.claim
-    if track.messages == 1 and track.jumped and old.corroborated >= 4:
+    if track.messages == 1 and track.jumped and tracking.is_established(old):
         miss_m = motion.miss_m(old.motion, (claim.x, claim.y, claim.z), claim.time)
         if miss_m > _GROSS_JUMP_M:
             there = jumps.expected_claim(old, claim.time, work.claims[0])

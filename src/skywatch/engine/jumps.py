@@ -12,7 +12,12 @@ from skywatch.engine.context import Reason, Tick, Work
 from skywatch.engine.fingerprint.jump import CONVINCING, compare
 from skywatch.engine.grouping import gather
 from skywatch.engine.position import motion
-from skywatch.engine.position.tracks import LEAST_INTERVAL_S, decode_on, is_confirmed
+from skywatch.engine.position.tracks import (
+    LEAST_INTERVAL_S,
+    decode_on,
+    is_confirmed,
+    is_established,
+)
 from skywatch.engine.state import NONE, Sky
 from skywatch.engine.timing import ranges as rg
 from skywatch.engine.timing import rivals, window
@@ -33,7 +38,7 @@ def abandoned_track(tracks: Array, message: Record) -> int:
             return NONE
     for which in range(2):
         track = tracks[which]
-        if which != message.track and track.corroborated >= 4 and track.motion.time > latest:
+        if which != message.track and is_established(track) and track.motion.time > latest:
             best, latest = which, track.motion.time
     return best
 

@@ -73,7 +73,7 @@ TRACK = np.dtype(
         *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
         ("generation", "u4"),  # 0 for a free track; renewed whenever evidence is discarded
         ("messages", "u4"),
-        ("corroborated", "u4"),
+        ("corroborated", "i4"),  # credit for messages with two witnesses
         ("jumped", "?"),
         ("parities", "u1"),  # a bit for each parity that has borne its decoding out
         ("well_heard", "f4"),  # the share of its recent messages that had two witnesses in the end

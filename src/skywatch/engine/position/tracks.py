@@ -19,7 +19,9 @@ LEAST_INTERVAL_S = 0.2
 
 _FORGOTTEN_S = 40.0
 _PAIR_S = 10.0
+_FULL_CREDIT = 10
 _BOTH = 0b11
+_FASTEST_M_S = 450.0
 _MOVING_M_S = 50.0
 _HOVERING_M_S = 15.0
 _USUAL_HEIGHT_M = 6000.0
@@ -59,7 +61,8 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
     track.messages, track.parities = track.messages + 1, parities
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
-    track.corroborated += message.corroborated
+    credit = -2 if message.hurried else int(message.corroborated)
+    track.corroborated = min(max(track.corroborated + credit, 0), _FULL_CREDIT)
     claim.lat, claim.lon, claim.alt_m = lat, lon, track.alt_m
     claim.x, claim.y, claim.z = point
     message.track, message.generation = which, track.generation
@@ -89,6 +92,13 @@ def lead_s(tracks: Array, message: Record) -> float:
     aside = moved(step, speed, -along_s)
     width_m = 300.0 + along_s * along_s  # it may have turned
     return along_s if dot(aside, aside) < width_m * width_m and -60.0 < along_s < 4.0 else math.nan
+
+
+@inner
+def is_established(track: Record) -> bool:
+    """Whether the track says well enough where its aircraft is heading to test a jump from it."""
+    speed = motion.velocity(track.motion)
+    return bool(track.corroborated >= 4 and dot(speed, speed) < _FASTEST_M_S * _FASTEST_M_S)
 
 
 @inner
@@ -186,7 +196,7 @@ def _is_live(track: Record, time: float) -> bool:
 @inner
 def _worth(track: Record, time: float) -> float:
     """Seconds of credit. A lone receiver's inventions cannot push out a corroborated track."""
-    return float(min(track.corroborated, 10) - min(time - track.motion.time, 1e3))
+    return float(track.corroborated - min(time - track.motion.time, 1e3))
 
 
 @inner
