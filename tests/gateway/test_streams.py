@@ -130,6 +130,17 @@ async def test_a_gateway_that_is_cut_off_says_so_and_refuses_nothing_wrongly(rig
         assert (await stream.next("alert")).id == "2"
 
 
+async def test_a_new_stream_on_a_gateway_that_is_behind_still_starts_from_now(rig):
+    far = await rig.gateway("c")
+    rig.cut_off("c")
+    await rig.shards[0].say([verdict(1, WEST)], gone=[lost(2, WEST)])
+    await until(far.app[GATEWAY].feed.stalled)
+    stream = await Stream.open(far, "verdicts")
+    await rig.shards[0].say([verdict(3, WEST)])
+    rig.world.cuts.clear()
+    assert aircraft(await stream.next("verdicts", "lost")) == [3]
+
+
 async def test_the_ack_only_moves_forward_and_an_event_id_overrides_it(rig):
     one, other = await rig.gateway("a"), await rig.gateway("b")
     await open_incidents(rig, 1, 2)

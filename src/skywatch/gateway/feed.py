@@ -52,8 +52,10 @@ class Page:
         recipients, new = self.tick.routes.verdicts, audiences.difference(self._verdicts)
         return self.tick.outcome, {each: recipients.of(each.operator) for each in new}
 
-    def share(self, audience: Audience) -> Share:
+    def share(self, audience: Audience, since: float) -> Share:
         outcome, routes = self.tick.outcome, self.tick.routes
+        if outcome.issued < since:
+            return Share(self.number, self.through, b"", b"")
         if audience not in self._verdicts:
             Page.encode([self], audience, ())
         lost = b""

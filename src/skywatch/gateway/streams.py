@@ -25,6 +25,7 @@ MAX_STREAMS = 256
 MAX_BLOCKED_S = 60.0
 """A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
 _CHECK_S = 0.5
+_SKEW_S = 0.5  # more than two machines' cluster times differ
 
 _STREAMS = Gauge("skywatch_streams", "Streams that are open", ["path"])
 _BYTES = Counter("skywatch_stream_bytes", "Bytes sent on streams")
@@ -80,9 +81,12 @@ async def _sending(request: web.Request, operator: Operator) -> AsyncIterator[_S
 @routes.get("/v1/verdicts", allow_head=False)
 async def verdicts(request: web.Request) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
-    operator = await gateway.operator(request)
-    place = await _place(gateway, request.headers.get("Last-Event-ID", ""))
-    stream = VerdictStream(gateway.feed, Audience(operator.id, operator.resolution_km), place)
+    arrived, operator = gateway.node.now(), await gateway.operator(request)
+    feed, audience = gateway.feed, Audience(operator.id, operator.resolution_km)
+    if event_id := request.headers.get("Last-Event-ID"):
+        stream = VerdictStream(feed, audience, await _place(gateway, event_id))
+    else:  # the feed's end is long past on a gateway that was frozen or cut off
+        stream = VerdictStream(feed, audience, Place(gateway.layout, feed.end()), arrived - _SKEW_S)
     with contextlib.closing(stream):
         await _check_kept(gateway, stream)
         async with _sending(request, operator) as sender:
@@ -94,8 +98,6 @@ async def verdicts(request: web.Request) -> web.StreamResponse:
 
 
 async def _place(gateway: Gateway, event_id: str) -> Place:
-    if not event_id:
-        return Place(gateway.layout, gateway.feed.end())
     if place := Place.parse(gateway.layout, event_id):
         return place
     await gateway.refresh_registry()  # the shards may have changed since we last heard

@@ -44,15 +44,16 @@ class _Backlog:
                 tick = decode_tick(entry.data)
                 if tick.progress.successors:
                     return tick.progress.successors
-                await self.shares.put(Page(entry.number, tick).share(stream.audience))
+                await self.shares.put(Page(entry.number, tick).share(stream.audience, stream.since))
                 if stream.ring(shard, entry.number):
                     return 0
                 await asyncio.sleep(0)  # live clients get a turn between any two ticks
 
 
 class VerdictStream:
-    def __init__(self, feed: Feed, audience: Audience, place: Place) -> None:
-        self.feed, self.audience, self.place = feed, audience, place
+    def __init__(self, feed: Feed, audience: Audience, place: Place, since: float = 0.0) -> None:
+        """Ticks that were issued before `since` are passed over."""
+        self.feed, self.audience, self.place, self.since = feed, audience, place, since
         self.pause_s = POLL_S  # until the next poll
         self._backlogs: dict[int, _Backlog] = {}
         self._sealed: dict[int, int] = {}
@@ -137,7 +138,7 @@ class VerdictStream:
         number = self.place.position.numbers[shard]
         if ring := self.ring(shard, number):
             for page in ring.after(number):
-                yield page.share(self.audience)
+                yield page.share(self.audience, self.since)
         else:
             self._backlogs[shard] = _Backlog(self, shard)
 
