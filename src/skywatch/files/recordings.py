@@ -18,7 +18,7 @@ COLUMNS = ("receiver", "server_time", "clock", "signal", "frame")
 _DISORDER_S = 10.0
 _LAST_TIME = 1e10  # in the year 2286, so milliseconds are refused
 _HEX_DIGITS = np.array(["0123456789abcdef".find(chr(byte).lower()) for byte in range(256)])
-_ROUNDED = r"^[^.,]*([.,]\d{0,9})?[eE]"
+_ROUNDED = r"^[^.,]*[1-9][^.,]*([.,]\d{0,9})?[eE]"
 
 _log = logging.getLogger(__name__)
 
