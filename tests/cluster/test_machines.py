@@ -8,6 +8,7 @@ import urllib.request
 
 import pytest
 
+from skywatch.client import Client, RefusedError
 from skywatch.cluster.config import load_config
 from skywatch.cluster.ports import free_block
 from tests.support.cluster import Cluster, skywatch, write_inputs
@@ -68,6 +69,16 @@ def test_operators_get_tls_and_only_members_reach_a_supervisor(fleet):
     with pytest.raises(OSError):
         get(metrics, operator_context(fleet))
     assert any((fleet.folder / "disk" / "storage-2").iterdir())
+
+
+async def test_the_client_trusts_only_the_authority_that_it_is_given(fleet):
+    machine = fleet.running["m1"]
+    urls, made = machine.wait_ready()["api"], machine.run("token", "world")
+    assert not made.stderr
+    token, ca = made.stdout.strip(), fleet.folder / "m1/tls/ca.pem"
+    assert (await anext(Client(urls, token, ca=ca).verdicts())).kind == "status"
+    with pytest.raises(RefusedError, match=r"tls/ca\.pem"):
+        await anext(Client(urls, token).verdicts())
 
 
 def test_a_dead_machine_is_replaced_at_another_address(fleet):

@@ -88,6 +88,7 @@ def test_a_recording_may_have_no_clocks_and_frames_of_a_fixed_size(tmp_path):
         CLEAN.upper(),
         "Monday\n\n" + CLEAN.replace(",", ";").replace(".", ",").replace("\n", "\r\n;;;;\r\n"),
         CLEAN.replace(",,", ",NULL,").replace(",255,", ".0,255,"),
+        CLEAN.replace(",,", ",0E+00,"),
     ],
 )
 def test_csv_reads_the_same_however_it_was_saved(tmp_path, text):

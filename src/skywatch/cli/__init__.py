@@ -25,6 +25,7 @@ class _Commands(click.Group):
             return None
         module = "import_" if cmd_name == "import" else cmd_name
         command: click.Command = importlib.import_module(f"{__name__}.{module}").command
+        command.short_help = command.get_short_help_str(limit=200)  # wrapped, not cut short
         return command
 
     def invoke(self, ctx: click.Context) -> Any:

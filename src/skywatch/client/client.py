@@ -177,10 +177,13 @@ async def _check(response: aiohttp.ClientResponse) -> None:
 
 
 def _reason(url: str, error: Exception) -> str:
-    if isinstance(
-        error, aiohttp.ClientSSLError | aiohttp.InvalidURL | aiohttp.NonHttpUrlClientError
-    ):
-        raise RefusedError(f"cannot use {url}: {error!r}") from error
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        advice = "if the cluster made its own certificates, give its tls/ca.pem as the CA"
+        raise RefusedError(f"cannot use {url}: {error.certificate_error}; {advice}") from error
+    if isinstance(error, aiohttp.ClientSSLError):
+        raise RefusedError(f"cannot use {url}: no TLS handshake ({error.os_error})") from error
+    if isinstance(error, aiohttp.InvalidURL | aiohttp.NonHttpUrlClientError):
+        raise RefusedError(f"cannot use {url}: it is not an http:// or https:// address") from error
     return f"{url}: {str(error) or 'timed out'}"
 
 

@@ -31,5 +31,3 @@ def configure_logging(**context: str) -> None:
     )
     logging.basicConfig(handlers=[handler], level=logging.WARNING)
     logging.captureWarnings(True)
-    # Python 3.11's streams say this whenever a TLS peer hangs up.
-    logging.getLogger("asyncio").addFilter(lambda record: "eof_received" not in str(record.msg))

@@ -89,7 +89,7 @@ def _introduce(
         f"\n{len(status.nodes)} nodes are up. {scenario.receivers} simulated receivers now feed "
         f"them {scenario.aircraft} aircraft; spoofing begins in {scenario.quiet_s:g} s.\n\n"
         f"  Console  {url}\n"
-        f"  Nodes    skywatch status --dir {folder}   (try killing one)\n\n"
+        f"  Nodes    {sys.argv[0]} status --dir {folder}   (try killing one)\n\n"
         "Ctrl-C stops everything, and deletes the demo's data.\n",
         soft_wrap=True,
     )

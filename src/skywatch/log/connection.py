@@ -1,6 +1,7 @@
 """One nats-py connection that can always be cancelled, and always closes."""
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from typing import Final
@@ -15,6 +16,9 @@ BROKEN: Final = (OSError, RuntimeError, nats.errors.Error)
 
 _CONNECT_S: Final = 3
 _CLOSE_S: Final = 0.1
+
+# Python 3.11 warns of this whenever a stream that nats-py has upgraded to TLS is closed.
+logging.getLogger("asyncio").addFilter(lambda record: "eof_received" not in str(record.msg))
 
 
 class _Client(Client):

@@ -66,13 +66,17 @@ class Feeder:
             raise SkywatchError(f"cannot write the spool: {errors.exceptions[0]}") from errors
 
     async def _listen(self, decoder: Address) -> None:
+        told = None  # a decoder may be off for days, and volunteers log to SD cards
         while True:
             try:
                 async with _connection(decoder, None) as (reader, _):
                     _log.info("reading the decoder", address=str(decoder))
+                    told = None
                     await self._spool_from(reader)
             except OSError as error:
-                _log.warning("no decoder", address=str(decoder), cause=_cause(error))
+                if (cause := _cause(error)) != told:
+                    _log.warning("no decoder", address=str(decoder), cause=cause)
+                told = cause
             await asyncio.sleep(1.0)
 
     async def _spool_from(self, reader: asyncio.StreamReader) -> None:
