@@ -97,12 +97,13 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
         try:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:
                 supervisor.start_role(Role.STORAGE)
-                compiled = tasks.create_task(compile_roles(config.folder))
                 tasks.create_task(_watch(survey))
-                await timekeeper.set()
+                await asyncio.gather(compile_roles(config.folder), timekeeper.set())
                 tasks.create_task(timekeeper.steer())
+                for role in Role:  # they load their code while storage elects its leaders
+                    supervisor.start_role(role)
                 tasks.create_task(_announce(survey))
-                await follow_layouts(survey, proposal, compiled)
+                await follow_layouts(survey, proposal)
         finally:
             _log.info("stopping")
             await supervisor.stop()

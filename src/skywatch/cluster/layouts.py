@@ -1,7 +1,6 @@
 """Keeps a machine's nodes on the layout in the registry, as machines and shards come and go."""
 
 import asyncio
-from collections.abc import Awaitable
 from typing import Final, NoReturn
 
 import structlog
@@ -22,8 +21,8 @@ _POLL_S: Final = 0.25
 _log = structlog.get_logger()
 
 
-async def follow_layouts(survey: Survey, proposal: Proposal, compiled: Awaitable[None]) -> NoReturn:
-    """Commit `proposal`, start the nodes, and then connect afresh for each new layout."""
+async def follow_layouts(survey: Survey, proposal: Proposal) -> NoReturn:
+    """Commit `proposal`, and then connect afresh for each new layout."""
     supervisor = survey.supervisor
     while True:
         config = supervisor.config
@@ -32,7 +31,6 @@ async def follow_layouts(survey: Survey, proposal: Proposal, compiled: Awaitable
             registry = await StoredRegistry.open(survey.store)
             await registry.edit(proposal)
             proposal = lambda _registry: Change()  # noqa: E731
-            await compiled
             await _run_layout(survey, registry)
         survey.store = None
 
@@ -46,8 +44,6 @@ async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
     registry.on_change(lambda _change: changed.set())
     async with asyncio.TaskGroup() as tasks:
         following = tasks.create_task(registry.follow())
-        if survey.registry is None:
-            supervisor.start_all()
         survey.registry = registry
         if supervisor.layout_version < supervisor.config.layout.version:
             await _renew(survey)

@@ -27,11 +27,6 @@ class Supervisor:
             if node.role is role and node.name not in self.children:
                 self._start(node.name)
 
-    def start_all(self) -> None:
-        for role in Role:
-            self.start_role(role)
-        self.layout_version = self.config.layout.version
-
     def adopt(self, layout: Layout | None) -> bool:
         """Save the layout, for the nodes that start from now on, if it is a newer one."""
         if layout is None or layout.version <= self.config.layout.version:
