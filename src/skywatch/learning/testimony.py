@@ -33,7 +33,7 @@ TESTIMONY: Final = np.dtype(
         ("excess_db", "f4"),  # of that over the model; NaN if its level is not used
         ("leverage", "f4"),  # its own share in the estimate of that power
         ("heard", "i1"),
-        ("outcome", "i1"),  # -1 if it may not have listened throughout
+        ("outcome", "i1"),  # negative if its count is no fair sample
         ("sector", "i1"),
         ("band", "i1"),  # -1 below the horizon
         ("ring", "i1"),  # shifted by the transponder's power

@@ -20,7 +20,8 @@ class RadioState(IntEnum):
 
 
 ADVICE: Final = {
-    RadioState.LEARNING: "Too few aircraft have been compared with other receivers so far.",
+    RadioState.LEARNING: "Too few of its aircraft have been compared with other receivers so far. "
+    "Among hundreds of neighbours it is seldom needed, and this can last.",
     RadioState.TRUSTED: "What it hears agrees with other receivers.",
     RadioState.GAIN_CHANGED: "Its signal levels just changed, and are being measured again. "
     "This takes seconds. If it happens often, set a fixed gain.",

@@ -173,3 +173,14 @@ def test_across_the_antimeridian(km, kind):
     crowd = Crowd(sites=[moved(site) for site in GRID])
     crowd.fly(0, 120, claim=lambda t: moved(north(km)(t)), truth=lambda t: moved(cruise(t)))
     assert kinds(crowd.run(), 10) == {kind}
+
+
+def test_a_few_lucky_hearers_in_a_distant_cluster_do_not_pull_the_aircraft_towards_it():
+    """Scattered receivers, deaf here, take every seat that the cluster's silent might have had."""
+    rng = np.random.default_rng(0)
+    offsets_km = [*rng.normal((0, 390), 5, (400, 2)), *rng.uniform(-300, 300, (200, 2))]
+    crowd = Crowd(sites=[near(*km) for km in offsets_km], reach_km=0)
+    share = crowd.model.cells.coverage["share"]
+    share[:400, -8:] = share[400:] = 0
+    crowd.liars = dict.fromkeys(range(385, 400), cruise(0))
+    assert "suspect" not in kinds(crowd.fly(0, 90).run())

@@ -9,7 +9,7 @@ from skywatch.base.geo import LIGHT_M_S, Point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.fingerprint.crowd import Crowd
 from skywatch.engine.fingerprint.link import band_of, decades, range_km, ring_of, sector_of
-from skywatch.engine.fingerprint.panel import LEVEL, ORDER, Scratch
+from skywatch.engine.fingerprint.panel import HEARD_SOME, LEVEL, ORDER, Scratch
 
 _POWER_SHIFTS: Final = np.array([0, -3, 3, 6])
 """Transponders differ by over 10 dB, which moves every receiver's rings in or out together."""
@@ -51,7 +51,7 @@ def fit(
     shift: int,
     crowd: Crowd,
 ) -> None:
-    """Set the `fit` of the first `count` places, and each witness's part in it."""
+    """After `aim`, set the `fit` of the first `count` places, and each witness's part in it."""
     panel, places = scratch.panel[:size], scratch.places[:count]
     for witness in panel:
         mast, coverage = crowd.masts[witness.receiver], crowd.coverage[witness.receiver]
@@ -73,8 +73,9 @@ def fit(
                 witness.error[LEVEL, index] = witness.reading[LEVEL] - min(level_db, 0.0)
                 witness.error[ORDER, index] = witness.reading[ORDER] - km * (1000 / LIGHT_M_S)
         if witness.outcome < 0:
+            counts = witness.outcome == HEARD_SOME or witness.band < 0
             for index in range(count):
-                witness.fit[index] = log(max(1 - exp(float(witness.fit[index])), 0.001))
+                witness.fit[index] = counts * log(max(1 - exp(float(witness.fit[index])), 0.001))
     for index in range(count):
         total = 0.0
         for channel in range(2):

@@ -24,11 +24,19 @@ MOST_PLACES: Final = 31
 LEVEL: Final = 0
 ORDER: Final = 1
 
+HEARD_SOME: Final = -1
+"""The outcome of a hearer that may not have listened to every message."""
+UNSAMPLED: Final = -2
+"""The outcome of a hearer that would have found no seat had it been silent.
+
+Counting it without its silent peers would pull every fit towards the nearest cluster of receivers.
+"""
+
 WITNESS = np.dtype(
     [
         ("receiver", "i4"),
         ("heard", "i4"),
-        ("outcome", "i4"),  # -1 if it heard some, but may not have listened to all
+        ("outcome", "i4"),  # a grade of `heard`, or one of the two values above
         ("trusted", "?"),
         ("say", "f8"),  # its share of its site's evidence
         ("reading", "f8", 2),  # mean LEVEL in dBFS (NaN if unknown), and lateness for ORDER
@@ -110,16 +118,15 @@ def seat_silent(
             seat(panel[size], receiver, 0, True, crowd)
             size += 1
     for witness in panel[:seated]:
-        # Had this hearer been silent it would not be here, so its count is no fair sample.
         if witness.heard and crowd.masts[witness.receiver].priority <= floor:
-            witness.outcome = -1
+            witness.outcome = UNSAMPLED
     return size
 
 
 @inner
 def seat(witness: Record, receiver: int, heard: int, listened: bool, crowd: Crowd) -> None:
     witness.receiver, witness.say, witness.heard = receiver, crowd.masts[receiver].say, heard
-    witness.outcome = OUTCOME_OF_COUNT[min(heard, WINDOW)] if listened else -1
+    witness.outcome = OUTCOME_OF_COUNT[min(heard, WINDOW)] if listened else HEARD_SOME
     witness.trusted = crowd.radios[receiver].state == RadioState.TRUSTED.value
     witness.reading[LEVEL] = math.nan
     witness.weight[LEVEL] = witness.weight[ORDER] = 0.0
