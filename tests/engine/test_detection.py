@@ -162,3 +162,11 @@ def test_the_claim_is_told_as_soon_as_it_decodes():
     opened, updated = stage.incidents[:2]
     assert opened.lat is None
     assert updated.lat == pytest.approx(spoofed(22)[0], abs=0.01) and updated.issued - T0 < 23
+
+
+def test_what_the_clocks_convicted_is_not_cleared_by_losing_them():
+    spoofed = partial(cruise, north_km=20)
+    stage = Stage().fly(0, 20, claim=spoofed).fly(20, 120, claim=spoofed, clocked=False)
+    verdicts = stage.run()
+    assert "clean" not in kinds(verdicts)
+    assert kinds(verdicts, 60) == {"insufficient_coverage"}

@@ -21,6 +21,7 @@ COARSEST_KM = 100.0
 
 _CONVICTION_S = 30.0
 _TIMING_LASTS_S = 10.0
+_DISPUTE_S = 30.0
 _COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what it can see
 _UNSEEN_DRAG_KM_S = 0.04
 _STRAIN_GAIN = 4.0  # a track that bends hard could be a freeze, this many times its misses out
@@ -35,7 +36,7 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
     since_s = time - track.convicted
     needed_km = min(incident.offset_km, COARSEST_KM) if incident.began else COARSEST_KM
     if resolution <= needed_km and since_s > 2.0 * window.MEMORY_S:
-        track.clean_since, track.convicted = track.clean_since or time, 0.0
+        track.clean_since, track.convicted, track.reason = track.clean_since or time, 0.0, 0
         return Verdict.CLEAN.value, resolution
     track.clean_since = 0.0
     if is_convicted(track, time):
@@ -46,11 +47,11 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
 @inner
 def resolution_km(track: Record, time: float) -> float:
     """The error that the evidence rules out. Infinite if it rules out none, or has doubts."""
-    if is_timing_against(track, time):
-        return math.inf
     by_timing = timing_resolution_km(track, time)
-    if by_timing < math.inf or is_crawling(track):
+    if by_timing < math.inf or is_crawling(track) or time - track.disputed < _DISPUTE_S:
         return by_timing
+    if track.reason and (track.reason != Reason.FINGERPRINT.value or is_convicted(track, time)):
+        return math.inf  # coarse evidence cannot overturn fine
     return float(fingerprint_resolution_km(track.fingerprint, time))
 
 
@@ -73,18 +74,15 @@ def is_crawling(track: Record) -> bool:
 
 
 @inner
-def is_timing_against(track: Record, time: float) -> bool:
-    return bool(track.timing_against >= 1.0 and time - track.window.time < _TIMING_LASTS_S)
-
-
-@inner
 def is_doubted(track: Record, time: float) -> bool:
     """Whether learning should keep away from a track that has no incident."""
     if timing_resolution_km(track, time) < math.inf:
         return False
     unproven = track.jumped and not track.clean_since
     finding = track.fingerprint.finding
-    return bool(unproven or is_timing_against(track, time) or finding.doubt or is_crawling(track))
+    return bool(
+        unproven or time - track.disputed < _TIMING_LASTS_S or finding.doubt or is_crawling(track)
+    )
 
 
 @inner

@@ -77,11 +77,12 @@ TRACK = np.dtype(
         ("jumped", "?"),
         ("parities", "u1"),  # a bit for each parity that has borne its decoding out
         ("well_heard", "f4"),  # the share of its recent messages that had two witnesses in the end
-        ("reason", "i8"),  # a `Reason`, while `convicted` stands
+        ("reason", "i8"),  # the `Reason` of its conviction, until it is cleared
         ("convicted", "f8"),  # when evidence last showed that the claim is false
         ("clean_since", "f8"),
         ("timing_against", "f8"),
         ("timing_resolution_m", "f8"),
+        ("disputed", "f8"),  # when arrival times last contradicted it, on however few clocks
         ("misfit_s", "f8"),  # for how long arrival times have contradicted the claim
         ("misfit_m", "f8"),  # the least error that would explain that
         ("truth", TRUTH),

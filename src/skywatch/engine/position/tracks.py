@@ -50,9 +50,9 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
         tracks[which].alt_m = _USUAL_HEIGHT_M
         tracks[which].jumped = _is_live(tracks[1 - which], claim.time)
     elif claim.time - tracks[which].motion.time > GAP_S:
-        alt_m = tracks[which].alt_m
+        alt_m, reason = tracks[which].alt_m, tracks[which].reason
         _restart(aircraft, tracks, which, point, claim.time, blank_track)
-        tracks[which].alt_m = alt_m
+        tracks[which].alt_m, tracks[which].reason = alt_m, reason
     else:
         message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)

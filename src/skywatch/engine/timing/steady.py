@@ -54,6 +54,8 @@ def weigh(track: Record, message: Record, ranges: Array, count: int, warned: boo
     step_s = min(claim.time - track.window.time, 1.0)
     window.absorb(track.window, ranges, count, claim.time)
     track.timing_against, track.timing_resolution_m = window.assess(track.window)
+    if track.timing_against >= 1.0 or window.is_disputed(track.window):
+        track.disputed = claim.time
     if track.timing_against < 1.0:
         track.misfit_s = max(track.misfit_s - 2.0 * step_s, 0.0)
         return False

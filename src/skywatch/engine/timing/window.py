@@ -79,6 +79,13 @@ def assess(window: Record) -> tuple[float, float]:
 
 
 @inner
+def is_disputed(window: Record) -> bool:
+    """Whether the receivers, all taken together, grossly contradict the claim."""
+    whole = _row(window, 0)
+    return rg.solve(whole, HONEST_M2)[2] > _GROSS_CHI2 * (whole[6] + 1.0)
+
+
+@inner
 def offset(window: Record) -> tuple[float, float, float]:
     """Where the aircraft is, east and north of its claim, and the 95% radius. For small offsets."""
     sums = _row(window, 0)
