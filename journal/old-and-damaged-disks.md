@@ -46,8 +46,7 @@ of the 42 cases, and restarted needlessly in many more:
   silence for missing records, and mended healthy replicas up to seven times in a row. "No answer" and
   "not here" are now different results everywhere, which also stopped `last_hint()` from saying 0.
 
-After that all 42 passed, most within 6 s of the start and the slowest in 22 s. (In two of them the
-file did not exist in that run, so nothing was damaged; both had passed before.)
+Now all 42 pass: 39 with no further restart, and the slowest in 27 s.
 
 We first took a torn last record for damage. It is normal: JetStream syncs only its Raft log at
 once, and replays it. After a loss of power all three servers would have called themselves damaged.
@@ -64,6 +63,9 @@ The gap check now ignores trimmed records. But the real mistake was letting a gu
 weaken a claim that safety rests on. A server now reports every Raft log that it can open, damaged
 lane or not, and is mended later if the others are not yet up. The model had passed, because it had
 no damage in it; the old-disk test on real servers now damages the one good replica too.
+
+Three more soaks of five minutes, with 39 faults in all (two or three servers killed, old and empty
+disks, trims throughout), then lost nothing and ended with identical replicas.
 
 ## Mending by restart
 
