@@ -3,12 +3,12 @@ import time
 
 import pytest
 
-from skywatch.cluster import timekeeper
 from skywatch.cluster.clock import SLEW_S_PER_S, Clock
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks, MachineStatus
-from skywatch.cluster.plan import plan
-from skywatch.cluster.survey import alarms_of
+from skywatch.cluster.planning.plan import plan
+from skywatch.cluster.supervision import timekeeper
+from skywatch.cluster.supervision.survey import alarms_of
 
 
 def moved_by(clock, errors_s, elapsed_s):

@@ -10,7 +10,7 @@ import pytest
 
 from skywatch.client import Client, RefusedError
 from skywatch.cluster.config import load_config
-from skywatch.cluster.ports import free_block
+from skywatch.cluster.planning.ports import free_block
 from tests.support.cluster import Cluster, skywatch, write_inputs
 
 pytestmark = pytest.mark.cluster

@@ -4,7 +4,7 @@ import pytest
 
 from skywatch.base.errors import InputError
 from skywatch.cluster.config import Machine, Role
-from skywatch.cluster.plan import plan, with_machine, with_replacement, with_shards
+from skywatch.cluster.planning.plan import plan, with_machine, with_replacement, with_shards
 
 
 def machines(count):

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from skywatch.cluster.certificates import Authority
 from skywatch.cluster.config import Machine, Tls
+from skywatch.cluster.planning.certificates import Authority
 from skywatch.log import Server, Store, elections
 from skywatch.log.access import SYSTEM
 from skywatch.log.connection import connection

@@ -7,7 +7,7 @@ import pytest
 import structlog.testing
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster.certificates import Authority
+from skywatch.cluster.planning.certificates import Authority
 from skywatch.ingest.relays import Relays
 from skywatch.intake.records import BACKLOG
 from skywatch.relay import feeder

@@ -9,10 +9,10 @@ from types import SimpleNamespace
 import numpy as np
 import pyarrow as pa
 
-from skywatch.cluster import plan
 from skywatch.cluster.config import Config, Machine, Role
 from skywatch.cluster.logs import reception_log, shard_log
 from skywatch.cluster.node import Node
+from skywatch.cluster.planning import plan
 from skywatch.cluster.registry import Change, Operator, Receiver, Registry
 from skywatch.engine.tables import verdict_table
 from skywatch.ingest.entry import Header, encode_entry, first_id_of, numbered

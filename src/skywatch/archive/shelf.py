@@ -13,7 +13,7 @@ from typing import Final
 
 from skywatch.archive.parts import Manifest, decode_manifest
 from skywatch.base.errors import FormatError
-from skywatch.cluster.private import write_private
+from skywatch.base.private import write_private
 
 MANIFEST: Final = "manifest.json"
 

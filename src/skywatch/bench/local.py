@@ -18,8 +18,8 @@ from skywatch.bench.load import run_load
 from skywatch.bench.meter import run_meter
 from skywatch.bench.plan import Part, Plan
 from skywatch.cluster.config import Config, load_config
-from skywatch.cluster.control import read_status
-from skywatch.cluster.processes import dying_with_parent
+from skywatch.cluster.supervision.control import read_status
+from skywatch.cluster.supervision.processes import dying_with_parent
 from skywatch.simulator.scenario import Scenario
 
 LEAD_S: Final = 15.0

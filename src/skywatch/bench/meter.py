@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from skywatch.bench.plan import Plan
 from skywatch.cluster.config import Config
-from skywatch.cluster.control import read_status
+from skywatch.cluster.supervision.control import read_status
 from skywatch.files.writer import table_writer
 
 EVERY_S: Final = 5.0

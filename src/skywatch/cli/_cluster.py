@@ -7,7 +7,7 @@ from typing import Any, Final
 import click
 
 from skywatch.cluster.config import Machine, load_config
-from skywatch.cluster.ports import BLOCK
+from skywatch.cluster.planning.ports import BLOCK
 
 DEFAULT_PORT: Final = 7400
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)

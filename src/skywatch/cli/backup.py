@@ -4,7 +4,7 @@ from pathlib import Path
 import click
 
 from skywatch.cli._cluster import FOLDER, config_option
-from skywatch.cluster.backup import back_up
+from skywatch.cluster.backups.save import back_up
 from skywatch.cluster.config import Config
 
 

@@ -10,7 +10,7 @@ from skywatch.cli._progress import progress_bar
 from skywatch.cluster.access import connect, majority_answers
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import reception_log
-from skywatch.cluster.stopped import storage_running
+from skywatch.cluster.supervision.stopped import storage_running
 from skywatch.files.writer import recording_writer
 
 

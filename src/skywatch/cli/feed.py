@@ -9,8 +9,8 @@ from urllib.parse import urlsplit
 import click
 
 from skywatch.base.errors import InputError
+from skywatch.base.log_format import configure_logging
 from skywatch.cli._cluster import FILE
-from skywatch.cluster.log_format import configure_logging
 from skywatch.relay.feeder import Address, Feeder
 from skywatch.relay.spool import Spool
 

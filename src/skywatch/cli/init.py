@@ -4,9 +4,10 @@ import click
 from msgspec.structs import replace
 
 from skywatch.cli._cluster import FILE, FOLDER, MachineType, model_option
-from skywatch.cluster import edits, folders, plan
+from skywatch.cluster import edits
 from skywatch.cluster.config import Machine
 from skywatch.cluster.inputs import receivers_in
+from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.registry import Registry
 from skywatch.delivery.operators import read_operators
 from skywatch.model.model import Model

@@ -5,10 +5,11 @@ import click
 
 from skywatch.base.errors import InputError
 from skywatch.cli._cluster import FOLDER, MachineType, config_option
-from skywatch.cluster import edits, folders, plan
+from skywatch.cluster import edits
 from skywatch.cluster.access import commit
-from skywatch.cluster.certificates import Authority
 from skywatch.cluster.config import Config, Layout, Machine
+from skywatch.cluster.planning import folders, plan
+from skywatch.cluster.planning.certificates import Authority
 
 _machine_argument = click.argument("machine", type=MachineType(), metavar=MachineType.name)
 _out_option = click.option("--out", type=FOLDER, required=True, help="The new machine's folder.")

@@ -3,10 +3,10 @@ from pathlib import Path
 import click
 
 from skywatch.cli._cluster import FILE, config_option
+from skywatch.cli._display import print_table
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, current_registry
 from skywatch.cluster.config import Config
-from skywatch.cluster.display import print_table
 from skywatch.delivery.operators import read_operators
 
 

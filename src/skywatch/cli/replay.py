@@ -7,7 +7,7 @@ from skywatch.archive.history import History
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
-from skywatch.cluster.stopped import storage_running
+from skywatch.cluster.supervision.stopped import storage_running
 from skywatch.scoring import replay
 
 

@@ -1,9 +1,10 @@
 import click
 
 from skywatch.cli._cluster import config_option
-from skywatch.cluster import edits, plan
+from skywatch.cluster import edits
 from skywatch.cluster.access import commit
 from skywatch.cluster.config import Config
+from skywatch.cluster.planning import plan
 
 
 @click.command()

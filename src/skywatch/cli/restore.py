@@ -4,8 +4,9 @@ from pathlib import Path
 import click
 
 from skywatch.cli._cluster import FOLDER, MachineType
-from skywatch.cluster import folders, plan, restore
+from skywatch.cluster.backups import restore
 from skywatch.cluster.config import Machine
+from skywatch.cluster.planning import folders, plan
 
 
 @click.command()

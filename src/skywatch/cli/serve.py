@@ -5,11 +5,11 @@ import click
 from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
+from skywatch.base.log_format import configure_logging
 from skywatch.cli._cluster import FOLDER, config_option, restart_option
 from skywatch.cluster.config import Config
-from skywatch.cluster.folders import first_registry
-from skywatch.cluster.host import claim, run_host
-from skywatch.cluster.log_format import configure_logging
+from skywatch.cluster.planning.folders import first_registry
+from skywatch.cluster.supervision.host import claim, run_host
 
 
 @click.command()

@@ -3,7 +3,7 @@ import click
 from skywatch.base.errors import InputError
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.config import Config, NodeSpec, Role
-from skywatch.cluster.control import ask
+from skywatch.cluster.supervision.control import ask
 
 _TIMEOUT_S = 30.0
 

@@ -7,8 +7,8 @@ import msgspec
 from skywatch.base.errors import SkywatchError
 from skywatch.cli._cluster import folder_option
 from skywatch.cluster.config import load_config
-from skywatch.cluster.control import read_status
 from skywatch.cluster.health import ClusterStatus
+from skywatch.cluster.supervision.control import read_status
 
 
 @click.command()
@@ -23,7 +23,7 @@ def command(folder: Path, as_json: bool) -> None:
     if as_json:
         click.echo(msgspec.json.encode(status))
     else:
-        from skywatch.cluster.display import print_status  # Rich, which pollers need not wait for
+        from skywatch.cli._display import print_status  # Rich, which pollers need not wait for
 
         print_status(status)
     sys.exit(0 if status.ready else 1)

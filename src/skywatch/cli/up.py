@@ -3,12 +3,13 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from skywatch.base.log_format import configure_logging
 from skywatch.cli._cluster import FILE, folder_option, model_option, restart_option
-from skywatch.cluster import edits, folders
-from skywatch.cluster.host import claim, run_host
+from skywatch.cluster import edits
 from skywatch.cluster.inputs import receivers_in
-from skywatch.cluster.log_format import configure_logging
+from skywatch.cluster.planning import folders
 from skywatch.cluster.registry import Change, Registry
+from skywatch.cluster.supervision.host import claim, run_host
 from skywatch.delivery.operators import read_operators
 from skywatch.model.model import Model
 

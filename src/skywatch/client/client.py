@@ -12,8 +12,8 @@ import aiohttp
 import msgspec
 
 from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.base.private import write_private
 from skywatch.client.events import Event, read_events
-from skywatch.cluster.private import write_private
 
 SILENCE_S = 1.5
 """A gateway speaks twice a second, so one that is silent this long is frozen or unreachable."""

@@ -1,1 +1,1 @@
-"""What runs where, and the machinery that starts, watches and administers it."""
+"""What every node shares: the configuration, the registry, cluster time and the runtime."""

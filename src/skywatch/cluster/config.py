@@ -13,7 +13,7 @@ from typing import Final, Literal, NamedTuple
 import msgspec
 
 from skywatch.base.errors import FormatError, SkywatchError
-from skywatch.cluster.private import write_private
+from skywatch.base.private import write_private
 
 CONFIG_FILE: Final = "cluster.json"
 LOOPBACK: Final = "127.0.0.1"

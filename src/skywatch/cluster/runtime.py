@@ -12,11 +12,11 @@ import prometheus_client
 import structlog
 import uvloop
 
+from skywatch.base.log_format import configure_logging
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.clock import Clock
 from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
-from skywatch.cluster.log_format import configure_logging
 from skywatch.cluster.node import Node
 from skywatch.cluster.roles import module_of
 from skywatch.log import Store, storage

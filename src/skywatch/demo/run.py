@@ -18,9 +18,9 @@ from skywatch.client import Client
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit
 from skywatch.cluster.config import CONFIG_FILE, load_config
-from skywatch.cluster.control import read_status
 from skywatch.cluster.health import ClusterStatus
-from skywatch.cluster.processes import dying_with_parent
+from skywatch.cluster.supervision.control import read_status
+from skywatch.cluster.supervision.processes import dying_with_parent
 from skywatch.demo.commentary import Commentary
 from skywatch.simulator.live import feed, warm
 from skywatch.simulator.saving import write_world

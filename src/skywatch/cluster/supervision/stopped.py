@@ -5,7 +5,7 @@ import fcntl
 from collections.abc import AsyncIterator
 
 from skywatch.cluster.config import Config, Role
-from skywatch.cluster.supervisor import Supervisor
+from skywatch.cluster.supervision.supervisor import Supervisor
 
 
 @contextlib.asynccontextmanager

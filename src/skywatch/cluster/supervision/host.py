@@ -14,17 +14,17 @@ import structlog
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.clock import uptime
-from skywatch.cluster.compiling import compile_roles
 from skywatch.cluster.config import Config, Role
-from skywatch.cluster.disk import DiskWatch
-from skywatch.cluster.endpoint import endpoint
-from skywatch.cluster.layouts import follow_layouts
-from skywatch.cluster.peers import Peers
-from skywatch.cluster.ports import is_free
+from skywatch.cluster.planning.ports import is_free
 from skywatch.cluster.registry import Proposal
-from skywatch.cluster.supervisor import Supervisor
-from skywatch.cluster.survey import Survey, alarms_of
-from skywatch.cluster.timekeeper import Timekeeper
+from skywatch.cluster.supervision.compiling import compile_roles
+from skywatch.cluster.supervision.disk import DiskWatch
+from skywatch.cluster.supervision.endpoint import endpoint
+from skywatch.cluster.supervision.layouts import follow_layouts
+from skywatch.cluster.supervision.peers import Peers
+from skywatch.cluster.supervision.supervisor import Supervisor
+from skywatch.cluster.supervision.survey import Survey, alarms_of
+from skywatch.cluster.supervision.timekeeper import Timekeeper
 from skywatch.log.storage import find_server
 
 HANDOVER_S: Final = 15.0

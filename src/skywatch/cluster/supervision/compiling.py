@@ -9,8 +9,8 @@ from pathlib import Path
 
 import structlog
 
-from skywatch.cluster.processes import run_module
 from skywatch.cluster.roles import COMPILED
+from skywatch.cluster.supervision.processes import run_module
 
 _log = structlog.get_logger()
 
@@ -37,7 +37,7 @@ async def compile_roles(folder: Path) -> None:
 
 
 def _stamp() -> bytes:
-    sources = sorted(Path(__file__).parents[1].rglob("*.py"))
+    sources = sorted(Path(__file__).parents[2].rglob("*.py"))
     facts = [sys.version, os.uname().nodename, os.environ.get("NUMBA_CACHE_DIR")]
     facts += [f"{path} {path.stat().st_mtime_ns}" for path in sources]
     return hashlib.sha256(repr(facts).encode()).digest()

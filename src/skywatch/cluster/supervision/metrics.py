@@ -9,8 +9,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from prometheus_client.registry import Collector
 
 from skywatch.cluster.health import ClusterStatus
-from skywatch.cluster.peers import ask_node
-from skywatch.cluster.survey import Survey
+from skywatch.cluster.supervision.peers import ask_node
+from skywatch.cluster.supervision.survey import Survey
 
 
 class _Page(Collector):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
 from skywatch.cluster.config import Layout, Machine, NodeSpec, Port, Role
-from skywatch.cluster.ports import BLOCK, unused_ports
+from skywatch.cluster.planning.ports import BLOCK, unused_ports
 
 REPLICAS: Final = 3
 RECEIVERS_PER_FIRST_NODE: Final = 1400

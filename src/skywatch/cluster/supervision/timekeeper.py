@@ -9,7 +9,7 @@ from typing import Final
 from skywatch.cluster.clock import SKEW_ALARM_S, Clock, uptime
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks
-from skywatch.cluster.peers import Peers
+from skywatch.cluster.supervision.peers import Peers
 
 EVERY_S: Final = 1.0
 WAIT_FOR_UMPIRE_S: Final = 30.0

@@ -1,7 +1,7 @@
 import pytest
 
 from skywatch.base.errors import FormatError, InputError
-from skywatch.cluster.backup_file import LOGS_FILE, SavedLogs
+from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
 from skywatch.cluster.logs import upstream_rank
 
 

@@ -16,7 +16,7 @@ from skywatch.archive.sources import Sources
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster import logs
 from skywatch.cluster.access import connect, majority_answers
-from skywatch.cluster.backup_file import ARCHIVE_FOLDER, SavedLogs
+from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.cluster.config import Config, Role
 from skywatch.log import Ledger, Log, Store, Trimmed
 

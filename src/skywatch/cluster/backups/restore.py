@@ -14,9 +14,9 @@ import structlog
 
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import logs
-from skywatch.cluster.backup_file import ARCHIVE_FOLDER, SavedLogs
+from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.cluster.config import Config, Layout, Machine, Role
-from skywatch.cluster.plan import plan_successor
+from skywatch.cluster.planning.plan import plan_successor
 from skywatch.cluster.registry import FORMAT, Change, Registry
 from skywatch.log import Store
 

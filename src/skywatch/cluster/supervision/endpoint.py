@@ -10,8 +10,8 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from skywatch.cluster.metrics import metrics_page
-from skywatch.cluster.survey import Survey
+from skywatch.cluster.supervision.metrics import metrics_page
+from skywatch.cluster.supervision.survey import Survey
 
 DYING_S: Final = 1.0
 """How long a process that was killed a moment ago may take to be seen dead."""

@@ -9,7 +9,6 @@ import msgspec
 
 from skywatch.cluster.clock import SKEW_ALARM_S
 from skywatch.cluster.config import Machine, NodeSpec, Role
-from skywatch.cluster.disk import ALARM_DAYS, DiskWatch
 from skywatch.cluster.health import (
     ClusterStatus,
     MachineStatus,
@@ -18,10 +17,11 @@ from skywatch.cluster.health import (
     cluster_status,
     node_status,
 )
-from skywatch.cluster.peers import Peers, ask_node
 from skywatch.cluster.registry import Registry
-from skywatch.cluster.supervisor import Supervisor
-from skywatch.cluster.timekeeper import Timekeeper
+from skywatch.cluster.supervision.disk import ALARM_DAYS, DiskWatch
+from skywatch.cluster.supervision.peers import Peers, ask_node
+from skywatch.cluster.supervision.supervisor import Supervisor
+from skywatch.cluster.supervision.timekeeper import Timekeeper
 from skywatch.log import Store
 
 HASTE_S: Final = 0.75

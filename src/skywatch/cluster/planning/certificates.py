@@ -10,8 +10,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from skywatch.base.private import write_private
 from skywatch.cluster.config import Machine, Tls
-from skywatch.cluster.private import write_private
 
 LIFETIME: Final = datetime.timedelta(days=3650)
 _BACKDATING: Final = datetime.timedelta(days=1)  # for machines whose clocks are behind

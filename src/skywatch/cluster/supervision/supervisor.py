@@ -7,8 +7,8 @@ import structlog
 from msgspec.structs import replace
 
 from skywatch.cluster.config import Config, Layout, Role
-from skywatch.cluster.control import record_pids
-from skywatch.cluster.processes import Child
+from skywatch.cluster.supervision.control import record_pids
+from skywatch.cluster.supervision.processes import Child
 from skywatch.log.keeper import RESTART_FILE
 
 _log = structlog.get_logger()

@@ -8,11 +8,11 @@ from typing import Final
 
 from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
-from skywatch.cluster.certificates import Authority
+from skywatch.base.private import write_private
 from skywatch.cluster.config import CONFIG_FILE, LOOPBACK, Config, Layout, Machine, load_config
-from skywatch.cluster.plan import plan
-from skywatch.cluster.ports import free_block
-from skywatch.cluster.private import write_private
+from skywatch.cluster.planning.certificates import Authority
+from skywatch.cluster.planning.plan import plan
+from skywatch.cluster.planning.ports import free_block
 from skywatch.cluster.registry import FORMAT, Change, Registry
 
 _SEED_FILE: Final = "first-registry.bin"
