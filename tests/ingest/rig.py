@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import tempfile
 import time
 from pathlib import Path
 from unittest import mock
@@ -28,7 +29,7 @@ async def until(condition, timeout_s=60):
 
 
 class Rig:
-    def __init__(self, nodes=1, folder=Path(), **options):
+    def __init__(self, nodes=1, folder=None, **options):
         self.world, self.registry = World(0), Registry()
         rows = {i: Receiver(f"r{i}", 60, 25, 0, uuid_digest(uuid_of(f"r{i}"))) for i in range(8)}
         self.registry.apply(Change(receivers=rows))
@@ -40,6 +41,8 @@ class Rig:
             for i in range(nodes)
         ]
         layout = Layout("test", 1, [2], [Machine("a", "127.0.0.1", 0)], self.specs)
+        self._scratch = tempfile.TemporaryDirectory()
+        folder = folder or Path(self._scratch.name)
         self.config = Config(folder=folder, layout=layout, password="", **options)
         self.clock_error_s = 0.0
         self.nodes, self._tasks = {}, {}
@@ -51,6 +54,7 @@ class Rig:
 
     async def __aexit__(self, *_):
         await asyncio.gather(*(self.stop(index) for index in list(self._tasks)))
+        self._scratch.cleanup()
 
     async def start(self, index=0, wait=True):
         store, log = self.world.store("a"), structlog.get_logger()

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import random
+import shutil
 from itertools import pairwise
 
 import pytest
@@ -146,6 +147,28 @@ async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_reco
         _, again = await rig.connect("r0")
         again.write(messages([60]))
         await until(lambda: rig.serials(0) == list(range(61)))
+    assert_chained(rig)
+
+
+async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothing(tmp_path):
+    async with Rig() as rig:
+        folder = rig.nodes[0].data_dir
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        writer.write(messages(range(50)))
+        await closed(reader)
+        await until(lambda: list(folder.glob("*.held")))
+        await rig.crash(0)
+        shutil.copytree(folder, tmp_path / "old")
+        rig.world.cuts.clear()
+        await rig.start()
+        await until(lambda: rig.serials(0) == list(range(50)) and not list(folder.iterdir()))
+        await rig.stop()
+        shutil.copytree(tmp_path / "old", folder, dirs_exist_ok=True)
+        (folder / "1.0.held").write_bytes(b"damaged")
+        await rig.start()
+        await until(lambda: not list(folder.iterdir()))
+    assert rig.serials(0) == list(range(50))
     assert_chained(rig)
 
 

@@ -20,6 +20,7 @@ from skywatch.ingest.cutter import Cutter, tick_before
 from skywatch.ingest.door import HANDSHAKE_S, MOST_HANDSHAKES, Door
 from skywatch.ingest.enquiry import SUBJECT, ReceiverState
 from skywatch.ingest.entry import Header, decode_header, encode_entry, first_id_of
+from skywatch.ingest.holding import Holding
 from skywatch.ingest.recorder import Recorder
 from skywatch.ingest.relays import Relays
 from skywatch.ingest.slices import publish_slices
@@ -59,10 +60,15 @@ class _Ingest:
         self._node = node
         self._writer = writer
         self._feeders = Feeders()
-        self._cutter = Cutter(last.through, last.relayed)
+        holding = Holding(node.data_dir)
+        held = holding.after(last.through)
+        latest = held[-1] if held else last
+        self._cutter = Cutter(latest.through, latest.relayed)
         name = f"{node.layout.cluster_id}/{node.name}"
-        self._relays = Relays(name, node.registry.row_of, last.relayed)
-        self._recorder = Recorder(self._commit, last)
+        self._relays = Relays(name, node.registry.row_of, last.relayed, latest.relayed)
+        self._recorder = Recorder(self._commit, last, holding)
+        for cut in held:
+            self._recorder.add(cut, held=True)
         self._door = Door(
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
@@ -72,7 +78,8 @@ class _Ingest:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            jobs = self._read(), self._recorder.run(), self._answer_enquiries()
+            recording = self._recorder.run(), self._recorder.hold_while_slow()
+            jobs = self._read(), *recording, self._answer_enquiries()
             work = [group.create_task(job) for job in jobs]
             self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
             try:
@@ -127,7 +134,9 @@ class _Ingest:
             async with asyncio.timeout(LAST_COMMIT_S):
                 await _until(lambda: self._recorder.recorded.through >= end)
         except TimeoutError:
-            self._node.log.error("stopping with receptions that could not be recorded")
+            self._node.log.error(
+                "stopping with receptions held on disk, to record at the next start"
+            )
 
     def _recorded_within(self, seconds: float) -> bool:
         return self._recorder.recorded.through >= self._node.now() - seconds

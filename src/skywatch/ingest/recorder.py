@@ -9,28 +9,35 @@ from prometheus_client import Counter
 
 from skywatch.ingest.cutter import Cut
 from skywatch.ingest.entry import Header, join, numbered
-from skywatch.intake.records import Batch
+from skywatch.ingest.holding import Holding
+from skywatch.intake.records import TICK_S, Batch
 
 STALLED_TICKS: Final = 20
 """One commit this slow means no majority. Ticks, not seconds: a frozen node cuts none."""
 MOST_WAITING: Final = 2_000_000
 """Receptions (80 MB). Beyond this, the log is too slow for the load."""
 
+_HOLD_TICKS = 4  # longer than a switch of lanes
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 
 
 class Recorder:
-    def __init__(self, commit: Callable[[Header, Batch], Awaitable[None]], last: Header) -> None:
+    def __init__(
+        self, commit: Callable[[Header, Batch], Awaitable[None]], last: Header, holding: Holding
+    ) -> None:
         self.recorded = last
-        self._commit = commit
+        self._commit, self._holding = commit, holding
+        self._unheld: deque[Cut] = deque()  # neither committed nor on this node's disk
         self._cuts: deque[Cut] = deque()
         self._waiting = 0  # receptions cut and not yet committed
         self._ticks_waited = 0
         self._changed = asyncio.Event()
 
-    def add(self, cut: Cut) -> None:
+    def add(self, cut: Cut, *, held: bool = False) -> None:
+        if len(cut.batch.receptions) and not held:
+            self._unheld.append(cut)
         if self._cuts and not any(map(len, self._cuts[-1].batch)):
             self._cuts.pop()  # it was only a watermark, and this is a later one
         self._cuts.append(cut)
@@ -55,7 +62,21 @@ class Recorder:
             self.recorded = header
             self._waiting -= header.count
             self._ticks_waited = 0
+            while self._unheld and self._unheld[0].through <= header.through:
+                self._unheld.popleft()
             RECORDED.inc(header.count)
+
+    async def hold_while_slow(self) -> None:
+        holding = True  # an earlier run may have left files
+        while True:
+            await asyncio.sleep(TICK_S)
+            if self._unheld and self._ticks_waited > _HOLD_TICKS:
+                cuts, holding = list(self._unheld), True
+                self._unheld.clear()
+                await asyncio.to_thread(self._holding.hold, cuts)
+            elif holding and not self._ticks_waited:
+                holding = bool(self._waiting)
+                await asyncio.to_thread(self._holding.release, self.recorded.through)
 
     def _next_entry(self) -> tuple[Header, Batch]:
         cuts = [self._cuts.popleft()]

@@ -19,11 +19,13 @@ Places: TypeAlias = dict[int, dict[int, int]]
 
 
 class Relays:
-    def __init__(self, name: str, row_of: Callable[[str], int | None], relayed: bytes) -> None:
-        """`relayed` is from the log's last entry."""
+    def __init__(
+        self, name: str, row_of: Callable[[str], int | None], recorded: bytes, held: bytes
+    ) -> None:
+        """The places are from the log's last entry, and from the last batch on its way there."""
         self._name, self._row_of = name, row_of
-        self._taken, self._recorded = _decode(relayed), _decode(relayed)
-        self._relayed = self._recorded_as = relayed
+        self._taken, self._recorded = _decode(held), _decode(recorded)
+        self._relayed, self._recorded_as = held, recorded
         self._pieces: list[tuple[int, Piece]] = []
         self._bytes = 0
         self._swept = asyncio.Event()
