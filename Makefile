@@ -1,8 +1,9 @@
 PYTHON ?= python3
+JOBS ?= 1
 UV := .tools/bin/uv
 BIN := .venv/bin
 
-.PHONY: install demo test lint
+.PHONY: install demo test faults lint
 
 install: .venv/.installed
 
@@ -20,6 +21,10 @@ demo: install
 test: install
 	$(BIN)/pytest -q -m "not cluster" -n auto --maxprocesses 8 --dist loadfile
 	$(BIN)/pytest -q -m cluster
+
+faults: install
+	$(BIN)/python -m tests.faults local --out run/faults --jobs $(JOBS)
+	$(BIN)/python -m tests.faults bugs --out run/faults --jobs $(JOBS)
 
 lint: install
 	$(BIN)/ruff check .

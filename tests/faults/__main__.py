@@ -51,7 +51,7 @@ def local(faults, out, world, seed, jobs, each):
 
 def _run(out, world, seed, faults):
     folder = out / f"seed-{seed}"
-    folder.mkdir(parents=True)
+    shutil.rmtree(folder, ignore_errors=True)
     try:
         rig.run_locally(folder, replace(rig.WORLDS[world], seed=seed), faults)
         report = check(folder)
@@ -78,6 +78,7 @@ def bugs(names, out, jobs):
 
 def _catch(out, name):
     bug, folder = BUGS[name], out / name.replace(" ", "-")
+    shutil.rmtree(folder, ignore_errors=True)
     os.environ["PYTHONPATH"] = str(plant(bug, folder))
     rig.run_locally(folder, rig.WORLDS["medium"], [bug.fault], other_processor=False)
     broken = check(folder).breaches

@@ -160,7 +160,7 @@ BUGS = {
     ),
     "gateways queue for slow clients": Bug(
         "bounded memory",
-        "overload",
+        "stalled-clients",
         "gateway/streams.py",
         "await self.response.write(events)",
         "self._request.transport.set_write_buffer_limits(1 << 40); "

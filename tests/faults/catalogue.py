@@ -180,17 +180,23 @@ def one_after_another(n):
     crash(lambda _: second, n)
 
 
-def overload(n):
-    """A flood on every feed address, idle connections, and clients that never read."""
+def stalled_clients(n):
+    """Feeders that never speak, and operators that never read."""
     n.fault.harmless = True
-    operator = n.cluster.token("op1")
-    request = f"GET /v1/verdicts HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {operator}\r\n\r\n"
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as threads:
+    token = n.cluster.token("op1")
+    request = f"GET /v1/verdicts HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\r\n"
+    with contextlib.ExitStack() as stack:
         for address in n.status["feed"] * 100:
             stack.enter_context(_connect(address))
-        for url in n.status["api"] * 40:
+        for url in n.status["api"] * 100:
             stack.enter_context(_connect(url.split("//")[1])).sendall(request.encode())
-        list(threads.map(partial(flood, seconds=40), n.status["feed"]))
+        time.sleep(50)
+
+
+def flood_every_feed(n):
+    n.fault.harmless = True
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(partial(flood, seconds=30), n.status["feed"]))
 
 
 def _connect(address):
@@ -249,5 +255,6 @@ FAULTS = {
     "empty-majority": partial(forgetful_majority, lambda n, name: n.empty_disk(name)),
     "overlap": overlap,
     "one-after-another": one_after_another,
-    "overload": overload,
+    "stalled-clients": stalled_clients,
+    "flood": flood_every_feed,
 }

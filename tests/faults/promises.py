@@ -66,7 +66,7 @@ class Report(NamedTuple):
 def check(folder):
     db = open_record(folder)
     breaches = {name: breach for name, query in PROMISES.items() if (breach := _breach(db, query))}
-    figures = {name: db.execute(query).fetchone()[0] for name, query in _FIGURES.items()}
+    figures = {name: db.execute(query).fetchall()[0][0] for name, query in _FIGURES.items()}
     allowed = {
         name: breaches.pop(name)
         for name in list(breaches)

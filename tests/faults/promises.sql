@@ -160,7 +160,7 @@ where not exists (from statuses where delayed and received between began and end
 select began as time, called_ready, recovered from faults where called_ready or not recovered;
 
 -- promise: bounded memory
--- Overload and clients that never read swell no node by more than 200 MiB.
+-- Stalled clients swell no node by more than 200 MiB. A flood may also fill a gateway's 256 MiB ring.
 select min(m.time) as time, node, max(mib) - arg_min(mib, m.time) as grew_mib
 from memory m join faults on harmless and m.time between began and ended
-group by pid, node, began having grew_mib > 200;
+group by pid, node, name, began having grew_mib > 200 + if(name = 'flood', 256, 0);
