@@ -41,7 +41,7 @@ class Builder:
 
     def __init__(self, node: Node, shelf: Shelf, before: Segment) -> None:
         self._node, self._shelf, self._before = node, shelf, before
-        self._layout = node.registry.layout or node.layout
+        self._layout = node.newest_layout
         self.name = new_name(before.number + 1, node.now())
         self.behind = False  # some log has more than this segment could take
         self._ends = dict(before.ends)

@@ -9,7 +9,7 @@ import numpy as np
 from skywatch.archive.history import History
 from skywatch.archive.receptions import merge_by_time
 from skywatch.base.jit import Array
-from skywatch.ingest.entry import join
+from skywatch.base.records import join
 from skywatch.intake.frames import frame_bytes
 from skywatch.intake.records import FRAME, RECEPTION
 

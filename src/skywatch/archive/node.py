@@ -90,7 +90,7 @@ class Archiver:
             builder, self._grew = Builder(node, self._shelf, newest), node.now()
             if segment := await self._publish(builder):
                 newest, behind, self._trouble = segment, builder.behind, None
-                await trim(node.store, node.registry.layout or node.layout, self._catalogue, newest)
+                await trim(node.store, node.newest_layout, self._catalogue, newest)
             else:
                 behind = False
 

@@ -17,7 +17,8 @@ from skywatch.archive.frames import frame_column, heads_and_bodies
 from skywatch.archive.parts import Row, Tables, entries_table, rows_of
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.ingest.entry import Header, decode_header, decode_parts, encode_entry, join
+from skywatch.base.records import join
+from skywatch.ingest.entry import Header, decode_header, decode_parts, encode_entry
 from skywatch.intake.records import BEAT, RECEPTION, Batch
 
 FORMAT: Final = "archived-receptions/1"

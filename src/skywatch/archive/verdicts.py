@@ -11,9 +11,9 @@ from skywatch.archive.frames import frame_column, heads_and_bodies
 from skywatch.archive.parts import Row, Tables, entries_table, rows_of
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.base.records import join
 from skywatch.delivery.regions import Recipients
 from skywatch.engine.outcome import Verdict
-from skywatch.ingest.entry import join
 from skywatch.scoring.tick import Tick, encode_tick
 
 FORMAT: Final = "archived-tick/1"

@@ -1,17 +1,15 @@
 """Options that the administrator's commands share."""
 
 import re
-from pathlib import Path
 from typing import Any, Final
 
 import click
 
+from skywatch.cli._paths import EXISTING_FOLDER, FOLDER
 from skywatch.cluster.config import Machine, load_config
 from skywatch.cluster.planning.ports import BLOCK
 
 DEFAULT_PORT: Final = 7400
-FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-FOLDER = click.Path(file_okay=False, path_type=Path)
 
 folder_option = click.option(
     "--dir", "folder", type=FOLDER, required=True, help="The cluster's folder."
@@ -26,7 +24,7 @@ config_option = click.option(
 )
 model_option = click.option(
     "--model",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    type=EXISTING_FOLDER,
     help="A model saved by `score`, for a new cluster to start from.",
 )
 restart_option = click.option(

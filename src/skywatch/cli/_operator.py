@@ -6,8 +6,9 @@ from pathlib import Path
 from typing import Any
 
 import click
-import uvloop
 
+from skywatch.base.signals import run_until_signalled
+from skywatch.cli._paths import EXISTING_FILE
 from skywatch.client import Client
 
 
@@ -32,12 +33,12 @@ def with_client(main: Callable[..., Coroutine[Any, Any, None]]) -> Callable[...,
     )
     @click.option(
         "--ca",
-        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        type=EXISTING_FILE,
         help="The cluster's tls/ca.pem, if its gateways use its own certificates.",
     )
     @functools.wraps(main)
     def run(api: tuple[str, ...], token: str, ca: Path | None, **options: Any) -> None:
-        uvloop.run(main(Client(api, token.strip(), ca=ca, on_trouble=_report), **options))
+        run_until_signalled(main(Client(api, token.strip(), ca=ca, on_trouble=_report), **options))
 
     return run
 

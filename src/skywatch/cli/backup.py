@@ -3,7 +3,8 @@ from pathlib import Path
 
 import click
 
-from skywatch.cli._cluster import FOLDER, config_option
+from skywatch.cli._cluster import config_option
+from skywatch.cli._paths import FOLDER
 from skywatch.cluster.backups.save import back_up
 from skywatch.cluster.config import Config
 

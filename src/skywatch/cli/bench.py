@@ -9,7 +9,7 @@ import msgspec
 from skywatch.bench import local
 from skywatch.bench.plan import Plan
 from skywatch.bench.report import Failure, Figures, figures
-from skywatch.cli._cluster import FOLDER
+from skywatch.cli._paths import FOLDER
 from skywatch.simulator.saving import write_world
 from skywatch.simulator.scenario import SCENARIOS, changed
 from skywatch.simulator.simulation import Simulation

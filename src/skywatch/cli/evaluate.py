@@ -5,17 +5,18 @@ import click
 import pyarrow.parquet as pq
 import rich
 
+from skywatch.cli._paths import EXISTING_FOLDER
 from skywatch.evaluation.figures import figures
 from skywatch.evaluation.grade import VERDICT_COLUMNS, grade
 from skywatch.evaluation.report import report
 from skywatch.simulator.saving import read_truth
 
-_FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
-
 
 @click.command()
-@click.argument("results", type=_FOLDER)
-@click.option("--truth", type=_FOLDER, required=True, help="The folder that `simulate` wrote.")
+@click.argument("results", type=EXISTING_FOLDER)
+@click.option(
+    "--truth", type=EXISTING_FOLDER, required=True, help="The folder that `simulate` wrote."
+)
 @click.option("--json", "as_json", is_flag=True, help="Print JSON, with the false incidents' IDs.")
 def command(results: Path, truth: Path, as_json: bool) -> None:
     """Grade the RESULTS of `score` against the simulator's truth."""

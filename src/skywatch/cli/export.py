@@ -6,6 +6,7 @@ import click
 from skywatch.archive.export import recorded
 from skywatch.archive.history import History
 from skywatch.cli._cluster import config_option
+from skywatch.cli._paths import FILE
 from skywatch.cli._progress import progress_bar
 from skywatch.cluster.access import connect, majority_answers
 from skywatch.cluster.config import Config, Role
@@ -21,7 +22,7 @@ def command() -> None:
 
 @command.command()
 @config_option
-@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), required=True)
+@click.option("--out", type=FILE, required=True)
 def receptions(config: Config, out: Path) -> None:
     """Write every recorded reception once, as a recording with an `id` column.
 

@@ -1,6 +1,4 @@
-import asyncio
 import contextlib
-import signal
 import ssl
 import uuid
 from pathlib import Path
@@ -10,7 +8,8 @@ import click
 
 from skywatch.base.errors import InputError
 from skywatch.base.log_format import configure_logging
-from skywatch.cli._cluster import FILE
+from skywatch.base.signals import run_until_signalled
+from skywatch.cli._paths import EXISTING_FILE, FILE
 from skywatch.relay.feeder import Address, Feeder
 from skywatch.relay.spool import Spool
 
@@ -41,15 +40,17 @@ def _address(text: str) -> Address:
     metavar="HOST:PORT",
     help="A relay address of the cluster. Give them all.",
 )
-@click.option("--uuid-file", type=FILE, required=True, help="Holds the receiver's UUID.")
+@click.option("--uuid-file", type=EXISTING_FILE, required=True, help="Holds the receiver's UUID.")
 @click.option(
     "--spool",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE,
     required=True,
     help="The file that keeps frames until they are recorded.",
 )
 @click.option("--spool-mb", type=click.IntRange(1), default=1000, show_default=True)
-@click.option("--ca", type=FILE, help="The cluster's ca.pem, unless it has a public certificate.")
+@click.option(
+    "--ca", type=EXISTING_FILE, help="The cluster's ca.pem, unless it has a public certificate."
+)
 def command(
     decoder: Address,
     targets: tuple[Address, ...],
@@ -70,12 +71,4 @@ def command(
     tls = None if plain else ssl.create_default_context(cafile=ca)
     configure_logging()
     with contextlib.closing(Spool(spool, spool_mb * 10**6)) as opened:
-        asyncio.run(_until_stopped(Feeder(secret, opened, targets, tls), decoder))
-
-
-async def _until_stopped(feeder: Feeder, decoder: Address) -> None:
-    feeding = asyncio.create_task(feeder.run(decoder))
-    for number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(number, feeding.cancel)
-    with contextlib.suppress(asyncio.CancelledError):
-        await feeding
+        run_until_signalled(Feeder(secret, opened, targets, tls).run(decoder))

@@ -4,16 +4,16 @@ from pathlib import Path
 import click
 
 from skywatch.base.jit import Array
+from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.files.receivers import Receivers, write_receivers
 from skywatch.files.writer import recording_writer
 from skywatch.importers.captures import read_capture
 from skywatch.importers.locards import read_sensors, read_sets
 from skywatch.model.sites import make_sites
 
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _out_option = click.option(
     "--out",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=FOLDER,
     required=True,
     help="The folder for recording.parquet and receivers.csv.",
 )
@@ -31,7 +31,7 @@ def command() -> None:
 
 
 @command.command()
-@click.argument("capture", type=_FILE)
+@click.argument("capture", type=EXISTING_FILE)
 @click.option(
     "--site",
     type=(click.FloatRange(-90, 90), click.FloatRange(-180, 180), click.FloatRange(-500, 9000)),
@@ -57,8 +57,8 @@ def beast(
 
 
 @command.command()
-@click.argument("sets", type=_FILE, nargs=-1, required=True)
-@click.option("--sensors", type=_FILE, required=True, help="The data set's sensors.csv.")
+@click.argument("sets", type=EXISTING_FILE, nargs=-1, required=True)
+@click.option("--sensors", type=EXISTING_FILE, required=True, help="The data set's sensors.csv.")
 @_start_option
 @_out_option
 def locards(sets: tuple[Path, ...], sensors: Path, start: float, out: Path) -> None:

@@ -3,7 +3,8 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from skywatch.cli._cluster import FILE, FOLDER, MachineType, model_option
+from skywatch.cli._cluster import MachineType, model_option
+from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cluster import edits
 from skywatch.cluster.config import Machine
 from skywatch.cluster.inputs import receivers_in
@@ -18,8 +19,8 @@ from skywatch.model.model import Model
     "machines", nargs=-1, required=True, type=MachineType(), metavar="NAME=HOST[:PORT]..."
 )
 @click.option("--out", type=FOLDER, required=True, help="Gets one folder for each machine.")
-@click.option("--receivers", "receivers_file", type=FILE, required=True, help="CSV.")
-@click.option("--operators", "operators_file", type=FILE, required=True, help="GeoJSON.")
+@click.option("--receivers", "receivers_file", type=EXISTING_FILE, required=True, help="CSV.")
+@click.option("--operators", "operators_file", type=EXISTING_FILE, required=True, help="GeoJSON.")
 @model_option
 @click.option("--shards", type=click.IntRange(1), help="By default, sized from the receivers.")
 def command(

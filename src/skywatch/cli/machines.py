@@ -4,7 +4,8 @@ from pathlib import Path
 import click
 
 from skywatch.base.errors import InputError
-from skywatch.cli._cluster import FOLDER, MachineType, config_option
+from skywatch.cli._cluster import MachineType, config_option
+from skywatch.cli._paths import FOLDER
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit
 from skywatch.cluster.config import Config, Layout, Machine

@@ -2,8 +2,9 @@ from pathlib import Path
 
 import click
 
-from skywatch.cli._cluster import FILE, config_option
+from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_table
+from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, current_registry
 from skywatch.cluster.config import Config
@@ -16,7 +17,7 @@ def command() -> None:
 
 
 @command.command()
-@click.argument("file", type=FILE)
+@click.argument("file", type=EXISTING_FILE)
 @config_option
 def add(file: Path, config: Config) -> None:
     """Add the receivers in a CSV file. One with a known id gets the new UUID and place."""

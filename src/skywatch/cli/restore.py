@@ -3,14 +3,15 @@ from pathlib import Path
 
 import click
 
-from skywatch.cli._cluster import FOLDER, MachineType
+from skywatch.cli._cluster import MachineType
+from skywatch.cli._paths import EXISTING_FOLDER, FOLDER
 from skywatch.cluster.backups import restore
 from skywatch.cluster.config import Machine
 from skywatch.cluster.planning import folders, plan
 
 
 @click.command()
-@click.argument("backup", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument("backup", type=EXISTING_FOLDER)
 @click.argument("machines", nargs=-1, type=MachineType(), metavar="[NAME=HOST[:PORT]...]")
 @click.option("--out", type=FOLDER, required=True, help="A new folder.")
 def command(backup: Path, machines: list[Machine], out: Path) -> None:

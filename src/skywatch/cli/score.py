@@ -4,6 +4,7 @@ from pathlib import Path
 import click
 
 from skywatch.base.jit import Array
+from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cli._progress import progress_bar
 from skywatch.delivery.regions import Regions
 from skywatch.files.receivers import read_receivers
@@ -12,17 +13,16 @@ from skywatch.model.model import Model
 from skywatch.offline.pipeline import Pipeline
 from skywatch.offline.results import write_results
 
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-_FOLDER = click.Path(file_okay=False, path_type=Path)
-
 
 @click.command()
-@click.argument("recordings", nargs=-1, required=True, type=_FILE)
-@click.option("--receivers", required=True, type=_FILE, help="CSV of id,lat,lon,alt_m.")
-@click.option("--out", required=True, type=_FOLDER, help="Folder for the verdicts and alerts.")
-@click.option("--operators", type=_FILE, help="GeoJSON regions; adds `operators` to the alerts.")
-@click.option("--model", type=_FOLDER, help="Start from this saved model, not from nothing.")
-@click.option("--save-model", type=_FOLDER, help="Save what has been learned to this folder.")
+@click.argument("recordings", nargs=-1, required=True, type=EXISTING_FILE)
+@click.option("--receivers", required=True, type=EXISTING_FILE, help="CSV of id,lat,lon,alt_m.")
+@click.option("--out", required=True, type=FOLDER, help="Folder for the verdicts and alerts.")
+@click.option(
+    "--operators", type=EXISTING_FILE, help="GeoJSON regions; adds `operators` to the alerts."
+)
+@click.option("--model", type=FOLDER, help="Start from this saved model, not from nothing.")
+@click.option("--save-model", type=FOLDER, help="Save what has been learned to this folder.")
 def command(
     recordings: tuple[Path, ...],
     receivers: Path,

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
 from skywatch.base.log_format import configure_logging
-from skywatch.cli._cluster import FOLDER, config_option, restart_option
+from skywatch.cli._cluster import config_option, restart_option
+from skywatch.cli._paths import FOLDER
 from skywatch.cluster.config import Config
 from skywatch.cluster.planning.folders import first_registry
 from skywatch.cluster.supervision.host import claim, run_host

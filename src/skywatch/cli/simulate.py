@@ -6,6 +6,7 @@ from typing import TypeVar
 import click
 import numpy as np
 
+from skywatch.cli._paths import FOLDER
 from skywatch.cli._progress import progress_bar
 from skywatch.files.writer import recording_writer
 from skywatch.simulator.live import feed
@@ -20,7 +21,7 @@ _T = TypeVar("_T")
 @click.argument("scenario", type=click.Choice(list(SCENARIOS)), default="mixed")
 @click.option(
     "--out",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=FOLDER,
     required=True,
     help="The folder for receivers.csv, operators.geojson, recording.parquet and truth/.",
 )

@@ -4,7 +4,8 @@ import click
 from msgspec.structs import replace
 
 from skywatch.base.log_format import configure_logging
-from skywatch.cli._cluster import FILE, folder_option, model_option, restart_option
+from skywatch.cli._cluster import folder_option, model_option, restart_option
+from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.inputs import receivers_in
 from skywatch.cluster.planning import folders
@@ -16,8 +17,8 @@ from skywatch.model.model import Model
 
 @click.command()
 @folder_option
-@click.option("--receivers", "receivers_file", type=FILE, required=True, help="CSV.")
-@click.option("--operators", "operators_file", type=FILE, required=True, help="GeoJSON.")
+@click.option("--receivers", "receivers_file", type=EXISTING_FILE, required=True, help="CSV.")
+@click.option("--operators", "operators_file", type=EXISTING_FILE, required=True, help="GeoJSON.")
 @model_option
 @restart_option
 def command(

@@ -1,5 +1,3 @@
-import asyncio
-import signal
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -8,6 +6,7 @@ import click
 import msgspec
 
 from skywatch.cli._operator import with_client
+from skywatch.cli._paths import FILE
 from skywatch.client import Client
 
 _COLOURS = {"opened": "red", "updated": "yellow", "closed": "green"}
@@ -16,7 +15,7 @@ _COLOURS = {"opened": "red", "updated": "yellow", "closed": "green"}
 @click.command()
 @click.option(
     "--cursor",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE,
     help="Keep the last alert printed in this file, and carry on from it next time.",
 )
 @click.option("--json", "as_json", is_flag=True, help="Print each alert as one line of JSON.")
@@ -30,13 +29,7 @@ async def command(client: Client, cursor: Path | None, as_json: bool, verdicts: 
     """
     if verdicts and cursor:
         raise click.UsageError("--cursor counts alerts, so it cannot go with --verdicts")
-    work = asyncio.create_task(_verdicts(client) if verdicts else _alerts(client, cursor, as_json))
-    # Cancelling takes effect only at a wait, so never between printing an alert and saving it.
-    for number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(number, work.cancel)
-    await asyncio.wait([work])
-    if not work.cancelled():
-        work.result()
+    await (_verdicts(client) if verdicts else _alerts(client, cursor, as_json))
 
 
 async def _verdicts(client: Client) -> None:

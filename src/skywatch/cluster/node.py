@@ -46,6 +46,11 @@ class Node:
         return self.config.layout
 
     @property
+    def newest_layout(self) -> Layout:
+        """The registry's, which this node may not have been restarted on yet."""
+        return self.registry.layout or self.layout
+
+    @property
     def group(self) -> list[NodeSpec]:
         """This node and those that can stand in for it, the preferred one first."""
         return self.layout.group(self.spec.role, self.spec.index)

@@ -10,7 +10,6 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from skywatch.cluster.config import Layout
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Operator
 from skywatch.delivery.cursors import Cursors
@@ -36,11 +35,6 @@ class Gateway:
     marks: Marks
     streams: Counter[str] = field(default_factory=Counter)  # open now, by operator
     replaying: asyncio.Lock = field(default_factory=asyncio.Lock)
-
-    @property
-    def layout(self) -> Layout:
-        """The newest, which this node may not have been restarted on yet."""
-        return self.node.registry.layout or self.node.layout
 
     def alerts_stalled(self) -> bool:
         return self.node.now() - self.alerts.time > IDLE_STEP_S + STALL_S

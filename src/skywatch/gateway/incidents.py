@@ -75,7 +75,7 @@ async def evidence(request: web.Request) -> web.Response:
     history, aircraft = History(node.config, node.store), int(opened.aircraft, 16)
     try:
         async with patience():
-            samples = await read_evidence(history, gateway.layout.shard_counts, aircraft, began)
+            samples = await read_evidence(history, node.newest_layout.shard_counts, aircraft, began)
     except Unavailable as error:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
     return json_response({"samples": samples, "complete": complete})

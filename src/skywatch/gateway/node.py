@@ -40,7 +40,7 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     """Find where the logs end, and follow them in `group`. Until then nothing can be answered."""
     store = node.store
     feed = Feed(store, node.now)
-    start = await feed.find_end((node.registry.layout or node.layout).shard_counts)
+    start = await feed.find_end(node.newest_layout.shard_counts)
     alerts = await SavedAlerts.load(await store.log(ALERTS))
     marks = Marks(await store.ledger(MARKS))
     for following in (feed.follow(start), alerts.follow(), marks.follow()):

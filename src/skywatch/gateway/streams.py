@@ -86,7 +86,9 @@ async def verdicts(request: web.Request) -> web.StreamResponse:
     if event_id := request.headers.get("Last-Event-ID"):
         stream = VerdictStream(feed, audience, await _place(gateway, event_id))
     else:  # the feed's end is long past on a gateway that was frozen or cut off
-        stream = VerdictStream(feed, audience, Place(gateway.layout, feed.end()), arrived - _SKEW_S)
+        stream = VerdictStream(
+            feed, audience, Place(gateway.node.newest_layout, feed.end()), arrived - _SKEW_S
+        )
     with contextlib.closing(stream):
         await _check_kept(gateway, stream)
         async with _sending(request, operator) as sender:
@@ -98,10 +100,10 @@ async def verdicts(request: web.Request) -> web.StreamResponse:
 
 
 async def _place(gateway: Gateway, event_id: str) -> Place:
-    if place := Place.parse(gateway.layout, event_id):
+    if place := Place.parse(gateway.node.newest_layout, event_id):
         return place
     await gateway.refresh_registry()  # the shards may have changed since we last heard
-    if place := Place.parse(gateway.layout, event_id):
+    if place := Place.parse(gateway.node.newest_layout, event_id):
         return place
     raise web.HTTPBadRequest(text="Last-Event-ID is not an id from this cluster's verdict stream")
 

@@ -8,7 +8,7 @@ import numpy as np
 from prometheus_client import Counter
 
 from skywatch.base.jit import Array
-from skywatch.ingest.entry import join
+from skywatch.base.records import join
 from skywatch.ingest.sweep import Chunk, Stream, parse_chunks
 from skywatch.intake.intake import Intake
 from skywatch.intake.lag import LIVE_S
@@ -18,7 +18,6 @@ from skywatch.relay.wire import Piece
 _STAMPS_PER_S = 1024.0  # server times are whole steps of this size, which store well
 _SHORTEST_THAW_S, _LONGEST_THAW_S = 0.25, 5.0
 _OLDEST_S = 1e7
-_NO_FRAMES = np.zeros(0, FRAME)
 
 FRAMES = Counter("skywatch_frames", "Frames of every kind read from feeders")
 
@@ -78,7 +77,7 @@ class Cutter:
         due = [sweep for sweep in self._sweeps if sweep.time <= through]
         del self._sweeps[: len(due)]
         self.through, self._relayed = through, due[-1].relayed if due else self._relayed
-        batch = self.intake.take(join([_NO_FRAMES, *(sweep.frames for sweep in due)]), through)
+        batch = self.intake.take(join([sweep.frames for sweep in due], FRAME), through)
         if due and due[0].time <= self._thawing_until:
             batch = self._after_thaw(batch)
         if spooled := [frames for sweep in due for frames in sweep.spooled]:

@@ -12,6 +12,7 @@ import zstandard
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.base.records import join
 from skywatch.engine.sharding import shard_of
 from skywatch.intake.records import BEAT, RECEPTION, Batch
 
@@ -81,11 +82,6 @@ def slices(payload: bytes) -> list[bytes]:
     shards = range(len(stored.parts))
     kept = ([stored.parts[each] if each == shard else None for each in shards] for shard in shards)
     return [pack(FORMAT, _Stored(stored.header, stored.beats, parts)) for parts in kept]
-
-
-def join(arrays: list[Array]) -> Array:
-    """Concatenate records as plain bytes, which NumPy copies many times faster than fields."""
-    return np.concatenate([array.view(np.uint8) for array in arrays]).view(arrays[0].dtype)
 
 
 def _squeeze(records: Array) -> memoryview:

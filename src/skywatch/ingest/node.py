@@ -178,7 +178,7 @@ class _Ingest:
 
     async def _commit(self, header: Header, batch: Batch) -> None:
         node = self._node
-        shards = (node.registry.layout or node.layout).shards
+        shards = node.newest_layout.shards
         payload = encode_entry(header, batch, shards)
         number = await self._writer.append(payload)
         self._relays.acknowledge(header.relayed)

@@ -7,8 +7,9 @@ from typing import Final
 
 from prometheus_client import Counter
 
+from skywatch.base.records import join
 from skywatch.ingest.cutter import Cut
-from skywatch.ingest.entry import Header, join, numbered
+from skywatch.ingest.entry import Header, numbered
 from skywatch.ingest.holding import Holding
 from skywatch.intake.records import TICK_S, Batch
 

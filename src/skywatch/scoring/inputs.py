@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterable, Mapping
 
+from skywatch.base.records import join
 from skywatch.cluster.logs import reception_log
-from skywatch.ingest.entry import decode_batch, decode_header, join
+from skywatch.ingest.entry import decode_batch, decode_header
 from skywatch.ingest.slices import follow_slices
 from skywatch.intake.records import Batch, empty_batch
 from skywatch.log import Store

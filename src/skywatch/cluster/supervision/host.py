@@ -4,15 +4,15 @@ import asyncio
 import contextlib
 import fcntl
 import resource
-import signal
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Final
+from typing import Final
 
 import structlog
 
 from skywatch.base.errors import SkywatchError
+from skywatch.base.signals import run_until_signalled
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.planning.ports import is_free
@@ -69,22 +69,6 @@ def run_host(config: Config, proposal: Proposal, *, restart: bool) -> None:
         complaint = f"cannot listen on port {port} of {config.listen}, which this cluster uses"
         _insist(lambda port=port: is_free(config.listen, port), complaint)  # type: ignore[misc]
     run_until_signalled(_host(config, proposal, restart))
-
-
-def run_until_signalled(work: Coroutine[Any, Any, None]) -> None:
-    async def main() -> None:
-        task = asyncio.create_task(work)
-        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-            if number is not signal.SIGHUP or signal.getsignal(number) is not signal.SIG_IGN:
-                loop = asyncio.get_running_loop()
-                loop.add_signal_handler(number, lambda: task.cancelling() or task.cancel())
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
-
-    try:
-        asyncio.run(main())
-    except* SkywatchError as errors:
-        raise errors.exceptions[0] from None
 
 
 async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
