@@ -72,16 +72,25 @@ def everything(n):
 
 def crash_majority(choose, n):
     n.kill(*(names := choose(n)))
-    with n.outage():
+    with n.outage(names):
         n.hold(20)
     n.start(*names)
 
 
 def freeze_majority(choose, n):
     n.freeze(*(names := choose(n)))
-    with n.outage():
+    with n.outage(names):
         n.hold(20)
     n.thaw(*names)
+
+
+def crash_in_an_outage(n):
+    """The ingest nodes die while they hold receptions that they could not record."""
+    n.kill(*(names := two_replicas(n)))
+    time.sleep(n.rng.uniform(1.5, 5))
+    n.kill(*(ingests := n.named(role="ingest")))
+    n.hold(5)
+    n.start(*names, *ingests)
 
 
 def crash_supervisor(n):
@@ -239,6 +248,7 @@ FAULTS = {
     "crash-two-replicas": partial(crash_majority, two_replicas),
     "freeze-two-replicas": partial(freeze_majority, two_replicas),
     "crash-two-machines": partial(crash_majority, two_machines),
+    "crash-in-an-outage": crash_in_an_outage,
     "crash-everything": partial(bounce, everything),
     "crash-supervisor": crash_supervisor,
     "rolling-restart": rolling_restart,

@@ -90,8 +90,8 @@ class Nemesis:
         time.sleep(max(deadline - time.time(), 0))
 
     @contextlib.contextmanager
-    def outage(self):
-        began = time.time()
+    def outage(self, harmed):
+        began, self.fault.mute = time.time(), {*self.named(role="gateway")} <= {*harmed}
         yield
         self.fault.outage = began, time.time()
 

@@ -153,7 +153,7 @@ select opened, 'kept a feeder' from connections join outages
 where address not in (select address from crashes)
 union all
 select began, 'told nobody' from outages
-where not exists (from statuses where delayed and received between began and ended);
+where not mute and not exists (from statuses where delayed and received between began and ended);
 
 -- promise: status is true
 -- `status` fails while a node is down, and passes again with no help but the repair.

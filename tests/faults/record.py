@@ -31,6 +31,7 @@ class Fault(msgspec.Struct):
     ended: float = 0.0  # when the last repair was made
     crashed: list[tuple[str, float]] = []  # feed addresses, and when each stopped for good
     outage: tuple[float, float] | None = None  # while there was no majority
+    mute: bool = False  # no gateway was left to tell of the outage
     harmless: bool = False  # it excuses no lateness
     called_ready: bool = False  # `status` exited 0 while a node was down
     recovered: bool = True  # `status` exited 0 afterwards, with no help

@@ -72,6 +72,7 @@ WORLDS = {
     ),
 }
 _RECEIVERS_PER_PROCESS = 1400
+_REPLAY_S = 600
 
 
 def write_inputs(folder, scenario):
@@ -187,6 +188,7 @@ def collect(folder, cluster_folder, other_processor=True):
 
 def _replay(what, asked, cluster_folder, arguments, environment=None):
     command = [*SKYWATCH, "replay", "--dir", cluster_folder, *arguments]
-    done = subprocess.run(command, capture_output=True, env=os.environ | (environment or {}))
+    environment = os.environ | (environment or {})
+    done = subprocess.run(command, capture_output=True, env=environment, timeout=_REPLAY_S)
     verdicts = [*map(msgspec.Raw, done.stdout.splitlines())]
     return Replay(what, asked, done.returncode, done.stderr.decode()[-2000:], verdicts)

@@ -62,7 +62,8 @@ def _add_faults(db, faults):
     )
     crashes = [(*crash, f.ended) for f in faults for crash in f.crashed]
     _table(db, "crashes (address text, time double, repaired double)", crashes)
-    _table(db, "outages (began double, ended double)", [f.outage for f in faults if f.outage])
+    outages = [(*f.outage, f.mute) for f in faults if f.outage]
+    _table(db, "outages (began double, ended double, mute bool)", outages)
 
 
 def _add_regions(db, folder):
