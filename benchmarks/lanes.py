@@ -19,7 +19,7 @@ from statistics import median, quantiles
 import uvloop
 
 from skywatch.log import Log, Store
-from skywatch.log.jetstream import NatsLane
+from skywatch.log.jetstream.lanes import NatsLane
 from tests.log.servers import Servers
 from tests.log.traffic import background, supervise, until
 

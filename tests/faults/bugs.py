@@ -19,7 +19,7 @@ BUGS = {
     "old disks may vote": Bug(
         "recorded once",
         "old-majority",
-        "log/gate.py",
+        "log/server/gate.py",
         "if obstacle is None:",
         "if True:",
     ),

@@ -20,8 +20,8 @@ from contextvars import Context
 from itertools import permutations
 
 from skywatch.log import Bus, Health, Inbox, Ledger, Log, Message
+from skywatch.log.jetstream.placement import Group, next_move
 from skywatch.log.lane import Lane
-from skywatch.log.placement import Group, next_move
 from skywatch.log.records import decode
 from tests.log.virtual import Process, VirtualLoop
 

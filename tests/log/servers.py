@@ -19,7 +19,7 @@ from skywatch.log import Access, Server, Store
 
 _SERVE = """
 import asyncio, pickle, sys
-from skywatch.log.storage import serve
+from skywatch.log.server.storage import serve
 asyncio.run(serve(*pickle.load(sys.stdin.buffer)))
 """
 

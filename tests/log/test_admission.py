@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from skywatch.log.admission import Admission, Report
-from skywatch.log.disk import META, Position
+from skywatch.log.server.admission import Admission, Report
+from skywatch.log.server.disk import META, Position
 
 GROUPS = ["one", "two", "three"]
 SEEDS = range(2000)

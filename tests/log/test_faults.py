@@ -9,13 +9,14 @@ import pytest
 
 from skywatch.cluster.config import Machine, Tls
 from skywatch.cluster.planning.certificates import Authority
-from skywatch.log import Server, Store, elections
+from skywatch.log import Server, Store
 from skywatch.log.access import SYSTEM
-from skywatch.log.connection import connection
-from skywatch.log.disk import SET_ASIDE
-from skywatch.log.gate import trust
-from skywatch.log.health import lane_groups
-from skywatch.log.system import raft_states
+from skywatch.log.jetstream.connection import connection
+from skywatch.log.jetstream.health import lane_groups
+from skywatch.log.jetstream.system import raft_states
+from skywatch.log.server import elections
+from skywatch.log.server.disk import SET_ASIDE
+from skywatch.log.server.gate import trust
 from tests.log.servers import Servers, free_ports
 from tests.log.traffic import background, supervise, traffic, until
 

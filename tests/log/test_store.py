@@ -8,10 +8,10 @@ import pytest
 from skywatch.base.errors import SkywatchError
 from skywatch.log import Fenced, Store, Trimmed
 from skywatch.log.access import SYSTEM
-from skywatch.log.connection import connection
-from skywatch.log.disk import META, Disk
-from skywatch.log.storage import find_server
-from skywatch.log.system import raft_states
+from skywatch.log.jetstream.connection import connection
+from skywatch.log.jetstream.system import raft_states
+from skywatch.log.server.disk import META, Disk
+from skywatch.log.server.storage import find_server
 from tests.log.traffic import background, traffic
 
 

@@ -7,8 +7,8 @@ from contextlib import asynccontextmanager
 from itertools import pairwise
 
 from skywatch.log import Store
-from skywatch.log.jetstream import NatsLane
-from skywatch.log.keeper import RESTART_FILE, keep
+from skywatch.log.jetstream.lanes import NatsLane
+from skywatch.log.server.keeper import RESTART_FILE, keep
 
 
 async def until(condition, timeout_s=90):

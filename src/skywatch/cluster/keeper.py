@@ -2,7 +2,7 @@
 
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
-from skywatch.log.keeper import keep
+from skywatch.log.server.keeper import keep
 
 
 async def run(node: Node) -> None:

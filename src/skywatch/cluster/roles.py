@@ -11,7 +11,7 @@ from typing import Final
 from skywatch.cluster.config import Role
 
 _MODULES: Final = {
-    Role.STORAGE: "log.storage",
+    Role.STORAGE: "log.server.storage",
     Role.KEEPER: "cluster.keeper",
     Role.INGEST: "ingest.node",
     Role.SCORER: "scoring.scorer",

@@ -19,7 +19,8 @@ from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
 from skywatch.cluster.roles import module_of
-from skywatch.log import Store, storage
+from skywatch.log import Store
+from skywatch.log.server import storage
 
 _log = structlog.get_logger()
 

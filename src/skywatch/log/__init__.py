@@ -3,7 +3,7 @@
 from skywatch.log.access import Access, Server
 from skywatch.log.bus import Bus, Inbox, Message
 from skywatch.log.duty import Duty
-from skywatch.log.health import Health
+from skywatch.log.jetstream.health import Health
 from skywatch.log.log import Conflict, Ledger, Log
 from skywatch.log.reader import Entry, Trimmed
 from skywatch.log.store import Store

@@ -8,12 +8,12 @@ from typing import Final, Self
 
 from skywatch.log.access import Access
 from skywatch.log.bus import Bus
-from skywatch.log.health import Health, survey
-from skywatch.log.jetstream import NatsBus, NatsLane, lane_names
-from skywatch.log.links import Links
+from skywatch.log.jetstream.health import Health, survey
+from skywatch.log.jetstream.lanes import NatsBus, NatsLane, lane_names
+from skywatch.log.jetstream.links import Links
+from skywatch.log.jetstream.placement import Placer
+from skywatch.log.jetstream.system import remove_server
 from skywatch.log.log import Ledger, Log
-from skywatch.log.placement import Placer
-from skywatch.log.system import remove_server
 from skywatch.log.writer import Writer
 
 _PLACEMENT_S: Final = 1.0

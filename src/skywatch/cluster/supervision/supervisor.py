@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child
-from skywatch.log.keeper import RESTART_FILE
+from skywatch.log.server.keeper import RESTART_FILE
 
 _log = structlog.get_logger()
 

@@ -16,7 +16,7 @@ from nats.aio.msg import Msg
 from nats.aio.subscription import Subscription
 
 from skywatch.log.access import ACCOUNT, Access, Server
-from skywatch.log.connection import BROKEN, connection
+from skywatch.log.jetstream.connection import BROKEN, connection
 
 PROBE_S: Final = 0.1
 _DOUBTED_PROBES: Final = 2  # unheard for this many, and probes go out through every server

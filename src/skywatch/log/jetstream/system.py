@@ -9,9 +9,9 @@ from nats.aio.client import Client
 
 from skywatch.base.errors import SkywatchError
 from skywatch.log.access import ACCOUNT, SYSTEM
-from skywatch.log.connection import BROKEN, cancellable, connection
-from skywatch.log.jetstream import REPLICAS
-from skywatch.log.links import Links
+from skywatch.log.jetstream.connection import BROKEN, cancellable, connection
+from skywatch.log.jetstream.lanes import REPLICAS
+from skywatch.log.jetstream.links import Links
 
 _NOT_A_MEMBER: Final = 10044
 _TRIES: Final = 15  # enough to wait out an election

@@ -12,8 +12,8 @@ from typing import Final, NamedTuple
 
 from skywatch.base.errors import FormatError
 from skywatch.log.access import ACCOUNT, SYSTEM
-from skywatch.log.highway import highway_hash
 from skywatch.log.records import decode
+from skywatch.log.server.highway import highway_hash
 
 ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
 META: Final = "_meta_"  # the Raft group of all servers, which says what lanes there are

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Final
 
-from skywatch.log.jetstream import REPLICAS
+from skywatch.log.jetstream.lanes import REPLICAS
 from skywatch.log.lane import Lane
 
 _BATCH_RECORDS: Final = 1000

@@ -16,10 +16,10 @@ from typing import Final
 from nats.aio.client import Client
 
 from skywatch.log.access import SYSTEM
-from skywatch.log.connection import BROKEN, connection
+from skywatch.log.jetstream.connection import BROKEN, connection
+from skywatch.log.jetstream.links import Links
+from skywatch.log.jetstream.system import raft_states
 from skywatch.log.lane import backoff
-from skywatch.log.links import Links
-from skywatch.log.system import raft_states
 
 _LOOK_S: Final = 0.2
 _CALM_LOOK_S: Final = 1.0

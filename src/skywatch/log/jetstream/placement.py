@@ -8,9 +8,9 @@ from collections.abc import Sequence
 from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
-from skywatch.log.jetstream import call
+from skywatch.log.jetstream.lanes import call
+from skywatch.log.jetstream.links import Links
 from skywatch.log.lane import Lane
-from skywatch.log.links import Links
 from skywatch.log.writer import Writer
 
 _SECOND_LOOK_S: Final = 0.15

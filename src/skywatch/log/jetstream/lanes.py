@@ -15,8 +15,8 @@ from nats.aio.msg import Msg
 
 from skywatch.log.bus import Bus, Inbox, Message
 from skywatch.log.hedging import first_answer
+from skywatch.log.jetstream.links import Links
 from skywatch.log.lane import Lane, Raw, backoff
-from skywatch.log.links import Links
 
 REPLICAS: Final = 3
 BATCH_BYTES: Final = 4 << 20

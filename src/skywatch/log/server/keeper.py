@@ -15,16 +15,16 @@ import psutil
 import structlog
 
 from skywatch.log.access import SYSTEM
-from skywatch.log.connection import BROKEN, connection
-from skywatch.log.disk import Disk
-from skywatch.log.elections import hurry_elections
-from skywatch.log.health import KEEPER_SUBJECT, lane_groups
-from skywatch.log.jetstream import DAMAGE_SUBJECT, NatsLane
-from skywatch.log.placement import Group, group_of
-from skywatch.log.scrub import Pace, is_held_elsewhere, is_whole
-from skywatch.log.storage import PID_FILE
+from skywatch.log.jetstream.connection import BROKEN, connection
+from skywatch.log.jetstream.health import KEEPER_SUBJECT, lane_groups
+from skywatch.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
+from skywatch.log.jetstream.placement import Group, group_of
+from skywatch.log.jetstream.system import ask_server
+from skywatch.log.server.disk import Disk
+from skywatch.log.server.elections import hurry_elections
+from skywatch.log.server.scrub import Pace, is_held_elsewhere, is_whole
+from skywatch.log.server.storage import PID_FILE
 from skywatch.log.store import Store
-from skywatch.log.system import ask_server
 
 RESTART_FILE: Final = "restart-wanted"  # tells the supervisor that this exit is no failure
 

@@ -8,9 +8,9 @@ from typing import Final, NamedTuple
 import msgspec
 
 from skywatch.log.bus import Bus
-from skywatch.log.jetstream import REPLICAS, lane_names
-from skywatch.log.links import PROBE_S, Links
-from skywatch.log.placement import Group, group_of
+from skywatch.log.jetstream.lanes import REPLICAS, lane_names
+from skywatch.log.jetstream.links import PROBE_S, Links
+from skywatch.log.jetstream.placement import Group, group_of
 
 KEEPER_SUBJECT: Final = "keeper"
 _KEEPER_S: Final = 0.5

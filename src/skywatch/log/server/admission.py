@@ -9,8 +9,8 @@ caught up. Then every majority has a member with the furthest log, and Raft does
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from skywatch.log.disk import META, Position, Positions
-from skywatch.log.jetstream import REPLICAS
+from skywatch.log.jetstream.lanes import REPLICAS
+from skywatch.log.server.disk import META, Position, Positions
 
 
 class Report(NamedTuple):

@@ -13,14 +13,14 @@ import msgspec
 import structlog
 
 from skywatch.log.access import SYSTEM, Access, Server
-from skywatch.log.admission import Admission, Report
-from skywatch.log.connection import BROKEN, connection
-from skywatch.log.disk import META, Disk, Position, Positions
-from skywatch.log.jetstream import REPLICAS, NatsLane
+from skywatch.log.jetstream.connection import BROKEN, connection
+from skywatch.log.jetstream.lanes import REPLICAS, NatsLane
+from skywatch.log.jetstream.system import raft_states
 from skywatch.log.lane import backoff
-from skywatch.log.scrub import is_held_elsewhere, other_holders
+from skywatch.log.server.admission import Admission, Report
+from skywatch.log.server.disk import META, Disk, Position, Positions
+from skywatch.log.server.scrub import is_held_elsewhere, other_holders
 from skywatch.log.store import Store
-from skywatch.log.system import raft_states
 
 AT_START: Final = "positions"  # the server's metadata: what its disk held when it started
 

@@ -16,8 +16,8 @@ import structlog
 from skywatch.base.errors import SkywatchError
 from skywatch.log.access import ACCOUNT, SYSTEM, Access, address
 from skywatch.log.bus import MESSAGE_BYTES
-from skywatch.log.disk import Disk
-from skywatch.log.gate import AT_START, pass_gate
+from skywatch.log.server.disk import Disk
+from skywatch.log.server.gate import AT_START, pass_gate
 
 OLDEST_VERSION: Final = (2, 15)  # earlier ones can lose acknowledged data
 PID_FILE: Final = "server.pid"

@@ -1,0 +1,1 @@
+"""Lanes and the bus on NATS JetStream, as every process reaches them."""
