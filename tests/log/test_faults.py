@@ -9,7 +9,6 @@ import pytest
 
 from skywatch.cluster.config import Machine, Tls
 from skywatch.cluster.planning.certificates import Authority
-from skywatch.log import Server, Store
 from skywatch.log.access import SYSTEM
 from skywatch.log.jetstream.connection import connection
 from skywatch.log.jetstream.health import lane_groups
@@ -17,7 +16,7 @@ from skywatch.log.jetstream.system import raft_states
 from skywatch.log.server import elections
 from skywatch.log.server.disk import SET_ASIDE
 from skywatch.log.server.gate import trust
-from tests.log.servers import Servers, free_ports
+from tests.log.servers import Servers
 from tests.log.traffic import background, supervise, traffic, until
 
 pytestmark = pytest.mark.cluster
@@ -155,20 +154,3 @@ async def test_a_server_whose_disk_refused_a_write_is_brought_back(servers):
         await flow.advance()
         await servers.healthy()
         await flow.check()
-
-
-async def test_a_new_machine_takes_the_place_of_a_dead_one(servers):
-    async with traffic(servers) as flow, background(flow.flow()):
-        await flow.advance()
-        servers.kill("c")
-        a, b, _ = servers.access.servers
-        servers.access = servers.access._replace(
-            servers=(a, b, Server("d", a.host, *free_ports(2)))
-        )
-        servers.start("d")
-        async with Store.connect(servers.access) as store:
-            await store.retire("c")
-            await servers.healthy()
-            await flow.advance()
-            flow.store = store
-            await flow.check("abd")

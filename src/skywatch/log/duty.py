@@ -53,7 +53,6 @@ class Duty:
         self._silent = 0
         self._settled = 0
         self._rival_stalled = False
-        self.active = False
 
     @asynccontextmanager
     async def turn(self) -> AsyncIterator[Writer]:
@@ -67,10 +66,9 @@ class Duty:
             beating = asyncio.create_task(self._beat(writer, inbox, term))
             try:
                 async with _until_deposed(term):
-                    self.active = True
                     yield writer
             finally:
-                self.active, writer.fenced = False, True
+                writer.fenced = True
                 beating.cancel()
 
     async def _stand_by(self, inbox: Inbox) -> Writer:

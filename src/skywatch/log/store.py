@@ -12,7 +12,6 @@ from skywatch.log.jetstream.health import Health, survey
 from skywatch.log.jetstream.lanes import NatsBus, NatsLane, lane_names
 from skywatch.log.jetstream.links import Links
 from skywatch.log.jetstream.placement import Placer
-from skywatch.log.jetstream.system import remove_server
 from skywatch.log.log import Ledger, Log
 from skywatch.log.writer import Writer
 
@@ -59,10 +58,6 @@ class Store:
         names = sorted(lane.partition("_") for lane in lanes)
         logs = [name for name, _, suffix in names if suffix == "a"]
         return logs, [name for name, _, suffix in names if suffix == "ledger"]
-
-    async def retire(self, machine: str) -> None:
-        """Give up on a dead machine for good. Its replicas are made anew on the other machines."""
-        await remove_server(self.links, machine)
 
     async def health(self) -> Health:
         """Returns within four seconds, whatever is down."""
