@@ -14,7 +14,7 @@ from skywatch.engine.position import cpr
 from skywatch.intake.frames import frame_bytes
 from skywatch.simulator.squitter import position_body
 from tests.engine.stage import HEAD, Stage
-from tests.simulator.runs import real_data
+from tests.support.data import real_data
 
 seeded = settings(derandomize=True, deadline=None, max_examples=500)
 places = st.tuples(st.floats(-86, 86), st.floats(-180, 180))

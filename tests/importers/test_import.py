@@ -11,7 +11,8 @@ from skywatch.importers.captures import read_capture
 from skywatch.intake.records import FRAME
 from skywatch.simulator.beast import encode
 from skywatch.simulator.earth import apart_m
-from tests.simulator.runs import real_data, skywatch
+from tests.simulator.runs import skywatch
+from tests.support.data import real_data
 
 
 def scored(folder):

@@ -1,12 +1,10 @@
 """Made-up feeds for tests, built without any of the code under test."""
 
-from pathlib import Path
-
 import numpy as np
-import pytest
 
 from skywatch.intake.intake import Intake
 from skywatch.intake.records import FRAME, TICK_S, Batch
+from tests.support.data import real_data
 
 START = 1_800_000_000.0
 POSITION = bytes.fromhex("8d40621d58c382d690c8ac2863a7")  # from "The 1090 MHz Riddle"
@@ -35,10 +33,7 @@ def hello(uuid):
 
 
 def real_capture():
-    path = Path(__file__).parents[3] / "shared/data/beast/raw_adsb_20260107_080224.bin"
-    if not path.exists():
-        pytest.skip(f"the real capture {path.name} is not beside the repository")
-    return path.read_bytes()
+    return real_data("beast/raw_adsb_20260107_080224.bin").read_bytes()
 
 
 def heard_times(seconds, rate=50.0, seed=0):

@@ -1,8 +1,6 @@
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import pytest
 from click.testing import CliRunner
 
 from skywatch.cli import main
@@ -29,13 +27,6 @@ def sent_by(frames, messages):
     rows = {(m["head"], m["body"]): row for row, m in enumerate(messages)}
     data = map(bytes, frames["data"])
     return np.array([rows[int.from_bytes(d[:4]), int.from_bytes(d[4:11])] for d in data])
-
-
-def real_data(name):
-    path = Path(__file__).resolve().parents[3] / "shared" / "data" / name
-    if not path.exists():
-        pytest.skip(f"the real data set {name} is not beside the repository")
-    return path
 
 
 def skywatch(*arguments):

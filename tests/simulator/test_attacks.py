@@ -7,7 +7,8 @@ from skywatch.simulator.earth import apart_m
 from skywatch.simulator.faults import Fault
 from skywatch.simulator.scenario import FAR_AIRPORT, Attack, Jamming, Spoof
 from skywatch.simulator.simulation import START
-from tests.simulator.runs import SMALL, real_data, run
+from tests.simulator.runs import SMALL, run
+from tests.support.data import real_data
 
 
 def attacked(attack):
