@@ -46,7 +46,7 @@ class Traffic:
     def longest_gap_s(self, since):
         return max(b - a for a, b in pairwise(self.followed_at) if b >= since)
 
-    async def check(self):
+    async def check(self, machines="abc"):
         """Readers get all that was acknowledged, and each machine holds the same records."""
         written = list(self.written)
         assert [entry.data async for entry in self.log.read(1, len(written))] == written
@@ -54,7 +54,7 @@ class Traffic:
         assert self.followed[: len(written)] == written
         for lane in (NatsLane(self.store.links, f"{self.log.name}_{side}") for side in "ab"):
             end = (await lane.mark()).position
-            first, *others = [await held(lane, machine, end) for machine in "abc"]
+            first, *others = [await held(lane, machine, end) for machine in machines]
             assert [position for position, _ in first] == list(range(1, end + 1))
             assert all(other == first for other in others)
 
