@@ -1,1 +1,1 @@
-"""What every stage shares: errors, compilation, stored arrays and exact geometry."""
+"""What every stage shares: errors, compilation, stored arrays, exact geometry and plumbing."""

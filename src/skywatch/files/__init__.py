@@ -1,1 +1,1 @@
-"""Receiver lists and recordings, and importers from other formats."""
+"""Receiver lists and recordings."""

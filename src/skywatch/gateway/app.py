@@ -40,7 +40,9 @@ def make_app(gateway: Gateway) -> web.Application:
 
 
 async def _page(request: web.Request) -> web.FileResponse:
-    return web.FileResponse(_PAGES[request.path])
+    page = _PAGES[request.path]
+    kind = "text/html" if page.suffix == ".html" else "application/yaml"
+    return web.FileResponse(page, headers={"Content-Type": kind})
 
 
 @web.middleware

@@ -52,7 +52,7 @@ class Page:
         recipients, new = self.tick.routes.verdicts, audiences.difference(self._verdicts)
         return self.tick.outcome, {each: recipients.of(each.operator) for each in new}
 
-    def share(self, audience: Audience, since: float) -> Share:
+    def share(self, audience: Audience, since: float = 0.0) -> Share:
         outcome, routes = self.tick.outcome, self.tick.routes
         if outcome.issued < since:
             return Share(self.number, self.through, b"", b"")
