@@ -19,7 +19,7 @@ from tests.support.cluster import uuid_of
 
 
 def run_feeders(part, folder, scenario, addresses, together, start, stop):
-    """One process's share. All wait at the barrier `together`, which sets the shared `start`."""
+    """One process's share. `start` and `stop` are shared times; `start` is set at the barrier."""
     simulation = Simulation(scenario, part=part)
     live.warm()
     together.wait()
@@ -36,7 +36,7 @@ def run_feeders(part, folder, scenario, addresses, together, start, stop):
             jobs.append(writing.submit(sent, _receptions, fed, part[0]))
             if part[0] == 0:
                 jobs.append(writing.submit(messages, _messages, fed.second.messages))
-            if stop.is_set():
+            if 0 < stop.value <= fed.second.until:
                 break
     for job in jobs:
         job.result()

@@ -111,8 +111,8 @@ def load(folder, scenario, cluster_folder):
     authority = next(cluster_folder.glob("tls/ca.pem"), None)
     listeners = _listeners(scenario, cluster_folder)
     parts, spawn = math.ceil(scenario.receivers / _RECEIVERS_PER_PROCESS), _spawning()
-    together, stop = spawn.Barrier(2 * parts + 1, timeout=600), spawn.Event()
-    began, finish = spawn.Value("d"), spawn.Value("d")
+    together = spawn.Barrier(2 * parts + 1, timeout=600)
+    began, stop, finish = (spawn.Value("d") for _ in range(3))
     feeding = folder, scenario, status["feed"], together, began, stop
     listening = folder, status["api"], authority, together, finish
     with contextlib.ExitStack() as stack:
@@ -121,7 +121,7 @@ def load(folder, scenario, cluster_folder):
         stack.callback(lambda: setattr(finish, "value", time.time() + 3))
         for i in range(parts):
             stack.enter_context(_process(run_feeders, (i, parts), *feeding))
-        stack.callback(stop.set)
+        stack.callback(lambda: setattr(stop, "value", time.time() + 2))
         together.wait()
         began.value = math.ceil(time.time()) + 2 + 2 * parts
         together.wait()
