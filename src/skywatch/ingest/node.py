@@ -28,7 +28,7 @@ from skywatch.ingest.sweep import Feeders
 from skywatch.intake.records import TICK_S, Batch
 from skywatch.log import Writer
 
-FAREWELL_S: Final = 1.0
+FAREWELL_S: Final = 3.0
 """How long feeders that were sent away have to finish sending and hang up."""
 LAST_COMMIT_S: Final = 5.0
 
