@@ -178,12 +178,16 @@ def _weighing(folder, cluster):
 
 def collect(folder, cluster_folder, other_processor=True):
     """Ask the cluster for its receptions, and to replay verdicts that operators were sent."""
-    skywatch("export", "receptions", "--dir", cluster_folder, "--out", folder / "export.parquet")
-    ids = verdicts_after_faults(folder)
-    replays = [_replay("after each fault", len(ids), cluster_folder, ids)] if ids else []
     generic = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""} if other_processor else {}
-    replays.append(_replay("a sample", 200, cluster_folder, ["--sample", "200"], generic))
-    (folder / "replay.json").write_bytes(msgspec.json.encode(replays))
+    export = "export", "receptions", "--dir", cluster_folder, "--out", folder / "export.parquet"
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        exported = threads.submit(skywatch, *export)
+        sample = "a sample", 200, cluster_folder, ["--sample", "200"], generic
+        replays = [threads.submit(_replay, *sample)]
+        for fault, ids in verdicts_after_faults(folder):
+            replays.append(threads.submit(_replay, fault, len(ids), cluster_folder, ids))
+    exported.result()
+    (folder / "replay.json").write_bytes(msgspec.json.encode([each.result() for each in replays]))
 
 
 def _replay(what, asked, cluster_folder, arguments, environment=None):

@@ -28,13 +28,17 @@ def open_record(folder):
 
 
 def verdicts_after_faults(folder):
-    """The ids of the first verdicts that follow each harm and repair, suspects and others."""
+    """For each fault, ids of the first verdicts after its harm and its repair."""
     query = """
-        with moments as (select unnest([began + 2, ended + 2]) as moment from faults)
-        select unnest(min_by(v.id, v.issued, 3)) from moments, verdict_events
-        where v.issued between moment and moment + 10 group by moment, v.verdict = 'suspect'
+        with moments as (select name, began, unnest([began + 2, ended + 2]) as moment from faults),
+        firsts as (
+            select name, began, min_by(v.id, v.issued, 3) as ids from moments, verdict_events
+            where v.issued between moment and moment + 10
+            group by name, began, moment, v.verdict = 'suspect'
+        )
+        select name, list_distinct(flatten(list(ids))) from firsts group by name, began
     """
-    return sorted({row[0] for row in _connect(folder).execute(query).fetchall()})
+    return _connect(folder).execute(query).fetchall()
 
 
 def _connect(folder):
