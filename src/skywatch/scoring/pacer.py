@@ -15,6 +15,9 @@ from skywatch.intake.records import Batch
 from skywatch.scoring.tick import Consumed
 
 PATIENCE_S: Final = 1.0
+OUTAGE_S: Final = 5.0
+GATHERING_S: Final = 2.0
+"""After an outage the logs come back one by one. Verdicts are late already, so the first waits."""
 STRIDE_S: Final = 1.0
 """The most input that one tick advances over, when there is a backlog."""
 READ_AHEAD: Final = 30
@@ -73,7 +76,7 @@ class Pacer:
         self.now = now
         self._logs = {ingest: _Log(taken) for ingest, taken in consumed.items()}
         self._awaited: list[_Log] = []
-        self._tried = 0.0
+        self._tried = self._had_input = self._gather_until = 0.0
 
     def add_log(self, ingest: int) -> None:
         self._logs[ingest] = _Log(Consumed())
@@ -94,6 +97,8 @@ class Pacer:
         """Take the next tick's input, unless it is not all here yet."""
         self._blame(clock)
         now = max(self.now, self._watermark(clock))
+        if now > self.now and self._is_gathering(now, clock):
+            now = self.now
         if now == self.now and not any(log.full_of_late(now) for log in self._logs.values()):
             return None
         cuts = []
@@ -109,6 +114,12 @@ class Pacer:
         while log.waiting and log.taken.number < last:
             cuts.append(log.take())
         return log.taken.number >= last
+
+    def _is_gathering(self, now: float, clock: float) -> bool:
+        if clock - self._had_input > GATHERING_S and clock - self.now > OUTAGE_S:
+            self._gather_until = clock + GATHERING_S
+        self._had_input = clock
+        return clock < self._gather_until and any(log.reached < now for log in self._logs.values())
 
     def _blame(self, clock: float) -> None:
         for log in self._awaited:
