@@ -125,7 +125,7 @@ def _match(
             elif apart_s < best_apart_s:
                 best, best_apart_s = index, apart_s
         index = message.older
-    if not any_open and _has_moved_on(aircraft, reception):
+    if not any_open and _has_moved_on(aircraft, reception, sent):
         return _SETTLED
     if best == NONE or reception.flags & HEARSAY:
         return best
@@ -173,11 +173,13 @@ def _is_remembered(aircraft: Record, body: int) -> bool:
 
 
 @inner
-def _has_moved_on(aircraft: Record, reception: Record) -> bool:
+def _has_moved_on(aircraft: Record, reception: Record, sent: float) -> bool:
     """Whether these bytes were sent before, from a place that the aircraft has since left."""
     body: Any = np.int64(reception.body)
     if not _is_remembered(aircraft, body):
         return False
+    if sent < aircraft.last_time + _SAME_S and reception.receiver != aircraft.last_stamp.receiver:
+        return True  # from an ingest node that was passed over, and is back
     if _is_repeating(aircraft, body):
         undated = reception.flags & (BACKLOG | CLOCKED) == BACKLOG
         return bool(undated and reception.receiver != aircraft.last_stamp.receiver)
