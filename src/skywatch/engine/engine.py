@@ -7,6 +7,7 @@ import numpy as np
 
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.engine import snapshot as snapshots
 from skywatch.engine.context import Tick, feeds_of, new_output, new_work
 from skywatch.engine.fingerprint.crowd import crowd_of
@@ -108,14 +109,9 @@ class Engine:
 
     def _collect(self, model: Model, issued: float) -> tuple[Outcome, Lessons]:
         verdicts, receptions, lost, changes, *samples, tallies = (
-            _copied(rows[:count])
+            join([rows[:count]])
             for rows, count in zip(self._out[:-1], self._out.counts[0].tolist(), strict=True)
         )
         incidents = [describe(row, issued) for row in changes]
         outcome = Outcome(issued, model.version, verdicts, receptions, lost, incidents)
         return outcome, Lessons(Samples(*samples[:2]), Samples(*samples[2:]), tallies)
-
-
-def _copied(rows: Array) -> Array:
-    """As bytes, since NumPy copies records a field at a time."""
-    return rows.view(np.uint8).copy().view(rows.dtype)

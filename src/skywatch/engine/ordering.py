@@ -11,7 +11,7 @@ import math
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.position.tracks import lead_s
-from skywatch.engine.state import NONE
+from skywatch.engine.state import NONE, UNKNOWN_AGE_S
 
 SETTLE_S = 2.3
 """By this long after it was sent, a message has all the copies that count as evidence."""
@@ -119,6 +119,8 @@ def _is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: 
             return True
         if rough and by_place_s > 0.1:
             return False
+    if lone and message.spread_s >= UNKNOWN_AGE_S and aircraft.last_spread_s < UNKNOWN_AGE_S:
+        return bool(message.stamp.receiver != aircraft.last_stamp.receiver)  # others are ahead
     # Within 0.25 s it is another aircraft with the same address, and takes its turn.
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return bool(apart_s < -max(0.25, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))

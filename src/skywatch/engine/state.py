@@ -48,6 +48,7 @@ MESSAGE = np.dtype(
         ("corroborated", "?"),  # another receiver did too
         ("judged", "?"),
         ("missed", "?"),  # it came after a later message's verdict, and so takes no seq
+        ("head", "u4"),
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
         ("arrived", "f8"),
         ("stamp", STAMP),
@@ -56,7 +57,6 @@ MESSAGE = np.dtype(
         ("count_judged", "u2"),
         ("hurried", "?"),  # it followed its track's last sooner than a transponder can
         ("generation", "u4"),  # of that track
-        ("head", "u4"),
         ("seq", "u4"),
         ("route", ROUTE),
     ],

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.engine.outcome import VERDICT, Outcome, Verdict
 from skywatch.intake.frames import frame_bytes
 
@@ -15,9 +16,8 @@ _VERDICT_NAMES = pa.array([verdict.name.lower() for verdict in Verdict])
 
 def verdict_table(*outcomes: Outcome) -> pa.Table:
     """Spells ids as `verdict_id` and `incident_id` do, a column at a time."""
-    rows = np.concatenate([np.zeros(0, np.uint8), *(o.verdicts.view(np.uint8) for o in outcomes)])
-    rows = rows.view(VERDICT)
-    used = np.concatenate([np.zeros(0, np.int64), *(o.receptions for o in outcomes)])
+    rows = join([o.verdicts for o in outcomes], VERDICT)
+    used = join([o.receptions for o in outcomes], np.int64)
     tick = np.repeat(np.arange(len(outcomes)), [len(o.verdicts) for o in outcomes])
     issued = np.array([o.issued for o in outcomes], np.float64)
     frames = frame_bytes(rows["head"], rows["body"])

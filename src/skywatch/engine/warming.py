@@ -45,10 +45,10 @@ def _fetch(record: Any, start: int, end: int) -> None:
 
 @inner
 def warm_receptions(sky: Sky, receptions: Array, slots: Array, row: int) -> None:
-    """Three stages ahead of grouping this row, each needing what the one before fetched."""
+    """Four stages ahead of grouping this row, each needing what the one before fetched."""
     if row + 24 >= len(slots):
         return
-    _prefetch(sky.aircraft[slots[row + 24]], 0)
+    _fetch(sky.aircraft[slots[row + 24]], 0, _LINE)
     _fetch(sky.copies[sky.spare_copies[max(sky.spare_copies[0] - 12, 1)]], 0, _COPY_BYTES)
     newest = sky.aircraft[slots[row + 16]].newest
     if newest != NONE:
@@ -61,6 +61,10 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, row: int) -> None
             _fetch(sky.messages[spare], 0, _MESSAGE_BYTES)
             _fetch(aircraft, _REMEMBERED_AT, _AIRCRAFT_BYTES)
             _fetch(sky.messages[max(message.older, 0)], 0, _LINE)
+    newest = sky.aircraft[slots[row + 4]].newest
+    if newest != NONE and sky.messages[newest].body != np.int64(receptions[row + 4].body):
+        second = sky.messages[max(sky.messages[newest].older, 0)]
+        _fetch(sky.messages[max(second.older, 0)], 0, _LINE)
 
 
 @inner

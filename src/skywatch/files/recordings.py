@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from skywatch.base.errors import InputError
@@ -29,13 +30,13 @@ def read_frames(paths: Sequence[Path], ids: Sequence[str]) -> Iterator[Array]:
     `receiver` is an index into `ids`. As in a live feed, a frame from an unknown receiver or one
     that cannot be a frame is passed over; a warning counts them. Any other bad value is an error.
     """
-    row_of = {name: row for row, name in enumerate(ids)}
+    known = pa.array(ids, pa.string())
     first_id, latest = 0, -np.inf
     for path in paths:
         skipped, kept = _Skipped(), 0
         parquet = is_parquet(path)
         for rows in read_parquet(path, COLUMNS, "receiver") if parquet else read_csv(path, COLUMNS):
-            frames = _frames(rows, row_of, first_id)
+            frames = _frames(rows, known, first_id)
             first_id += len(rows)
             latest = _check_order(rows, frames["server_time"], latest)
             unknown, junk = frames["receiver"] < 0, frames["length"] == 0
@@ -82,7 +83,7 @@ def _check_order(rows: Rows, times: Array, latest: float) -> float:
     return float(reached[-1])
 
 
-def _frames(rows: Rows, row_of: dict[str, int], first_id: int) -> Array:
+def _frames(rows: Rows, ids: pa.Array, first_id: int) -> Array:
     for name in ("server_time", "clock"):
         cause = "has been rounded by a spreadsheet; format the column to show every digit"
         rows.refuse(rows.matches(name, _ROUNDED), name, cause)
@@ -97,7 +98,7 @@ def _frames(rows: Rows, row_of: dict[str, int], first_id: int) -> Array:
     _fill(
         frames,
         first_id,
-        _receiver_rows(rows.columns["receiver"], row_of),
+        _receiver_rows(rows.columns["receiver"], ids),
         _frozen(rows.numbers("server_time", 0, _LAST_TIME)),
         _frozen(rows.numbers("clock", 0, 2**48 - 1, empty=0)),
         _frozen(rows.numbers("signal", 0, 255, empty=0)),
@@ -114,12 +115,10 @@ def _frozen(array: Array) -> Array:
     return array
 
 
-def _receiver_rows(column: pa.Array, row_of: dict[str, int]) -> Array:
+def _receiver_rows(column: pa.Array, ids: pa.Array) -> Array:
     coded = column.dictionary_encode()
-    names = coded.dictionary.cast(pa.string()).to_pylist()
-    found = np.array([*(row_of.get(name, -1) for name in names), -1], np.int32)
-    indices: Array = coded.indices.cast(pa.int64()).fill_null(-1).to_numpy()
-    return found[indices]
+    rows = pc.index_in(coded.dictionary.cast(pa.string()), value_set=ids).take(coded.indices)
+    return _frozen(np.asarray(rows.fill_null(-1)))
 
 
 @kernel

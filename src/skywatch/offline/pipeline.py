@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.engine.engine import Engine
 from skywatch.engine.outcome import Outcome
 from skywatch.intake.intake import Intake
@@ -69,15 +70,9 @@ def _by_tick(chunks: Iterable[Array]) -> Iterator[tuple[int, Array]]:
         starts = np.flatnonzero(np.diff(ticks, prepend=-2))
         for tick, part in zip(ticks[starts].tolist(), np.split(frames, starts[1:]), strict=True):
             if held and tick != current:
-                yield current, _joined(held)
+                yield current, join(held)
                 held = []
             current = tick
             held.append(part)
     if held:
-        yield current, _joined(held)
-
-
-def _joined(parts: list[Array]) -> Array:
-    if len(parts) == 1:
-        return parts[0]
-    return np.concatenate([part.view(np.uint8) for part in parts]).view(FRAME)
+        yield current, join(held)
