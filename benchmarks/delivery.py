@@ -15,7 +15,7 @@ from skywatch.delivery.dispatch import Dispatcher
 from skywatch.delivery.regions import Regions
 from skywatch.engine.outcome import LOST, VERDICT, Outcome, Verdict
 from skywatch.gateway.encoding import Audience
-from skywatch.gateway.feed import Page
+from skywatch.gateway.pages import Page
 from skywatch.scoring.tick import Bookmark, Progress, Tick, decode_tick, encode_tick
 
 GATEWAYS = 3

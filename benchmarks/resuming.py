@@ -7,6 +7,7 @@ import asyncio
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -31,6 +32,7 @@ from tests.log.servers import Servers
 STEPS = (1_023, 20_479)  # each just short of a checkpoint, which is the worst case
 STEPS_PER_INCIDENT = 100
 BACKLOG_S = 120
+CLIENTS = (1, 20)  # at once, on one gateway
 
 
 async def report(what: str, work: Callable[[], Awaitable[object]]) -> None:
@@ -74,16 +76,21 @@ async def verdicts(store: Store) -> None:
             decided = make_outcome(rate // shards // 10, copies, rng)
             await writer.append(tick_entry(decided, regions=regions))
 
-    async def resume() -> None:
-        feed, place = Feed(store, time.time), Place(make_layout(shards), Position(0, [0] * shards))
-        feed.generation = -1  # so that everything is read from the logs
-        stream = VerdictStream(feed, Audience("op0", 100), place)
+    async def resume(feed: Feed, operator: int) -> None:
+        place = Place(make_layout(shards), Position(0, [0] * shards))
+        stream = VerdictStream(feed, Audience(f"op{operator}", 100), place)
         while min(place.position.numbers) < ticks:
             stream.poll()
             await asyncio.sleep(stream.pause_s)
         stream.close()
 
-    await report(f"resuming {BACKLOG_S} s of peak verdicts", resume)
+    async def resume_all(clients: int) -> None:
+        feed = Feed(store, time.time)
+        feed.generation = -1  # so that everything is read from the logs
+        await asyncio.gather(*(resume(feed, operator) for operator in range(clients)))
+
+    for clients in CLIENTS:
+        await report(f"{clients} resuming {BACKLOG_S} s of peak", partial(resume_all, clients))
 
 
 async def main(servers: Servers) -> None:

@@ -9,8 +9,8 @@ from aiohttp import web
 
 from skywatch.gateway import geojson
 from skywatch.gateway.encoding import Audience, encode_verdicts
-from skywatch.gateway.feed import Page
 from skywatch.gateway.gateway import GATEWAY, json_response
+from skywatch.gateway.pages import Page
 from skywatch.gateway.verdicts import is_delayed
 
 STANDS_S = 10.0

@@ -3,15 +3,14 @@
 import asyncio
 import math
 from collections.abc import Iterator
-from contextlib import aclosing
 
 import msgspec
 
 from skywatch.cluster.logs import shard_log
 from skywatch.gateway.encoding import Audience
 from skywatch.gateway.events import HEARTBEAT_S, Place, event
-from skywatch.gateway.feed import Feed, Page, Ring, Share
-from skywatch.scoring.tick import decode_tick
+from skywatch.gateway.feed import Feed, Ring
+from skywatch.gateway.pages import Page, Share
 
 DELAYED_S = 2.25
 """Of the 5 s, a message's first copy may spend 2 on its way and the engine half of one waiting."""
@@ -37,17 +36,24 @@ class _Backlog:
     async def _read(self, stream: "VerdictStream", shard: int) -> int:
         """Returns the next generation's number of shards after a seal, else 0."""
         position = stream.place.position
-        log = await stream.feed.store.log(shard_log(position.generation, shard))
-        async with aclosing(log.follow(position.numbers[shard] + 1)) as entries:
-            while True:
-                entry = await anext(entries)
-                tick = decode_tick(entry.data)
-                if tick.progress.successors:
-                    return tick.progress.successors
-                await self.shares.put(Page(entry.number, tick).share(stream.audience, stream.since))
-                if stream.ring(shard, entry.number):
-                    return 0
-                await asyncio.sleep(0)  # live clients get a turn between any two ticks
+        log, number = shard_log(position.generation, shard), position.numbers[shard]
+        while True:
+            shares, successors = await self._next_block(stream, log, number)
+            for share in shares:
+                await self.shares.put(share)
+                number = share.number
+            if successors or stream.ring(shard, number):
+                return successors
+
+    @staticmethod
+    async def _next_block(stream: "VerdictStream", log: str, after: int) -> tuple[list[Share], int]:
+        """Only the client's own shares are kept, however slowly it takes them."""
+        pages = await stream.feed.blocks.after(log, after)
+        successors = pages.pop().tick.progress.successors if pages[-1].is_seal else 0
+        for start in range(0, len(pages), _TURN_TICKS):
+            Page.encode(pages[start : start + _TURN_TICKS], stream.audience, ())
+            await asyncio.sleep(0)  # live clients get their turns meanwhile
+        return [page.share(stream.audience, stream.since) for page in pages], successors
 
 
 class VerdictStream:
