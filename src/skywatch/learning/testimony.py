@@ -16,7 +16,7 @@ from skywatch.engine.fingerprint.panel import (
     seat_hearers,
     seat_silent,
 )
-from skywatch.engine.fingerprint.tally import TALLY, claimed
+from skywatch.engine.fingerprint.tally import claimed
 from skywatch.engine.listening import SPAN
 from skywatch.model.radios import is_witness
 
@@ -36,8 +36,7 @@ TESTIMONY: Final = np.dtype(
         ("outcome", "i1"),  # negative if its count is no fair sample
         ("sector", "i1"),
         ("band", "i1"),  # -1 below the horizon
-        ("ring", "i1"),  # shifted by the transponder's power
-        ("level_ring", "i1"),  # not shifted
+        ("ring", "i1"),
         ("plateau", "i1"),  # this and the next two are its entry in the network's table
         ("sight", "i1"),
         ("share", "i1"),
@@ -48,12 +47,6 @@ TESTIMONY: Final = np.dtype(
     ],
     align=True,
 )
-
-
-def joined(tallies: list[Array]) -> Array:
-    """As bytes, since NumPy joins records a field at a time."""
-    parts = [np.zeros(0, np.uint8), *(part.view(np.uint8) for part in tallies)]
-    return np.concatenate(parts).view(TALLY)
 
 
 def testify(tallies: Array, crowd: Crowd, spans: Array) -> Array:
@@ -100,8 +93,8 @@ def _describe(row: Record, witness: Record, place: Record, shift: int, crowd: Cr
     row.receiver, row.sound = witness.receiver, is_witness(crowd.radios[witness.receiver])
     row.km, row.heard, row.outcome = witness.km, witness.heard, witness.outcome
     row.sector, row.band, row.sight = witness.sector, witness.band, witness.sight
-    row.ring, row.level_ring = ring_of(witness.km, shift), ring_of(witness.km, 0)
-    row.plateau, row.share = coverage.plateau, coverage.share[row.ring] * (row.band >= 0)
+    row.ring, row.plateau = ring_of(witness.km, 0), coverage.plateau
+    row.share = coverage.share[ring_of(witness.km, shift)] * (row.band >= 0)
     row.log_silent = crowd.log_odds[row.plateau, row.sight, row.share, 0]
     row.level_db = witness.reading[LEVEL] - place.common[LEVEL]
     used = witness.weight[LEVEL] > 0

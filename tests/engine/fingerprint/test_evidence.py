@@ -101,8 +101,8 @@ def test_a_jump_is_alerted_and_none_of_it_is_clean(km, by_s):
 
 
 def test_another_aircraft_that_takes_over_an_address_is_no_spoof():
-    crowd = Crowd().fly(0, 30).fly(30, 70, claim=north(200), truth=north(200))
-    assert kinds(crowd.run(), 45) == {"clean"}
+    crowd = Crowd().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
+    assert kinds(crowd.run(), 75) == {"clean"}
     assert not crowd.incidents
 
 

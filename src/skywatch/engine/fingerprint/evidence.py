@@ -14,7 +14,7 @@ from skywatch.base.geo import distance_m, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.fingerprint import rivals
 from skywatch.engine.fingerprint.crowd import Crowd
-from skywatch.engine.fingerprint.likelihood import aim, fit
+from skywatch.engine.fingerprint.likelihood import fit_rivals
 from skywatch.engine.fingerprint.locate import locate
 from skywatch.engine.fingerprint.panel import (
     Scratch,
@@ -132,7 +132,7 @@ def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
     if distance_m(claim, centre) > 200_000:
         size = seat_silent(panel, size, tally, centre, crowd, spans, False)
     count = rivals.lay_out(state.rivals, scratch.places, claim, centre)
-    fit(scratch, hearers, size, count, height_km, aim(panel, size, claim, height_km, crowd), crowd)
+    fit_rivals(scratch, hearers, size, count, height_km, crowd)
     _count_oddities(finding, panel[:size])
     finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)
     tally.margin = rivals.margin_over(state.rivals, rivals.MIDDLE)

@@ -86,6 +86,25 @@ def fit(
 
 
 @inner
+def fit_rivals(
+    scratch: Scratch, hearers: int, size: int, count: int, height_km: float, crowd: Crowd
+) -> None:
+    """Fit at the power that suits the first place, and set `best_fit` too.
+
+    A false claim may need an odd power. Holding its rivals to that would help it to be clean.
+    """
+    places = scratch.places[:count]
+    shift = aim(scratch.panel, size, (places[0].x, places[0].y, places[0].z), height_km, crowd)
+    for place in places:
+        place.best_fit = -np.inf
+    for power in range(len(_POWER_SHIFTS)):
+        if _POWER_SHIFTS[power] in (0, shift):
+            fit(scratch, hearers, size, count, height_km, _POWER_SHIFTS[power], crowd)
+            for place in places:
+                place.best_fit = max(place.best_fit, place.fit + _POWER_LOG_PRIOR[power])
+
+
+@inner
 def _fit_readings(hearers: Array, place: Record, index: int, channel: int) -> float:
     """Add how well levels or arrivals fit, once the part that all hearers share is removed.
 

@@ -54,6 +54,7 @@ WITNESS = np.dtype(
 PLACE = np.dtype(
     [
         *((name, "f8") for name in ("x", "y", "z", "fit")),
+        ("best_fit", "f8"),  # at the claim's likeliest power or the usual one
         ("common", "f8", 2),  # the part of each reading's error that all hearers share
         ("common_weight", "f8", 2),
     ],

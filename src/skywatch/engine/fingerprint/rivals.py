@@ -46,7 +46,8 @@ _CONVICTS: Final = 10.0
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
 LONG_JUMP_KM: Final = 80.0
-_JUMP_ACQUITS: Final = 4.0
+_JUMP_ACQUITS: Final = 8.0
+_WEIGHT_TO_ACQUIT: Final = 1.25  # about half a minute
 
 RIVALS = np.dtype(
     [
@@ -81,7 +82,7 @@ def add_tally(
     strongest = -math.inf
     for index in range(CLAIM + 1, _place_count(rivals)):
         place = places[index]
-        ratio = rivals.ratio[index] * kept + weight * (place.fit - places[CLAIM].fit)
+        ratio = rivals.ratio[index] * kept + weight * (place.best_fit - places[CLAIM].best_fit)
         rivals.ratio[index] = min(max(ratio, -_HIGHEST_RATIO), _HIGHEST_RATIO)
         case = rivals.case[index] * kept
         if index == _BEFORE_JUMP or distance_m(claim, (place.x, place.y, place.z)) > 90_000:
@@ -90,7 +91,7 @@ def add_tally(
         rivals.case[index] = min(max(case, _LOWEST_CASE), _HIGHEST_RATIO)
     rivals.weight = rivals.weight * kept + weight
     rivals.support = rivals.support * kept + weight * _least_support(scratch, hearers)
-    if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS:
+    if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS and rivals.weight > _WEIGHT_TO_ACQUIT:
         rivals.jump_east_km = rivals.jump_north_km = 0.0
         rivals.ratio[_BEFORE_JUMP] = rivals.case[_BEFORE_JUMP] = 0.0
     return strongest

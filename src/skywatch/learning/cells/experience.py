@@ -21,7 +21,10 @@ _MOST: Final = (
 
 
 def add_ranges(experience: Array, rows: Array, cells: Cells) -> None:
-    """Silence counts against range only as far as the cell was in sight."""
+    """Silence counts against range only as far as the cell was in sight.
+
+    Rings are not shifted by power here, or calling every aircraft faint could hide a short range.
+    """
     receiver = rows["receiver"]
     sight = SIGHTS[rows["sight"]] * (rows["band"] >= 0)
     open_silent = _silent_if_open(rows, cells)

@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.engine.fingerprint.crowd import Crowd, ModelParts, crowd_of
 from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.learning.cells import experience as sums
@@ -19,7 +20,7 @@ from skywatch.learning.cells.margins import Margins
 from skywatch.learning.cells.reach import shares_by_ring
 from skywatch.learning.cells.sight import chance_of_sight
 from skywatch.learning.samples import Lessons
-from skywatch.learning.testimony import joined, testify
+from skywatch.learning.testimony import testify
 from skywatch.model import cells as grid
 from skywatch.model.cells import Cells
 from skywatch.model.radios import RadioState
@@ -62,7 +63,7 @@ class CellLearner:
     def publish(self, now: float) -> Cells:
         elapsed_s = 0.0 if self._published is None else min(max(now - self._published, 0.0), 60.0)
         self._published = now
-        fresh, self._fresh = joined(self._fresh), []
+        fresh, self._fresh = join(self._fresh, TALLY), []
         if self._latest is None or not len(fresh):
             return self._cells
         model, spans = self._latest
@@ -99,7 +100,7 @@ class CellLearner:
 
     def _released(self, fresh: Array) -> Array:
         """The tallies whose probation ends well. A doubt drops all of an aircraft's."""
-        held = joined([self._on_probation, fresh])
+        held = join([self._on_probation, fresh])
         held = held.compress(~np.isin(held["aircraft"], fresh["aircraft"][fresh["doubted"]]))
         aircraft, index = np.unique(held["aircraft"], return_inverse=True)
         clean_until = np.full(len(aircraft), -np.inf)
@@ -117,8 +118,8 @@ class CellLearner:
         sums.add_ranges(self._experience, rows, self._cells)
         rows = rows.compress(~np.isnan(rows["excess_db"]) & (rows["band"] >= 0))
         sums.add_scatter(self._experience, rows)
-        sums.add(curve[0], (rows["level_ring"],), rows["weight"] * rows["excess_db"].clip(-12, 12))
-        sums.add(curve[1], (rows["level_ring"],), rows["weight"])
+        sums.add(curve[0], (rows["ring"],), rows["weight"] * rows["excess_db"].clip(-12, 12))
+        sums.add(curve[1], (rows["ring"],), rows["weight"])
 
     def _learn_cells(self, rows: Array) -> None:
         rows = rows.compress(rows["band"] >= 0)

@@ -3,10 +3,12 @@
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.engine.fingerprint.crowd import ModelParts, crowd_of
+from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.learning.radios import delays, gains, health, steps
 from skywatch.learning.samples import Lessons
-from skywatch.learning.testimony import joined, testify
+from skywatch.learning.testimony import testify
 from skywatch.model.cells import PLATEAUS
 from skywatch.model.radios import RadioState, unknown_radios
 from skywatch.model.sites import Sites
@@ -56,7 +58,7 @@ class RadioCalibrator:
         return radios
 
     def _weigh_tallies(self, model: ModelParts, spans: Array) -> None:
-        tallies, self._tallies = joined(self._tallies), []
+        tallies, self._tallies = join(self._tallies, TALLY), []
         since = spans["since"][: len(self._radios)]
         broken = np.flatnonzero(since != self._listening_since[: len(since)])
         gains.shift(self._gains, broken, 0.0)  # a restart may hide a change of gain

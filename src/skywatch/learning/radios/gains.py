@@ -41,7 +41,7 @@ def update(gains: Array, rows: Array, curve_db: Array, radios: Array) -> None:
         return np.bincount(receiver, amounts, len(gains))
 
     decades = np.log10(np.maximum(rows["km"], 5) / 100)
-    level_db = rows["level_db"] - curve_db[rows["level_ring"]]
+    level_db = rows["level_db"] - curve_db[rows["ring"]]
     gains["weight"] = np.minimum(gains["weight"], _GAIN_MEMORY) + total(weight)
     for name, values in (("decades", decades), ("level_db", level_db)):
         pull = total(weight * (values - gains[name][receiver]))
