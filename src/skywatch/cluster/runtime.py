@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import signal
 import sys
@@ -34,6 +35,7 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task((await _serve_probes(node)).serve_forever())
             tasks.create_task(registry.follow())
+            tasks.create_task(_calm_the_collector(node))
             await role.run(node)
             raise RuntimeError("the role returned")
 

@@ -4,16 +4,15 @@ Clocks take many seconds to learn, so the standby learns them too, and a takeove
 """
 
 import asyncio
+from contextlib import suppress
 from typing import Final
-
-import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.node import Node
 from skywatch.learning.samples import Lessons
 from skywatch.learning.teacher import Calibrator
-from skywatch.log import Duty, Writer
+from skywatch.log import Duty, Trimmed, Writer
 from skywatch.model.model import Model
 from skywatch.scoring import learner
 from skywatch.scoring.lessons import FOR_CALIBRATOR, Receiver
@@ -66,8 +65,12 @@ class _Student:
         self.revised = asyncio.Event()
 
     async def follow_cells(self) -> None:
-        async for version in Versions(self._node.store, CELLS).follow(self.cells):
-            self._offered = version
+        log = await self._node.store.log(CELLS)
+        while True:
+            with suppress(Trimmed):
+                newest = max(await log.last_hint(), self.cells)
+                async for version in Versions(self._node.store, CELLS).follow(newest):
+                    self._offered = version
 
     async def learn(self) -> None:
         async with self._node.store.bus.subscribe(FOR_CALIBRATOR) as inbox:
@@ -80,9 +83,8 @@ class _Student:
                     offered = self._offered
                     self.model = await asyncio.to_thread(self._revise, offered, receiver.now)
                     self.cells, self.made = offered.number if offered else self.cells, receiver.now
-                    self._node.facts["usable_clocks"] = int(
-                        np.count_nonzero(self.model.clocks["island"])
-                    )
+                    usable = self.model.clocks["island"] != 0
+                    self._node.facts["usable_clocks"] = int(usable.sum())
                     self.revised.set()
 
     def _study(self, notes: list[tuple[Lessons, Array]]) -> None:

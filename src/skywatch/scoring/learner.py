@@ -11,7 +11,7 @@ from skywatch.cluster.node import Node
 from skywatch.engine.listening import SPAN
 from skywatch.learning.samples import Lessons
 from skywatch.learning.teacher import Calibrator, Learner
-from skywatch.log import Duty, Writer
+from skywatch.log import Duty, Trimmed, Writer
 from skywatch.model.cells import Cells
 from skywatch.model.model import Model
 from skywatch.model.sites import Sites, make_sites
@@ -40,7 +40,10 @@ async def run(node: Node) -> None:
         async with duty.turn() as writer:
             node.facts["duty"] = "active"
             last = await Versions(node.store, CELLS).at(writer.last)
-            await _Turn(node, writer, last).run()
+            try:
+                await _Turn(node, writer, last).run()
+            except* Trimmed:  # we were away so long that the logs have moved on
+                node.log.warning("fell behind the calibration log")
 
 
 def seed_model(node: Node, sites: Sites) -> Model:

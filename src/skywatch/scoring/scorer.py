@@ -56,7 +56,7 @@ class Scorer:
     def __init__(self, node: Node, shard: Shard, log: Log) -> None:
         self._node, self._shard, self._log = node, shard, log
         self._replica: Replica | None = None
-        self._adrift = False
+        self._adrift: Diverged | FormatError | None = None
         self._bookmark = Bookmark(0, 0)
         self._regions, self._regions_version = Regions([]), -1
 
@@ -67,7 +67,10 @@ class Scorer:
         _LAG.set_function(lambda: node.now() - self._replica.progress.now if self._replica else 0)
         try:
             while True:
-                await self._stand_by_then_lead(duty)
+                try:
+                    await self._stand_by_then_lead(duty)
+                except* Trimmed:  # we were away so long that the logs have moved on
+                    self._hold(None)
         except* _Sealed:
             node.facts["duty"] = "retired"
         finally:
@@ -83,7 +86,7 @@ class Scorer:
                     await asyncio.sleep(_POLL_S)
                 following.cancel()
                 self._node.facts["duty"] = "active"
-                self._node.log.info("took over", after_entry=writer.last, adrift=self._adrift)
+                self._node.log.info("took over", after_entry=writer.last, adrift=bool(self._adrift))
                 await self._lead(writer)
             following.cancel()
 
@@ -96,8 +99,10 @@ class Scorer:
         return replica is not None and self._node.now() - replica.progress.now < KEEPING_UP_S
 
     def _problem(self) -> str | None:
+        if isinstance(self._adrift, FormatError):
+            return None  # the writer runs another release, and an upgrade must be able to go on
         if self._adrift:
-            return "cannot run the committed ticks again; waiting for a checkpoint"
+            return "got another result than the writer; waiting for a checkpoint"
         if self._replica is None or not self._replica.number:
             return "loading its shard"
         progress = self._replica.progress
@@ -110,7 +115,7 @@ class Scorer:
     def _hold(self, replica: Replica | None) -> None:
         if self._replica:
             self._replica.close()
-        self._replica, self._adrift = replica, False
+        self._replica, self._adrift = replica, None
 
     async def _follow(self) -> None:
         while True:
@@ -123,7 +128,7 @@ class Scorer:
                 _DIVERGENCES.inc()
                 self._node.log.warning("adrift", cause=str(error))
                 self._hold(None)
-                self._adrift = True
+                self._adrift = error.with_traceback(None)
                 await self._next_checkpoint()
 
     async def _verify_entries(self) -> None:
@@ -138,12 +143,8 @@ class Scorer:
             async for entry in entries:
                 tick = decode_tick(entry.data)
                 _check_open(tick.progress)
-                bookmark = tick.progress.checkpoint
-                if (
-                    bookmark.fresh
-                    and bookmark.tick == replica.number
-                    and bookmark != self._bookmark
-                ):
+                mark = tick.progress.checkpoint
+                if mark.fresh and mark.tick == replica.number and mark != self._bookmark:
                     replica.spoiled = True
                     return
                 await replica.verify(tick)
@@ -165,7 +166,7 @@ class Scorer:
             tasks.create_task(replica.models.keep_current(lambda: replica.progress.now))
             saving: asyncio.Task[None] | None = None
             while True:
-                ingests = (node.registry.layout or node.layout).with_role(Role.INGEST)
+                ingests = node.newest_layout.with_role(Role.INGEST)
                 replica.inputs.include(ingest.index for ingest in ingests)
                 began = replica.progress.now
                 tick, lessons = await replica.decide(
