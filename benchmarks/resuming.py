@@ -4,6 +4,7 @@ python -m benchmarks.resuming
 """
 
 import asyncio
+import gc
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
@@ -101,5 +102,6 @@ async def main(servers: Servers) -> None:
 
 
 if __name__ == "__main__":
+    gc.freeze()  # as a node does
     with tempfile.TemporaryDirectory() as folder, Servers(Path(folder)) as started:
         uvloop.run(main(started))

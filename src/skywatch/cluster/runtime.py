@@ -54,6 +54,14 @@ async def _serve_probes(node: Node) -> asyncio.Server:
     return await asyncio.start_unix_server(answer, node.config.probe_socket(node.spec))
 
 
+async def _calm_the_collector(node: Node) -> None:
+    """Walking all that start-up loaded, Numba above all, would stop a node for 0.4 s at a time."""
+    while node.problems() == ["starting"]:
+        await asyncio.sleep(0.1)
+    gc.freeze()
+    gc.set_threshold(20_000)
+
+
 async def _main(config: Config, spec: NodeSpec) -> None:
     task = asyncio.current_task()
     assert task
