@@ -74,6 +74,19 @@ def test_one_wild_position_opens_no_incident_and_costs_no_evidence():
     assert kinds(verdicts, 20.5) == {"clean"}
 
 
+def test_two_unrelated_wild_positions_in_a_row_open_no_incident():
+    stage = Stage().fly(0, 20).fly(20, 20.5, claim=partial(cruise, north_km=295))
+    stage.fly(20.5, 21, claim=partial(cruise, east_km=82)).fly(21, 30).run()
+    assert not stage.incidents
+
+
+def test_a_jump_is_alerted_at_its_second_message_when_every_message_must_wait():
+    stage = (
+        Stage().fly(0, 20, late_s=1.9).fly(20, 30, claim=partial(cruise, north_km=2), late_s=1.9)
+    )
+    assert kinds(stage.run(), 20.5) == {"suspect"}
+
+
 def test_one_witness_is_never_enough():
     stage = Stage().fly(0, 20, by=[1]).fly(20, 60, claim=partial(cruise, north_km=900), by=[1])
     assert kinds(stage.run()) == {"insufficient_coverage"}

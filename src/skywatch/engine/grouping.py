@@ -193,6 +193,7 @@ def _open(aircraft: Record, messages: Array, spare: Array, reception: Record, no
     messages[index] = BLANK_MESSAGE[0]
     message = messages[index]
     message.body, message.head, message.arrived = reception.body, reception.head, now
+    message.kept_until = now + 0.5  # for the rest of a backlog's copies
     message.stamp.receiver, message.stamp.clock = reception.receiver, reception.clock
     message.older, aircraft.newest = aircraft.newest, index
     aircraft.remembered[aircraft.opened % REMEMBERED] = _digest(message.body)

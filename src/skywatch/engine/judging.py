@@ -14,6 +14,7 @@ from skywatch.engine.state import NONE, Sky
 from skywatch.engine.timing import steady
 
 _JUMP_WAIT_S = 0.6  # for copies that could convict
+_KEPT_FOR_TEST, _KEPT_S = 2, 1.3  # so that slow feeds still leave the test three messages
 _GROSS_JUMP_M = 30_000.0
 _PROMPT_S = 4.0
 
@@ -35,7 +36,9 @@ def judge(
             return wait_until
     old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value
     if old != NONE and message.corroborated:
-        reason, tested = jumps.test(sky, tracks, tracks[old], count, tick, work)
+        reason, tested = jumps.test(sky, tracks, tracks[old], message, count, tick, work)
+        if tested <= _KEPT_FOR_TEST:
+            message.kept_until = tick.now + _KEPT_S
         undecided = not reason and tested >= 2 and not aircraft.incident.began
         if undecided and tick.now < claim.time + _JUMP_WAIT_S:
             return float(claim.time + _JUMP_WAIT_S)

@@ -2,11 +2,11 @@
 
 A jump names two places, the claim and where the old track was heading. Choosing between two named
 places takes far less evidence than finding an error of unknown size, and a bad clock cannot fake
-it, since it would have to fit the old track. So two messages convict. One never does, because
+it, since it would have to fit the old track. So two that agree convict. One never does, because
 honest transponders send the odd wild position.
 """
 
-from skywatch.base.geo import Point, to_lat_lon
+from skywatch.base.geo import Point, distance_m, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.context import Reason, Tick, Work
 from skywatch.engine.fingerprint.jump import CONVINCING, compare
@@ -45,9 +45,15 @@ def abandoned_track(tracks: Array, message: Record) -> int:
 
 @inner
 def test(
-    sky: Sky, tracks: Array, old: Record, count: int, tick: Tick, work: Work
+    sky: Sky, tracks: Array, old: Record, newest: Record, count: int, tick: Tick, work: Work
 ) -> tuple[int, int]:
-    """Weigh every open message since the old track's last. Returns a `Reason`, and their count."""
+    """Weigh the open messages that left the old track for where the newest is.
+
+    Returns a `Reason`, and how many they are.
+    """
+    # An undecoded claim is tested at its nearest reading. If that is false, all of them are.
+    near = old if newest.track == NONE else tracks[newest.track]
+    anchor = decode_on(near, newest.body)[2]
     messages = timed = compared = 0
     total_chi2 = total_llr = latest = 0.0
     rivals.begin(work.debts)
@@ -56,11 +62,9 @@ def test(
         time = message.claim.time
         if not message.placed or message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
             continue
-        # An undecoded claim is tested at its nearest reading. If that is false, all of them are.
-        claim = message.claim
-        decoded = message.track != NONE
-        here = (claim.x, claim.y, claim.z) if decoded else decode_on(old, message.body)[2]
-        if not motion.miss_m(old.motion, here, time) > window.LEAST_ERROR_M:
+        claim, here = message.claim, decode_on(near, message.body)[2]
+        together = distance_m(here, anchor) < 500.0 + 400.0 * abs(newest.claim.time - time)
+        if not together or not motion.miss_m(old.motion, here, time) > window.LEAST_ERROR_M:
             continue
         messages, latest = messages + 1, max(latest, time)
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
@@ -68,7 +72,7 @@ def test(
         chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
         timed += chi2 > _MESSAGE_CHI2
         total_chi2 += chi2
-        if decoded and witnesses >= 2 and is_confirmed(tracks[message.track]):
+        if message.track != NONE and witnesses >= 2 and is_confirmed(tracks[message.track]):
             there = expected_claim(old, time, work.claims[0])
             total_llr += compare(work.heard, witnesses, claim, there, tick.crowd, tick.scratch)
             compared += 1

@@ -88,7 +88,7 @@ def next_to_settle(messages: Array, open_: Array, count: int) -> int:
 
 @inner
 def settles_at(message: Record) -> float:
-    return float(max(message.claim.time + SETTLE_S, message.arrived + 0.5))
+    return float(max(message.claim.time + SETTLE_S, message.kept_until))
 
 
 @inner

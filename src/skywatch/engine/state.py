@@ -50,6 +50,7 @@ MESSAGE = np.dtype(
         ("missed", "?"),  # it came after a later message's verdict, and so takes no seq
         ("head", "u4"),
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
+        ("kept_until", "f8"),  # it is not settled before this
         ("arrived", "f8"),
         ("stamp", STAMP),
         ("track", "i1"),
