@@ -96,3 +96,19 @@ def test_silence_is_reported_once_and_seq_outlasts_it():
 def test_a_lone_copy_that_is_far_late_and_has_no_clock_takes_no_seq():
     stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=12.2, clocked=False).fly(10.5, 30)
     assert bodies(stage.run()) == stage.frames[:20] + stage.frames[21:]
+
+
+def test_late_copies_take_no_second_seq_while_later_messages_wait():
+    stage = Stage().fly(0, 10).fly(11, 11.5).fly(12.5, 20)
+    for receiver in (3, 4):
+        stage.hear(T0 + 11, int(stage.frames[20], 16), receiver, late_s=3.2, clocked=False)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_a_steady_feed_times_a_message_before_an_early_copy_from_a_jittery_one():
+    stage = Stage()
+    stage.model.radios[["delay_s", "delay_spread_s"]][0] = 1.0, 0.6
+    for t in range(20):
+        stage.send(t, cruise(t), cruise(t), range(1, 8), odd=t % 2)
+        stage.hear(T0 + t, int(stage.frames[-1], 16), 0, clocked=False)
+    assert [v["time"] - T0 for v in first(stage.run())] == pytest.approx(range(20), abs=0.05)

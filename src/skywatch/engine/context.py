@@ -27,7 +27,7 @@ def feeds_of(model: Model) -> Array:
     """The few numbers of each receiver that every copy needs, packed to stay in the cache."""
     feeds = np.zeros(len(model.radios), FEED)
     feeds["delay_s"] = model.radios["delay_s"]
-    feeds["spread_s"] = np.minimum(model.radios["delay_spread_s"], UNKNOWN_SPREAD_S)
+    feeds["spread_s"] = np.nan_to_num(model.radios["delay_spread_s"], posinf=UNKNOWN_SPREAD_S)
     feeds["share"] = model.clocks["share"]
     return feeds
 

@@ -125,7 +125,7 @@ def _match(
             elif apart_s < best_apart_s:
                 best, best_apart_s = index, apart_s
         index = message.older
-    if not any_open and _has_moved_on(aircraft, reception, sent):
+    if not any_open and _has_moved_on(aircraft, messages, reception, sent):
         return _SETTLED
     if best == NONE or reception.flags & HEARSAY:
         return best
@@ -173,7 +173,7 @@ def _is_remembered(aircraft: Record, body: int) -> bool:
 
 
 @inner
-def _has_moved_on(aircraft: Record, reception: Record, sent: float) -> bool:
+def _has_moved_on(aircraft: Record, messages: Array, reception: Record, sent: float) -> bool:
     """Whether these bytes were sent before, from a place that the aircraft has since left."""
     body: Any = np.int64(reception.body)
     if not _is_remembered(aircraft, body):
@@ -183,8 +183,15 @@ def _has_moved_on(aircraft: Record, reception: Record, sent: float) -> bool:
     if _is_repeating(aircraft, body):
         undated = reception.flags & (BACKLOG | CLOCKED) == BACKLOG
         return bool(undated and reception.receiver != aircraft.last_stamp.receiver)
-    standing_still = cpr.position_bits(aircraft.last_body[cpr.is_odd(body)] ^ body) == 0
-    return bool(reception.flags & BACKLOG or not standing_still)
+    moved, index = _is_new_place(aircraft, body), aircraft.newest
+    while index != NONE and not moved:  # the messages after it may still be waiting their turn
+        moved, index = _is_new_place(aircraft, messages[index].body), messages[index].older
+    return bool(reception.flags & BACKLOG or moved)
+
+
+@inner
+def _is_new_place(aircraft: Record, body: int) -> bool:
+    return bool(cpr.position_bits(aircraft.last_body[cpr.is_odd(body)] ^ body))
 
 
 @inner
