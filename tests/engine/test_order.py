@@ -56,6 +56,15 @@ def test_identical_bytes_sent_twice_are_two_messages(clocked):
     assert bodies(stage.run()) == stage.frames
 
 
+def test_copies_from_an_ingest_node_that_was_passed_over_take_no_second_seq():
+    stage = Stage().fly(0, 10, by=range(6))
+    stage.run()
+    late = [batch for _, batch in Stage().fly(8, 10, by=[6, 7]).batches()]
+    given = [stage.engine.tick(b, stage.model, T0 + 30, T0 + 30)[0] for b in late]
+    given.append(stage.engine.tick(late[-1], stage.model, T0 + 35, T0 + 35)[0])
+    assert not any(len(outcome.verdicts) for outcome in given)
+
+
 def test_a_receiver_that_reports_a_message_three_times_is_one_witness():
     stage = Stage().fly(0, 20, by=[2, 2, 2])
     verdicts = stage.run()

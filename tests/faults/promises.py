@@ -53,7 +53,7 @@ class Report(NamedTuple):
     costs: list[tuple]
 
     def __str__(self):
-        lines = [", ".join(f"{value or 0:,} {name}" for name, value in self.figures.items())]
+        lines = [", ".join(f"{value:,} {name}" for name, value in self.figures.items())]
         heading = "fault", "lasted", "longest wait", "late until", "delayed until"
         for row in [heading, *self.costs]:
             lines.append(f"  {row[0]:28}" + "".join(f"{each!s:>14}" for each in row[1:]))
@@ -66,7 +66,7 @@ class Report(NamedTuple):
 def check(folder):
     db = open_record(folder)
     breaches = {name: breach for name, query in PROMISES.items() if (breach := _breach(db, query))}
-    figures = {name: db.execute(query).fetchall()[0][0] for name, query in _FIGURES.items()}
+    figures = {name: db.execute(query).fetchall()[0][0] or 0 for name, query in _FIGURES.items()}
     allowed = {
         name: breaches.pop(name)
         for name in list(breaches)
@@ -76,7 +76,8 @@ def check(folder):
 
 
 def _is_rare(breach, figures):
-    burst = max(INFERRED_SHARE_OF_A_SECOND * figures["messages"] / figures["seconds"], INFERRED_FEW)
+    each_second = figures["messages"] / max(figures["seconds"], 1)
+    burst = max(INFERRED_SHARE_OF_A_SECOND * each_second, INFERRED_FEW)
     few = breach.during.total() <= INFERRED_SHARE * figures["messages"]
     return few and breach.most_in_a_second <= burst
 

@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import random
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,8 @@ from dataclasses import replace
 
 import msgspec
 import psutil
+import pyarrow as pa
+import pyarrow.parquet as pq
 import shapely
 from shapely.geometry import mapping, shape
 
@@ -72,7 +75,10 @@ WORLDS = {
     ),
 }
 _RECEIVERS_PER_PROCESS = 1400
-_REPLAY_S = 600
+_PATIENCE_S = 400
+_EXPORT = pa.schema(
+    {"id": "int64", "receiver": "str", "server_time": "f8", "clock": "int64", "frame": "binary"}
+)
 
 
 def write_inputs(folder, scenario):
@@ -179,9 +185,8 @@ def _weighing(folder, cluster):
 def collect(folder, cluster_folder, other_processor=True):
     """Ask the cluster for its receptions, and to replay verdicts that operators were sent."""
     generic = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""} if other_processor else {}
-    export = "export", "receptions", "--dir", cluster_folder, "--out", folder / "export.parquet"
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        exported = threads.submit(skywatch, *export)
+        exported = threads.submit(_export, folder, cluster_folder)
         sample = "a sample", 200, cluster_folder, ["--sample", "200"], generic
         replays = [threads.submit(_replay, *sample)]
         for fault, ids in verdicts_after_faults(folder):
@@ -190,9 +195,21 @@ def collect(folder, cluster_folder, other_processor=True):
     (folder / "replay.json").write_bytes(msgspec.json.encode([each.result() for each in replays]))
 
 
+def _export(folder, cluster_folder):
+    """What a cluster cannot export counts as lost."""
+    path = folder / "export.parquet"
+    done = _ask(["export", "receptions", "--dir", cluster_folder, "--out", path], {})
+    if done.returncode:
+        print(f"export failed: {done.stderr.decode()}", file=sys.stderr)
+        pq.write_table(_EXPORT.empty_table(), path)
+
+
 def _replay(what, asked, cluster_folder, arguments, environment=None):
-    command = [*SKYWATCH, "replay", "--dir", cluster_folder, *arguments]
-    environment = os.environ | (environment or {})
-    done = subprocess.run(command, capture_output=True, env=environment, timeout=_REPLAY_S)
+    done = _ask(["replay", "--dir", cluster_folder, *arguments], environment or {})
     verdicts = [*map(msgspec.Raw, done.stdout.splitlines())]
     return Replay(what, asked, done.returncode, done.stderr.decode()[-2000:], verdicts)
+
+
+def _ask(arguments, environment):
+    command = ["timeout", str(_PATIENCE_S), *SKYWATCH, *arguments]
+    return subprocess.run(command, capture_output=True, env=os.environ | environment)
