@@ -34,12 +34,12 @@ _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 
 _MEMORY_S: Final = 240.0
 _HIGHEST_RATIO: Final = 40.0
-_MOST_FROM_SILENCE: Final = 3.0
+_SILENCE_ALONE: Final = 3.0
 _LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
 _INNER_MARGIN: Final = 2.5
-_OUTER_MARGIN: Final = 3.0
+_OUTER_EXTRA: Final = 3.0
 _LEAST_SUPPORT: Final = -0.7
 """One hearer cannot overrule the rest: without it, the claim must be half as likely or better."""
 _CONVICTS: Final = 10.0
@@ -117,7 +117,7 @@ def case_for(panel: Array, index: int, height_km: float) -> float:
 
     The most damning site is left out, and receivers not yet trusted count half. So do the cells of
     a low aircraft, which lingers in them and may be in front of the hill that blocks them. Silence
-    is capped, since a failing transponder silences many receivers at once.
+    counts only as far as the hearers bear it out, since a failing transponder silences many.
     """
     cell_trust = min(0.4 + height_km / 7, 1.0)
     hearing = silence = worst_hearing = worst_silence = 0.0
@@ -129,8 +129,9 @@ def case_for(panel: Array, index: int, height_km: float) -> float:
             hearing, worst_hearing = hearing + witness.say * lead, max(worst_hearing, lead)
         else:
             silence, worst_silence = silence + witness.say * lead, max(worst_silence, lead)
-    without_hearer = hearing - worst_hearing + min(silence, _MOST_FROM_SILENCE)
-    return min(without_hearer, hearing + min(silence - worst_silence, _MOST_FROM_SILENCE))
+    most = _SILENCE_ALONE + max(hearing - worst_hearing, 0.0)
+    without_hearer = hearing - worst_hearing + min(silence, most)
+    return min(without_hearer, hearing + min(silence - worst_silence, most))
 
 
 @inner
@@ -157,7 +158,9 @@ def margin_over(rivals: Record, ring: int) -> float:
 @inner
 def ruled_out_km(rivals: Record, margin: float) -> float:
     """The inner or middle ring, if the claim beats it and all beyond it. Otherwise infinity."""
-    beaten = margin_over(rivals, MIDDLE) > margin and margin_over(rivals, _OUTER) > _OUTER_MARGIN
+    beaten = (
+        margin_over(rivals, MIDDLE) > margin and margin_over(rivals, _OUTER) > margin + _OUTER_EXTRA
+    )
     if not beaten or rivals.support < _LEAST_SUPPORT or _jump_km(rivals) > LONG_JUMP_KM:
         return math.inf
     finer = margin_over(rivals, _INNER) > _INNER_MARGIN and not _jump_km(rivals)
