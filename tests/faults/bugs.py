@@ -163,7 +163,7 @@ BUGS = {
         "stalled-clients",
         "gateway/streams.py",
         "await self.response.write(events)",
-        "self._request.transport.set_write_buffer_limits(1 << 40); "
+        "self._request.transport.set_write_buffer_limits(1 << 30); "
         "await self.response.write(events)",
     ),
 }
