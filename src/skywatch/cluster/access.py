@@ -88,6 +88,11 @@ async def connect(config: Config) -> AsyncIterator[tuple[Store, StoredRegistry]]
         async with majority_answers(config):
             registry = await StoredRegistry.open(store)
             await registry.refresh()
+        try:  # a change that came before the first entry would displace it, or a restored backup
+            async with asyncio.timeout(COMMAND_WAIT_S):
+                await registry.read_through(1)
+        except TimeoutError as error:
+            raise SkywatchError(f"the cluster in {config.folder} is still starting") from error
         yield store, registry
 
 

@@ -112,8 +112,7 @@ def remove_webhook(registry: Registry, name: str, url: str) -> Change:
 
 
 def rearrange(registry: Registry, change: Callable[[Layout], Layout]) -> Change:
-    if registry.layout is None:
-        raise InputError("the cluster is still starting")
+    assert registry.layout, "the first entry holds one"
     return Change(layout=change(registry.layout))
 
 
