@@ -38,8 +38,10 @@ async def test_traffic_goes_out_of_date_and_a_stall_shows_as_a_banner(opened):
     rows = [verdict(n, (41 + n % 50 / 3, n / 201), time=time.time()) for n in range(2000)]
     await rig.shards[0].say(rows, gone=[lost(0, WEST)])
     await expect(page.locator("#count-clean")).to_have_text("1999")
+    await expect(page.get_by_text("under suspicion")).to_be_visible()
     rig.shards[0].paused = True
     await expect(page.get_by_role("alert")).to_contain_text("delayed")
+    await expect(page.get_by_text("under suspicion")).to_be_hidden()
     await expect(page.locator("#count-stale")).to_have_text("2000")
     rig.shards[0].paused = False
     await expect(page.get_by_role("alert")).to_be_hidden()

@@ -43,7 +43,7 @@ class Console {
   /** Runs until the token is refused. */
   run() {
     setInterval(() => this.frame(), FRAME_MS);
-    setTimeout(() => this.scope.showTraffic(), SETTLE_MS);
+    setInterval(() => this.scope.showTraffic(), SETTLE_MS);
     this.route();
     this.poll();
     return this.api.followVerdicts((kind, data) => this.take(kind, data));

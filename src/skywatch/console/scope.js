@@ -38,16 +38,18 @@ export class Scope {
     );
   }
 
-  /** A region can be far larger than its coverage. Close in, unless the view has been moved. */
+  /** A region can be far larger than its coverage. Close in once, unless the view has moved. */
   showTraffic() {
+    if (this.#moved) return;
     const places = [...this.view().traffic.aircraft.values()].map(({ lat, lon }) => [lat, lon]);
-    if (!this.#moved && places.length >= LEAST_TO_FIT) this.#fit(places, 10);
+    if (places.length >= LEAST_TO_FIT) this.#fit(places, 10);
   }
 
   #fit(places, padding) {
     const known = places.filter(([lat]) => lat !== null);
     const bounds = known.map(([lat, lon]) => [lat, near(lon, this.centre)]);
     if (!bounds.length) return;
+    this.#moved = true;
     this.map.fitBounds(bounds, { padding: [padding, padding], maxZoom: 9, animate: false });
   }
 
