@@ -65,11 +65,24 @@ def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -
         message.share = max(message.share, share)
         if not message.judged:
             sky.due[slots[row]] = 0.0
-        # A long lag may be a clock that jumped back, so any prompt copy is believed first.
-        doubt_s = reception.lag_s if reception.lag_s > _LONGEST_BATCH_S else 0.0
-        rank = reception.server_time - delay_s + 2.0 * spread_s + doubt_s
-        if rank < message.rank and not message.placed:
-            message.rank, message.claim.time, message.spread_s = rank, sent, spread_s
+        if not message.placed:
+            _date(message, reception, sent, spread_s)
+
+
+@inner
+def _date(message: Record, reception: Record, sent: float, spread_s: float) -> None:
+    """Take the time of sending from the promptest copy, unless two agree on an earlier one.
+
+    A long lag may be a clock that jumped back, so one such copy alone is not believed.
+    """
+    lag_s = reception.lag_s
+    rank = sent + lag_s + 2.0 * spread_s + (lag_s if lag_s > _LONGEST_BATCH_S else 0.0)
+    agreed = abs(sent - message.earliest) + spread_s < _SAME_S and reception.flags & CLOCKED
+    if agreed and sent < message.claim.time - _SAME_S:
+        rank = sent
+    if rank < message.rank:
+        message.rank, message.claim.time, message.spread_s = rank, sent, spread_s
+    message.earliest = min(message.earliest, sent)
 
 
 @inner

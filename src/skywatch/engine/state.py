@@ -50,6 +50,7 @@ MESSAGE = np.dtype(
         ("missed", "?"),  # it came after a later message's verdict, and so takes no seq
         ("head", "u4"),
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
+        ("earliest", "f8"),  # time of sending that any copy has suggested
         ("kept_until", "f8"),  # it is not settled before this
         ("arrived", "f8"),
         ("stamp", STAMP),
@@ -162,6 +163,6 @@ def give_row(spare: Array, row: int) -> None:
 
 BLANK_MESSAGE = np.zeros(1, MESSAGE)
 BLANK_MESSAGE["copies"] = BLANK_MESSAGE["witness"] = BLANK_MESSAGE["track"] = NONE
-BLANK_MESSAGE["rank"] = np.inf
+BLANK_MESSAGE["rank"] = BLANK_MESSAGE["earliest"] = np.inf
 for _name in CLAIM.names or ():
     BLANK_MESSAGE["claim"][_name] = np.nan
