@@ -40,6 +40,9 @@ async def follow_slices(
         while True:
             published = await _next_slice(inbox)
             missed = published.number - 1 if published else await log.last_hint()
+            if not published and missed >= first and (published := await _next_slice(inbox)):
+                # It was only delayed. Whole entries would add to the congestion that delayed it.
+                missed = published.number - 1
             if missed >= first:
                 async for entry in log.read(first, missed):
                     yield entry
