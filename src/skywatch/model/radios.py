@@ -59,6 +59,7 @@ def remap(radios: Array, old_rows: Array) -> Array:
     """The radios of another receiver list, given each one's row in the old list, or -1."""
     carried = np.append(radios, unknown_radios(1))[old_rows]
     carried["steady_since"] = 0.0  # the model may be loaded at an earlier time
+    carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
     return carried
 
 

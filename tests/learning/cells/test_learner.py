@@ -42,6 +42,8 @@ def test_a_saved_model_serves_other_traffic_with_receivers_added_and_gone(tmp_pa
     model = saved.for_sites(fewer).for_sites(saved.sites)
     assert model.cells.coverage[6:].tobytes() == saved.cells.coverage[6:].tobytes()
     assert model.cells.coverage[:6].tobytes() == grid.blank_cells(6).coverage.tobytes()
+    assert np.isfinite(saved.radios["delay_spread_s"]).any()
+    assert np.isinf(model.radios["delay_spread_s"]).all()
     warm = score(model=model, seed=1, duration_s=40)
     assert not warm.alerted
     assert warm.clean_share(10, 40) > max(0.9, honest().clean_share(10, 40))

@@ -19,7 +19,7 @@ _ENOUGH_COPIES: Final = 6
 
 
 def start(radios: Array) -> Array:
-    """A saved delay is a first guess only: the feed may take another route now."""
+    """A delay from before a restart is a first guess only."""
     delays = np.zeros(len(radios), DELAY)
     known = np.isfinite(radios["delay_spread_s"])
     delays["delay_s"] = radios["delay_s"]
