@@ -27,6 +27,12 @@ rivals in one pass over the receivers, took the cost from 8.7 to 1.9 µs a messa
 flight rose from 6-10 to 11-12. It is chosen once, at the claim, and not again at every rival, and the false
 clean rate at 100 km hardly moved (1.1% to 1.2% in B6).
 
+That shortcut hid a worse fault, which only a second, independent simulator showed. Where true ranges were 100 to
+200 km, the fit explained the 300 km prior by calling every aircraft faint. Ranges were learned at that power, so the
+error locked in, and a spoof could then be "heard" at twice the real range: one 200 km jump was clean for 174 messages.
+Ranges are now learned at the true distance, which pins the scale. Rivals may also take the usual power when the claim
+needs an odd one, and a jump is not acquitted for half a minute. Those worlds then had no such clean message.
+
 **Rival spacing matters more than expected.** Horizons are sharp, so an aircraft between two rivals beats both. Going
 from 8 to 12 rivals on the 100 km ring cut false cleans from 0.13% to 0.01% with reliable receivers, and from 1.05% to
 0.73% in B6. Raising the margin from 8 to 13 instead gave only 0.10%.
@@ -46,6 +52,10 @@ strongest honest case in a run of 330 hours was then typically 10, and 6 with th
 On the same 10,700 hours the strongest honest case was then under 10. The price was alerts on 200 km offsets with no
 jump: 97% to 94% in B6, 93% to 87% in the hard world, and still 100% in the simulator. The bar was then set at 10 plus
 the weight of the tallies: 11 for a first tally, and about 14 for a long track, in which errors add up.
+
+That cap proved too tight in dense crowds, where 200 km spoofs with ratios over 30 went unalerted for minutes. Silence
+may now add 3 plus what the hearers show. That gave 97% in B6 and 92% in the hard world. Twice what the hearers show
+gave no more there, and brought an honest flight to 13.8.
 
 A fourth cause appeared only with a hub. The panel holds 72 silent receivers, and isolated ones took every seat. Hearers
 in a cluster of 300 on the horizon were then counted without their silent neighbours, which pulled the fit 150 km
@@ -76,4 +86,4 @@ an address, it passes at most 0.05%.
 ## Server order
 
 It is modelled just as levels are, each feed weighted by its own learned jitter. That jitter is 15 to 150 ms against
-at most 1 ms of geometry, and it changed no alert and no share in the measurements in docs/fingerprint.md.
+at most 1 ms of geometry, and it changed no rate of alerts in the measurements in docs/fingerprint.md.

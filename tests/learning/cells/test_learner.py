@@ -51,6 +51,13 @@ def test_a_saved_model_serves_other_traffic_with_receivers_added_and_gone(tmp_pa
     assert np.abs(kept).mean() < 0.4
 
 
+def describe(tally, time, place_km, hearers):
+    tally["x"], tally["y"], tally["z"] = np.multiply(to_point(*near(*place_km), 10_000), 10)
+    tally["start"], tally["end"], tally["weight"] = time - 5, time, 0.5
+    tally["alt_m"], tally["messages"], tally["hearers"] = 100_000, 10, len(hearers)
+    tally["receiver"][: len(hearers)], tally["heard"][: len(hearers)] = hearers, 9
+
+
 def passes_taught(seconds=120, resolution_km=100.0, doubted_from_s=np.inf):
     """An aircraft 200 km east of receiver 0, which three others hear and it does not."""
     lat, lon = zip(near(0, 0), near(190, 50), near(150, -60), near(260, 0), strict=True)
@@ -58,9 +65,7 @@ def passes_taught(seconds=120, resolution_km=100.0, doubted_from_s=np.inf):
     learner, spans = CellLearner(model.sites, model.cells), np.array([(0, 1e9)] * 4, SPAN)
     for time in range(1000, 1000 + seconds, 10):
         tally = np.zeros(1, TALLY)
-        tally["x"], tally["y"], tally["z"] = np.multiply(to_point(*near(200, -20), 10_000), 10)
-        tally[["start", "end", "alt_m", "messages", "hearers"]] = time - 5, time, 100_000, 10, 3
-        tally["receiver"][0, :3], tally["heard"][0, :3], tally["weight"] = (1, 2, 3), 9, 0.5
+        describe(tally[0], time, (200, -20), (1, 2, 3))
         tally["resolution_km"], tally["doubted"] = resolution_km, time - 1000 >= doubted_from_s
         learner.observe(no_lessons()._replace(tallies=tally), spans, model)
         cells = learner.publish(time)
@@ -79,6 +84,22 @@ def test_a_clean_aircraft_teaches_its_own_bearing_only():
 )
 def test_other_aircraft_teach_no_cell(how):
     assert passes_taught(**how) == []
+
+
+def test_a_short_range_is_learned_and_not_put_down_to_faint_transponders():
+    rng = np.random.default_rng(0)
+    sites_km = rng.uniform(-300, 300, (80, 2))
+    model = Model.blank(make_sites(list(map(str, range(80))), *near(*sites_km.T), 10.0))
+    learner, spans = CellLearner(model.sites, model.cells), np.array([(0, 1e9)] * 80, SPAN)
+    for time in range(1000, 1060, 10):
+        tallies = np.zeros(300, TALLY)
+        for tally, km in zip(tallies, rng.uniform(-300, 300, (300, 2)), strict=True):
+            hearers = np.flatnonzero(np.hypot(*(sites_km - km).T) < 110)
+            describe(tally, time, km, hearers)
+        learner.observe(no_lessons()._replace(tallies=tallies), spans, model)
+        shares = np.median(grid.SHARES[learner.publish(time).coverage["share"]], axis=0)
+    assert shares[grid.ring_ranges_km() < 95].min() > 0.6
+    assert shares[grid.ring_ranges_km() > 150].max() < 0.1
 
 
 def test_one_pass_informs_the_cells_above_and_below():

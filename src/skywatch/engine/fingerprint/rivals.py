@@ -33,20 +33,25 @@ _AMONG_HEARERS: Final = len(_OFFSETS_KM)
 _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 
 _MEMORY_S: Final = 240.0
+
+# The rest are log-likelihood ratios, in nats.
 _HIGHEST_RATIO: Final = 40.0
 _SILENCE_ALONE: Final = 3.0
+"""The most that silence adds to a tally's case. Summed over the memory, it cannot convict."""
 _LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
 _INNER_MARGIN: Final = 2.5
 _OUTER_EXTRA: Final = 3.0
+"""Beyond the middle ring's margin, since the outer rivals are far apart."""
 _LEAST_SUPPORT: Final = -0.7
 """One hearer cannot overrule the rest: without it, the claim must be half as likely or better."""
 _CONVICTS: Final = 10.0
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
-LONG_JUMP_KM: Final = 80.0
 _JUMP_ACQUITS: Final = 8.0
+
+LONG_JUMP_KM: Final = 80.0
 _WEIGHT_TO_ACQUIT: Final = 1.25  # about half a minute
 
 RIVALS = np.dtype(
