@@ -15,6 +15,7 @@ from skywatch.log.writer import Writer
 
 _SECOND_LOOK_S: Final = 0.15
 _REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
+_MUTE_S: Final = 30.0  # a current replica that serves no reads for this long is made to lead anyway
 _BEHIND_RECORDS: Final = 10  # a replica of a busy lane is always a record or two behind
 _SILENT_NS: Final = 2_500_000_000  # a replica answers a heartbeat every second
 
@@ -69,6 +70,7 @@ class Placer:
         self.placed: set[Writer] = set()  # as of the last look
         self._links = links
         self._moved_at: dict[Lane, float] = {}
+        self._mute_since: dict[tuple[Lane, str], float] = {}
 
     async def improve(self, writers: list[Writer], machine: str) -> None:
         """Move at most one leader for each, so that its other lane keeps working."""
@@ -98,9 +100,18 @@ class Placer:
         await call(self._links, f"STREAM.LEADER.STEPDOWN.{lane.name}", request)
 
     async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
-        """A replica counts as current while it still copies records, but would refuse to lead."""
+        """A replica counts as current while it still copies records, but would refuse to lead.
+
+        One whose copy was interrupted may serve no reads again until it has led.
+        """
         if not {source, target} <= {name for name, link in self._links.all.items() if link.steady}:
             return False
         head = await lane.fetch(source, None, 1)
         await asyncio.sleep(_SECOND_LOOK_S)
-        return bool(head and await lane.fetch(target, head[0][0], 1))
+        copy = await lane.fetch(target, head[0][0], 1) if head else []
+        now = asyncio.get_running_loop().time()
+        since = self._mute_since.pop((lane, target), now)
+        if copy is None and now < since + _MUTE_S:
+            self._mute_since[lane, target] = since
+            return False
+        return copy != []
