@@ -3,7 +3,7 @@ import random
 import pytest
 
 from skywatch.intake.records import empty_batch
-from skywatch.scoring.pacer import GATHERING_S, PATIENCE_S, STRIDE_S, Cut, Pacer
+from skywatch.scoring.pacer import PATIENCE_S, STRIDE_S, Cut, Pacer
 from skywatch.scoring.tick import Consumed
 
 
@@ -69,14 +69,14 @@ def test_an_outage_is_crossed_in_one_tick_and_a_backlog_in_strides():
 
 def test_after_an_outage_a_log_that_was_passed_over_is_waited_for_again():
     first = log(lambda through: through if through < 2.25 else max(through, 12.0))
-    second = log(lambda through: through if through < 2.05 else max(through, 12.5))
+    second = log(lambda through: through if through < 2.05 else max(through, 14.2))
     after = [step for clock, step in run(first, second) if clock > 11]
     assert after and not any(r.through < step.now for step in after for r in step.consumed.values())
 
 
 def test_after_an_outage_a_dead_log_costs_one_short_wait():
     ticks = run(log(lambda through: through if through < 2 else max(through, 12.0)), log(last=10))
-    assert max(lags_s(ticks, since_s=12 + GATHERING_S + 0.3)) < 0.05
+    assert max(lags_s(ticks, since_s=12 + 10 / 4 + 0.3)) < 0.05
 
 
 def test_a_returning_log_is_drained_though_the_only_live_one_has_died():

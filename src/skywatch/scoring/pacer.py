@@ -16,8 +16,9 @@ from skywatch.scoring.tick import Consumed
 
 PATIENCE_S: Final = 1.0
 OUTAGE_S: Final = 5.0
-GATHERING_S: Final = 2.0
-"""After an outage the logs come back one by one. Verdicts are late already, so the first waits."""
+GATHERING_S: Final = 6.0
+"""After an outage the logs come back an election apart. Verdicts are late already, so the first
+waits for the others: for a quarter of the outage, and at most this."""
 STRIDE_S: Final = 1.0
 """The most input that one tick advances over, when there is a backlog."""
 READ_AHEAD: Final = 30
@@ -116,8 +117,8 @@ class Pacer:
         return log.taken.number >= last
 
     def _is_gathering(self, now: float, clock: float) -> bool:
-        if clock - self._had_input > GATHERING_S and clock - self.now > OUTAGE_S:
-            self._gather_until = clock + GATHERING_S
+        if clock - self._had_input > 2 * PATIENCE_S and (late_s := clock - self.now) > OUTAGE_S:
+            self._gather_until = clock + min(late_s / 4, GATHERING_S)
         self._had_input = clock
         return clock < self._gather_until and any(log.reached < now for log in self._logs.values())
 
