@@ -1,0 +1,73 @@
+# Where the cluster's bottlenecks were
+
+## How it is measured
+
+`skywatch bench` feeds the simulator over real Beast connections, open loop, and runs real operator clients. Keeping
+every verdict of an hour would take gigabytes, so it times every message of a share of the aircraft. The load, the
+clients and the meter each leave a table, and a report joins them, so they can run on different machines.
+
+Its first report had two faults of its own. It timed an `opened` alert for operators whose region the aircraft entered
+a minute later, which gave a p99 of 44 s that no operator would have called late. And it stopped excusing messages
+heard only through a frozen machine after 20 s, though the freeze lasted 25.
+
+## Peak had no bottleneck
+
+The first run held 205,000 receptions a second on 4.65 cores, against a target of 6. We had expected to fight the cost
+of socket reads, JSON and the calibrator, and each was under 0.6 cores. So we changed nothing for speed at peak, and
+three alternating runs against the baseline show none gained: 3.85, 3.87 and 3.95 cores then, and 3.86, 3.97 and 4.65
+later, the last on a disturbed host.
+
+## Ten times the peak: the gateways collapsed
+
+The first run on twelve machines had 36 ingest nodes, 12 shards and 12 gateways. Ingest and storage took it. The
+scorers mostly kept up, with stalls of 2 to 3.5 s. But 142,074 of 265,561 timed verdicts never reached a client.
+
+It was a loop. A client leaves a gateway that reports a stall of 2 s. A shard's stall shows on every gateway, so all
+200 clients moved at once, and again a second later. Each arrival cost a TLS handshake and the encoding of its missed
+ticks one at a time. That kept the gateways stalled after the shard had recovered.
+
+We took that for a problem of size, until the same thing happened at peak. A long run on a shared machine was starved
+of processors for some seconds, and its gateways were still thrashing 13 minutes later. There the clients had fallen
+behind the gateway's 15 s of memory, so each read the shard logs for itself, 4 MB at a request. The storage server
+dropped the gateway as a slow consumer at 64 MB, and the live feed went down with that connection.
+
+| change | effect |
+| --- | --- |
+| A client stays three times as long whenever moving did not help | A stall of the whole cluster moves it after 1, 2 and 5 s, not every second. |
+| A gateway encodes all of a client's pending ticks in one call | The fixed cost is paid once, not once for each tick of each shard. |
+| Clients that resume share blocks of the logs, three reads at a time | Twenty clients resume 120 s of peak in 30 to 36 s. Before, they had not finished after about 150 s. |
+
+## The garbage collector
+
+One tick in a small test took 0.5 s for no reason. We guessed at a late compilation, and counted signatures: there was
+none. It was Python's collector. A full collection walks everything that Numba has loaded, and took 0.35 to 0.42 s on
+a busy machine. In the gateways it also took more than half of the time spent on JSON, since each verdict's list of
+receptions counts towards the next collection. Nodes now freeze the heap once started, and collect less often.
+
+| microseconds to encode a verdict | 6 receptions | 33 |
+| --- | --- | --- |
+| as it was | 10.9 | 8.9 |
+| heap frozen | 4.6 | 5.7 |
+| and a threshold of 20,000 | 3.4 | 4.9 |
+
+Such a pause did further harm in a large cluster. A scorer that had heard no slice for 0.25 s fetched the whole entry
+from the log, twelve times the bytes, from every ingest node at once. It now looks once more for the slice first.
+
+## Fewer nodes
+
+The sizing gave a node to every 1,400 receivers, which suits peak, where three of each are wanted anyway. At growth the
+36 ingest nodes ran at 13% of a core each, while the slices that they send grow with ingest nodes times shards, and
+every gateway reads every verdict. Large clusters now get 24 ingest nodes, 12 shards and 4 gateways. Every scorer also
+downloads each version of the cells, which came every few seconds at first, so the learner now paces them by size.
+
+## Changing the number of shards
+
+From 12 shards to 6 at growth, most new shards were still loading after 77 s. Each ran its share of all twelve old
+logs again, and read all their input each time. But shards divide a hash's range evenly, so a new one overlaps only
+two or three old ones, and now reads only those. At peak, going from 3 to 4 pauses verdicts for 11 to 13 s.
+
+## A wrong answer that only size showed
+
+That first large run alerted 39 honest aircraft. A few new connections had delivered their first minute of frames in
+one burst, probably because their handshakes completed late. The old messages paired with fresh ones, decoded a zone
+away, and passed for a jump. The engine now takes no evidence from messages that arrive in such a hurry.
