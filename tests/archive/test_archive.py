@@ -1,5 +1,6 @@
 import asyncio
 import shutil
+from contextlib import aclosing
 from functools import partial
 
 import duckdb
@@ -14,6 +15,7 @@ from skywatch.gateway.evidence import AFTER_S, read_evidence
 from skywatch.ingest.entry import decode_batch
 from skywatch.intake.frames import frame_bytes
 from skywatch.log import Trimmed
+from skywatch.replay import tape
 from skywatch.scoring.tick import decode_progress, decode_tick
 from skywatch.scoring.versions import decode_stamp
 from tests.archive.rig import RECEPTION_LOGS, STEP_S, Rig
@@ -179,6 +181,45 @@ def test_an_old_incidents_evidence_comes_from_the_archive(run):
     run(story)
 
 
+def test_progress_and_times_are_found_alike_in_the_archive_and_the_log(run):
+    async def story(rig):
+        await asyncio.sleep(240)
+        rig.skipped_s = 7200
+        await asyncio.sleep(40)
+        written = [decode_progress(data) for data in rig.world.entries("shard-0-0")]
+        log, kept = await rig.history().log("shard-0-0"), await rig.first("shard-0-0")
+        assert 50 < kept < len(written)
+        assert [each async for each in log.progress(1, len(written))] == [*enumerate(written, 1)]
+        for number in (1, 37, kept - 1, kept, kept + 1, len(written)):
+            async with aclosing(log.ticks_from(written[number - 1].issued)) as ticks:
+                assert (await anext(ticks))[0] == number
+
+    run(story)
+
+
+def test_a_replay_gets_each_ticks_input_for_its_aircraft_in_any_order(run, monkeypatch):
+    monkeypatch.setattr(tape, "_RECENT_ENTRIES", 5)
+
+    async def story(rig):
+        await asyncio.sleep(240)
+        ticks = [decode_progress(data) for data in rig.world.entries("shard-0-0")]
+        assert 20 < await rig.first("receptions-0") < len(ticks)
+        hops = np.cumsum(rig.random.choice([1, 1, 1, 0, -2, 3, 30], 150)) % (len(ticks) - 1)
+        async with aclosing(tape.Tape(rig.history(), tape.among(AIRCRAFT[:2]))) as past:
+            for hop in hops:
+                taken = await past.taken(ticks[hop], ticks[hop + 1])
+                for ingest, batch in zip((0, 1), taken, strict=True):
+                    number = ticks[hop + 1].consumed[ingest].number
+                    rows, beats = decode_batch(
+                        rig.world.entries(f"receptions-{ingest}")[number - 1]
+                    )
+                    wanted = rows[np.isin(rows["head"] & 0xFFFFFF, AIRCRAFT[:2])]
+                    assert batch.receptions.tolist() == wanted.tolist()
+                    assert sorted(batch.beats.tolist()) == sorted(beats.tolist())
+
+    run(story)
+
+
 def test_it_follows_a_change_of_shards_and_keeps_each_first_checkpoint(run):
     async def story(rig):
         await asyncio.sleep(50)
@@ -212,7 +253,7 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         history, ticks = rig.history(), rig.world.entries("shard-0-0")
         checkpoints = await history.ledger("checkpoints-0-0")
         bookmark = decode_progress(ticks[began - 1]).checkpoint
-        while not await is_kept(checkpoints, bookmark.number):
+        while not await checkpoints.holds(bookmark.number):
             bookmark = decode_progress(ticks[bookmark.tick - 1]).checkpoint
         assert bookmark.tick > 0
         async for entry in (await history.log("shard-0-0")).read(began, ended):
@@ -230,13 +271,10 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         whole = decode_stamp((await calibration.get(bookmark.tick)).data).whole
         assert len([entry async for entry in calibration.read(whole, ended)]) == ended - whole + 1
         assert not any([len(batch.receptions) async for _, batch in receptions.batches(1, 20)])
-        assert not await is_kept(calibration, 1)
+        assert not await calibration.holds(1)
+        for first, last in ((1, 20), (began, ended)):
+            whole = receptions.batches(first, last)
+            async for _, batch in receptions.batches(first, last, tape.among(AIRCRAFT[:1])):
+                assert batch.receptions.tolist() == (await anext(whole))[1].receptions.tolist()
 
     run(story)
-
-
-async def is_kept(log, number):
-    try:
-        return bool(await log.get(number))
-    except Trimmed:
-        return False

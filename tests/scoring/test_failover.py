@@ -4,17 +4,20 @@ import asyncio
 import os
 from collections import Counter, defaultdict
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from skywatch.cluster.config import Role
+from skywatch.archive.history import History
+from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.registry import Change
 from skywatch.engine import engine as engine_module
 from skywatch.engine.engine import Engine
 from skywatch.model import model as model_module
-from skywatch.scoring import replay
+from skywatch.replay.choosing import sample
+from skywatch.replay.running import replay
 from skywatch.scoring.models import Models
 from skywatch.scoring.replica import Replica
 from skywatch.simulator.simulation import START
@@ -53,9 +56,11 @@ def check_promises(cluster):
 
 
 async def check_replay(cluster, size=60):
-    store = cluster.world.store()
-    sampled = await replay.sample(store, cluster.layout.shard_counts, size)
-    assert [each.identical async for each in replay.replay(store, sampled)] == [True] * size
+    history = History(
+        Config(folder=Path(), layout=cluster.layout, password=""), cluster.world.store()
+    )
+    sampled = await sample(history, cluster.layout.shard_counts, size)
+    assert [each.identical async for each in replay(history, sampled)] == [True] * size
 
 
 def longest_pause_s(ticks, since_s):

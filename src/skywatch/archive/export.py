@@ -13,7 +13,7 @@ from skywatch.base.records import join
 from skywatch.intake.frames import frame_bytes
 from skywatch.intake.records import FRAME, RECEPTION
 
-_PIECE_ROWS: Final = 100_000
+_PIECE_ROWS: Final = 500_000
 
 
 async def recorded(history: History, lasts: dict[str, int]) -> AsyncIterator[tuple[Array, int]]:

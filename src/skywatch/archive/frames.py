@@ -12,6 +12,14 @@ def frame_column(records: Array) -> pa.Array:
     return pa.FixedSizeBinaryArray.from_buffers(pa.binary(14), len(records), [None, data])
 
 
+def addresses_of(column: pa.ChunkedArray) -> Array:
+    frames = column.combine_chunks()
+    if pa.types.is_dictionary(frames.type):
+        indices: Array = frames.indices.to_numpy()
+        return addresses_of(pa.chunked_array([frames.dictionary])).take(indices)
+    return heads_and_bodies(column)[0] & 0xFFFFFF
+
+
 def heads_and_bodies(column: pa.ChunkedArray) -> tuple[Array, Array]:
     frames = column.combine_chunks()
     if pa.types.is_dictionary(frames.type):

@@ -13,11 +13,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skywatch.archive.frames import frame_column, heads_and_bodies
+from skywatch.archive.frames import addresses_of, frame_column, heads_and_bodies
 from skywatch.archive.parts import Row, Tables, entries_table, rows_of
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
+from skywatch.engine.snapshot import Keep
 from skywatch.ingest.entry import Header, decode_header, decode_parts, encode_entry
 from skywatch.intake.records import BEAT, RECEPTION, Batch
 
@@ -37,8 +38,8 @@ def to_tables(rows: list[Row], receiver_ids: Sequence[str]) -> Tables:
 
 
 def only_aircraft(tables: Tables, addresses: Array) -> Tables:
-    heads, _ = heads_and_bodies(tables["receptions"]["frame"])
-    kept = tables["receptions"].filter(np.isin(heads & 0xFFFFFF, addresses))
+    kept = tables["receptions"]
+    kept = kept.filter(np.isin(addresses_of(kept["frame"]), addresses))
     frames = _dictionary(kept["frame"].cast(pa.binary()).combine_chunks())
     kept = kept.set_column(kept.column_names.index("frame"), "frame", frames)
     beats = tables["beats"] if len(addresses) else tables["beats"].slice(0, 0)
@@ -46,12 +47,15 @@ def only_aircraft(tables: Tables, addresses: Array) -> Tables:
 
 
 class OpenReceptions:
-    """A part, ready to give any of its entries."""
+    """A part, ready to give any of its entries, with the receptions of the kept aircraft."""
 
-    def __init__(self, tables: Tables) -> None:
+    def __init__(self, tables: Tables, keep: Keep | None = None) -> None:
         self.rows = rows_of(tables["entries"])
-        receptions = _records(tables["receptions"], RECEPTION)
-        receptions["head"], receptions["body"] = heads_and_bodies(tables["receptions"]["frame"])
+        table = tables["receptions"]
+        if keep:
+            table = table.filter(keep(addresses_of(table["frame"])))
+        receptions = _records(table, RECEPTION)
+        receptions["head"], receptions["body"] = heads_and_bodies(table["frame"])
         self._receptions = receptions.take(np.argsort(receptions["id"], kind="stable"))
         self._ids = self._receptions["id"].copy()
         entries = tables["beats"]["entry"].to_numpy()

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Final, TypeAlias
 
 import msgspec
+import pyarrow as pa
 
 from skywatch.archive.parts import (
     File,
@@ -67,11 +68,11 @@ class Sources:
                 return data
         raise Unavailable(name)
 
+    async def table(self, name: str, file: File) -> pa.Table:
+        return await asyncio.to_thread(decode_table, await self.file(name, file))
+
     async def tables(self, name: str, part: Part) -> Tables:
-        return {
-            table: await asyncio.to_thread(decode_table, await self.file(name, file))
-            for table, file in part.files.items()
-        }
+        return {table: await self.table(name, file) for table, file in part.files.items()}
 
     async def stage(self, name: str, shelf: Shelf) -> None:
         """Copy a segment, each file from any shelf that has it sound."""

@@ -5,21 +5,28 @@ from typing import Final
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec import Struct
 from msgspec.structs import replace
 
-from skywatch.archive.frames import frame_column, heads_and_bodies
+from skywatch.archive.frames import addresses_of, frame_column, heads_and_bodies
 from skywatch.archive.parts import Row, Tables, entries_table, rows_of
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.delivery.regions import Recipients
 from skywatch.engine.outcome import Verdict
-from skywatch.scoring.tick import Tick, encode_tick
+from skywatch.scoring.tick import Progress, Tick, encode_tick
 
 FORMAT: Final = "archived-tick/1"
 _LABELS = pa.array([verdict.name.lower() for verdict in sorted(Verdict)])
 _RECODED = ("head", "body", "verdict", "used")
 _USUALLY_EQUAL = {"route_lat": "lat", "route_lon": "lon"}  # stored as null when they are
+
+
+class _Begun(Struct):
+    """Decodes a Tick's first field, and skips the rest."""
+
+    progress: Progress
 
 
 def to_tables(rows: list[Row], ticks: list[Tick]) -> Tables:
@@ -50,13 +57,12 @@ def to_tables(rows: list[Row], ticks: list[Tick]) -> Tables:
 
 
 def only_aircraft(tables: Tables, addresses: Array) -> Tables:
-    heads, _ = heads_and_bodies(tables["verdicts"]["frame"])
     rows = []
     for row in rows_of(tables["entries"]):
         tick = unpack(FORMAT, row.data, Tick)
         routes = replace(tick.routes, verdicts=Recipients([], [0], tick.routes.verdicts.rows[:0]))
         rows.append(row._replace(data=pack(FORMAT, replace(tick, routes=routes))))
-    kept = tables["verdicts"].filter(np.isin(heads & 0xFFFFFF, addresses))
+    kept = tables["verdicts"].filter(np.isin(addresses_of(tables["verdicts"]["frame"]), addresses))
     plain = [_decoded(column) for column in kept.columns]
     return {"entries": entries_table(rows), "verdicts": pa.table(plain, kept.column_names)}
 
@@ -90,6 +96,11 @@ class OpenVerdicts:
         receptions = self._receptions[self._starts[first] : self._starts[end]]
         outcome = replace(tick.outcome, verdicts=self._verdicts[first:end], receptions=receptions)
         return encode_tick(replace(tick, outcome=outcome))
+
+
+def progress_of(row: Row) -> Progress:
+    """From a row of the `entries` table."""
+    return unpack(FORMAT, row.data, _Begun).progress
 
 
 def _emptied(tick: Tick) -> Tick:

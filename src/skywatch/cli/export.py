@@ -1,7 +1,9 @@
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
+import numpy as np
 
 from skywatch.archive.export import recorded
 from skywatch.archive.history import History
@@ -13,6 +15,7 @@ from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.supervision.stopped import storage_running
 from skywatch.files.writer import recording_writer
+from skywatch.intake.records import FRAME
 
 
 @click.group()
@@ -40,10 +43,17 @@ async def _export(config: Config, out: Path) -> int:
             await registry.refresh()
         ids, count = [receiver.id for receiver in registry.receivers], 0
         out.parent.mkdir(parents=True, exist_ok=True)
-        with progress_bar() as bar, recording_writer(out, ids, with_id=True) as write:
+        with (
+            progress_bar() as bar,
+            recording_writer(out, ids, with_id=True) as write,
+            ThreadPoolExecutor(1) as thread,
+        ):
             task = bar.add_task("Exporting", total=sum(lasts.values()))
+            writing = thread.submit(write, np.zeros(0, FRAME))
             async for frames, entries in recorded(History(config, store), lasts):
-                await asyncio.to_thread(write, frames)
+                await asyncio.wrap_future(writing)  # each piece is written while the next is read
+                writing = thread.submit(write, frames)
                 count += len(frames)
                 bar.advance(task, entries)
+            await asyncio.wrap_future(writing)
         return count

@@ -1,4 +1,5 @@
 import asyncio
+from typing import Any
 
 import click
 import msgspec
@@ -8,7 +9,10 @@ from skywatch.cli._cluster import config_option
 from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
 from skywatch.cluster.supervision.stopped import storage_running
-from skywatch.scoring import replay
+from skywatch.engine.outcome import Outcome
+from skywatch.engine.tables import verdict_table
+from skywatch.replay import choosing
+from skywatch.replay.running import replay
 
 
 @click.command()
@@ -27,22 +31,24 @@ def command(verdict_ids: tuple[str, ...], sample: int | None, config: Config) ->
 
 
 async def _replay(config: Config, verdict_ids: tuple[str, ...], sample: int | None) -> list[str]:
-    problems = []
     async with storage_running(config), connect(config) as (store, registry):
         history = History(config, store)
         counts = (registry.layout or config.layout).shard_counts
-        verdicts = await replay.sample(history, counts, sample) if sample else []
-        if sample and not verdicts:
-            problems.append("the cluster has made no verdict yet")
-        for verdict_id in verdict_ids:
-            if stored := await replay.find(history, counts, verdict_id):
-                verdicts.append(stored)
-            else:
-                problems.append(f"there is no verdict {verdict_id}")
-        async for result in replay.replay(history, verdicts):
-            if result.computed:
-                click.echo(msgspec.json.encode(result.computed))
-            if not result.identical:
-                was = msgspec.json.encode(result.stored).decode()
-                problems.append(f"{result.stored['id']} differs from the stored verdict: {was}")
+        if sample:
+            verdicts = await choosing.sample(history, counts, sample)
+            problems = [] if verdicts else ["the cluster has made no verdict yet"]
+        else:
+            found = await choosing.find_all(history, counts, verdict_ids)
+            verdicts = [stored for each in verdict_ids if (stored := found[each])]
+            problems = [f"there is no verdict {each}" for each in verdict_ids if not found[each]]
+        results = [result async for result in replay(history, verdicts)]
+    for row in _rows([result.computed for result in results]):
+        click.echo(msgspec.json.encode(row))
+    for row in _rows([result.stored for result in results if not result.identical]):
+        was = msgspec.json.encode(row).decode()
+        problems.append(f"{row['id']} differs from the stored verdict: {was}")
     return problems
+
+
+def _rows(outcomes: list[Outcome]) -> list[dict[str, Any]]:
+    return verdict_table(*outcomes).to_pylist() if outcomes else []

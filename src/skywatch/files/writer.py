@@ -23,7 +23,11 @@ def table_writer(path: Path, schema: pa.Schema) -> Iterator[Callable[[pa.Table],
         writer = pyarrow.csv.CSVWriter(unfinished, schema)
     else:
         writer = pq.ParquetWriter(
-            unfinished, schema, compression="lz4", use_dictionary=["receiver", "signal"]
+            unfinished,
+            schema,
+            compression="lz4",
+            use_dictionary=["receiver", "signal"],
+            write_statistics=[f.name for f in schema if pa.types.is_primitive(f.type)],
         )
     held: list[pa.Table] = []
     rows = 0
@@ -64,8 +68,9 @@ def recording_writer(
 
 
 def _frame_column(frames: Array, as_hex: bool) -> pa.Array:
-    data = frames["data"][np.arange(14) < frames["length"][:, None]].tobytes()
-    offsets = np.append(0, np.cumsum(frames["length"], dtype=np.int64))
+    rows, lengths = frames["data"], frames["length"]
+    data = (rows if (lengths == 14).all() else rows[np.arange(14) < lengths[:, None]]).tobytes()
+    offsets = np.append(0, np.cumsum(lengths, dtype=np.int64))
     kind = pa.binary()
     if as_hex:
         kind, data, offsets = pa.string(), data.hex().encode(), offsets * 2

@@ -1,17 +1,16 @@
 """An aircraft's verdicts round the start of its incident, with who did and did not hear it."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import Sequence
 from contextlib import aclosing
 from typing import Any
 
 import numpy as np
 
-from skywatch.archive.history import History, Past
+from skywatch.archive.history import History
 from skywatch.cluster.logs import shard_log
 from skywatch.engine.outcome import Verdict
 from skywatch.engine.sharding import shard_of
-from skywatch.scoring.tick import Tick, decode_progress, decode_tick
 
 BEFORE_S, AFTER_S = 30, 90
 
@@ -25,8 +24,11 @@ async def read_evidence(
     samples = {}
     for generation, shards in enumerate(shard_counts):
         log = await history.log(shard_log(generation, shard_of(np.array([aircraft]), shards)[0]))
-        async with aclosing(_ticks(log, began - BEFORE_S, began + AFTER_S)) as ticks:
-            async for tick in ticks:
+        async with aclosing(log.ticks_from(began - BEFORE_S)) as ticks:
+            async for _, tick in ticks:
+                if tick.progress.issued > began + AFTER_S:
+                    break
+                await asyncio.sleep(0)  # the streams come first
                 rows = tick.outcome.verdicts
                 rows = rows[(rows["head"] & 0xFFFFFF == aircraft) & (rows["revision"] == 0)]
                 for time, verdict, heard, unexpected, missing in rows[_FIELDS].tolist():
@@ -38,14 +40,3 @@ async def read_evidence(
                         "missing": missing,
                     }
     return [*samples.values()]
-
-
-async def _ticks(log: Past, since: float, until: float) -> AsyncGenerator[Tick, None]:
-    last = await log.last_hint()
-    first = await log.bisect(last, lambda data: decode_progress(data).issued >= since)
-    async with aclosing(log.read(first, last)) as entries:
-        async for entry in entries:
-            if (tick := decode_tick(entry.data)).progress.issued > until:
-                return
-            yield tick
-            await asyncio.sleep(0)  # the streams come first

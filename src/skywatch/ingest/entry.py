@@ -3,6 +3,7 @@
 Each shard's receptions are compressed apart, so a scorer decodes only its own.
 """
 
+from collections.abc import Callable
 from typing import Final
 
 import msgspec
@@ -64,9 +65,15 @@ def decode_batch(payload: bytes, shard: int = 0, shards: int = 1) -> Batch:
     stored = unpack(FORMAT, payload, _Stored)
     if len(stored.parts) == shards:
         return Batch(_expand(stored.parts[shard], RECEPTION), _expand(stored.beats, BEAT))
+    return decode_aircraft(payload, lambda addresses: shard_of(addresses, shards) == shard)
+
+
+def decode_aircraft(payload: bytes, keep: Callable[[Array], Array] | None) -> Batch:
+    """The receptions of the addresses that `keep` picks, or of all, in the order of their ids."""
     parts, beats = decode_parts(payload)
     receptions = join(parts)
-    receptions = receptions.compress(shard_of(receptions["head"], shards) == shard)
+    if keep:
+        receptions = receptions.compress(keep(receptions["head"] & 0xFFFFFF))
     return Batch(receptions.take(np.argsort(receptions["id"], kind="stable")), beats)
 
 

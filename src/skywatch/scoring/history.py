@@ -1,4 +1,4 @@
-"""Where scoring reads the past from: the store's logs or, for a replay, the archive behind them."""
+"""Where models are read from: the store's logs or, for a replay, the archive behind them."""
 
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
@@ -15,15 +15,9 @@ class Readable(Protocol):
 
     async def get(self, number: int) -> Entry: ...
 
-    async def first(self) -> int: ...
-
-    async def last_hint(self) -> int: ...
-
 
 class History(Protocol):
     async def log(self, name: str) -> Readable: ...
-
-    async def ledger(self, name: str) -> Readable: ...
 
 
 @dataclass(frozen=True)

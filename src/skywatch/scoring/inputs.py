@@ -5,12 +5,11 @@ import contextlib
 from collections.abc import Callable, Iterable, Mapping
 
 from skywatch.base.records import join
-from skywatch.cluster.logs import reception_log
 from skywatch.ingest.entry import decode_batch, decode_header
 from skywatch.ingest.slices import follow_slices
 from skywatch.intake.records import Batch, empty_batch
 from skywatch.log import Store
-from skywatch.scoring.history import History, Shard
+from skywatch.scoring.history import Shard
 from skywatch.scoring.pacer import POLL_S, Cut, Pacer, Step
 from skywatch.scoring.tick import Consumed, Progress
 
@@ -18,8 +17,8 @@ from skywatch.scoring.tick import Consumed, Progress
 class Inputs:
     """Reads ahead in the background until it is closed."""
 
-    def __init__(self, history: History, shard: Shard, progress: Progress) -> None:
-        self._history, self._shard = history, shard
+    def __init__(self, store: Store, shard: Shard, progress: Progress) -> None:
+        self._store, self._shard = store, shard
         self._pacer = Pacer(progress.now, progress.consumed)
         self._arrived = asyncio.Event()
         self._taken = asyncio.Event()
@@ -69,12 +68,8 @@ class Inputs:
         return follower
 
     async def _follow(self, ingest: int, after: int) -> None:
-        history, shard = self._history, self._shard
-        if isinstance(history, Store):
-            entries = follow_slices(history, ingest, after + 1, shard.index, shard.count)
-        else:
-            entries = (await history.log(reception_log(ingest))).follow(after + 1)
-        async for entry in entries:
+        shard = self._shard
+        async for entry in follow_slices(self._store, ingest, after + 1, shard.index, shard.count):
             self._pacer.offer(ingest, read_cut(entry.number, entry.data, shard))
             self._arrived.set()
             while not self._pacer.has_room(ingest):

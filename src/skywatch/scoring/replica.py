@@ -1,6 +1,6 @@
 """A shard's engine, as it stands after one entry of the shard's log.
 
-A standby, a restart, a change of shards and a replay all move it on in the same way: by running a
+A standby, a restart and a change of shards all move it on in the same way: by running a
 committed tick again on the input that the tick names. Only the writer decides a new one.
 """
 
@@ -15,11 +15,11 @@ from skywatch.engine.outcome import Outcome
 from skywatch.engine.snapshot import Keep
 from skywatch.intake.records import Batch, empty_batch
 from skywatch.learning.samples import Lessons
-from skywatch.log import Writer
+from skywatch.log import Store, Writer
 from skywatch.model.model import Model
 from skywatch.scoring.agreement import agree, everyone
 from skywatch.scoring.checkpoint import Checkpoint, decode_checkpoint
-from skywatch.scoring.history import History, Shard
+from skywatch.scoring.history import Shard
 from skywatch.scoring.inputs import Inputs, joined
 from skywatch.scoring.models import Models
 from skywatch.scoring.pacer import Cut
@@ -34,22 +34,22 @@ class Replica:
     """Holds only the aircraft that `keep` picks. Close it to stop its reading ahead."""
 
     def __init__(
-        self, history: History, shard: Shard, start: Checkpoint, keep: Keep = everyone
+        self, store: Store, shard: Shard, start: Checkpoint, keep: Keep = everyone
     ) -> None:
         self.number, self.progress = start.tick, start.progress
         self.spoiled = False  # the engine has taken in something that the log may not hold
         self.engine = Engine.restore([start.snapshot], keep)
-        self.models = Models(history)
-        self.inputs = Inputs(history, shard, start.progress)
+        self.models = Models(store)
+        self.inputs = Inputs(store, shard, start.progress)
         self._shard, self._keep, self._owed = shard, keep, start.owed
 
     @classmethod
     async def load(
-        cls, history: History, shard: Shard, bookmark: Bookmark, keep: Keep = everyone
+        cls, store: Store, shard: Shard, bookmark: Bookmark, keep: Keep = everyone
     ) -> Self:
-        entry = await (await history.ledger(shard.checkpoints)).get(bookmark.number)
+        entry = await (await store.ledger(shard.checkpoints)).get(bookmark.number)
         start = await asyncio.to_thread(decode_checkpoint, entry.data)
-        return cls(history, shard, start, keep)
+        return cls(store, shard, start, keep)
 
     def close(self) -> None:
         self.inputs.close()

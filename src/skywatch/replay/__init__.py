@@ -1,0 +1,1 @@
+"""Computes stored verdicts again, from the logs and the archive."""
