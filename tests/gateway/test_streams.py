@@ -104,10 +104,10 @@ async def test_a_stalled_shard_reads_as_delayed_and_holds_up_no_other(rig):
 
 def test_a_shard_that_leaps_ahead_counts_as_behind_until_it_has_judged_the_backlog():
     ring, reported = feed.Ring(0, 1 << 20), []
-    for number, now in enumerate([100, 101, 116, 117, 118, 119], 1):
+    for number, now in enumerate([100, 101, 116, 117, 118, 119, 120, 121], 1):
         ring.add(feed.Page(number, decode_tick(tick_entry(outcome(issued=now + 0.2)))))
         reported.append(ring.through(number))
-    assert reported == pytest.approx([100, 101, 101, 102, 103, 119])
+    assert reported == pytest.approx([100, 101, 101, 102, 103, 104, 105, 121])
 
 
 async def test_a_gateway_that_is_cut_off_says_so_and_refuses_nothing_wrongly(rig):

@@ -18,7 +18,7 @@ KEEP_BYTES = 256 << 20
 """Of decoded ticks, over all shards. A client that is further behind is served from the logs."""
 STALL_S = 2.0
 _LEAP_S = 1.5  # further than a scorer goes in one tick, unless its input has a hole
-_HELD_S = 2.75  # the longest that the engine keeps a message before judging it
+_HELD_S = 4.5  # for a thawed ingest node to read its backlog, and the engine to judge it
 
 
 class Ring:
