@@ -1,0 +1,74 @@
+# Checking the promises from outside
+
+## The problem
+
+Each part had its own fault tests, and all passed. None of them said whether an operator, behind
+real sockets, gets what the interface promises while the parts fail together. Every bug below is at
+a seam: each side was right by its own contract.
+
+## How the record is checked
+
+The rig keeps two things apart: a record of what was sent and received, and queries over it. The
+queries are SQL in DuckDB. One promise is three to ten lines that return the offending rows, so a
+failure is its own example, and the same tables serve for diagnosis. It also scales: a peak run of
+8 minutes is 90 million receptions and 15 million verdicts, and is checked in 75 s on 8 cores.
+
+The clients share no code with `skywatch.client`, so that a mistake in reading event ids cannot
+cancel out. They have three habits. The *restless* one hangs up every few seconds, which makes each
+run hundreds of resumptions instead of one per fault. The *latecomer* takes one event and returns
+when it is all over, so it reads from disks that have since been emptied, aged and damaged.
+
+The trap in `delayed` is that a gateway which always says so passes. So "on time" also fails a
+`delayed` outside a fault's window.
+
+## What it found
+
+| seen | cause | cure |
+| --- | --- | --- |
+| 12,020 verdicts up to 15 s late under `delayed: false`, after freezing everything | A thawed ingest node stamps its backlog with the present, so its watermark leaps while the engine still holds the messages. | A gateway counts a leap only 4.5 s later. 2.75 s, the engine's longest wait, left 14 at peak, where the backlog takes time to read. |
+| 152 messages swapped in the same run | After a thaw, ingest zeroed lags under 2.5 s, though the clocks knew them. | Keep them. |
+| Well-heard messages with no verdict after a thaw (7,487 at peak) | A lone copy of unknown age was rightly put first, but its wrong time then made the next ones look late. | Its time is made to agree with its place. |
+| Two `clean` verdicts 200 km out, with the incident open, in a rolling restart | Clock evidence lapsed for a second, and the fingerprint's 100 km counted as fine enough. | The fingerprint never clears what arrival times dispute. |
+| 8,369 receptions lost with two full disks | Ingest closed its sockets 1 s after sending feeders away. A busy feeder had not noticed yet. | 3 s. |
+| 101 messages with no verdict, after ingest nodes crashed in an outage | One log had been passed over as the outage began. The other came back 0.15 s sooner, and ran 2 s ahead. | A shard that is over 5 s late waits for all its logs. 2 s was too short (339 more, with two logs 3.6 s apart), so it is a quarter of the outage, up to 6 s. |
+| 597 messages with two `seq`s in the same run, and 6,086 on a flapping link | A late copy of the last message judged looked like an aircraft standing still. | Its time rules that out. |
+| `status` never passed again, after power loss and an empty disk | JetStream called a replica current, but after an interrupted catch-up it served no reads, so it was never made leader. | After 30 s it is made leader anyway, which revives it. |
+| `replay` failed on a healthy cluster | It chose its checkpoints first, and one was trimmed before it was loaded. | Choose when loading. |
+
+I expected losses in storage: old disks, empty disks, flipped bits. There were none. The
+trouble was nearly all in time. A node that comes back is not wrong, only late, and each stage had its own
+idea of how late a reception can be.
+
+## Three promises that cannot be exact
+
+The first runs broke "no silence", "one seq a message" and "in message order" with no fault at all,
+for about 4 messages in 100,000, nearly all in a feed's first seconds. A lone copy from a receiver
+whose delay is not yet known cannot be placed surely, and equal bytes half a second apart may be one
+message or two. An exact check could never pass, and would hide the rest.
+
+A plain allowance of 0.1%, the detection target's, was too loose: the 152 swaps above were 0.04% of
+their run. Faults strike in bursts, so the check also allows only 1% of any one second. That caught
+four of the bugs above. Every allowed case is still printed. The order of `seq` itself, and all else,
+is checked exactly.
+
+## One miss that stays
+
+An ingest node that is cut off from its peers reads for 2 s more, and records that after the heal
+with its true `server_time`. By then later messages have been judged, 3 to 4 s after that time, so
+a message heard only through it gets no `seq`, and the interface's slack of 2 s does not cover it.
+Waiting would delay everyone for as long as the partition lasts. Restamping the receptions would
+satisfy the letter, give no more verdicts, and make `server_time` untrue. So the check stays, and
+fails on such a partition.
+
+It is worse when feeders herd. They move to the next address and never back, so after two
+partitions all 4,000 were on one node, and cutting that one off cost 71,091 messages, not 3,655.
+
+## The rig's own mistakes
+
+- Feeder processes stopped a second apart, so the truth lacked the last second: 32,001 verdicts
+  seemed to be for messages never sent.
+- It asked that clients be told of an outage that had killed every gateway.
+- One limit of 200 MiB covered floods and stalled clients alike. A flood rightly fills a gateway's
+  ring, which has its own limit, so they are now two faults.
+- With the gate removed, an old disk did not just lose entries. It wedged the cluster, and `export`
+  failed, which crashed the checker instead of failing a promise.
