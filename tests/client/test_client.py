@@ -47,15 +47,14 @@ async def test_it_leaves_gateways_that_are_silent_cut_off_or_gone_and_loses_noth
     gateways = [await rig.gateway(machine) for machine in "cba"]
     urls = [f"http://127.0.0.1:{silent.sockets[0].getsockname()[1]}", *map(url, gateways)]
     troubles, seen = [], []
-    async with (
-        silent,
-        aclosing(Client(urls, "west", on_trouble=troubles.append).verdicts()) as events,
-    ):
+    async with aclosing(Client(urls, "west", on_trouble=troubles.append).verdicts()) as events:
         await until_kind(events, "status")
         for seq, fault in enumerate([lambda: rig.cut_off("c"), lambda: drop(gateways[1]), bool]):
             fault()
             await rig.shards[seq % 2].say([verdict(1, WEST, seq=seq)])
             seen += (await until_kind(events, "verdicts")).data
+    for each in (silent, *held):
+        each.close()
     assert [each["seq"] for each in seen] == [0, 1, 2]
     assert urls[0] in troubles[0]
     assert None in troubles
