@@ -40,16 +40,16 @@ class Decoder:
 async def feeding(rig, path, tls=None, receiver="r1"):
     decoder = Decoder()
     targets = [Address("127.0.0.1", spec.ports["relay"]) for spec in rig.specs]
-    async with await asyncio.start_server(decoder.serve, "127.0.0.1", 0) as server:
-        with contextlib.closing(Spool(path, 10**6)) as spool:
-            source = Address(*server.sockets[0].getsockname())
-            task = asyncio.create_task(Feeder(uuid_of(receiver), spool, targets, tls).run(source))
-            try:
-                yield decoder, spool
-            finally:
-                task.cancel()
-                with contextlib.suppress(asyncio.CancelledError):
-                    await task
+    server = await asyncio.start_server(decoder.serve, "127.0.0.1", 0)
+    with contextlib.closing(server), contextlib.closing(Spool(path, 10**6)) as spool:
+        source = Address(*server.sockets[0].getsockname())
+        task = asyncio.create_task(Feeder(uuid_of(receiver), spool, targets, tls).run(source))
+        try:
+            yield decoder, spool
+        finally:
+            task.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
 
 
 @pytest.mark.parametrize("doubted", ["were recorded", "were not recorded"])
