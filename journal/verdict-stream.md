@@ -12,6 +12,11 @@ Nothing is queued for a client, so a slow one needs no overflow rule. The cost i
 behind decodes every operator's verdicts to find its own: 120 s of peak took 5.1 to 7.3 s to resume, so
 an hour would take about three minutes.
 
+A stream without an id used to start at the end of what its gateway had read, which on a gateway just
+thawed is long past. Asking storage for the true end would hold the stream up on a gateway that is cut
+off, where it should say `delayed` at once. So it passes over ticks issued before the request came. Its
+first ids still name the old place, and a client that takes one to another gateway gets those ticks.
+
 ## What `delayed` counts
 
 It counts from what this client has been sent, not from what the gateway has. That one rule covers a
@@ -41,8 +46,7 @@ some thirty Arrow calls outweighs the objects. The Arrow version also had to ass
 escaping. We kept the structs.
 
 Each tick is encoded once for all the operators connected to a gateway, to pay that fixed cost once.
-With 24 shards it is still the larger part. Encoding all shards' ticks in one call is the next step, if
-gateways ever become the bottleneck.
+With 24 shards it is still the larger part, so all shards' new ticks are now encoded in one call.
 
 ## Routing
 
