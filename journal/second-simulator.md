@@ -3,7 +3,7 @@
 The detector was tuned on the repository's simulator, so its figures could rest on choices that the
 two happen to share. We wrote a second simulator and grader from the physics, without reading
 the first, and ran `skywatch score` on its recordings. **It was a throwaway and is not in the
-repository, so the figures here cannot be rerun.** Each fault that we fixed has a test that can.
+repository, so the figures here cannot be rerun.** Each fault that it found has a test that can.
 
 ## What differed
 
@@ -21,6 +21,7 @@ message; the antimeridian and 84° N; liars, misplaced sites, clock and gain fau
 | Half the receivers without clocks, each copy delayed by 0-2 s | A late copy looked like a repeated position while later messages waited. A cap on each feed's learned spread let its earliest copy date the message. | 20,957 messages with two `seq`s; 6 of 39 jumps alerted in 5 s | 205; 24 of 39 |
 | 3 wild positions in 1,000 | Two unrelated wild positions in a row counted as a jump. | 2 false incidents | none |
 | A saved model, and feeds with other delays | The old delays were trusted. | 93 messages out of order | 2 |
+| 5% mistimed copies | One of them raised a 1 km incident's offset to 1.85 km, so coarse verdicts closed it. | 1 closed while spoofed | none |
 
 We guessed that jittery feeds slowed gross jumps (8 s against 2.5 s) because their messages were set
 aside as hurried. Exempting them gained under a second and weakened the guard against backlogs, so
@@ -51,5 +52,3 @@ These worlds hold about 50 honest flight-hours, which says nothing about 1 false
 - **A spherical Earth** gave 29 false incidents among 220 aircraft. Its ranges are up to 0.3% off,
   about a kilometre. The real Earth is no sphere, so we left it; but nothing in the detector notices
   that a tenth of all traffic misfits in the same way.
-- **One mistimed copy** raised a 1 km incident's offset to 1.85 km, so coarse verdicts closed it while
-  the aircraft was still spoofed.

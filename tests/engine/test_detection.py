@@ -136,6 +136,15 @@ def test_an_incident_closes_after_30_s_clean_and_the_next_has_its_own_id():
     assert opened.incident == closed.incident != again.incident
 
 
+def test_one_mistimed_receiver_does_not_enlarge_an_incidents_offset():
+    spoofed = partial(cruise, north_km=2)
+    stage = Stage().fly(0, 20).fly(20, 78, claim=spoofed)
+    stage.clock_errors_s[3] = 30e-6
+    stage.fly(78, 85, claim=spoofed).run()
+    assert stage.incidents[-1].time - T0 > 60
+    assert "out by about 2 km" in stage.incidents[-1].evidence
+
+
 def test_an_incident_lasts_through_gaps_and_closes_after_30_minutes_unheard():
     spoofed = partial(cruise, north_km=5)
     stage = Stage().fly(0, 20, claim=spoofed)

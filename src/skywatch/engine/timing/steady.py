@@ -95,10 +95,9 @@ def _locate(
     truth = track.truth
     point = (claim.x, claim.y, claim.z)
     guess = moved(point, (truth.dx, truth.dy, truth.dz), 1.0)
-    least_m = 0.0
-    for index in range(1, count):  # two ranges differ by at most twice the error
-        least_m = max(least_m, 0.5 * abs(ranges[index].residual_m - ranges[0].residual_m))
-    track.misfit_m = least_m
+    least_m, shared_m = _least_errors_m(ranges, count)
+    if count > 2:
+        track.misfit_m = shared_m
     found, radius_m, agreeing = fix.locate(ranges, count, guess, claim.alt_m, height_m)
     east_m, north_m, window_radius_m = window.offset(track.window)
     small = max(math.sqrt(east_m * east_m + north_m * north_m), least_m) < _LINEAR_M
@@ -108,6 +107,21 @@ def _locate(
     if radius_m < radius_at(truth, claim.time):
         note_truth(truth, claim, found, radius_m)
     return agreeing
+
+
+@inner
+def _least_errors_m(ranges: Array, count: int) -> tuple[float, float]:
+    """The least error that explains the ranges, and the same without the most extreme of them.
+
+    Two ranges differ by at most twice the error.
+    """
+    top = next_top = -math.inf
+    bottom = next_bottom = math.inf
+    for index in range(count):
+        residual_m = ranges[index].residual_m
+        top, next_top = max(top, residual_m), max(next_top, min(top, residual_m))
+        bottom, next_bottom = min(bottom, residual_m), min(next_bottom, max(bottom, residual_m))
+    return 0.5 * (top - bottom), 0.5 * min(top - next_bottom, next_top - bottom)
 
 
 @inner
