@@ -9,8 +9,8 @@ look: before "ready", on standard error, and in what a page implies.
 | --- | --- | --- |
 | During a first start, `token` said that the operator did not exist. | Storage answers before the registry has its first entry. A change committed then would have become that entry, and displaced `init`'s receivers or a backup being restored. | Commands wait for the first entry. |
 | Under the "connection lost" banner, the console still said that no aircraft was under suspicion. | An empty list and an unknown one looked alike. | The words are hidden while the banner is up. |
-| Commands on a TLS cluster printed `eof_received` warnings, up to eight of them. | The filter was part of the nodes' logging, which commands do not set up. | It is beside the connection that causes it. |
-| An untrusted gateway certificate gave 300 characters of `repr`. | The client had never been tested over TLS. | It names the cause and `tls/ca.pem`. |
+| Commands on a TLS cluster printed `eof_received` warnings. | The filter was part of the nodes' logging, which commands do not set up. | It is beside the connection that causes it. |
+| An untrusted gateway certificate gave a long `repr`. | The client had never been tested over TLS. | It names the cause and `tls/ca.pem`. |
 | Tests of the client and the feeder hung on Python 3.14. | Since 3.12, leaving a server's block waits for its connections. | The tests close their servers. |
 
 Markup in operators' and receivers' ids stayed text in the console's header, the API and the tables.
