@@ -10,6 +10,7 @@ from skywatch.delivery.regions import Regions
 from skywatch.files.receivers import read_receivers
 from skywatch.files.recordings import count_rows, read_frames
 from skywatch.model.model import Model
+from skywatch.offline.overlap import ahead
 from skywatch.offline.pipeline import Pipeline
 from skywatch.offline.results import write_results
 
@@ -46,6 +47,6 @@ def command(
 def _frames(recordings: tuple[Path, ...], ids: list[str]) -> Iterator[Array]:
     with progress_bar() as bar:
         task = bar.add_task("Scoring", total=count_rows(recordings))
-        for frames in read_frames(recordings, ids):
+        for frames in ahead(read_frames(recordings, ids)):
             yield frames
             bar.update(task, completed=int(frames["id"][-1]))

@@ -1,6 +1,6 @@
 """Writes a run's `verdicts.parquet` and `alerts.parquet`. Neither appears until it is whole."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,6 +11,7 @@ from skywatch.delivery.dispatch import Dispatcher
 from skywatch.delivery.regions import Regions
 from skywatch.engine.outcome import Outcome
 from skywatch.engine.tables import verdict_table
+from skywatch.offline.overlap import ahead
 
 _GROUP_ROWS = 1 << 17
 _GROUP_TICKS = 3000
@@ -25,27 +26,34 @@ def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | 
     folder.mkdir(parents=True, exist_ok=True)
     draft = folder / "verdicts.parquet.partial"
     dispatcher, deliveries = Dispatcher(), []
-    held: list[Outcome] = []
-    held_rows = verdicts = incidents = 0
+    verdicts = incidents = 0
     try:
         with _verdict_writer(draft) as writer:
-            for outcome in outcomes:
-                routes = regions.route(outcome) if regions else None
-                deliveries += dispatcher.dispatch(outcome, routes)
-                incidents += sum(change.state == "opened" for change in outcome.incidents)
-                if len(outcome.verdicts):
-                    held.append(outcome)
-                    held_rows += len(outcome.verdicts)
-                if held_rows >= _GROUP_ROWS or len(held) == _GROUP_TICKS:
-                    writer.write_table(verdict_table(*held))
-                    held, held_rows, verdicts = [], 0, verdicts + held_rows
-            writer.write_table(verdict_table(*held))
+            for group in ahead(_row_groups(outcomes)):
+                for outcome in group:
+                    routes = regions.route(outcome) if regions else None
+                    deliveries += dispatcher.dispatch(outcome, routes)
+                    incidents += sum(change.state == "opened" for change in outcome.incidents)
+                    verdicts += len(outcome.verdicts)
+                writer.write_table(verdict_table(*group))
         alerts = alert_table(deliveries, operators=regions is not None)
         pq.write_table(alerts, folder / "alerts.parquet")
         draft.replace(folder / "verdicts.parquet")
     finally:
         draft.unlink(missing_ok=True)
-    return Totals(verdicts + held_rows, incidents)
+    return Totals(verdicts, incidents)
+
+
+def _row_groups(outcomes: Iterable[Outcome]) -> Iterator[list[Outcome]]:
+    group: list[Outcome] = []
+    rows = 0
+    for outcome in outcomes:
+        group.append(outcome)
+        rows += len(outcome.verdicts)
+        if rows >= _GROUP_ROWS or len(group) == _GROUP_TICKS:
+            yield group
+            group, rows = [], 0
+    yield group
 
 
 def _verdict_writer(path: Path) -> pq.ParquetWriter:
