@@ -31,6 +31,19 @@ it can be read ahead, and it left the profile.
 A track that is confirmed to 450 m now has only every other message timed. Alert times did not move
 on the same seed, and the median resolution went from 0.40 to 0.41 km.
 
+## Where it stands, and what we would try next
+
+On a quiet machine, `benchmarks/score.py` gave 593,000, 609,000 and 642,000 receptions a second at
+peak on one core, against 573,000, 593,000 and 628,000 for the baseline, run in turn. That is no
+gain: prefetching was already in the baseline, and what we saved afterwards went on new checks. The
+target of a million is missed.
+
+No hot spot is left. The largest function, the fingerprint's likelihood, takes 6%. Of one run on
+the peak world, the engine took 55%, learning 19%, reading 7%, writing 6% and intake 5%. The next
+steps would be to keep a message's copies in one block, so that there is no list to warm, and to
+stop tallying tracks that clocks have confirmed once their cells are well learned. Reading and
+writing now run beside the engine, which helps only with a spare core.
+
 ## Compiling
 
 Numba compiled several large functions twice, because a count was 32 bits on one path and 64 on

@@ -68,5 +68,25 @@ for errors of 1 km and 1,000 km.
 - **A wrong decode was convicted.** An aircraft's first pair held a liar's invented frame, and
   decoded to the Indian Ocean. Only one parity then followed that track, and timing rightly said
   that the aircraft was not there. A track now gathers evidence only once both parities bear it out.
+- **A backlog passed for live, and convicted.** On real machines, some new connections delivered
+  their first minute in a burst, before any clock reading could date it. Old positions formed a
+  second track, and 39 honest aircraft were alerted in 15 s. A message that follows its track's last
+  sooner than a transponder can send is now no evidence, and the old track must have missed a beat.
+- **The fingerprint cleared what clocks had convicted.** During an ingest restart, clock evidence
+  lapsed for a second, and a track 200 km out was called clean. Coarse evidence can no longer
+  overturn fine.
 - **The threshold was 550 m** in good geometry, by accident of the prior. Honest positions can be a
   second old, which is 250 m. Errors under 620 m are now never called spoofing.
+
+## Quarantine within 2 s
+
+The calibrator publishes once a second, and misses this target. Twice a second, on `sick` (seeds 0
+and 1, 500 s):
+
+| published | restarts out in 2 s | clock jumps | gain steps | false incidents | well-covered clean |
+| --- | --- | --- | --- | --- | --- |
+| **once a second** | 87% | 91% | 65% | 0 | 99.87% |
+| twice a second | 89% | 96% | 80% | 0 | 99.87% |
+
+It would double the models that are stored and sent, still miss, and change no verdict figure, since
+the engine drops a mistimed copy by itself from the first message on. We kept once a second.

@@ -87,6 +87,20 @@ def test_a_jump_is_alerted_at_its_second_message_when_every_message_must_wait():
     assert kinds(stage.run(), 20.5) == {"suspect"}
 
 
+def test_degraded_navigation_is_not_spoofing_and_does_not_hide_it():
+    stage = Stage().fly(0, 30, claim=partial(cruise, north_km=0.3), type_code=18)
+    stage.fly(30, 40, claim=partial(cruise, north_km=5), type_code=18)
+    assert kinds(stage.run(), 4, 30) == {"clean"}
+    assert states(stage) == ["opened"]
+    assert "degraded navigation" in stage.incidents[0].evidence
+
+
+def test_an_address_sent_as_both_df17_and_df18_is_one_aircraft():
+    verdicts = Stage().fly(0, 10).fly(10, 20, head=0x90 << 24 | HEAD & 0xFFFFFF).run()
+    assert [verdict["seq"] for verdict in verdicts] == list(range(1, 41))
+    assert kinds(verdicts, 4) == {"clean"}
+
+
 def test_one_witness_is_never_enough():
     stage = Stage().fly(0, 20, by=[1]).fly(20, 60, claim=partial(cruise, north_km=900), by=[1])
     assert kinds(stage.run()) == {"insufficient_coverage"}
