@@ -1,9 +1,10 @@
 import random
+from itertools import pairwise
 
 import pytest
 
 from skywatch.intake.records import empty_batch
-from skywatch.scoring.pacer import PATIENCE_S, STRIDE_S, Cut, Pacer
+from skywatch.scoring.pacer import GATHERING_S, PATIENCE_S, STRIDE_S, Cut, Pacer
 from skywatch.scoring.tick import Consumed
 
 
@@ -74,7 +75,32 @@ def test_after_an_outage_a_log_that_was_passed_over_is_waited_for_again():
     assert after and not any(r.through < step.now for step in after for r in step.consumed.values())
 
 
-def test_after_an_outage_a_dead_log_costs_one_short_wait():
+def restarted(back_s, in_flight_s=None):
+    """Storage fails at 2 s and the node at 4 s. It comes back with what it held on its disk."""
+    in_flight = [(in_flight_s, 2.1)] if in_flight_s else []
+    return [*log(last=20), *in_flight, (back_s, 4.0), *log(first=round(back_s * 10) + 1, last=300)]
+
+
+@pytest.mark.parametrize("apart_s", [0, 2.8, 4.3, 7])
+@pytest.mark.parametrize("in_flight_s", [None, 9.0])
+def test_after_an_outage_logs_that_return_an_election_apart_are_waited_for(apart_s, in_flight_s):
+    ticks = run(restarted(12.5, in_flight_s), restarted(12.5 + apart_s))
+    for (_, before), (_, step) in pairwise(ticks):
+        assert all(cut.begins > before.now for cut in step.cuts)
+    assert max(lags_s(ticks, since_s=12.5 + apart_s + 0.5)) < 0.05
+
+
+def test_after_an_outage_a_log_that_never_returns_costs_one_wait():
+    ticks = run(restarted(12.5), log(last=20))
+    assert max(lags_s(ticks, since_s=12.5 + PATIENCE_S + GATHERING_S + 0.5)) < 0.05
+
+
+def test_a_log_that_died_long_before_an_outage_costs_no_wait():
+    ticks = run([*log(last=100), *log(first=200, last=300)], log(last=20))
+    assert max(lags_s(ticks, since_s=20)) < 0.05
+
+
+def test_a_dead_log_costs_a_short_wait_if_only_the_shard_was_away():
     ticks = run(log(lambda through: through if through < 2 else max(through, 12.0)), log(last=10))
     assert max(lags_s(ticks, since_s=12 + 10 / 4 + 0.3)) < 0.05
 

@@ -16,9 +16,11 @@ from skywatch.scoring.tick import Consumed
 
 PATIENCE_S: Final = 1.0
 OUTAGE_S: Final = 5.0
-GATHERING_S: Final = 6.0
-"""After an outage the logs come back an election apart. Verdicts are late already, so the first
-waits for the others: for a quarter of the outage, and at most this."""
+GATHERING_S: Final = 8.0
+"""After an outage the logs come back an election apart, however short it was. Verdicts are late
+already, so the first waits this long for the others."""
+HOLE_S: Final = 2.0
+"""An entry that spans more shows that its log was out, and not just this shard."""
 STRIDE_S: Final = 1.0
 """The most input that one tick advances over, when there is a backlog."""
 READ_AHEAD: Final = 30
@@ -63,6 +65,9 @@ class _Log:
         ends = [end for end in ends if end > now] or [now]
         return ends[max(bisect.bisect_right(ends, limit) - 1, 0)]
 
+    def is_flowing(self, clock: float) -> bool:
+        return len(self.waiting) >= READ_AHEAD or self.reached > clock - OUTAGE_S
+
     def full_of_late(self, now: float) -> bool:
         return len(self.waiting) >= READ_AHEAD and self.resumes <= now
 
@@ -77,7 +82,7 @@ class Pacer:
         self.now = now
         self._logs = {ingest: _Log(taken) for ingest, taken in consumed.items()}
         self._awaited: list[_Log] = []
-        self._tried = self._had_input = self._gather_until = 0.0
+        self._tried = self._had_input = self._gather_until = self._hole_ends = 0.0
 
     def add_log(self, ingest: int) -> None:
         self._logs[ingest] = _Log(Consumed())
@@ -91,7 +96,10 @@ class Pacer:
 
     def offer(self, ingest: int, cut: Cut) -> None:
         log = self._logs[ingest]
-        log.owed_s = max(0.0, log.owed_s - (cut.through - log.reached))
+        span_s = cut.through - log.reached
+        log.owed_s = max(0.0, log.owed_s - span_s)
+        if span_s > HOLE_S:
+            self._hole_ends = max(self._hole_ends, cut.through)
         log.waiting.append(cut)
 
     def step(self, clock: float) -> Step | None:
@@ -117,10 +125,18 @@ class Pacer:
         return log.taken.number >= last
 
     def _is_gathering(self, now: float, clock: float) -> bool:
-        if clock - self._had_input > 2 * PATIENCE_S and (late_s := clock - self.now) > OUTAGE_S:
-            self._gather_until = clock + min(late_s / 4, GATHERING_S)
-        self._had_input = clock
-        return clock < self._gather_until and any(log.reached < now for log in self._logs.values())
+        """Whether to wait for a log that was live when the shard stopped."""
+        logs = self._logs.values()
+        missing = any(self.now - OUTAGE_S < log.reached < now for log in logs)
+        if (late_s := clock - self.now) > OUTAGE_S:
+            if missing and not any(log.is_flowing(clock) for log in logs):
+                return True  # only what was on its way has come, so the wait has not begun
+            if self._hole_ends > self.now:
+                self._gather_until = clock + GATHERING_S
+            elif clock - self._had_input > 2 * PATIENCE_S:
+                self._gather_until = clock + min(late_s / 4, GATHERING_S)
+        self._had_input, self._hole_ends = clock, 0.0
+        return missing and clock < self._gather_until
 
     def _blame(self, clock: float) -> None:
         for log in self._awaited:
