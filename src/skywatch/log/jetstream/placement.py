@@ -70,7 +70,7 @@ class Placer:
         self.placed: set[Writer] = set()  # as of the last look
         self._links = links
         self._moved_at: dict[Lane, float] = {}
-        self._mute_since: dict[tuple[Lane, str], float] = {}
+        self._mute: dict[tuple[Lane, str], tuple[float, float]] = {}  # first and last seen so
 
     async def improve(self, writers: list[Writer], machine: str) -> None:
         """Move at most one leader for each, so that its other lane keeps working."""
@@ -110,8 +110,10 @@ class Placer:
         await asyncio.sleep(_SECOND_LOOK_S)
         copy = await lane.fetch(target, head[0][0], 1) if head else []
         now = asyncio.get_running_loop().time()
-        since = self._mute_since.pop((lane, target), now)
+        since, seen = self._mute.pop((lane, target), (now, now))
+        if now > seen + _MUTE_S:  # that was an earlier spell
+            since = now
         if copy is None and now < since + _MUTE_S:
-            self._mute_since[lane, target] = since
+            self._mute[lane, target] = since, now
             return False
         return copy != []
