@@ -9,10 +9,13 @@ def write_private(path: Path, content: bytes) -> None:
     """Replace a file atomically and durably, readable by its owner alone."""
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    Path(file.name).replace(path)
+        try:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+            Path(file.name).replace(path)
+        finally:
+            Path(file.name).unlink(missing_ok=True)  # on a full disk, half a file is left
     folder = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(folder)

@@ -26,16 +26,21 @@ class Holding:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
+        self._refused: list[Cut] = []
 
     def hold(self, cuts: list[Cut]) -> None:
+        """What the disk refuses goes with the next: a later batch acknowledges relays for it."""
+        cuts, self._refused = self._refused + cuts, []
         data = zstandard.ZstdCompressor(1, write_checksum=True).compress(pack(FORMAT, cuts))
         try:
             write_private(self._folder / f"{cuts[-1].through:.1f}.held", data)
-        except OSError as error:  # they are still in memory
+        except OSError as error:
+            self._refused = cuts
             _log.error("cannot hold unrecorded receptions on disk", error=str(error))
 
     def release(self, through: float) -> None:
         """The log holds everything up to this time."""
+        self._refused = [cut for cut in self._refused if cut.through > through]
         for path in self._folder.glob("*.held"):
             with contextlib.suppress(OSError):
                 if float(path.stem) <= round(through, 1):
@@ -49,4 +54,5 @@ class Holding:
                 cuts += unpack(FORMAT, zstandard.decompress(path.read_bytes()), list[Cut])
             except (zstandard.ZstdError, FormatError) as error:
                 _log.error("held receptions are damaged", file=path.name, error=str(error))
-        return sorted((cut for cut in cuts if cut.through > through), key=lambda cut: cut.through)
+        lacking = {cut.through: cut for cut in cuts if cut.through > through}
+        return [lacking[time] for time in sorted(lacking)]
