@@ -136,6 +136,16 @@ def test_liars_and_wrong_sites_raise_no_incident_and_get_no_other_receiver_blame
     assert (run.radios["state"][-1, truth["flaw"] == Flaw.NONE] < RadioState.DEAF).all()
 
 
+def test_receivers_that_invent_levels_are_quarantined_though_not_always_for_good():
+    changes = {"liars": 0.2, "duration_s": 200}
+    run, flaws = score(**changes), record(**changes)[0].receivers["flaw"]
+    out = run.radios["state"] >= RadioState.DEAF
+    assert not run.alerted
+    assert out[:, flaws == Flaw.INVENTS].any(axis=0).all()
+    assert out[-1, flaws == Flaw.INVENTS].mean() >= 1 / 3
+    assert not out[:, flaws == Flaw.NONE].any()
+
+
 @pytest.mark.parametrize(
     "attack", [Attack(Spoof.JUMP, 120, gap_s=20), Attack(Spoof.AIRPORT, 400)], ids=lambda a: a.label
 )
