@@ -27,6 +27,21 @@ Two faults turned up in the first version:
   entries. Nothing could advance the watermark, so nothing took them. A full queue of late entries now causes a tick
   by itself.
 
+## After an outage
+
+A debt of 1 s is wrong when storage has been away. Each log then waits for its own elections, so they return seconds
+apart, and each brings receptions from the moment that the outage began. Waiting 2 s was too short, and so was a quarter
+of the outage. Of six runs with the same 11 s outage, the two whose ingest nodes came back 2.8 s and 4.3 s apart left 129
+and 122 messages unjudged, and the four that were under 1 s apart left none. The gap belongs to the election, and has
+nothing to do with the outage's length.
+
+A long wait for every late shard would punish the commonest fault: a machine dies with a scorer and an ingest node on it,
+and the standby waits for a log that is not coming. The two cases differ in the logs that do flow. After an outage one
+of their entries spans a hole, and only that earns the wait of 8 s. Nor is a log waited for that was dead well before.
+
+The unit test found a second way to lose them. An entry that was in flight as the outage began lands first, and the wait
+used to start then, before any ingest node was back. It now starts when some log flows again.
+
 ## Wrong clocks
 
 The first plan was to defend against a stepped clock here. It cannot be done: receptions stamped five minutes ahead are
