@@ -29,6 +29,7 @@ VERDICTS = columns(
     (1, 1, 7, 1, 0, 10.2, 10.5, "clean"),  # to a second operator
     (0, 1, 7, 1, 1, 12.0, 12.0, "suspect"),
     (0, 4, 7, 2, 0, 11.7, 11.75, "suspect"),
+    (0, 1, 7, 90, 0, 70.0, 70.1, "insufficient_coverage"),  # a copy that came a minute late
 )
 
 
@@ -38,6 +39,7 @@ def test_a_wait_runs_from_transmission_to_the_last_operator_and_a_missing_one_is
     assert waits.wait_s.tolist() == [0.5, np.inf, np.inf, 0.25]
     assert waits.overtaken.tolist() == waits.slow_feed.tolist() == [False, False, True, False]
     assert waits.verdict.tolist() == ["clean", "", "", "suspect"]
+    assert waits.twice.tolist() == [True, False, False, False]
     assert waits.machines.tolist() == [5, 2, 1, 1]
 
 

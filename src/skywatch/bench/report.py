@@ -41,6 +41,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
             "overtaken": int((measured & waits.overtaken & ~waits.slow_feed).sum()),
             "heard_only_by_failed_machine": int(stranded.sum()),
         },
+        "judged_twice": int(waits.twice.sum()),
         "delayed_share": _mean(statuses["delayed"][statuses["arrived"] >= plan.measured_from]),
         "detection": _detection(sent, waits, measured, alerts),
         "wrong": _wrong(waits, verdicts, alerts),

@@ -22,6 +22,7 @@ class Waits(NamedTuple):
     machines: Array  # a bit for each machine that a copy went to
     slow_feed: Array
     overtaken: Array  # no verdict, rightly: a later message had one before its first copy came
+    twice: Array  # a very late copy was taken for another message, and given a second `seq`
     sent: Columns
 
 
@@ -51,6 +52,11 @@ def verdict_waits(sent: Columns, copies: Columns, verdicts: Columns) -> Waits:
     arrived, issued = np.full(count, -np.inf), np.full(count, np.inf)
     verdict = np.full(count, "", object)
     rows, messages = look_up(sent["key"], verdicts["key"])
+    first_seq = np.full(count, np.iinfo(np.int64).max)
+    np.minimum.at(first_seq, messages, verdicts["seq"][rows])
+    first = verdicts["seq"][rows] == first_seq[messages]
+    twice = np.isin(np.arange(count), messages[~first])
+    rows, messages = rows[first], messages[first]
     np.maximum.at(arrived, messages, verdicts["arrived"][rows])  # at the last of its operators
     issued[messages], verdict[messages] = verdicts["issued"][rows], verdicts["verdict"][rows]
 
@@ -59,7 +65,7 @@ def verdict_waits(sent: Columns, copies: Columns, verdicts: Columns) -> Waits:
     overtaken = missing & (written > _first_issued_later(sent, issued) - SLACK_S)
     slow_feed = written - sent["time"] > FEED_DELAY_S
     heard = np.flatnonzero(sent["timed"] & np.isfinite(written))
-    columns = sent["time"], wait_s, verdict, machines, slow_feed, overtaken
+    columns = sent["time"], wait_s, verdict, machines, slow_feed, overtaken, twice
     return Waits._make([*(column[heard] for column in columns), _take(sent, heard)])
 
 
