@@ -8,7 +8,7 @@ from skywatch.engine import grouping, jumps, ordering, sampling, standing, verdi
 from skywatch.engine.context import Output, Reason, Tick, Work
 from skywatch.engine.fingerprint import evidence as fingerprint
 from skywatch.engine.outcome import Verdict
-from skywatch.engine.position import motion
+from skywatch.engine.position import cpr, motion
 from skywatch.engine.position import tracks as tracking
 from skywatch.engine.state import NONE, Sky
 from skywatch.engine.timing import steady
@@ -57,7 +57,7 @@ def judge(
     aircraft.next_seq += 1
     aircraft.last_time, aircraft.last_spread_s = claim.time, message.spread_s
     aircraft.last_issued, aircraft.last_heard = tick.issued, message.arrived
-    aircraft.last_body[message.body >> 34 & 1] = message.body
+    aircraft.last_body[cpr.is_odd(message.body)] = message.body
     aircraft.last_stamp, aircraft.lost = message.stamp, False
     return 0.0
 
