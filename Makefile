@@ -20,7 +20,7 @@ demo: install
 
 test: install
 	$(BIN)/pytest -q -m "not cluster" -n auto --maxprocesses 8 --dist loadfile
-	$(BIN)/pytest -q -m cluster
+	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
 
 faults: install
 	$(BIN)/python -m tests.faults local --out run/faults --jobs $(JOBS)
