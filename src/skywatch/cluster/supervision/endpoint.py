@@ -15,6 +15,9 @@ from skywatch.cluster.supervision.survey import Survey
 
 DYING_S: Final = 1.0
 """How long a process that was killed a moment ago may take to be seen dead."""
+LAUNCH_S: Final = 20.0
+"""Launches take turns, so on a busy machine the last of many waits for seconds."""
+_POLL_S: Final = 0.01
 
 
 class _Handlers:
@@ -46,12 +49,13 @@ class _Handlers:
         child = self._survey.supervisor.children.get(name := request.match_info["name"])
         if child is None:
             raise web.HTTPConflict(text=f"the cluster is still starting, and will start {name}")
-        starts = child.starts
+        starts, alive_s = child.starts, 0.0
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DYING_S):
-                while child.starts == starts:
+            async with asyncio.timeout(LAUNCH_S):
+                while child.starts == starts and alive_s < DYING_S:
                     child.start()
-                    await asyncio.sleep(0.01)
+                    await asyncio.sleep(_POLL_S)
+                    alive_s += _POLL_S if child.pid else 0.0
         if child.pid is None:
             raise web.HTTPConflict(text=f"{name} did not start: see logs/{name}.log")
         outcome = "is running already" if child.starts == starts else "started"
