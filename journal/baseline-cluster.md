@@ -10,7 +10,7 @@ machine was an otherwise idle 32-core AMD EPYC, with the two loads below running
 
 One honest aircraft was alerted, in the first run.
 
-The most that we saw it hold is that peak. We did not search for its limit between there and ten times the peak, which
-it did not hold. On twelve 8-core machines, a commit from ten minutes later recorded and judged 1,989,000 receptions a
+The most that we saw it hold is that peak, so its limit is not known. One try at 499,000 a second on three machines
+showed nothing: the cluster never became ready, and no client was served. Ten times the peak it did not hold. On twelve 8-core machines, a commit from ten minutes later recorded and judged 1,989,000 receptions a
 second on 46 cores, but its gateways collapsed and over half of the verdicts never reached a client
 ([cluster-bottlenecks.md](cluster-bottlenecks.md)).

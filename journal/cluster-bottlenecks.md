@@ -60,6 +60,18 @@ The sizing gave a node to every 1,400 receivers, which suits peak, where three o
 every gateway reads every verdict. Large clusters now get 24 ingest nodes, 12 shards and 4 gateways. Every scorer also
 downloads each version of the cells, which came every few seconds at first, so the learner now paces them by size.
 
+With all of these together the same load took 30 cores in place of 46, and the gateways 2 in place of 10. They were not
+measured one by one on twelve machines.
+
+## Then the bottleneck was the test
+
+That second run still had a p99 of 54 s, with no operator told `delayed`. Verdicts were reaching clients within
+seconds of being issued, so we suspected the ingest nodes' accept queues. The kernel's counters cleared those, and
+showed instead 1.5 million retransmissions on each load machine: their tunnels could not carry 12,500 feeders each. Some
+connections were starved for a minute. When they delivered, their copies were older than the engine remembers, and
+took a second `seq`, which the report had timed in place of the first. It now counts those apart. With nine load
+machines the p99 was 1.3 s.
+
 ## Changing the number of shards
 
 From 12 shards to 6 at growth, most new shards were still loading after 77 s. Each ran its share of all twelve old
@@ -68,6 +80,5 @@ two or three old ones, and now reads only those. At peak, going from 3 to 4 paus
 
 ## A wrong answer that only size showed
 
-That first large run alerted 39 honest aircraft. A few new connections had delivered their first minute of frames in
-one burst, probably because their handshakes completed late. The old messages paired with fresh ones, decoded a zone
+That first large run alerted 39 honest aircraft. A few connections had delivered their first minute of frames XX The old messages paired with fresh ones, decoded a zone
 away, and passed for a jump. The engine now takes no evidence from messages that arrive in such a hurry.
