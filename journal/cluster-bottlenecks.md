@@ -82,3 +82,10 @@ two or three old ones, and now reads only those. At peak, going from 3 to 4 paus
 
 That first large run alerted 39 honest aircraft. A few connections had delivered their first minute of frames XX The old messages paired with fresh ones, decoded a zone
 away, and passed for a jump. The engine now takes no evidence from messages that arrive in such a hurry.
+
+## Still open
+
+Memory grew from 6.5 to 8.4 GiB in 40 minutes at peak. It was level for the first quarter of an hour, and rose in steps
+once the shared machine began to stall. The scorers grew most, from about 2.1 to 2.8 GiB. The engine's pools never
+shrink after a backlog, which would explain it, but we have not ruled out a slow leak. That needs an hour on an idle
+machine.
