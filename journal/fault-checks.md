@@ -30,9 +30,10 @@ The trap in `delayed` is that a gateway which always says so passes. So "on time
 | Well-heard messages with no verdict after a thaw (7,487 at peak) | A lone copy of unknown age was rightly put first, but its wrong time then made the next ones look late. | Its time is made to agree with its place. |
 | Two `clean` verdicts 200 km out, with the incident open, in a rolling restart | Clock evidence lapsed for a second, and the fingerprint's 100 km counted as fine enough. | The fingerprint never clears what arrival times dispute. |
 | 8,369 receptions lost with two full disks | Ingest closed its sockets 1 s after sending feeders away. A busy feeder had not noticed yet. | 3 s. |
-| 101 messages with no verdict, after ingest nodes crashed in an outage | One log had been passed over as the outage began. The other came back 0.15 s sooner, and ran 2 s ahead. | A shard that is over 5 s late waits for all its logs. 2 s was too short (339 more, with two logs 3.6 s apart), so it is a quarter of the outage, up to 6 s. |
+| 101 messages with no verdict, after ingest nodes crashed in an outage | One log had been passed over as the outage began. The other came back 0.15 s sooner, and ran 2 s ahead. | A shard that is over 5 s late waits for all its logs. 2 s was too short (339 more, with two logs 3.6 s apart), and so was a quarter of the outage (122 and 129 more, in two runs of six). It is now [8 s](pacing-ticks.md#after-an-outage), and six runs of the final rule lost none. |
 | 597 messages with two `seq`s in the same run, and 6,086 on a flapping link | A late copy of the last message judged looked like an aircraft standing still. | Its time rules that out. |
 | `status` never passed again, after power loss and an empty disk | JetStream called a replica current, but after an interrupted catch-up it served no reads, so it was never made leader. | After 30 s it is made leader anyway, which revives it. |
+| `start` said that a node had not started, when it had | Its one second was meant for seeing a killed process dead, but also bounded the launch. 22 launches at once on a busy machine took longer. | A launch has 20 s of its own. |
 | `replay` failed on a healthy cluster | It chose its checkpoints first, and one was trimmed before it was loaded. | Choose when loading. |
 
 I expected losses in storage: old disks, empty disks, flipped bits. There were none. The
@@ -48,10 +49,14 @@ message or two. An exact check could never pass, and would hide the rest.
 
 A plain allowance of 0.1%, the detection target's, was too loose: the 152 swaps above were 0.04% of
 their run. Faults strike in bursts, so the check also allows only 1% of any one second. That caught
-four of the bugs above. Every allowed case is still printed. The order of `seq` itself, and all else,
+four of the bugs above. Every allowed case is still counted in the report. The order of `seq` itself, and all else,
 is checked exactly.
 
-## One miss that stays
+The 0.1% is slack. In the last full run the worst promise of any passing cluster erred on 0.007%, so
+0.02% would probably do. The limit for one second does the work: the 187 swaps below were 0.06% of
+their run.
+
+## Two misses that stay
 
 An ingest node that is cut off from its peers reads for 2 s more, and records that after the heal
 with its true `server_time`. By then later messages have been judged, 3 to 4 s after that time, so
@@ -62,6 +67,18 @@ fails on such a partition.
 
 It is worse when feeders herd. They move to the next address and never back, so after two
 partitions all 4,000 were on one node, and cutting that one off cost 71,091 messages, not 3,655.
+
+The second came in the last full run, on commit 597d56c: 187 messages out of order after a machine
+was frozen. The load was 130, which I blamed at first. Running the exported frames through intake
+again showed otherwise. The misplaced messages' copies had no lag, from receivers that the node had
+never heard before. 18 feeders had connected during the freeze, since the kernel accepts for a
+stopped process. Nine seconds of clock then arrived in one sweep with no floor to measure from,
+which intake takes for a replay of unknown age. After a thaw, the newest frame of such a backlog
+could date the rest. That also changes what counts as timing evidence, so it needs the detection
+benchmarks as well as this suite, and has not been done. To repeat it:
+
+    python -m tests.faults local --out run/faults --seed 4 --each 5 \
+        crash-keeper crash-storage crash-supervisor freeze-machine old-replica
 
 ## The rig's own mistakes
 
