@@ -75,7 +75,8 @@ never heard before. 18 feeders had connected during the freeze, since the kernel
 stopped process. Nine seconds of clock then arrived in one sweep with no floor to measure from,
 which intake takes for a replay of unknown age. After a thaw, the newest frame of such a backlog
 could date the rest. That also changes what counts as timing evidence, so it needs the detection
-benchmarks as well as this suite, and has not been done. To repeat it:
+benchmarks as well as this suite, and has not been done. One repeat on a quieter machine swapped 124,
+while the same run's two misses of "on time" did not come back. To repeat it:
 
     python -m tests.faults local --out run/faults --seed 4 --each 5 \
         crash-keeper crash-storage crash-supervisor freeze-machine old-replica
