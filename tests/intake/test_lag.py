@@ -108,6 +108,13 @@ def test_a_fast_replay_is_never_live(speed):
     assert np.all(flags[heard > START + 10] == BACKLOG)
 
 
+def test_a_new_feeds_first_burst_is_dated_by_its_newest_frame_but_is_no_evidence():
+    heard = heard_times(9, rate=20)
+    flags, error = run(heard, np.full(len(heard), START + 9.05), counter(heard))
+    assert np.all(flags == BACKLOG)
+    assert np.abs(error).max() < 0.3
+
+
 def test_copies_out_of_order_keep_their_true_times():
     heard, random = heard_times(120), np.random.default_rng(2)
     far_late = (random.random(len(heard)) < 0.005) * random.uniform(3, 20, len(heard))

@@ -19,6 +19,8 @@ from skywatch.intake.spans import (
     tell_span,
 )
 
+_OLDEST_BURST_S = 600.0
+
 
 class Intake:
     """Pure: the result depends only on the calls made."""
@@ -106,12 +108,19 @@ def _judge(frame: Record, track: Record, pace: Record, epoch: int) -> tuple[floa
     if time < track.merged_until:
         return 0.0, HEARSAY
     if epoch != NO_EPOCH and is_racing(track):
-        return 0.0, BACKLOG
+        # The newest frame so far dates the others. That can order them, but is no evidence.
+        lag_s = lag_of(track, frame.clock, time, track.epoch)
+        return (_stored(lag_s) if lag_s < _OLDEST_BURST_S else 0.0), BACKLOG
     lag_s = lag_of(track, frame.clock, time, epoch)
     if math.isnan(lag_s):
         return 0.0, BACKLOG if in_burst(pace) else 0
     flags = CLOCKED | (GPS_CLOCK if track.gps else 0) | (BACKLOG if lag_s > LIVE_S else 0)
-    return math.floor(lag_s * STEPS_PER_S + 0.5) / STEPS_PER_S, flags
+    return _stored(lag_s), flags
+
+
+@inner
+def _stored(lag_s: float) -> float:
+    return math.floor(lag_s * STEPS_PER_S + 0.5) / STEPS_PER_S
 
 
 @inner
