@@ -73,10 +73,14 @@ was frozen. The load was 130, which I blamed at first. Running the exported fram
 again showed otherwise. The misplaced messages' copies had no lag, from receivers that the node had
 never heard before. 18 feeders had connected during the freeze, since the kernel accepts for a
 stopped process. Nine seconds of clock then arrived in one sweep with no floor to measure from,
-which intake takes for a replay of unknown age. After a thaw, the newest frame of such a backlog
-could date the rest. That also changes what counts as timing evidence, so it needs the detection
-benchmarks as well as this suite, and has not been done. One repeat on a quieter machine swapped 124,
-while the same run's two misses of "on time" did not come back. To repeat it:
+which intake takes for a replay of unknown age. One repeat on a quieter machine swapped 124,
+while the same run's two misses of "on time" did not come back.
+
+The newest frame of such a backlog now dates the rest, for order only and not as evidence. One run
+then swapped 45, which still fails the check. We have not traced those. The examples printed were
+sent in the last 2 s of the freeze, so the suspect is the slack that lets a well-dated message follow
+a roughly dated one. Detection on `mixed` did not move; second `seq`s in `sick` rose from 6,763 to
+7,557 in 9.6 million. The whole suite has not been run since. To repeat it:
 
     python -m tests.faults local --out run/faults --seed 4 --each 5 \
         crash-keeper crash-storage crash-supervisor freeze-machine old-replica
