@@ -80,7 +80,8 @@ The newest frame of such a backlog now dates the rest, for order only and not as
 then swapped 45, which still fails the check. We have not traced those. The examples printed were
 sent in the last 2 s of the freeze, so the suspect is the slack that lets a well-dated message follow
 a roughly dated one. Detection on `mixed` did not move; second `seq`s in `sick` rose from 6,763 to
-7,557 in 9.6 million. The whole suite has not been run since. To repeat it:
+7,557 in 9.6 million. The whole suite then passed, but it draws other seeds, so that clears
+nothing. To repeat the failure:
 
     python -m tests.faults local --out run/faults --seed 4 --each 5 \
         crash-keeper crash-storage crash-supervisor freeze-machine old-replica
