@@ -15,6 +15,8 @@ import numba
 from numba.core import caching
 from numpy.typing import NDArray
 
+from skywatch.base.linking import PartCompiler, WholeCompiler
+
 Array: TypeAlias = NDArray[Any]
 Record: TypeAlias = Any
 """One row of a structured array. Compiled code gets it by reference and may write to it."""
@@ -22,11 +24,13 @@ Record: TypeAlias = Any
 _F = TypeVar("_F", bound=Callable[..., Any])
 _PACKAGE = Path(__file__).parents[1]
 _IMPORT = re.compile(r"^from skywatch((?:\.\w+)*) import (\([^)]*\)|.*)", re.MULTILINE)
+_COMMON = {"error_model": "numpy", "no_cfunc_wrapper": True}
+_ENTRY = {**_COMMON, "cache": True, "nogil": True, "pipeline_class": WholeCompiler}
 
 
 def jit(function: _F) -> _F:
     """Compile a function that may allocate arrays."""
-    return cast(_F, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+    return cast(_F, numba.njit(**_ENTRY)(function))
 
 
 def kernel(function: _F) -> _F:
@@ -34,13 +38,13 @@ def kernel(function: _F) -> _F:
 
     It may not create or return arrays, nor assign one slice to another.
     """
-    return cast(_F, numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)(function))
+    return cast(_F, numba.njit(**_ENTRY, _nrt=False)(function))
 
 
 def inner(function: _F) -> _F:
-    """A `kernel` that only compiled code calls. It compiles faster, having no Python entry."""
-    options = {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
-    return cast(_F, numba.extending.register_jitable(error_model="numpy", **options)(function))
+    """A `kernel` that only compiled code calls. It is optimised as a part of its callers."""
+    options = {"_nrt": False, "no_cpython_wrapper": True, "pipeline_class": PartCompiler}
+    return cast(_F, numba.extending.register_jitable(**_COMMON, **options)(function))
 
 
 @functools.cache

@@ -1,5 +1,6 @@
 """The `skywatch` command. Each public module here is one subcommand, named `command`."""
 
+import gc
 import importlib
 import os
 import pkgutil
@@ -11,6 +12,8 @@ from skywatch.base.errors import SkywatchError
 
 # Nothing here multiplies big matrices, and a thread for each core costs seconds to start.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# Numba makes a million lasting objects, which the default of 700 would have scanned over and over.
+gc.set_threshold(50_000)
 
 
 class _Commands(click.Group):
