@@ -40,13 +40,15 @@ def first_move_s(monkeypatch):
     def run(copy, current=lambda: True):
         moves = []
 
-        async def call(_links, endpoint, _request=None):
+        async def call(_links, endpoint, _request=None, via=""):
             if "STEPDOWN" in endpoint:
                 moves.append(now())
             return {"cluster": {"leader": "a", "replicas": [{"name": "b", "current": current()}]}}
 
         async def scenario(_world):
-            links = SimpleNamespace(all=dict.fromkeys("ab", SimpleNamespace(steady=True)))
+            links = SimpleNamespace(
+                all=dict.fromkeys("ab", SimpleNamespace(steady=True, linked=True))
+            )
             placer, writer = Placer(links), Writer(copy)
             while now() < 300 and not moves:
                 await placer.improve([writer], "c")
@@ -73,3 +75,32 @@ def test_a_replica_that_serves_no_reads_leads_after_half_a_minute(first_move_s):
 
 def test_an_earlier_spell_without_reads_does_not_shorten_that_wait(first_move_s):
     assert 230 < first_move_s(lambda: None, current=lambda: not 5 < now() < 200) < 234
+
+
+def test_a_writer_is_not_placed_while_its_move_waits_for_a_replica(monkeypatch):
+    async def call(_links, _endpoint, via):
+        return {"cluster": {"leader": "a", "replicas": [{"name": "b", "current": False}]}}
+
+    def is_placed(b_runs):
+        async def scenario(_world):
+            await placer.improve([writer], "c")
+
+        links = {"a": SimpleNamespace(linked=True), "b": SimpleNamespace(linked=b_runs)}
+        placer, writer = Placer(SimpleNamespace(all=links)), Writer(list)
+        simulate(scenario, 0)
+        return writer in placer.placed
+
+    monkeypatch.setattr(placement, "call", call)
+    assert (is_placed(b_runs=True), is_placed(b_runs=False)) == (False, True)
+
+
+async def test_a_follower_that_answers_for_the_lane_is_not_believed(monkeypatch):
+    """As a new lane's first leader, `a`, does after it has handed the lane to `c`."""
+
+    async def call(_links, _endpoint, via):
+        current = {"a": True, "b": True} if via == "c" else {"b": False, "c": True}
+        replicas = [{"name": name, "current": flag} for name, flag in current.items()]
+        return {"cluster": {"leader": "c", "replicas": replicas}}
+
+    monkeypatch.setattr(placement, "call", call)
+    assert await placement.group_of(None, "x") == ("c", ["a", "b"], [])

@@ -25,7 +25,7 @@ SKYWATCH = (sys.executable, "-m", "skywatch")
 
 def skywatch(*arguments, check=True):
     done = subprocess.run([*SKYWATCH, *map(str, arguments)], capture_output=True, text=True)
-    assert done.returncode == 0 or not check, f"{arguments}: {done.stderr}"
+    assert done.returncode == 0 or not check, f"{arguments}: {done.stdout}{done.stderr}"
     return done
 
 

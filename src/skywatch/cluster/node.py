@@ -8,7 +8,7 @@ once, so that one process fills Numba's cache before any node starts.
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Final
 
 from structlog.typing import FilteringBoundLogger
 
@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 
 Check = Callable[[], str | None]
 """Says in a few words why the node is not at full strength now, or None if it is. Must be quick."""
+_HANDED_BACK: Final = (Role.SCORER, Role.DISPATCHER, Role.LEARNER)
 
 
 @dataclass
@@ -73,7 +74,7 @@ class Node:
             problem for check in (*self._checks, self.store.problem) if (problem := check())
         ]
         # A handover moves lane leaders, and until they have moved a failure could stall verdicts.
-        preferred = self.spec.role in (Role.SCORER, Role.DISPATCHER) and self.spec == self.group[0]
+        preferred = self.spec.role in _HANDED_BACK and self.spec == self.group[0]
         if not problems and preferred and self.facts.get("duty") == "standby":
             return ["about to take its duty back"]
         return problems

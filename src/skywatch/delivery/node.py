@@ -15,6 +15,7 @@ MAX_LAG_S = 2.0
 
 async def run(node: Node) -> None:
     log = await node.store.log(ALERTS)
+    await node.store.ledger(WEBHOOKS)  # a new one has no leader at first
     duty = Duty(node.store.bus, log, rank=node.group.index(node.spec), ready=lambda: True)
     turn: Turn | None = None
     node.ready(

@@ -20,8 +20,6 @@ from skywatch.scoring.models import Models, Saved, read_cells
 from skywatch.scoring.versions import Version, Versions, next_version
 
 WHOLE_EVERY: Final = 60
-SETTLED_S: Final = 30.0
-"""How long a calibrator that has started again learns before it relieves the one standing in."""
 _STUDY_EVERY_S: Final = 0.05
 
 
@@ -33,8 +31,8 @@ async def run(node: Node) -> None:
     await asyncio.to_thread(warm)
     log = await node.store.log(CALIBRATION)
     student = _Student(node, await _starting_point(node, await log.last_hint()))
-    settled_at = node.now() + SETTLED_S
-    duty = Duty(node.store.bus, log, node.group.index(node.spec), lambda: node.now() > settled_at)
+    # Both learn all the time, so handing the duty back would gain nothing.
+    duty = Duty(node.store.bus, log, node.group.index(node.spec), ready=lambda: False)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(student.follow_cells())
         tasks.create_task(student.learn())

@@ -38,7 +38,7 @@ def _status(message: Msg) -> str | None:
 
 
 async def call(
-    links: Links, endpoint: str, request: object = None, timeout_s: float = _API_S
+    links: Links, endpoint: str, request: object = None, timeout_s: float = _API_S, via: str = ""
 ) -> dict[str, Any] | None:
     """The JetStream API's answer, which may hold an "error". None if there is no answer."""
     data = b"" if request is None else msgspec.json.encode(request)
@@ -49,8 +49,8 @@ async def call(
             return None
         return msgspec.json.decode(replies[0].data, type=dict)
 
-    machines = [link.server.machine for link in links.usable()[:2]]
-    return await first_answer(map(ask, machines), timeout_s / 2)
+    machines = sorted((link.server.machine for link in links.usable()), key=via.__ne__)
+    return await first_answer(map(ask, machines[:2]), timeout_s / 2)
 
 
 def succeeded(answer: dict[str, Any] | None) -> bool:

@@ -14,6 +14,7 @@ from skywatch.log.lane import Lane
 from skywatch.log.writer import Writer
 
 _SECOND_LOOK_S: Final = 0.15
+_ASKS: Final = 20
 _REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
 _MUTE_S: Final = 30.0  # a current replica that serves no reads for this long is made to lead anyway
 _BEHIND_RECORDS: Final = 10  # a replica of a busy lane is always a record or two behind
@@ -44,11 +45,25 @@ class Group(NamedTuple):
 
 async def group_of(links: Links, lane: str) -> Group | None:
     """None if the lane has no leader."""
-    group = Group.of(await call(links, f"STREAM.INFO.{lane}"))
+    group = await _ask_leader(links, lane)
     if group and group.behind:  # often only for a moment
         await asyncio.sleep(_SECOND_LOOK_S)
-        return Group.of(await call(links, f"STREAM.INFO.{lane}"))
+        return await _ask_leader(links, lane)
     return group
+
+
+async def _ask_leader(links: Links, lane: str) -> Group | None:
+    """For 10 s a new lane's first leader answers even as a follower, which hears from no other.
+
+    Only the quickest answer is passed on, so ask again through the leader's own server.
+    """
+    leader = ""
+    for _ in range(_ASKS):
+        group = Group.of(await call(links, f"STREAM.INFO.{lane}", via=leader))
+        if group is None or group.leader not in (*group.current, *group.behind):
+            return group
+        leader = group.leader
+    return None
 
 
 def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
@@ -82,9 +97,14 @@ class Placer:
                 continue
             if move := next_move(groups, machine):
                 await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
-            else:
+            elif not next_move([self._once_caught_up(group) for group in groups], machine):
                 placed.add(writer)
         self.placed = placed
+
+    def _once_caught_up(self, group: Group) -> Group:
+        """A writer is not placed while it only waits for a replica to move a leader to."""
+        coming = [name for name, link in self._links.all.items() if link.linked]
+        return group._replace(current=group.current + [m for m in group.behind if m in coming])
 
     async def _move(self, writer: Writer, lane: Lane, source: str, target: str) -> None:
         now = asyncio.get_running_loop().time()
