@@ -1,4 +1,4 @@
-"""Opens a run's record as DuckDB tables, which tables.sql describes."""
+"""Opens a run's record as DuckDB tables, which the .sql files describe."""
 
 import json
 from pathlib import Path
@@ -23,8 +23,13 @@ def open_record(folder):
     db.execute("create table memory (time double, pid int, node text[], mib int)")
     if (folder / "memory.jsonl").exists():
         db.execute("insert into memory by name from read_json('memory.jsonl')")
-    db.execute(Path(__file__).with_suffix(".sql").read_text())
+    for part in ("fed", "messages", "received"):
+        add_tables(db, part)
     return db
+
+
+def add_tables(db, part):
+    db.execute(Path(__file__).with_name(f"{part}.sql").read_text())
 
 
 def verdicts_after_faults(folder):

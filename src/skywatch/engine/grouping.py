@@ -53,9 +53,7 @@ def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -
             spread_s = UNKNOWN_AGE_S
         sent = reception.server_time - reception.lag_s - delay_s
         aircraft = sky.aircraft[slots[row]]
-        index = NONE
-        if _is_familiar(aircraft, sky.messages, np.int64(reception.body)):
-            index = _match(aircraft, sky.messages, sky.copies, reception, sent, spread_s)
+        index = _match(aircraft, sky.messages, sky.copies, reception, sent, spread_s)
         if index == _SETTLED or (index == NONE and aircraft.open == MAX_OPEN):
             continue
         if index == NONE:
@@ -171,10 +169,9 @@ def _since_own_copy_s(message: Record, copies: Array, reception: Record) -> floa
 
 
 @inner
-def _is_familiar(aircraft: Record, messages: Array, body: Any) -> bool:
-    if aircraft.open and (messages[aircraft.newest].body == body or aircraft.open > REMEMBERED):
-        return True
-    return _is_remembered(aircraft, body)
+def remember(aircraft: Record, message: Record) -> None:
+    """So that copies which come after it is closed take no second `seq`."""
+    aircraft.remembered[message.seq % REMEMBERED] = _digest(message.body)
 
 
 @inner
@@ -216,8 +213,6 @@ def _open(aircraft: Record, messages: Array, spare: Array, reception: Record, no
     message.kept_until = now + 0.5  # for the rest of a backlog's copies
     message.stamp.receiver, message.stamp.clock = reception.receiver, reception.clock
     message.older, aircraft.newest = aircraft.newest, index
-    aircraft.remembered[aircraft.opened % REMEMBERED] = _digest(message.body)
-    aircraft.opened += 1
     aircraft.open += 1
     return index
 

@@ -27,7 +27,7 @@ def judge(
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     claim = message.claim
     if not message.placed:
-        ordering.fix_time(aircraft, message, sky.messages, work.open, count)
+        ordering.fix_time(aircraft, tracks, message, sky.messages, work.open, count)
         tracking.place(aircraft, tracks, sky.messages, index, work.blank_track)
         _note_gross_jump(aircraft, tracks, message, work)
     if not message.corroborated:
@@ -54,6 +54,7 @@ def judge(
     else:
         issue(aircraft, tracks, message, sky.copies, tick, out)
     _sample_previous(sky, slot, count, tick, work, out)
+    grouping.remember(aircraft, message)
     aircraft.next_seq += 1
     aircraft.last_time, aircraft.last_spread_s = claim.time, message.spread_s
     aircraft.last_issued, aircraft.last_heard = tick.issued, message.arrived

@@ -21,7 +21,11 @@ _GAP_WAIT_S = 1.95  # the missing message is at least 0.4 s older, so it has had
 _BURST_S = 0.15  # stalled feeds that recover together do so within this
 _ROUGH_S = 0.12  # two spreads that add up to more than this may have swapped their messages
 _ROUGHEST_S = 2.0
-_COMPARED_BY_PLACE = 12  # bounds the cost of a long backlog
+_STILL_GOING_S = 2.0
+_LEAST_S = 0.25
+_SAME_PLACE_S = 0.1
+_NEXT_COUNTS = 1 << 36  # a minute or more on any real counter, which a random one seldom hits
+_COMPARED_BY_PLACE = 64  # bounds the cost of a long backlog
 _CROWDED = 256
 
 
@@ -48,8 +52,14 @@ def next_in_order(
 
 
 @inner
-def fix_time(aircraft: Record, message: Record, messages: Array, open_: Array, count: int) -> None:
+def fix_time(
+    aircraft: Record, tracks: Array, message: Record, messages: Array, open_: Array, count: int
+) -> None:
     """Make the time of the next message in order agree with that order."""
+    if message.spread_s >= UNKNOWN_AGE_S:
+        by_place = aircraft.last_time + _lead_s(tracks, message, message.spread_s)
+        if by_place < message.claim.time:
+            message.claim.time = by_place
     for place in range(count):
         later = messages[open_[place]]
         if not later.judged and not later.missed and later.spread_s < message.spread_s:
@@ -96,11 +106,13 @@ def _is_before(tracks: Array, message: Record, other: Record, by_place: bool) ->
     """A tie goes to `other`, which arrived first."""
     if _follows(message.stamp, other.stamp):
         return False
-    apart_s = other.claim.time - message.claim.time
-    if by_place and _is_rough(apart_s, message.spread_s + other.spread_s):
-        by_place_s = lead_s(tracks, other) - lead_s(tracks, message)
-        if abs(by_place_s) > 0.1:
-            return by_place_s > 0.0
+    apart_s, spread_s = other.claim.time - message.claim.time, message.spread_s + other.spread_s
+    if by_place and _is_rough(apart_s, spread_s):
+        own_s, others_s = _lead_s(tracks, message, spread_s), _lead_s(tracks, other, spread_s)
+        if abs(others_s - own_s) > _SAME_PLACE_S:
+            return others_s > own_s
+        if spread_s >= UNKNOWN_AGE_S and math.isnan(own_s) != math.isnan(others_s):
+            return math.isnan(others_s)  # the track comes before a jump from it
     return bool(apart_s > 0.01)
 
 
@@ -109,29 +121,48 @@ def _is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: 
     if _follows(message.stamp, aircraft.last_stamp):
         return False
     apart_s = message.claim.time - aircraft.last_time
-    rough = _is_rough(apart_s, message.spread_s + aircraft.last_spread_s)
+    spread_s = message.spread_s + aircraft.last_spread_s
+    if message.spread_s >= UNKNOWN_AGE_S:
+        return by_place and _is_old(aircraft, _lead_s(tracks, message, spread_s), apart_s)
+    rough = _is_rough(apart_s, spread_s)
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
-    lone = not message.corroborated and apart_s < _ROUGHEST_S
-    if by_place and (rough or lone):
-        by_place_s = lead_s(tracks, message)
-        if lone and by_place_s < (-0.1 if rough else -1.5):
+    doubted = apart_s < (_STILL_GOING_S if not message.corroborated else _LEAST_S)
+    if by_place and (rough or doubted) and apart_s > -SETTLE_S:
+        by_place_s = _lead_s(tracks, message, spread_s)
+        if doubted and by_place_s < (-_SAME_PLACE_S if rough else -1.5):
             return True
-        if rough and by_place_s > 0.1:
+        if rough and _SAME_PLACE_S < by_place_s < 4.0:
             return False
-    if lone and message.spread_s >= UNKNOWN_AGE_S and aircraft.last_spread_s < UNKNOWN_AGE_S:
-        return bool(message.stamp.receiver != aircraft.last_stamp.receiver)  # others are ahead
     # Within 0.25 s it is another aircraft with the same address, and takes its turn.
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return bool(apart_s < -max(0.25, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))
 
 
 @inner
+def _is_old(aircraft: Record, by_place_s: float, room_s: float) -> bool:
+    """For a message of unknown age, which came `room_s` after the last one judged was sent."""
+    if aircraft.last_spread_s >= UNKNOWN_AGE_S and room_s < _LEAST_S:
+        return by_place_s < -_SAME_PLACE_S  # the last one's time is only when it came
+    if math.isnan(by_place_s):
+        return room_s < _STILL_GOING_S
+    return by_place_s < -_SAME_PLACE_S or by_place_s > 1.2 * room_s + _STILL_GOING_S
+
+
+@inner
+def _lead_s(tracks: Array, message: Record, spread_s: float) -> float:
+    """A slow aircraft's steps are lost in its position's noise, but are better than no time."""
+    return lead_s(tracks, message, 15.0 if spread_s >= UNKNOWN_AGE_S else 50.0)
+
+
+@inner
 def _follows(stamp: Record, earlier: Record) -> bool:
     """One receiver's own order is right even when its feed is replayed at the wrong speed."""
-    return bool(stamp.receiver == earlier.receiver and stamp.clock > earlier.clock > 0)
+    counted = earlier.clock > 0 and 0 < stamp.clock - earlier.clock < _NEXT_COUNTS
+    return bool(stamp.receiver == earlier.receiver and counted)
 
 
 @inner
 def _is_rough(apart_s: float, spread_s: float) -> bool:
-    return spread_s > _ROUGH_S and abs(apart_s) < min(4.0 * spread_s, _ROUGHEST_S)
+    close = spread_s > _ROUGH_S and abs(apart_s) < min(4.0 * spread_s, _ROUGHEST_S)
+    return close or spread_s >= UNKNOWN_AGE_S

@@ -24,7 +24,7 @@ MAX_OPEN: Final = 2048
 MAX_COPIES: Final = 1024
 """Copies of one message that the engine looks at."""
 REMEMBERED: Final = 128
-"""The latest messages of one aircraft, whose late copies are still recognised."""
+"""The latest judged messages of one aircraft, whose late copies are still recognised."""
 
 UNKNOWN_AGE_S: Final = 5.0
 """The `spread_s` of a message from a backlog that no clock dates."""
@@ -113,7 +113,6 @@ AIRCRAFT = np.dtype(
     [
         ("newest", "i8"),  # open message
         ("open", "i8"),
-        ("opened", "u4"),  # messages so far
         ("hovering", "?"),
         ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
         ("repeated_at", "f8"),

@@ -99,6 +99,8 @@ class Cutter:
         """After this node was frozen, what it reads may be old even if no clock shows that."""
         receptions = batch.receptions
         receptions["flags"][receptions["server_time"] >= self._thawed] |= BACKLOG
+        unproven = self.intake.are_new(receptions["receiver"], self._thawed)
+        receptions["flags"][unproven] &= HEARSAY | BACKLOG  # its newest frames may be unread
         self.intake.interrupted()
         return Batch(batch.receptions, batch.beats[:0])
 

@@ -52,6 +52,10 @@ class Intake:
         """Start a new span for every receiver."""
         self._paces["since"] = 0.0
 
+    def are_new(self, receivers: Array, since: float) -> Array:
+        """Which of these receivers' clocks were first tied to the server's after this time."""
+        return np.asarray(self._tracks["adopted"][receivers] >= since)
+
     def is_merged(self, receiver: int, now: float) -> bool:
         """Whether the receiver's stream holds several radios."""
         self._make_room(receiver + 1)

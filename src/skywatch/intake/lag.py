@@ -190,6 +190,7 @@ def _count_return(track: Record, time: float) -> None:
 def _check_format(track: Record, clock: int, time: float) -> None:
     """Read as 12 MHz, a GPS stamp runs 89 times too fast. Two wrong rates running change format."""
     elapsed = time - track.probe_time
+    draining = track.run_frames and not track.run_went_back and track.run_floor > track.floor
     if track.probe_clock == 0:
         from_utc = gps_seconds(clock) - (time - _DAY_S * math.floor(time / _DAY_S))
         track.gps = abs(from_utc) < 20.0
@@ -199,6 +200,7 @@ def _check_format(track: Record, clock: int, time: float) -> None:
         else:
             step = gps_seconds(clock) - gps_seconds(track.probe_clock)
             wrong = 0.5 * elapsed < step < 1.5 * elapsed and time > track.not_gps_until
+            wrong = wrong and not (track.epoch and draining)  # a backlog can come at any speed
         if wrong and track.format_doubted:
             track.gps, track.epoch, track.run_frames = not track.gps, 0, 0
             track.gained_s = track.returns = track.merged_until = track.unsteady_until = 0.0

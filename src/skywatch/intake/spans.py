@@ -10,7 +10,7 @@ from skywatch.base.jit import Record, inner
 STEPS_PER_S: Final = 128.0
 """Lags and spans are whole steps of this size, which keeps them small when stored."""
 
-_BURST_S = 1.0
+_BURST_S, _BURST_FRAMES = 1.0, 700  # either; one read of a busy feed holds under a second
 _BEAT_EVERY_S = 0.45  # five ticks, with room for rounding
 _BREAK_GAPS = 12.0  # by chance, one gap in 160,000 is this many times the mean
 _SHORTEST_BREAK_S, _LONGEST_BREAK_S = 1.5, 10.0
@@ -35,7 +35,7 @@ PACE = np.dtype(
 def note_arrival(pace: Record, time: float) -> None:
     gap = time - pace.arrived
     if gap > _break_s(pace) and pace.frames:
-        pace.burst_s, pace.gap_before_s = 0.0, min(pace.gap_s, 0.4)
+        pace.burst_s, pace.gap_before_s = 0.0, min(max(pace.gap_s, _BURST_S / _BURST_FRAMES), 0.4)
     elif pace.burst_s < 2.0 * gap:
         pace.burst_s = pace.gap_before_s = 0.0
     else:
@@ -45,7 +45,7 @@ def note_arrival(pace: Record, time: float) -> None:
     pace.frames = min(pace.frames + 1, 200)
     if pace.frames == 1:
         pace.gap_s = _LONGEST_BREAK_S / _BREAK_GAPS
-    else:
+    elif not in_burst(pace):
         pace.gap_s += (min(gap, _LONGEST_BREAK_S) - pace.gap_s) / pace.frames
 
 

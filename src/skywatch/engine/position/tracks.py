@@ -6,7 +6,7 @@ message is a stray. Two strays of opposite parity start a track, so a pair never
 
 import math
 
-from skywatch.base.geo import Point, distance_m, dot, minus, moved, to_point
+from skywatch.base.geo import Point, distance_m, dot, minus, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.position import cpr, motion
 from skywatch.engine.state import NONE, UNKNOWN_AGE_S
@@ -22,7 +22,8 @@ _PAIR_S = 10.0
 _FULL_CREDIT = 10
 _BOTH = 0b11
 _FASTEST_M_S = 450.0
-_MOVING_M_S = 50.0
+_PATH_S = 150.0  # further than this much flight is a jump
+_TURN_M_S2 = 5.0
 _HOVERING_M_S = 15.0
 _USUAL_HEIGHT_M = 6000.0
 
@@ -77,21 +78,22 @@ def decode_on(track: Record, body: int) -> tuple[float, float, Point]:
 
 
 @inner
-def lead_s(tracks: Array, message: Record) -> float:
+def lead_s(tracks: Array, message: Record, slowest_m_s: float) -> float:
     """How long after its track's latest claim a message was sent, to judge by its position alone.
 
-    NaN unless it lies on the path of a steady, moving track.
+    NaN if the track is too young or too slow to say, or if the message is off its path.
     """
     track = tracks[0 if tracks[0].motion.time > tracks[1].motion.time else 1]
     speed = motion.velocity(track.motion)
     speed2 = dot(speed, speed)
-    if track.messages < 6 or speed2 < _MOVING_M_S * _MOVING_M_S:
+    if track.messages < 3 or speed2 < slowest_m_s * slowest_m_s:
         return math.nan
     step = minus(decode_on(track, message.body)[2], to_point(track.lat, track.lon, track.alt_m))
-    along_s = dot(step, speed) / speed2
-    aside = moved(step, speed, -along_s)
-    width_m = 300.0 + along_s * along_s  # it may have turned
-    return along_s if dot(aside, aside) < width_m * width_m and -60.0 < along_s < 4.0 else math.nan
+    along_s, flown_s2 = dot(step, speed) / speed2, dot(step, step) / speed2
+    width_m = 300.0 + _TURN_M_S2 * flown_s2 / 2.0
+    if (flown_s2 - along_s * along_s) * speed2 > width_m * width_m or flown_s2 > _PATH_S * _PATH_S:
+        return math.nan
+    return math.copysign(math.sqrt(flown_s2), along_s)
 
 
 @inner
