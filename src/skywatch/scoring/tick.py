@@ -16,6 +16,7 @@ from skywatch.engine.outcome import Outcome
 
 FORMAT: Final = "tick/1"
 _DECISIONS_FORMAT: Final = "decisions/1"
+_LONG_ENTRY_S: Final = 1.0  # a live log's next entry may span several ticks, and so come after now
 
 
 class Consumed(msgspec.Struct, frozen=True, array_like=True):
@@ -46,7 +47,8 @@ class Progress(msgspec.Struct, frozen=True):
     @property
     def passed_over(self) -> list[int]:
         """The ingest nodes whose stalled logs the shard is not waiting for."""
-        return [ingest for ingest, read in self.consumed.items() if read.through < self.now]
+        limit = self.now - _LONG_ENTRY_S
+        return [ingest for ingest, read in self.consumed.items() if read.through < limit]
 
     @property
     def complete_through(self) -> float:
