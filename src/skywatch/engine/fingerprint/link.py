@@ -22,6 +22,9 @@ _LOWEST_DEG: Final = float(BAND_FLOORS_DEG[0])
 _BAND_STEPS: Final = np.round((BAND_FLOORS_DEG - _LOWEST_DEG) * _STEPS_PER_DEG)
 _BAND: Final = (np.searchsorted(_BAND_STEPS, np.arange(256), "right") - 1).astype(np.int8)
 
+_LEAST_CLIMB_KM: Final = 0.3
+"""Pressure altitudes and typed heights are rough, so a near aircraft is never out of sight."""
+
 _QUARTER: Final = SECTORS // 4
 _SECTOR: Final = np.array(
     [atan2_degrees(step + 0.5, 256.5 - step) * _QUARTER // 90 for step in range(257)], np.int8
@@ -48,10 +51,14 @@ def ring_of(km: float, shift: int) -> int:
 
 @inner
 def band_of(mast: Record, km: float, height_km: float) -> int:
-    """The band of elevation, or -1 below the horizon."""
-    rise = (height_km - mast.height_km) / km - km * (0.5 / RADIO_EARTH_KM) + mast.dip
-    if height_km < mast.height_km + 0.3:  # from a hill, or near the ground, the nearest are below
-        rise = max(rise, 0.3 / km - km * (0.5 / RADIO_EARTH_KM))
+    """The band of elevation, or -1 below the horizon.
+
+    It is measured at the lower end of the path, which is where the ground gets in the way. From a
+    mountain, that is the aircraft.
+    """
+    dip = min(float(mast.dip), math.sqrt(max(height_km, 0.0) * (2 / RADIO_EARTH_KM)))
+    rise = abs(height_km - mast.height_km) / km + dip
+    rise = max(rise, _LEAST_CLIMB_KM / km) - km * (0.5 / RADIO_EARTH_KM)
     steps = (rise * (180 / math.pi) - _LOWEST_DEG) * _STEPS_PER_DEG
     return int(_BAND[min(int(steps), 255)]) if steps >= 0 else -1
 
