@@ -13,5 +13,11 @@ def join(arrays: Sequence[Array], dtype: DTypeLike | None = None) -> Array:
 
     `dtype` is needed only if there may be no arrays.
     """
-    joined = np.concatenate([np.zeros(0, np.uint8), *(array.view(np.uint8) for array in arrays)])
-    return joined.view(arrays[0].dtype if dtype is None else dtype)
+    return np.frombuffer(bytearray().join(arrays), arrays[0].dtype if dtype is None else dtype)  # type: ignore[arg-type]
+
+
+def runs(starts: Array, counts: Array) -> Array:
+    """The rows of these runs, one run after another."""
+    counts = counts.astype(np.int64)
+    rows: Array = np.repeat(starts - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
+    return rows

@@ -30,17 +30,16 @@ def read_frames(paths: Sequence[Path], ids: Sequence[str]) -> Iterator[Array]:
     `receiver` is an index into `ids`. As in a live feed, a frame from an unknown receiver or one
     that cannot be a frame is passed over; a warning counts them. Any other bad value is an error.
     """
-    known = pa.array(ids, pa.string())
+    receivers = _Receivers(ids)
     first_id, latest = 0, -np.inf
     for path in paths:
         skipped, kept = _Skipped(), 0
         parquet = is_parquet(path)
         for rows in read_parquet(path, COLUMNS, "receiver") if parquet else read_csv(path, COLUMNS):
-            frames = _frames(rows, known, first_id)
+            frames, usable, latest = _frames(rows, receivers, first_id, latest)
             first_id += len(rows)
-            latest = _check_order(rows, frames["server_time"], latest)
-            unknown, junk = frames["receiver"] < 0, frames["length"] == 0
-            if unknown.any() or junk.any():
+            if usable < len(frames):
+                unknown, junk = frames["receiver"] < 0, frames["length"] == 0
                 skipped.add(rows, unknown, "receiver", "is not in the list of receivers")
                 skipped.add(rows, junk & ~unknown, "frame", "is not 2, 7 or 14 bytes, raw or hex")
                 frames = frames[~(unknown | junk)]
@@ -75,15 +74,26 @@ class _Skipped:
             _log.warning("Warning: %s. Rows skipped for this: %d", first, self._counts[name])
 
 
-def _check_order(rows: Rows, times: Array, latest: float) -> float:
-    """Servers' clocks differ a little. More than that means rows or files out of order."""
-    reached = np.maximum(np.maximum.accumulate(times), latest)
-    cause = f"is over {_DISORDER_S:g} s before an earlier row; give rows and files in time order"
-    rows.refuse(times < reached - _DISORDER_S, "server_time", cause)
-    return float(reached[-1])
+class _Receivers:
+    """Finds receivers' rows. Batches of one Parquet row group share their dictionary of names."""
+
+    def __init__(self, ids: Sequence[str]) -> None:
+        self._ids = pa.array(ids, pa.string())
+        self._names, self._rows = pa.nulls(0), np.full(1, -1, np.int32)
+
+    def rows_of(self, column: pa.Array) -> Array:
+        coded = column.dictionary_encode()
+        if not coded.dictionary.equals(self._names):
+            self._names = coded.dictionary
+            rows = pc.index_in(self._names.cast(pa.string()), value_set=self._ids)
+            self._rows = np.append(rows.fill_null(-1), np.int32(-1))  # the last is for no name
+        return self._rows.take(coded.indices.fill_null(len(self._names)))
 
 
-def _frames(rows: Rows, ids: pa.Array, first_id: int) -> Array:
+def _frames(
+    rows: Rows, receivers: _Receivers, first_id: int, latest: float
+) -> tuple[Array, int, float]:
+    """The frames, how many of them can be used, and the latest time so far."""
     for name in ("server_time", "clock"):
         cause = "has been rounded by a spreadsheet; format the column to show every digit"
         rows.refuse(rows.matches(name, _ROUNDED), name, cause)
@@ -95,18 +105,23 @@ def _frames(rows: Rows, ids: pa.Array, first_id: int) -> Array:
         raise InputError(f"{rows.path}: frame holds {column.type}, not bytes or text") from error
     raw = raw.fill_null(b"")
     _, offsets, data = raw.buffers()
-    _fill(
+    times = _frozen(rows.numbers("server_time", 0, _LAST_TIME))
+    usable = _fill(
         frames,
         first_id,
-        _receiver_rows(rows.columns["receiver"], ids),
-        _frozen(rows.numbers("server_time", 0, _LAST_TIME)),
+        receivers.rows_of(rows.columns["receiver"]),
+        times,
         _frozen(rows.numbers("clock", 0, 2**48 - 1, empty=0)),
         _frozen(rows.numbers("signal", 0, 255, empty=0)),
         _frozen(np.frombuffer(offsets, np.int64)[raw.offset :]),
         _frozen(np.frombuffer(data or b"", np.uint8)),
         is_text(column),
     )
-    return frames
+    early, latest = _first_early(times, latest)
+    if early < len(times):
+        cause = f"is over {_DISORDER_S:g} s before an earlier row; give rows and files in time order"
+        raise InputError(rows.describe(early, "server_time", cause))
+    return frames, usable, latest
 
 
 def _frozen(array: Array) -> Array:
@@ -115,10 +130,14 @@ def _frozen(array: Array) -> Array:
     return array
 
 
-def _receiver_rows(column: pa.Array, ids: pa.Array) -> Array:
-    coded = column.dictionary_encode()
-    rows = pc.index_in(coded.dictionary.cast(pa.string()), value_set=ids).take(coded.indices)
-    return _frozen(np.asarray(rows.fill_null(-1)))
+@kernel
+def _first_early(times: Array, latest: float) -> tuple[int, float]:
+    """Servers' clocks differ a little. More than that means rows or files out of order."""
+    for row, time in enumerate(times):
+        if time < latest - _DISORDER_S:
+            return row, latest
+        latest = max(latest, time)
+    return len(times), latest
 
 
 @kernel
@@ -132,12 +151,15 @@ def _fill(
     offsets: Array,
     data: Array,
     is_hex: bool,
-) -> None:
+) -> int:
+    usable = 0
     for i in range(len(frames)):
         frame = frames[i]
         frame.id, frame.receiver, frame.server_time = first_id + i, receivers[i], times[i]
         frame.clock, frame.signal = clocks[i], signals[i]
         _fill_bytes(frame, data, offsets[i], offsets[i + 1] - offsets[i], is_hex)
+        usable += frame.length > 0 and frame.receiver >= 0
+    return usable
 
 
 @inner
@@ -146,12 +168,13 @@ def _fill_bytes(frame: Record, data: Array, at: int, size: int, is_hex: bool) ->
     length = size >> is_hex
     if length << is_hex != size or (length != 2 and length != 7 and length != 14):
         return
-    for i in range(length):
-        if is_hex:
+    if is_hex:
+        for i in range(length):
             byte = _HEX_DIGITS[data[at + 2 * i]] << 4 | _HEX_DIGITS[data[at + 2 * i + 1]]
             if byte < 0:
                 return
             frame.data[i] = byte
-        else:
-            frame.data[i] = data[at + i]
+    else:
+        for i in range(14):  # a fixed count is quicker than one that the processor cannot guess
+            frame.data[i] = data[min(at + i, len(data) - 1)] * (i < length)
     frame.length = length

@@ -13,6 +13,7 @@ import zstandard
 from skywatch.base.errors import FormatError, InputError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.base.private import write_private
 from skywatch.model import cells, radios
 from skywatch.model.cells import Cells
 from skywatch.model.clocks import unknown_clocks
@@ -79,13 +80,9 @@ class Model:
 
     def save(self, folder: Path) -> None:
         """Replaces any model in the folder at a stroke. The file holds the receivers' sites."""
-        folder.mkdir(parents=True, exist_ok=True)
         parts = {name: pack_part(name, getattr(self, name)) for name in _LASTING}
-        draft = folder / "model.zst.partial"
-        draft.write_bytes(
-            zstandard.ZstdCompressor(write_checksum=True).compress(pack("model/1", parts))
-        )
-        draft.replace(folder / "model.zst")
+        compressor = zstandard.ZstdCompressor(write_checksum=True)
+        write_private(folder / "model.zst", compressor.compress(pack("model/1", parts)))
 
     @classmethod
     def load(cls, folder: Path) -> Self:

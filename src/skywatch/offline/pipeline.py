@@ -6,12 +6,13 @@ from typing import Any
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
 from skywatch.engine.engine import Engine
 from skywatch.engine.outcome import Outcome
 from skywatch.intake.intake import Intake
 from skywatch.intake.records import FRAME, TICK_S
+from skywatch.learning.samples import Lessons
 from skywatch.learning.teacher import Calibrator, Learner
 from skywatch.model.model import Model
 
@@ -22,7 +23,8 @@ class Pipeline:
     def __init__(self, model: Model) -> None:
         self.model = model
         self._intake, self._engine = Intake(), Engine()
-        self._teachers = Calibrator(model), Learner(model)
+        self._calibrator, self._learner = Calibrator(model), Learner(model)
+        self._unstudied: list[Lessons] = []
         self._published: dict[str, Any] = {}
         self._tick = -1
 
@@ -37,9 +39,8 @@ class Pipeline:
 
     def final_model(self) -> Model:
         """With all that has been learned, whether it was due or not."""
-        calibrator, learner = self._teachers
         now = self._tick * TICK_S
-        return self.model.with_parts(**calibrator.publish(now), **learner.publish(now))
+        return self.model.with_parts(**self._calibrate(now), **self._learner.publish(now))
 
     def _next_idle_tick(self) -> float:
         """In a silence, time leaps to the next thing that is due."""
@@ -52,27 +53,44 @@ class Pipeline:
         # In the cluster a version must be saved before use, so it misses the next tick. Here too.
         if self._published:
             self.model, self._published = self.model.with_parts(**self._published), {}
-        for teacher in self._teachers:
-            teacher.observe(lessons, self._engine.listening.spans, self.model)
-            if now >= teacher.due:
-                self._published |= teacher.publish(now)
+        self._unstudied.append(lessons)
+        if now >= self._calibrator.due:
+            self._published |= self._calibrate(now)
+        self._learner.observe(lessons, self._engine.listening.spans, self.model)
+        if now >= self._learner.due:
+            self._published |= self._learner.publish(now)
         return outcome
+
+    def _calibrate(self, now: float) -> dict[str, Any]:
+        """A second's lessons are studied together, while the calibrator's tables are in cache."""
+        for lessons in self._unstudied:
+            self._calibrator.observe(lessons, self._engine.listening.spans, self.model)
+        self._unstudied.clear()
+        return self._calibrator.publish(now)
 
 
 def _by_tick(chunks: Iterable[Array]) -> Iterator[tuple[int, Array]]:
     """Regroup frames by the tick that ends at or after their time. Time never runs backwards."""
     current = -1
     held: list[Array] = []
-    for frames in filter(len, chunks):
-        ticks = np.ceil(frames["server_time"] / TICK_S).astype(np.int64)
-        ticks[0] = max(ticks[0], current)
-        ticks = np.maximum.accumulate(ticks)
-        starts = np.flatnonzero(np.diff(ticks, prepend=-2))
-        for tick, part in zip(ticks[starts].tolist(), np.split(frames, starts[1:]), strict=True):
-            if held and tick != current:
-                yield current, join(held)
-                held = []
-            current = tick
-            held.append(part)
+    for frames in chunks:
+        while True:
+            end, following = _end_of_tick(frames, current)
+            if end:
+                held.append(frames[:end])
+            if end == len(frames):
+                break
+            if held:
+                yield current, held[0] if len(held) == 1 else join(held)
+            frames, current, held = frames[end:], following, []
     if held:
         yield current, join(held)
+
+
+@kernel
+def _end_of_tick(frames: Array, tick: int) -> tuple[int, int]:
+    """The first row that belongs to a later tick, and that tick."""
+    for row, frame in enumerate(frames):
+        if frame.server_time / TICK_S > tick:
+            return row, math.ceil(frame.server_time / TICK_S)
+    return len(frames), tick

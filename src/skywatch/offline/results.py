@@ -15,6 +15,7 @@ from skywatch.offline.overlap import ahead
 
 _GROUP_ROWS = 1 << 17
 _GROUP_TICKS = 3000
+_UNCOMPRESSED = ("frame", "lat", "lon", "receptions")  # it would take long and gain little
 
 
 class Totals(NamedTuple):
@@ -57,10 +58,12 @@ def _row_groups(outcomes: Iterable[Outcome]) -> Iterator[list[Outcome]]:
 
 
 def _verdict_writer(path: Path) -> pq.ParquetWriter:
+    schema = verdict_table().schema
     return pq.ParquetWriter(
         path,
-        verdict_table().schema,
-        compression="snappy",
+        schema,
+        compression={name: "snappy" for name in schema.names if name not in _UNCOMPRESSED},
+        column_encoding={"receptions.list.element": "DELTA_BINARY_PACKED"},
         use_dictionary=["verdict", "model"],
         write_statistics=["time", "issued"],
     )
