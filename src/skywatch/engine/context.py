@@ -58,7 +58,7 @@ class Work(NamedTuple):
 def new_work(receivers: int) -> Work:
     return Work(
         np.zeros(MAX_OPEN, np.int32),
-        np.zeros(4 * BLOCK, np.int32),
+        np.zeros(BLOCK, np.int32),
         np.zeros(MAX_COPIES, COPY),
         np.zeros(receivers, np.int64),
         np.zeros(1, np.int64),

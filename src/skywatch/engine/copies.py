@@ -9,7 +9,6 @@ COPY = np.dtype(
         ("heard", "f8"),  # `server_time - lag_s`
         ("lag_s", "f4"),
         ("receiver", "i4"),
-        ("next", "i4"),  # the engine's link to the message's next copy
         ("signal", "u1"),
         ("flags", "u1"),
     ],

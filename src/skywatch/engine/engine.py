@@ -17,11 +17,15 @@ from skywatch.engine.listening import Listening
 from skywatch.engine.outcome import Outcome
 from skywatch.engine.roster import Roster
 from skywatch.engine.snapshot import Keep, Snapshot
+from skywatch.engine.state import MAX_COPIES
 from skywatch.engine.visit import visit
 from skywatch.engine.wording import describe
 from skywatch.intake.records import Batch
 from skywatch.learning.samples import Lessons, Samples
 from skywatch.model.model import ENGINE_VERSION, Model
+
+_LEAST_GROWTH = 64  # messages
+_SHRINK_AFTER_TICKS = 300
 
 
 def _everything(addresses: Array) -> Array:
@@ -32,6 +36,7 @@ class Engine:
     def __init__(self) -> None:
         self.listening = Listening()
         self._roster = Roster()
+        self._oversized_ticks = 0
         self._model: Model | None = None
         self._scratch = new_scratch()
         self._work = new_work(0)
@@ -46,18 +51,18 @@ class Engine:
         """
         self._use(model)
         self.listening.update(batch.beats, len(model.clocks))
-        roster, receptions = self._roster, batch.receptions
-        if len(receptions):
-            slots = roster.slots_for(np.ascontiguousarray(receptions["head"]))
-            roster.reserve(len(receptions), len(receptions))
-            group(roster.sky, receptions, slots, self._feeds, now)
+        self._group(batch.receptions, now)
         self._make_room()
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
             self.listening.spans, self._crowd, self._scratch,
         )  # fmt: skip
-        visit(roster.sky, np.flatnonzero(roster.sky.due <= now), tick, self._work, self._out)
-        roster.release_gone()
+        sky = self._roster.sky
+        if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):
+            self._roster.release_gone()
+        self._oversized_ticks = self._oversized_ticks + 1 if self._roster.is_oversized else 0
+        if self._oversized_ticks > _SHRINK_AFTER_TICKS:
+            self._roster = self.restore([self.snapshot()])._roster
         return self._collect(model, issued)
 
     @property
@@ -68,8 +73,7 @@ class Engine:
     @property
     def unsettled(self) -> int:
         """How many messages may still get a verdict or a revision."""
-        sky = self._roster.sky
-        return len(sky.messages) - int(sky.spare_messages[0])
+        return self._roster.open_messages
 
     def snapshot(self) -> Snapshot:
         return snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans)
@@ -100,12 +104,18 @@ class Engine:
             if len(self._work.seen) < len(model.clocks):
                 self._work = new_work(len(model.clocks))
 
+    def _group(self, receptions: Array, now: float) -> None:
+        roster, done = self._roster, 0
+        slots = roster.slots_for(receptions)
+        while (done := group(roster.sky, receptions, slots, done, self._feeds, now)) < len(slots):
+            roster.reserve(_LEAST_GROWTH, MAX_COPIES)
+
     def _make_room(self) -> None:
         sky = self._roster.sky
         sizes = len(sky.due), len(sky.messages), len(sky.copies)
         if sizes != (len(self._out.lost), len(self._out.prompt), len(self._out.prompt_copies)):
             self._out = new_output(*sizes)
-        self._out.counts.view(np.int64)[:] = 0
+        self._out.counts.fill(0)
 
     def _collect(self, model: Model, issued: float) -> tuple[Outcome, Lessons]:
         verdicts, receptions, lost, changes, *samples, tallies = (

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.engine import pools
 from skywatch.engine.context import UNKNOWN_SPREAD_S
 from skywatch.engine.position import cpr
 from skywatch.engine.state import (
@@ -22,8 +23,6 @@ from skywatch.engine.state import (
     REMEMBERED,
     UNKNOWN_AGE_S,
     Sky,
-    give_row,
-    take_row,
 )
 from skywatch.engine.warming import warm_receptions
 from skywatch.intake.clock import clock_seconds, is_marker
@@ -38,8 +37,11 @@ _HABIT_S = 60.0
 
 
 @kernel
-def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -> None:
-    for row in range(len(receptions)):
+def group(sky: Sky, receptions: Array, slots: Array, first: int, feeds: Array, now: float) -> int:
+    """Take in receptions from the `first` on. Returns the row at which room or rows ran out."""
+    for row in range(first, len(receptions)):
+        if not pools.has_room(sky):
+            return row
         warm_receptions(sky, receptions, slots, row)
         reception = receptions[row]
         if is_marker(reception.clock):
@@ -65,6 +67,7 @@ def group(sky: Sky, receptions: Array, slots: Array, feeds: Array, now: float) -
             sky.due[slots[row]] = 0.0
         if not message.placed:
             _date(message, reception, sent, spread_s)
+    return len(receptions)
 
 
 @inner
@@ -87,25 +90,14 @@ def _date(message: Record, reception: Record, sent: float, spread_s: float) -> N
 def gather(message: Record, copies: Array, heard: Array, seen: Array, gatherings: Array) -> int:
     """Put the message's witnesses in `heard`: one copy for each known receiver's own radio."""
     gatherings[0] += 1
-    count, index = 0, message.copies
-    while index != NONE:
+    count = 0
+    for index in range(message.copies + message.count - 1, message.copies - 1, -1):
         copy = copies[index]
         if not copy.flags & HEARSAY and seen[copy.receiver] != gatherings[0]:
             seen[copy.receiver] = gatherings[0]
             heard[count] = copy
             count += 1
-        index = copy.next
     return count
-
-
-@inner
-def close(sky: Sky, index: int) -> None:
-    """Give back a message that is already out of its aircraft's list."""
-    give_row(sky.spare_messages, index)
-    copy = sky.messages[index].copies
-    while copy != NONE:
-        give_row(sky.spare_copies, copy)
-        copy = sky.copies[copy].next
 
 
 @inner
@@ -157,14 +149,14 @@ def _is_repeating(aircraft: Record, body: int) -> bool:
 @inner
 def _since_own_copy_s(message: Record, copies: Array, reception: Record) -> float:
     """How long ago this receiver first reported the message. Infinite if it has not."""
-    index = NONE if reception.flags & HEARSAY else message.copies
-    while index != NONE:
+    if reception.flags & HEARSAY:
+        return math.inf
+    for index in range(message.copies + message.count - 1, message.copies - 1, -1):
         copy = copies[index]
         if copy.receiver == reception.receiver:
             by_clock_s = abs(clock_seconds(reception.clock, reception.flags) - copy.reading_s)
             by_server_s = abs(reception.server_time - reception.lag_s - copy.heard)
             return float(by_server_s if math.isnan(by_clock_s) else by_clock_s)
-        index = copy.next
     return math.inf
 
 
@@ -206,7 +198,7 @@ def _is_new_place(aircraft: Record, body: int) -> bool:
 
 @inner
 def _open(aircraft: Record, messages: Array, spare: Array, reception: Record, now: float) -> int:
-    index = take_row(spare)
+    index = pools.take_message(spare)
     messages[index] = BLANK_MESSAGE[0]
     message = messages[index]
     message.body, message.head, message.arrived = reception.body, reception.head, now
@@ -221,14 +213,11 @@ def _open(aircraft: Record, messages: Array, spare: Array, reception: Record, no
 def _join(message: Record, copies: Array, spare: Array, reception: Record, known: bool) -> None:
     if message.count == MAX_COPIES:
         return
-    index = take_row(spare)
-    copy = copies[index]
+    copy = copies[pools.add_copy(message, copies, spare)]
     copy.id, copy.receiver, copy.signal = reception.id, reception.receiver, reception.signal
     copy.flags = reception.flags if known else reception.flags | HEARSAY
     copy.reading_s = clock_seconds(reception.clock, reception.flags)
     copy.heard, copy.lag_s = reception.server_time - reception.lag_s, reception.lag_s
-    copy.next, message.copies = message.copies, index
-    message.count += 1
     if not copy.flags & HEARSAY:
         message.witness = reception.receiver if message.witness == NONE else message.witness
         message.corroborated |= message.witness != reception.receiver

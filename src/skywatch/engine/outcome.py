@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import runs
 
 
 class Verdict(IntEnum):
@@ -83,8 +84,7 @@ class Outcome(msgspec.Struct, frozen=True):
 def with_verdicts(outcome: Outcome, rows: Array) -> Outcome:
     """The outcome with only these rows of its verdicts, in this order, and their receptions."""
     used = outcome.verdicts["used"].astype(np.int64)
-    starts, counts = (np.cumsum(used) - used)[rows], used[rows]
-    places = np.repeat(starts - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
+    places = runs((np.cumsum(used) - used)[rows], used[rows])
     verdicts = outcome.verdicts.take(rows)
     return msgspec.structs.replace(
         outcome, verdicts=verdicts, receptions=outcome.receptions[places]

@@ -2,11 +2,15 @@
 
 import numpy as np
 
-from skywatch.base.jit import Array, kernel
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.engine import pools
 from skywatch.engine.copies import COPY
 from skywatch.engine.incidents import LEAST_OFFSET_KM
 from skywatch.engine.ledger import LEDGER
 from skywatch.engine.state import AIRCRAFT, GONE, MESSAGE, NONE, ROUTE, TRACK, Sky
+
+_ENTRY = np.dtype([("address", "i4"), ("slot", "i4")], align=True)
+_SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking
 
 
 class Roster:
@@ -19,17 +23,29 @@ class Roster:
             messages=np.zeros(0, MESSAGE),
             copies=np.zeros(0, COPY),
             spare_messages=np.zeros(1, np.int32),
-            spare_copies=np.zeros(1, np.int32),
+            spare_copies=pools.no_spare_copies(),
         )
-        self._index = np.full(1, NONE, np.int32)  # open addressing, from address to slot
+        self._index = np.full(1, NONE, _ENTRY)  # open addressing
+        self._present = 0
         self._absent: dict[int, int] = {}  # the next seq of every aircraft that has no slot
 
-    def slots_for(self, heads: Array) -> Array:
+    @property
+    def open_messages(self) -> int:
+        return len(self.sky.messages) - int(self.sky.spare_messages[0])
+
+    @property
+    def is_oversized(self) -> bool:
+        """Whether a burst has left the slots or the pools far larger than they need be."""
+        if len(self.sky.due) > max(8 * self._present, _SMALL_ROWS):
+            return True
+        return len(self.sky.messages) > max(8 * self.open_messages, _SMALL_ROWS)
+
+    def slots_for(self, receptions: Array) -> Array:
         """Each reception's slot. Admits new aircraft."""
-        slots = np.empty(len(heads), np.int32)
-        if _look_up(self._index, self.sky.addresses, heads, slots):
-            self.admit(np.unique(heads[slots == NONE] & 0xFFFFFF))
-            _look_up(self._index, self.sky.addresses, heads, slots)
+        slots = np.empty(len(receptions), np.int32)
+        if _look_up(self._index, receptions, slots, False):
+            self.admit(np.unique(receptions["head"][slots == NONE] & 0xFFFFFF))
+            _look_up(self._index, receptions, slots, True)
         return slots
 
     def admit(self, addresses: Array) -> Array:
@@ -42,27 +58,25 @@ class Roster:
         fresh["next_seq"] = [self._absent.pop(address, 1) for address in addresses.tolist()]
         self.sky.aircraft[slots], self.sky.tracks[slots] = fresh, np.zeros(1, TRACK)
         self.sky.addresses[slots], self.sky.due[slots] = addresses, 0.0
-        _fill_index(self._index, self.sky.addresses)
+        self._present = _fill_index(self._index, self.sky.addresses)
         return slots
 
     def release_gone(self) -> None:
         sky = self.sky
         slots = np.flatnonzero(sky.due == GONE)
-        if len(slots):
-            seqs = sky.aircraft["next_seq"][slots]
-            self._absent.update(zip(sky.addresses[slots].tolist(), seqs.tolist(), strict=True))
-            sky.addresses[slots], sky.due[slots] = NONE, np.inf
-            _fill_index(self._index, sky.addresses)
+        seqs = sky.aircraft["next_seq"][slots]
+        self._absent.update(zip(sky.addresses[slots].tolist(), seqs.tolist(), strict=True))
+        sky.addresses[slots], sky.due[slots] = NONE, np.inf
+        self._present = _fill_index(self._index, sky.addresses)
 
-    def reserve(self, messages: int, copies: int) -> None:
-        """Make sure that this many more fit in the pools."""
+    def reserve(self, messages: int, copy_rows: int) -> None:
+        """Make sure that the pools have this much to spare."""
         sky = self.sky
         if sky.spare_messages[0] < messages:
             pool, spare = _grown(sky.messages, sky.spare_messages, messages)
             self.sky = self.sky._replace(messages=pool, spare_messages=spare)
-        if sky.spare_copies[0] < copies:
-            pool, spare = _grown(sky.copies, sky.spare_copies, copies)
-            self.sky = self.sky._replace(copies=pool, spare_copies=spare)
+        if pools.unused_rows(sky) < copy_rows:
+            self.sky = self.sky._replace(copies=_extended(sky.copies, copy_rows + len(sky.copies)))
 
     def ledger(self) -> Array:
         slots = np.flatnonzero(self.sky.addresses != NONE)
@@ -99,7 +113,7 @@ class Roster:
             addresses=np.append(sky.addresses, np.full(count, NONE, np.int32)),
             due=np.append(sky.due, np.full(count, np.inf)),
         )
-        self._index = np.empty(1 << (3 * len(self.sky.due)).bit_length(), np.int32)
+        self._index = np.empty(1 << (2 * len(self.sky.due)).bit_length(), _ENTRY)
 
 
 def _extended(rows: Array, count: int) -> Array:
@@ -110,34 +124,43 @@ def _extended(rows: Array, count: int) -> Array:
 
 def _grown(pool: Array, spare: Array, needed: int) -> tuple[Array, Array]:
     """New rows go under the spare ones, so that they stay untouched until they are needed."""
-    grown = _extended(pool, needed + len(pool) // 4)
+    grown = _extended(pool, needed + len(pool) // 2)
     rows = np.append(np.arange(len(pool), len(grown))[::-1], spare[1 : 1 + spare[0]])
     spare = np.zeros(1 + len(grown), np.int32)
     spare[0], spare[1 : 1 + len(rows)] = len(rows), rows
     return grown, spare
 
 
+@inner
+def _entry_for(index: Array, address: int) -> Record:
+    """The entry that holds an address, or else the empty one that would."""
+    mask = len(index) - 1
+    place = address * 0x9E3779B1 >> 16 & mask
+    while index[place].address != address and index[place].address != NONE:
+        place = place + 1 & mask
+    return index[place]
+
+
 @kernel
-def _look_up(index: Array, addresses: Array, heads: Array, slots: Array) -> int:
-    unknown, mask = 0, len(index) - 1
-    for row in range(len(heads)):
-        address = heads[row] & 0xFFFFFF
-        place = address * 0x9E3779B1 >> 16 & mask
-        while index[place] != NONE and addresses[index[place]] != address:
-            place = place + 1 & mask
-        slots[row] = index[place]
-        unknown += index[place] == NONE
+def _look_up(index: Array, receptions: Array, slots: Array, again: bool) -> int:
+    """Returns how many have no slot. A second look is only at those."""
+    unknown = 0
+    for row in range(len(receptions)):
+        if not again or slots[row] == NONE:
+            slots[row] = _entry_for(index, receptions[row].head & 0xFFFFFF).slot
+            unknown += slots[row] == NONE
     return unknown
 
 
 @kernel
-def _fill_index(index: Array, addresses: Array) -> None:
-    mask = len(index) - 1
-    for place in range(len(index)):
-        index[place] = NONE
-    for slot in range(len(addresses)):
-        if addresses[slot] != NONE:
-            place = addresses[slot] * 0x9E3779B1 >> 16 & mask
-            while index[place] != NONE:
-                place = place + 1 & mask
-            index[place] = slot
+def _fill_index(index: Array, addresses: Array) -> int:
+    """Returns how many slots are taken."""
+    for entry in index:
+        entry.address = entry.slot = NONE
+    taken = 0
+    for slot, address in enumerate(addresses):
+        if address != NONE:
+            entry = _entry_for(index, int(address))
+            entry.address, entry.slot = address, slot
+            taken += 1
+    return taken

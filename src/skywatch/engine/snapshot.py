@@ -6,9 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array, kernel
-from skywatch.engine.copies import COPY
+from skywatch.base.records import runs
+from skywatch.engine import pools
 from skywatch.engine.roster import Roster
-from skywatch.engine.state import MESSAGE, NONE, Sky, take_row
+from skywatch.engine.state import MESSAGE, NONE, Sky
 
 Keep = Callable[[Array], Array]
 """Takes aircraft addresses, and returns a mask of those to keep."""
@@ -23,15 +24,16 @@ class Snapshot(NamedTuple):
     has_track: Array  # by aircraft and 0 or 1
     tracks: Array
     messages: Array  # each aircraft's in turn, newest first
-    copies: Array  # each message's in turn, newest first
+    copies: Array  # each message's in turn, in order of arrival
 
 
 def take(roster: Roster, engine: str, spans: Array) -> Snapshot:
     sky = roster.sky
     slots = np.flatnonzero(sky.addresses != NONE)
-    messages = np.zeros(len(sky.messages) - sky.spare_messages[0], MESSAGE)
-    copies = np.zeros(len(sky.copies) - sky.spare_copies[0], COPY)
-    _flatten(sky, slots, messages, copies)
+    messages = np.zeros(roster.open_messages, MESSAGE)
+    _flatten(sky, slots, messages)
+    copies = np.take(sky.copies, runs(messages["copies"], messages["count"]))
+    messages["older"] = messages["copies"] = 0  # links pack badly
     has_track = sky.tracks["generation"][slots] != 0
     rows, columns = np.nonzero(has_track)
     tracks = np.take(sky.tracks.reshape(-1), 2 * slots[rows] + columns)
@@ -51,7 +53,7 @@ def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
     messages = snapshot.messages[kept_messages]
     copies = snapshot.copies[np.repeat(kept_messages, snapshot.messages["count"])]
     slots = roster.admit(snapshot.ledger["aircraft"][:present][kept])
-    roster.reserve(len(messages), len(copies))
+    roster.reserve(len(messages), pools.most_rows(len(messages), len(copies)))
     sky = roster.sky
     sky.aircraft[slots], sky.due[slots] = snapshot.aircraft[kept], snapshot.due[kept]
     rows, columns = np.nonzero(snapshot.has_track[kept])
@@ -60,20 +62,13 @@ def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
 
 
 @kernel
-def _flatten(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
-    message_count = copy_count = 0
+def _flatten(sky: Sky, slots: Array, messages: Array) -> None:
+    count = 0
     for slot in slots:
-        message = sky.aircraft[slot].newest
-        while message != NONE:
-            copy = sky.messages[message].copies
-            while copy != NONE:
-                copies[copy_count] = sky.copies[copy]
-                copies[copy_count].next, copy = 0, sky.copies[copy].next  # links pack badly
-                copy_count += 1
-            messages[message_count] = sky.messages[message]
-            flat, message = messages[message_count], sky.messages[message].older
-            flat.older = flat.copies = 0
-            message_count += 1
+        index = sky.aircraft[slot].newest
+        while index != NONE:
+            messages[count] = sky.messages[index]
+            count, index = count + 1, sky.messages[index].older
 
 
 @kernel
@@ -85,12 +80,10 @@ def _link(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
         aircraft.newest = NONE
         for _ in range(aircraft.open):
             message_count -= 1
-            index = take_row(sky.spare_messages)
+            index = pools.take_message(sky.spare_messages)
             sky.messages[index] = messages[message_count]
-            message = sky.messages[index]
-            message.older, aircraft.newest, message.copies = aircraft.newest, index, NONE
-            for _ in range(message.count):
-                copy_count -= 1
-                index = take_row(sky.spare_copies)
-                sky.copies[index] = copies[copy_count]
-                sky.copies[index].next, message.copies = message.copies, index
+            message, count = sky.messages[index], messages[message_count].count
+            message.older, aircraft.newest, message.count = aircraft.newest, index, 0
+            copy_count -= count
+            for copy in copies[copy_count : copy_count + count]:
+                sky.copies[pools.add_copy(message, sky.copies, sky.spare_copies)] = copy

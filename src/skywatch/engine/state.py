@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.base.jit import Array, inner
+from skywatch.base.jit import Array
 from skywatch.engine.copies import CLAIM
 from skywatch.engine.fingerprint.evidence import FINGERPRINT
 from skywatch.engine.position.motion import MOTION
@@ -38,7 +38,7 @@ MESSAGE = np.dtype(
     [
         ("body", "i8"),
         ("older", "i4"),  # the aircraft's previous open message, in order of arrival
-        ("copies", "i4"),  # the newest copy
+        ("copies", "i4"),  # the first row of its block
         ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
         ("spread_s", "f4"),  # one sigma of `claim.time`
         ("share", "f4"),  # the most that calibration wants of any of its copies
@@ -145,23 +145,11 @@ class Sky(NamedTuple):
     messages: Array  # MESSAGE pool
     copies: Array  # COPY pool
     spare_messages: Array  # a count, then that many free rows of the pool
-    spare_copies: Array
-
-
-@inner
-def take_row(spare: Array) -> int:
-    spare[0] -= 1
-    return int(spare[spare[0] + 1])
-
-
-@inner
-def give_row(spare: Array, row: int) -> None:
-    spare[0] += 1
-    spare[spare[0]] = row
+    spare_copies: Array  # free blocks
 
 
 BLANK_MESSAGE = np.zeros(1, MESSAGE)
-BLANK_MESSAGE["copies"] = BLANK_MESSAGE["witness"] = BLANK_MESSAGE["track"] = NONE
+BLANK_MESSAGE["witness"] = BLANK_MESSAGE["track"] = NONE
 BLANK_MESSAGE["rank"] = BLANK_MESSAGE["earliest"] = np.inf
 for _name in CLAIM.names or ():
     BLANK_MESSAGE["claim"][_name] = np.nan

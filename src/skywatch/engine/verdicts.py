@@ -8,7 +8,6 @@ from skywatch.engine import incidents
 from skywatch.engine.context import Output
 from skywatch.engine.outcome import Verdict
 from skywatch.engine.position import cpr
-from skywatch.engine.state import NONE
 
 _ROUTE_LASTS_S = 60.0
 _HEARD_GRID_DEGREES = 0.25  # so that a rough true position gives away nobody's home
@@ -28,11 +27,9 @@ def begin(message: Record, copies: Array, kind: int, resolution_km: float, out: 
     verdict.verdict, verdict.resolution_km, verdict.revision = kind, resolution_km, message.judged
     verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
     verdict.witnesses = verdict.unexpected = verdict.missing = 0
+    for place in range(message.count):
+        out.receptions[counts.receptions + place] = copies[message.copies + place].id
     counts.receptions += message.count
-    index = message.copies
-    for back in range(1, message.count + 1):
-        out.receptions[counts.receptions - back] = copies[index].id
-        index = copies[index].next
     return verdict
 
 
@@ -43,8 +40,9 @@ def route(aircraft: Record, message: Record, verdict: Record, copies: Array, sit
     to.lat, to.lon = verdict.lat, verdict.lon
     if math.isnan(to.lat) and verdict.time - aircraft.last_time < _ROUTE_LASTS_S:
         to.lat, to.lon = aircraft.route.lat, aircraft.route.lon
-    if math.isnan(to.lat) and copies[message.copies].receiver < len(sites):
-        site = sites[copies[message.copies].receiver]
+    newest = message.copies + message.count - 1
+    if math.isnan(to.lat) and copies[newest].receiver < len(sites):
+        site = sites[copies[newest].receiver]
         to.lat, to.lon = cpr.decode_near(message.body, site.lat, site.lon)
     to.true_lat, to.true_lon = verdict.true_lat, verdict.true_lon
     if verdict.verdict == Verdict.SUSPECT.value and math.isnan(to.true_lat):
@@ -72,13 +70,12 @@ def finish(
 
 @inner
 def _middle_of_witnesses(message: Record, copies: Array, sites: Array) -> tuple[float, float]:
-    middle, count, index = (0.0, 0.0, 0.0), 0, message.copies
-    while index != NONE:
-        if copies[index].receiver < len(sites):
-            site = sites[copies[index].receiver]
+    middle, count = (0.0, 0.0, 0.0), 0
+    for copy in copies[message.copies : message.copies + message.count]:
+        if copy.receiver < len(sites):
+            site = sites[copy.receiver]
             middle = moved(middle, (site.x, site.y, site.z), 1.0)
             count += 1
-        index = copies[index].next
     lat, lon = to_lat_lon(moved((0.0, 0.0, 0.0), middle, 1.0 / count))
     grid = _HEARD_GRID_DEGREES
     return grid * math.floor(lat / grid + 0.5), grid * math.floor(lon / grid + 0.5)

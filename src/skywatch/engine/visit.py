@@ -9,7 +9,7 @@ that, and is tested at once.
 import math
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.engine import grouping, incidents, ordering
+from skywatch.engine import incidents, ordering, pools
 from skywatch.engine.context import Output, Tick, Work
 from skywatch.engine.judging import judge
 from skywatch.engine.settling import settle
@@ -23,11 +23,15 @@ _LINGER_S = 0.6  # so that settling shares the next message's visit
 
 
 @kernel
-def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> None:
+def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> int:
+    """Returns how many aircraft have gone."""
+    gone = 0
     for first in range(0, len(slots), BLOCK):
         warm_visits(sky, slots[first : first + BLOCK], work.cursors)
         for slot in slots[first : first + BLOCK]:
             sky.due[slot] = _visit(sky, slot, tick, work, out)
+            gone += sky.due[slot] == GONE
+    return gone
 
 
 @inner
@@ -74,7 +78,7 @@ def _close(sky: Sky, aircraft: Record, open_: Array, count: int, place: int) -> 
         sky.messages[open_[place + 1]].older = sky.messages[index].older
     for later in range(place + 1, count):
         open_[later - 1] = open_[later]
-    grouping.close(sky, index)
+    pools.give_message(sky, index)
     aircraft.open -= 1
     return count - 1
 

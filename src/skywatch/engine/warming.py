@@ -1,4 +1,4 @@
-"""Asks the processor for memory before it is needed. Nothing here changes a result.
+"""Fetches the sky's rows ahead of their use. Nothing here changes a result.
 
 At peak the sky is several times the size of the cache, and following its lists one row at a time
 left the engine waiting on memory for two thirds of its time. Following many aircraft's lists in
@@ -8,39 +8,24 @@ step lets those waits overlap.
 from typing import Any
 
 import numpy as np
-from llvmlite import ir
-from numba import extending, types
 
-from skywatch.base.jit import Array, inner
+from skywatch.base.jit import Array, Record, inner
+from skywatch.base.prefetch import LINE, prefetch
 from skywatch.engine.copies import COPY
 from skywatch.engine.state import AIRCRAFT, MESSAGE, NONE, TRACK, Sky
 
-BLOCK = 32
-"""Aircraft that are warmed together. Their rows fit the second-level cache many times over."""
+BLOCK = 16
+"""Aircraft that are warmed together."""
 
-_LINE = 64
+
+def _offset(kind: Any, field: str) -> int:
+    return int(kind.fields[field][1])
+
+
 _AIRCRAFT_BYTES, _MESSAGE_BYTES, _COPY_BYTES = AIRCRAFT.itemsize, MESSAGE.itemsize, COPY.itemsize
-_REMEMBERED_AT = int(np.dtype(AIRCRAFT).fields["remembered"][1])  # type: ignore[index]
-_TRACK_BYTES = int(np.dtype(TRACK).fields["fingerprint"][1]) + _LINE  # type: ignore[index]
+_REMEMBERED_AT = _offset(AIRCRAFT, "remembered")
+_TRACK_BYTES = _offset(TRACK, "fingerprint") + LINE
 _DEPTH = 8
-
-
-@extending.intrinsic  # type: ignore[untyped-decorator]
-def _prefetch(_context: Any, record: Any, offset: Any) -> Any:
-    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
-        byte, word = ir.IntType(8).as_pointer(), ir.IntType(32)
-        kind = ir.FunctionType(ir.VoidType(), [byte, word, word, word])
-        address = builder.gep(builder.bitcast(arguments[0], byte), [arguments[1]])
-        prefetch = builder.module.declare_intrinsic("llvm.prefetch", [byte], kind)
-        builder.call(prefetch, [address, word(0), word(3), word(1)])  # to read, soon, as data
-
-    return types.void(record, types.int64), generate
-
-
-@inner
-def _fetch(record: Any, start: int, end: int) -> None:
-    for offset in range(start, end + _LINE - 1, _LINE):
-        _prefetch(record, min(offset, end - 1))
 
 
 @inner
@@ -48,48 +33,44 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, row: int) -> None
     """Four stages ahead of grouping this row, each needing what the one before fetched."""
     if row + 24 >= len(slots):
         return
-    _fetch(sky.aircraft[slots[row + 24]], 0, _LINE)
-    _fetch(sky.copies[sky.spare_copies[max(sky.spare_copies[0] - 12, 1)]], 0, _COPY_BYTES)
-    newest = sky.aircraft[slots[row + 16]].newest
-    if newest != NONE:
-        _fetch(sky.messages[newest], 0, _LINE)
+    prefetch(sky.aircraft[slots[row + 24]], 0, LINE)
+    prefetch(sky.messages[max(sky.aircraft[slots[row + 16]].newest, 0)], 0, LINE)
     aircraft = sky.aircraft[slots[row + 8]]
-    if aircraft.newest != NONE:
-        message = sky.messages[aircraft.newest]
-        if message.body != np.int64(receptions[row + 8].body):
-            spare = sky.spare_messages[max(sky.spare_messages[0] - 4, 1)]
-            _fetch(sky.messages[spare], 0, _MESSAGE_BYTES)
-            _fetch(aircraft, _REMEMBERED_AT, _AIRCRAFT_BYTES)
-            _fetch(sky.messages[max(message.older, 0)], 0, _LINE)
-    newest = sky.aircraft[slots[row + 4]].newest
-    if newest != NONE and sky.messages[newest].body != np.int64(receptions[row + 4].body):
-        second = sky.messages[max(sky.messages[newest].older, 0)]
-        _fetch(sky.messages[max(second.older, 0)], 0, _LINE)
+    message = sky.messages[max(aircraft.newest, 0)]
+    if message.body == np.int64(receptions[row + 8].body):
+        prefetch(message, LINE, 2 * LINE)
+        prefetch(sky.copies[message.copies + message.count - 1], _COPY_BYTES, 2 * _COPY_BYTES)
+    else:
+        spare = sky.spare_messages[max(sky.spare_messages[0] - 4, 1)]
+        prefetch(sky.messages[spare], 0, _MESSAGE_BYTES)
+        prefetch(aircraft, _REMEMBERED_AT, _AIRCRAFT_BYTES)
+        prefetch(sky.messages[max(message.older, 0)], 0, LINE)
+    message = sky.messages[max(sky.aircraft[slots[row + 4]].newest, 0)]
+    if message.body != np.int64(receptions[row + 4].body):
+        second = sky.messages[max(message.older, 0)]
+        prefetch(sky.messages[max(second.older, 0)], 0, LINE)
 
 
 @inner
 def warm_visits(sky: Sky, slots: Array, cursors: Array) -> None:
     """The aircraft's tracks and open messages, and the copies of their oldest and newest two."""
-    count = len(slots)
     for slot in slots:
-        _fetch(sky.aircraft[slot], 0, _REMEMBERED_AT)
-        _fetch(sky.tracks[slot, 0], 0, _TRACK_BYTES)
-        _fetch(sky.tracks[slot, 1], 0, 2 * _LINE)
-    for place in range(count):
-        cursors[place] = sky.aircraft[slots[place]].newest
-        cursors[count + place] = cursors[2 * count + place] = cursors[3 * count + place] = NONE
-        _fetch(sky.messages[max(cursors[place], 0)], 0, _MESSAGE_BYTES)
+        prefetch(sky.aircraft[slot], 0, _REMEMBERED_AT)
+        prefetch(sky.tracks[slot, 0], 0, _TRACK_BYTES)
+        prefetch(sky.tracks[slot, 1], 0, 2 * LINE)
+    for place, slot in enumerate(slots):
+        cursors[place] = sky.aircraft[slot].newest
+        prefetch(sky.messages[max(cursors[place], 0)], 0, _MESSAGE_BYTES)
     for depth in range(_DEPTH):
-        for place in range(count):
+        for place in range(len(slots)):
             if cursors[place] != NONE:
                 message = sky.messages[cursors[place]]
-                cursors[(1 + min(depth, 2)) * count + place] = message.copies
                 cursors[place] = message.older
-                _fetch(sky.messages[max(message.older, 0)], 0, _MESSAGE_BYTES)
-    for _ in range(_DEPTH):
-        for place in range(count, 4 * count):
-            if cursors[place] != NONE:
-                _fetch(sky.copies[cursors[place]], 0, _COPY_BYTES)
-        for place in range(count, 4 * count):
-            if cursors[place] != NONE:
-                cursors[place] = sky.copies[cursors[place]].next
+                prefetch(sky.messages[max(message.older, 0)], 0, _MESSAGE_BYTES)
+                if depth < 2 or message.older == NONE:
+                    _warm_copies(message, sky.copies)
+
+
+@inner
+def _warm_copies(message: Record, copies: Array) -> None:
+    prefetch(copies[message.copies], 0, message.count * _COPY_BYTES)

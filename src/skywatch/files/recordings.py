@@ -87,7 +87,7 @@ class _Receivers:
             self._names = coded.dictionary
             rows = pc.index_in(self._names.cast(pa.string()), value_set=self._ids)
             self._rows = np.append(rows.fill_null(-1), np.int32(-1))  # the last is for no name
-        return self._rows.take(coded.indices.fill_null(len(self._names)))
+        return np.asarray(self._rows.take(coded.indices.fill_null(len(self._names))))
 
 
 def _frames(
@@ -119,7 +119,9 @@ def _frames(
     )
     early, latest = _first_early(times, latest)
     if early < len(times):
-        cause = f"is over {_DISORDER_S:g} s before an earlier row; give rows and files in time order"
+        cause = (
+            f"is over {_DISORDER_S:g} s before an earlier row; give rows and files in time order"
+        )
         raise InputError(rows.describe(early, "server_time", cause))
     return frames, usable, latest
 
