@@ -164,3 +164,10 @@ def test_a_counter_that_happens_to_look_like_the_time_of_day_is_still_a_counter(
     heard = heard_times(20)
     clock = counter(heard, uptime_s=(int(START % 86400) << 30) / 12e6, ppm=0)
     assert np.all(run(heard, flushed(heard), clock)[0][heard > START + 2] == CLOCKED)
+
+
+def test_a_backlog_that_drains_at_a_radarcapes_rate_is_not_taken_for_one():
+    heard = heard_times(200, rate=20)
+    flags, error = run(heard, stalled(heard, 20, 170, speed=80), counter(heard, 100))
+    assert not np.any(flags & GPS_CLOCK)
+    assert np.all(np.abs(error[20:]) < 0.2)

@@ -4,7 +4,8 @@ A verdict closes the door on every earlier message that has not come yet. But an
 positions at least 0.4 s apart, so a message within 0.8 s of the last one has nothing before it
 and need not wait. Only a message after a gap waits for the slowest feeds.
 
-Where times are too rough to order two messages, their places along the track do.
+Where times are too rough to order two messages, their places along the track do. A backlog that
+no clock dates is ordered and dated by place alone.
 """
 
 import math
@@ -65,6 +66,8 @@ def fix_time(
         if not later.judged and not later.missed and later.spread_s < message.spread_s:
             message.claim.time = min(message.claim.time, later.claim.time)
     message.claim.time = max(message.claim.time, aircraft.last_time + 0.001)
+    if message.spread_s < UNKNOWN_AGE_S:
+        aircraft.last_dated = message.claim.time
 
 
 @inner
@@ -113,6 +116,8 @@ def _is_before(tracks: Array, message: Record, other: Record, by_place: bool) ->
             return others_s > own_s
         if spread_s >= UNKNOWN_AGE_S and math.isnan(own_s) != math.isnan(others_s):
             return math.isnan(others_s)  # the track comes before a jump from it
+    if min(message.spread_s, other.spread_s) >= UNKNOWN_AGE_S:
+        return bool(apart_s > _STILL_GOING_S)  # else the order of arrival says more
     return bool(apart_s > 0.01)
 
 
@@ -123,7 +128,8 @@ def _is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: 
     apart_s = message.claim.time - aircraft.last_time
     spread_s = message.spread_s + aircraft.last_spread_s
     if message.spread_s >= UNKNOWN_AGE_S:
-        return by_place and _is_old(aircraft, _lead_s(tracks, message, spread_s), apart_s)
+        room_s = message.claim.time - aircraft.last_dated
+        return by_place and _is_old(_lead_s(tracks, message, spread_s), room_s)
     rough = _is_rough(apart_s, spread_s)
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
@@ -140,10 +146,8 @@ def _is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: 
 
 
 @inner
-def _is_old(aircraft: Record, by_place_s: float, room_s: float) -> bool:
-    """For a message of unknown age, which came `room_s` after the last one judged was sent."""
-    if aircraft.last_spread_s >= UNKNOWN_AGE_S and room_s < _LEAST_S:
-        return by_place_s < -_SAME_PLACE_S  # the last one's time is only when it came
+def _is_old(by_place_s: float, room_s: float) -> bool:
+    """For a message of unknown age, which came `room_s` after the aircraft was last heard live."""
     if math.isnan(by_place_s):
         return room_s < _STILL_GOING_S
     return by_place_s < -_SAME_PLACE_S or by_place_s > 1.2 * room_s + _STILL_GOING_S

@@ -117,6 +117,7 @@ AIRCRAFT = np.dtype(
         ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
         ("repeated_at", "f8"),
         ("last_time", "f8"),  # of the last verdict's message
+        ("last_dated", "f8"),  # the same, leaving out those of unknown age
         ("last_spread_s", "f8"),
         ("last_stamp", STAMP),
         ("last_issued", "f8"),
