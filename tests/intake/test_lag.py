@@ -167,7 +167,7 @@ def test_a_counter_that_happens_to_look_like_the_time_of_day_is_still_a_counter(
 
 
 def test_a_backlog_that_drains_at_a_radarcapes_rate_is_not_taken_for_one():
-    heard = heard_times(200, rate=20)
-    flags, error = run(heard, stalled(heard, 20, 170, speed=80), counter(heard, 100))
+    heard = heard_times(110, rate=20)
+    flags, error = run(heard, stalled(heard, 20, 100, speed=50), counter(heard, 70))
     assert not np.any(flags & GPS_CLOCK)
     assert np.all(np.abs(error[20:]) < 0.2)
