@@ -1,10 +1,14 @@
 """The benchmark and `replay`, through the command line, on a small real cluster."""
 
+import contextlib
 import json
+import subprocess
+import sys
 
+import psutil
 import pytest
 
-from tests.support.cluster import Cluster, skywatch
+from tests.support.cluster import Cluster, skywatch, wait_until
 
 pytestmark = pytest.mark.cluster
 
@@ -32,3 +36,23 @@ def test_a_run_is_timed_and_its_verdicts_replay(tmp_path):
         ):
             refused = cluster.run("replay", unknown, check=False)
             assert refused.returncode == 1 and why in refused.stderr
+
+        check_no_worker_outlives_sigterm(tmp_path / "cluster", tmp_path / "stopped")
+
+
+def check_no_worker_outlives_sigterm(cluster, out):
+    arguments = ["bench", *SMALL, "--set=duration_s=3600", "--dir", cluster, "--out", out]
+    with subprocess.Popen([sys.executable, "-m", "skywatch", *arguments]) as bench:
+        try:
+            wait_until(lambda: len(list(out.glob("*.part"))) == 5)
+            workers = psutil.Process(bench.pid).children(recursive=True)
+        finally:
+            bench.terminate()
+    assert len(workers) >= 3
+    wait_until(lambda: not any(map(is_alive, workers)))
+
+
+def is_alive(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import math
 import multiprocessing
+import os
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from typing import Final
 
@@ -58,13 +60,26 @@ def run_parts(plan: Plan, folder: Path, share: Part | None, *, meter: bool) -> N
     feeders = _split(share, _feeders_needed(plan.scenario))
     listeners = _split(share, plan.scenario.aircraft / _AIRCRAFT_PER_LISTENER)
     config, spawn = load_config(folder), multiprocessing.get_context("spawn")
-    with ProcessPoolExecutor(len(feeders) + len(listeners) + 1, spawn) as pool:
+    with ProcessPoolExecutor(len(feeders) + len(listeners) + 1, spawn, _end_with_parent) as pool:
         jobs = [pool.submit(run_load, plan, config.layout, part) for part in feeders]
         jobs += [pool.submit(_listen, plan, config, part) for part in listeners]
         if meter:
             jobs.append(pool.submit(run_meter, plan, config))
-        for job in jobs:
-            job.result()
+        try:
+            for job in as_completed(jobs):
+                job.result()
+        finally:  # else the pool would wait for the others to reach the end of the run
+            for worker in multiprocessing.active_children():
+                worker.kill()
+
+
+def _end_with_parent() -> None:
+    def watch() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=watch, daemon=True).start()
 
 
 def _feeders_needed(scenario: Scenario) -> float:
