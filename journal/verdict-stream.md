@@ -21,8 +21,19 @@ first ids still name the old place, and a client that takes one to another gatew
 
 It counts from what this client has been sent, not from what the gateway has. That one rule covers a
 stalled shard, a gateway that is cut off or just thawed, a slow client, and a client that is ahead of
-its gateway. The limit is 2.25 s. The engine holds a message until 2.05 s after its sending (the 99.99th
-percentile of a million simulated verdicts), which leaves some slack within 5 s.
+its gateway.
+
+The limit was first 2.25 s, because the engine holds a message until 2.05 s after its sending (the
+99.99th percentile of a million simulated verdicts). Then one verdict in 27 million came after 5.4 s
+with no warning, in a run with a slow disk and a crash. A percentile was the wrong tool. The engine
+waits 1.95 s from when it *believes* that the message was sent, and a copy can be 2 s late with nothing
+to show it: its feed has no clock, or has just moved to an ingest node that has never seen its clock.
+That leaves 1 s, which is now the limit. The run's records were gone, so we cannot show that this was
+that verdict's history, only that the old rule allowed it.
+
+We thought of having each shard report the oldest message that it holds. But a sound bound must assume
+2 s of hidden delay for that message too, and among thousands of aircraft one is always at the end of
+its wait, so it comes to the same 1 s. A calm cluster's lag is 0.1 s, and `skywatch bench` reports it.
 
 A dead ingest node keeps `delayed` true until it returns, though other verdicts flow. Giving up on it
 after a minute would read better, but a frozen node looks the same and does deliver its receptions

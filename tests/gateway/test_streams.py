@@ -11,6 +11,7 @@ from skywatch.engine.tables import verdict_table
 from skywatch.gateway import feed, streams
 from skywatch.gateway.encoding import Audience, encode_verdicts
 from skywatch.gateway.gateway import GATEWAY
+from skywatch.gateway.verdicts import is_delayed
 from skywatch.scoring.tick import decode_tick
 from tests.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
 from tests.gateway.rig import Stream, bearer, tick_entry, until
@@ -94,12 +95,22 @@ async def test_a_stalled_shard_reads_as_delayed_and_holds_up_no_other(rig):
     verdicts, alerts = await Stream.open(gateway, "verdicts"), await Stream.open(gateway, "alerts")
     await verdicts.next("status", delayed=False)
     rig.shards[0].paused = True
-    assert (await verdicts.next("status", delayed=True)).data["lag_s"] > 1
+    assert (await verdicts.next("status", delayed=True)).data["lag_s"] >= 1
     await rig.shards[1].say([verdict(1, WEST, began=BEGAN)], [change(1, "opened", WEST)])
     assert aircraft(await verdicts.next("verdicts")) == [1]
     await alerts.next("alert", seq=1, state="opened")
     rig.shards[0].paused = False
     await verdicts.next("status", delayed=False)
+
+
+def test_delay_shows_within_5_s_of_a_message_whose_feed_hid_2_s():
+    ring, sent = feed.Ring(0, 1 << 20), 100.0
+    still_held = sent + 2.0 + 1.95  # the engine's wait after a gap, from the first copy
+    ring.add(feed.Page(1, decode_tick(tick_entry(outcome(issued=still_held + 0.2)))))
+    stuck = feed.Feed(None, lambda: sent + 5.0)
+    stuck.rings = [ring]
+    assert not stuck.stalled()
+    assert is_delayed(stuck, stuck.now() - ring.through(1))
 
 
 def test_a_shard_that_leaps_ahead_counts_as_behind_until_it_has_judged_the_backlog():

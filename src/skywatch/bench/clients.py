@@ -47,7 +47,7 @@ _ALERTS = pa.schema(
         "arrived": pa.float64(),
     }
 )
-_STATUSES = pa.schema({"arrived": pa.float64(), "delayed": pa.bool_()})
+_STATUSES = pa.schema({"arrived": pa.float64(), "delayed": pa.bool_(), "lag_s": pa.float64()})
 
 
 class _Notes:
@@ -67,7 +67,7 @@ class _Notes:
                     if verdict.incident or int(verdict.aircraft, 16) % self._one_in == 0
                 ]
             elif event.kind == "status" and operator % 8 == 0:
-                self.statuses.append({"arrived": now, "delayed": event.data["delayed"]})
+                self.statuses.append(event.data | {"arrived": now})
 
     async def hear_alerts(self, client: Client, operator: int) -> None:
         async for alert in client.alerts():

@@ -30,6 +30,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
     stranded = _stranded(plan, waits, failure)
     owed = measured & ~waits.slow_feed & ~waits.overtaken & ~stranded
     usage, statuses = plan.read("usage"), plan.read("statuses")
+    told = _within(statuses["arrived"], plan.measured_from, plan.end)
     result = {
         "load": _load(plan),
         "verdict_wait_s": _spread(waits.wait_s[owed]),
@@ -42,7 +43,8 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
             "heard_only_by_failed_machine": int(stranded.sum()),
         },
         "judged_twice": int(waits.twice.sum()),
-        "delayed_share": _mean(statuses["delayed"][statuses["arrived"] >= plan.measured_from]),
+        "delayed_share": _mean(statuses["delayed"][told]),
+        "lag_s": _spread(statuses["lag_s"][told]),
         "detection": _detection(sent, waits, measured, alerts),
         "wrong": _wrong(waits, verdicts, alerts),
         "cost": _cost(plan, usage),

@@ -12,8 +12,9 @@ from skywatch.gateway.events import HEARTBEAT_S, Place, event
 from skywatch.gateway.feed import Feed, Ring
 from skywatch.gateway.pages import Page, Share
 
-DELAYED_S = 2.25
-"""Of the 5 s, a message's first copy may spend 2 on its way and the engine half of one waiting."""
+DELAYED_S = 1.0
+"""Of the 5 s, a first copy may spend 2 on its way with no clock to show it. The engine may then
+hold it for 2 more."""
 POLL_S = 0.1
 _BUSY_POLL_S = 0.002
 _EVENT_BYTES = 128 << 10
