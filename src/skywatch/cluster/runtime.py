@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 import os
 import signal
@@ -23,6 +24,7 @@ from skywatch.cluster.roles import module_of
 from skywatch.log import Store
 from skywatch.log.server import storage
 
+_TRIM_EVERY_S, _TRIMS_PER_COLLECTION = 3.0, 20
 _log = structlog.get_logger()
 
 
@@ -36,6 +38,7 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
             tasks.create_task((await _serve_probes(node)).serve_forever())
             tasks.create_task(registry.follow())
             tasks.create_task(_calm_the_collector(node))
+            tasks.create_task(_give_memory_back())
             await role.run(node)
             raise RuntimeError("the role returned")
 
@@ -60,6 +63,16 @@ async def _calm_the_collector(node: Node) -> None:
         await asyncio.sleep(0.1)
     gc.freeze()
     gc.set_threshold(20_000)
+
+
+async def _give_memory_back() -> None:
+    """glibc keeps what is freed in mid-heap, so a node would stay the size of its worst moment."""
+    trim = ctypes.CDLL(None).malloc_trim
+    while True:
+        for _ in range(_TRIMS_PER_COLLECTION):
+            await asyncio.sleep(_TRIM_EVERY_S)
+            trim(0)
+        gc.collect()  # it counts objects, and so may never notice a cycle that holds large arrays
 
 
 async def _main(config: Config, spec: NodeSpec) -> None:

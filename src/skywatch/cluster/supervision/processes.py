@@ -22,6 +22,11 @@ LOG_FILE_BYTES: Final = 20_000_000
 _PR_SET_PDEATHSIG: Final = 1
 _LIBC: Final = ctypes.CDLL(None)
 _THREAD_POOLS: Final = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS")
+_THRIFT: Final = {
+    "MALLOC_ARENA_MAX": "1",  # so that any thread can use what another has freed
+    "ARROW_DEFAULT_MEMORY_POOL": "system",  # the same heap, which a node trims
+    "GOGC": "40",  # storage's heap is mostly bytes, which are cheap to collect
+}
 _log = structlog.get_logger()
 
 
@@ -46,7 +51,7 @@ async def run_module(
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
-        env=os.environ | dict.fromkeys(_THREAD_POOLS, "1"),
+        env=_THRIFT | os.environ | dict.fromkeys(_THREAD_POOLS, "1"),
         process_group=0,  # Ctrl-C is for the supervisor, which stops the nodes in order
         preexec_fn=dying_with_parent(),
     )
