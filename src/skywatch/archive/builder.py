@@ -32,7 +32,8 @@ ANCHOR_EVERY: Final = 4
 """Segments from one archived checkpoint to the next, which is how far a replay must run."""
 
 _PART_RECEPTIONS, _PART_VERDICTS, _PART_BYTES = 500_000, 100_000, 16 << 20
-_THREADS = 2
+_PART_ROWS_PER_RECEIVER = 30  # each receiver's run of rows has a fixed cost, in time and in bytes
+_RECEIVERS_PER_THREAD = 12_500
 _T = TypeVar("_T")
 
 
@@ -47,7 +48,9 @@ class Builder:
         self._ends = dict(before.ends)
         self._suspects: set[int] = set()
         self._parts: list[asyncio.Task[Part]] = []
-        self._threads = asyncio.Semaphore(_THREADS)
+        receivers = len(node.registry.receivers)
+        self._part_receptions = max(_PART_RECEPTIONS, _PART_ROWS_PER_RECEIVER * receivers)
+        self._threads = asyncio.Semaphore(1 + receivers // _RECEIVERS_PER_THREAD)
 
     async def build(self) -> Segment:
         """Stage the segment. Raises Trimmed if another archiver has got there first."""
@@ -95,7 +98,7 @@ class Builder:
         names = [logs.reception_log(node.index) for node in self._layout.with_role(Role.INGEST)]
         sources = [self._rows(name, await self._last(name)) for name in names]
         merged = receptions.merge_by_time(sources, lambda row: decode_header(row.data).through)
-        async for rows in _groups(merged, _PART_RECEPTIONS, lambda r: decode_header(r.data).count):
+        async for rows in _groups(merged, self._part_receptions, _count_receptions):
             ids = [receiver.id for receiver in self._node.registry.receivers]
             await self._add("receptions", rows, partial(receptions.to_tables, rows, ids))
 
@@ -152,6 +155,10 @@ class Builder:
         self._parts.append(asyncio.create_task(asyncio.to_thread(write, len(self._parts))))
         self._parts[-1].add_done_callback(lambda _: self._threads.release())
         self._ends.update((row.log, row.number) for row in rows)
+
+
+def _count_receptions(row: Row) -> int:
+    return decode_header(row.data).count
 
 
 def _count_verdicts(entry: tuple[Row, Tick]) -> int:

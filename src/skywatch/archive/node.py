@@ -11,7 +11,7 @@ import os
 from typing import Final
 
 import numpy as np
-import pyarrow as pa
+from prometheus_client import Summary
 
 from skywatch.archive import sources
 from skywatch.archive.builder import Builder
@@ -32,6 +32,8 @@ LATE_S: Final = 300.0
 _COPY_SUBJECT = "archive.copy"
 _COPY_S = 20.0
 _POLL_S = 1.0
+
+_SECONDS = Summary("skywatch_archiving_seconds", "Time that the author spent on segments", ["step"])
 
 
 def warm() -> None:
@@ -101,9 +103,10 @@ class Archiver:
 
     async def _publish(self, builder: Builder) -> Segment | None:
         try:
-            segment = await builder.build()
-            pa.default_memory_pool().release_unused()
-            await self._have_copied(segment)
+            with _SECONDS.labels("writing").time():
+                segment = await builder.build()
+            with _SECONDS.labels("copying").time():
+                await self._have_copied(segment)
             await self._catalogue.add(segment)
         except OSError as error:
             self._trouble = f"cannot write the archive: {error.strerror}"

@@ -1,11 +1,12 @@
 """Reception logs' entries as tables, and back.
 
 A part spans all the reception logs, so that a message's copies share one dictionary entry for its
-bytes. Rows are sorted by receiver, which makes clocks, times and ids nearly sequential.
+bytes. Each log's rows are sorted by receiver, which makes clocks, times and ids nearly sequential.
 """
 
 import asyncio
 import heapq
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Final, TypeVar
 
@@ -28,11 +29,15 @@ _T = TypeVar("_T")
 
 def to_tables(rows: list[Row], receiver_ids: Sequence[str]) -> Tables:
     parts, beats = zip(*(decode_parts(row.data) for row in rows), strict=True)
+    by_log = defaultdict[str, list[Array]](list)
+    for row, each in zip(rows, parts, strict=True):
+        by_log[row.log] += each
+    receptions = join([_sorted(join(arrays)) for arrays in by_log.values()])
     headers = [row._replace(data=pack(FORMAT, decode_header(row.data))) for row in rows]
     names = pa.array(receiver_ids, pa.string())
     return {
         "entries": entries_table(headers),
-        "receptions": _receptions_table(join([part for each in parts for part in each]), names),
+        "receptions": _receptions_table(receptions, names),
         "beats": _beats_table(list(beats), names),
     }
 
@@ -86,9 +91,12 @@ async def merge_by_time(
             heapq.heappush(heap, (time_of(following), i, following))
 
 
+def _sorted(receptions: Array) -> Array:
+    """One log's at a time, since those fit in the processor's cache."""
+    return receptions.take(_by_receiver(receptions, np.argsort(receptions["id"], kind="stable")))
+
+
 def _receptions_table(receptions: Array, names: pa.Array) -> pa.Table:
-    ids = receptions["id"]
-    receptions = receptions.take(_by_receiver(receptions, np.argsort(ids, kind="stable")))
     return pa.table(
         {
             "id": receptions["id"],
