@@ -1,5 +1,6 @@
 """The `skywatch` command. Each public module here is one subcommand, named `command`."""
 
+import atexit
 import gc
 import importlib
 import os
@@ -14,6 +15,7 @@ from skywatch.base.errors import SkywatchError
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # Numba makes a million lasting objects, which the default of 700 would have scanned over and over.
 gc.set_threshold(50_000)
+atexit.register(gc.freeze)
 
 
 class _Commands(click.Group):

@@ -14,13 +14,14 @@ from skywatch.engine.outcome import LOST, VERDICT
 from skywatch.engine.state import MAX_COPIES, MAX_OPEN, TRACK
 from skywatch.engine.timing.ranges import MAX_RANGES, RANGE
 from skywatch.engine.timing.rivals import DEBT
-from skywatch.engine.warming import BLOCK
 from skywatch.learning.samples import SAMPLE
 from skywatch.model.model import Model
 
 FEED = np.dtype([(name, "f4") for name in ("delay_s", "spread_s", "share")], align=True)
 
 UNKNOWN_SPREAD_S = 0.3
+BLOCK = 64
+"""Aircraft or receptions whose rows are fetched together."""
 
 
 def feeds_of(model: Model) -> Array:

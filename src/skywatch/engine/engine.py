@@ -105,9 +105,11 @@ class Engine:
                 self._work = new_work(len(model.clocks))
 
     def _group(self, receptions: Array, now: float) -> None:
-        roster, done = self._roster, 0
+        roster, feeds, cursors, done = self._roster, self._feeds, self._work.cursors, 0
         slots = roster.slots_for(receptions)
-        while (done := group(roster.sky, receptions, slots, done, self._feeds, now)) < len(slots):
+        while (done := group(roster.sky, receptions, slots, done, feeds, cursors, now)) < len(
+            slots
+        ):
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
 
     def _make_room(self) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.engine import pools
-from skywatch.engine.context import UNKNOWN_SPREAD_S
+from skywatch.engine.context import BLOCK, UNKNOWN_SPREAD_S
 from skywatch.engine.position import cpr
 from skywatch.engine.state import (
     BLANK_MESSAGE,
@@ -23,6 +23,8 @@ from skywatch.engine.state import (
     REMEMBERED,
     UNKNOWN_AGE_S,
     Sky,
+    bit_of,
+    digest_of,
 )
 from skywatch.engine.warming import warm_receptions
 from skywatch.intake.clock import clock_seconds, is_marker
@@ -37,12 +39,15 @@ _HABIT_S = 60.0
 
 
 @kernel
-def group(sky: Sky, receptions: Array, slots: Array, first: int, feeds: Array, now: float) -> int:
+def group(
+    sky: Sky, receptions: Array, slots: Array, first: int, feeds: Array, cursors: Array, now: float
+) -> int:
     """Take in receptions from the `first` on. Returns the row at which room or rows ran out."""
     for row in range(first, len(receptions)):
         if not pools.has_room(sky):
             return row
-        warm_receptions(sky, receptions, slots, row)
+        if row % BLOCK == 0:
+            warm_receptions(sky, receptions[row:], slots[row : row + BLOCK], cursors)
         reception = receptions[row]
         if is_marker(reception.clock):
             continue  # a relayed result, not a transmission
@@ -112,7 +117,7 @@ def _match(
     """The open message that this is a copy of. Else NONE if it is a new one, or `_SETTLED`."""
     body: Any = np.int64(reception.body)
     best, best_apart_s, any_open = NONE, math.inf, False
-    index = aircraft.newest
+    index = aircraft.newest if aircraft.open_bits & bit_of(body) else NONE
     while index != NONE:
         message = messages[index]
         if message.body == body and message.head == reception.head:
@@ -163,12 +168,12 @@ def _since_own_copy_s(message: Record, copies: Array, reception: Record) -> floa
 @inner
 def remember(aircraft: Record, message: Record) -> None:
     """So that copies which come after it is closed take no second `seq`."""
-    aircraft.remembered[message.seq % REMEMBERED] = _digest(message.body)
+    aircraft.remembered[message.seq % REMEMBERED] = digest_of(message.body)
 
 
 @inner
 def _is_remembered(aircraft: Record, body: int) -> bool:
-    digest, found = _digest(body), False
+    digest, found = digest_of(body), False
     for place in range(REMEMBERED):
         found |= aircraft.remembered[place] == digest
     return found
@@ -205,7 +210,7 @@ def _open(aircraft: Record, messages: Array, spare: Array, reception: Record, no
     message.kept_until = now + 0.5  # for the rest of a backlog's copies
     message.stamp.receiver, message.stamp.clock = reception.receiver, reception.clock
     message.older, aircraft.newest = aircraft.newest, index
-    aircraft.open += 1
+    aircraft.open, aircraft.open_bits = aircraft.open + 1, aircraft.open_bits | bit_of(message.body)
     return index
 
 
@@ -221,8 +226,3 @@ def _join(message: Record, copies: Array, spare: Array, reception: Record, known
     if not copy.flags & HEARSAY:
         message.witness = reception.receiver if message.witness == NONE else message.witness
         message.corroborated |= message.witness != reception.receiver
-
-
-@inner
-def _digest(body: int) -> np.uint32:
-    return np.uint32(body * 0x2545F4914F6CDD1D >> 32)

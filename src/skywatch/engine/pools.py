@@ -8,8 +8,8 @@ from typing import Final
 
 import numpy as np
 
+from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner
-from skywatch.base.prefetch import prefetch
 from skywatch.engine.state import MAX_COPIES, NONE, Sky
 
 _SMALLEST: Final = 8

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from skywatch.base.cache import lined_zeros, prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.engine import pools
 from skywatch.engine.copies import COPY
@@ -10,6 +11,8 @@ from skywatch.engine.ledger import LEDGER
 from skywatch.engine.state import AIRCRAFT, GONE, MESSAGE, NONE, ROUTE, TRACK, Sky
 
 _ENTRY = np.dtype([("address", "i4"), ("slot", "i4")], align=True)
+_BLANK_AIRCRAFT, _BLANK_TRACK = np.zeros(1, AIRCRAFT), np.zeros(1, TRACK)
+_BLANK_AIRCRAFT["newest"], _BLANK_AIRCRAFT["lost"] = NONE, True
 _SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking
 
 
@@ -53,12 +56,11 @@ class Roster:
         if len(slots) < len(addresses):
             self._add_slots(len(addresses) - len(slots) + len(self.sky.due) // 4)
             return self.admit(addresses)
-        fresh = np.zeros(len(slots), AIRCRAFT)
-        fresh["newest"], fresh["lost"] = NONE, True
-        fresh["next_seq"] = [self._absent.pop(address, 1) for address in addresses.tolist()]
-        self.sky.aircraft[slots], self.sky.tracks[slots] = fresh, np.zeros(1, TRACK)
+        seqs = np.array([self._absent.pop(address, 1) for address in addresses.tolist()], np.int64)
+        _clear(self.sky, slots, seqs)
         self.sky.addresses[slots], self.sky.due[slots] = addresses, 0.0
-        self._present = _fill_index(self._index, self.sky.addresses)
+        self._present += len(slots)
+        _enter(self._index, self.sky.addresses, slots)
         return slots
 
     def release_gone(self) -> None:
@@ -67,7 +69,8 @@ class Roster:
         seqs = sky.aircraft["next_seq"][slots]
         self._absent.update(zip(sky.addresses[slots].tolist(), seqs.tolist(), strict=True))
         sky.addresses[slots], sky.due[slots] = NONE, np.inf
-        self._present = _fill_index(self._index, sky.addresses)
+        self._present -= len(slots)
+        self._index_afresh()
 
     def reserve(self, messages: int, copy_rows: int) -> None:
         """Make sure that the pools have this much to spare."""
@@ -113,11 +116,16 @@ class Roster:
             addresses=np.append(sky.addresses, np.full(count, NONE, np.int32)),
             due=np.append(sky.due, np.full(count, np.inf)),
         )
-        self._index = np.empty(1 << (2 * len(self.sky.due)).bit_length(), _ENTRY)
+        self._index_afresh()
+
+    def _index_afresh(self) -> None:
+        addresses = self.sky.addresses
+        self._index = np.full(1 << (2 * len(addresses)).bit_length(), NONE, np.int64).view(_ENTRY)
+        _enter(self._index, addresses, np.flatnonzero(addresses != NONE))
 
 
 def _extended(rows: Array, count: int) -> Array:
-    longer = np.zeros((len(rows) + count, *rows.shape[1:]), rows.dtype)
+    longer = lined_zeros((len(rows) + count, *rows.shape[1:]), rows.dtype)
     longer[: len(rows)].view(np.uint8)[:] = rows.view(np.uint8)
     return longer
 
@@ -131,13 +139,25 @@ def _grown(pool: Array, spare: Array, needed: int) -> tuple[Array, Array]:
     return grown, spare
 
 
+@kernel
+def _clear(sky: Sky, slots: Array, seqs: Array) -> None:
+    for place, slot in enumerate(slots):
+        sky.aircraft[slot] = _BLANK_AIRCRAFT[0]
+        sky.tracks[slot, 0] = sky.tracks[slot, 1] = _BLANK_TRACK[0]
+        sky.aircraft[slot].next_seq = seqs[place]
+
+
+@inner
+def _home(index: Array, address: int) -> int:
+    return address * 0x9E3779B1 >> 16 & len(index) - 1
+
+
 @inner
 def _entry_for(index: Array, address: int) -> Record:
     """The entry that holds an address, or else the empty one that would."""
-    mask = len(index) - 1
-    place = address * 0x9E3779B1 >> 16 & mask
+    place = _home(index, address)
     while index[place].address != address and index[place].address != NONE:
-        place = place + 1 & mask
+        place = place + 1 & len(index) - 1
     return index[place]
 
 
@@ -146,6 +166,8 @@ def _look_up(index: Array, receptions: Array, slots: Array, again: bool) -> int:
     """Returns how many have no slot. A second look is only at those."""
     unknown = 0
     for row in range(len(receptions)):
+        ahead = receptions[min(row + 16, len(receptions) - 1)]
+        prefetch(index[_home(index, ahead.head & 0xFFFFFF)], 0, 1)
         if not again or slots[row] == NONE:
             slots[row] = _entry_for(index, receptions[row].head & 0xFFFFFF).slot
             unknown += slots[row] == NONE
@@ -153,14 +175,7 @@ def _look_up(index: Array, receptions: Array, slots: Array, again: bool) -> int:
 
 
 @kernel
-def _fill_index(index: Array, addresses: Array) -> int:
-    """Returns how many slots are taken."""
-    for entry in index:
-        entry.address = entry.slot = NONE
-    taken = 0
-    for slot, address in enumerate(addresses):
-        if address != NONE:
-            entry = _entry_for(index, int(address))
-            entry.address, entry.slot = address, slot
-            taken += 1
-    return taken
+def _enter(index: Array, addresses: Array, slots: Array) -> None:
+    for slot in slots:
+        entry = _entry_for(index, int(addresses[slot]))
+        entry.address, entry.slot = addresses[slot], slot

@@ -8,7 +8,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.cache import whole_lines
+from skywatch.base.jit import Array, inner
 from skywatch.engine.copies import CLAIM
 from skywatch.engine.fingerprint.evidence import FINGERPRINT
 from skywatch.engine.position.motion import MOTION
@@ -34,12 +35,12 @@ ROUTE = np.dtype([(name, "f4") for name in ("lat", "lon", "true_lat", "true_lon"
 STAMP = np.dtype([("receiver", "i8"), ("clock", "i8")], align=True)
 """A message's first copy, on its receiver's raw counter. It still orders a feed with no time."""
 
-MESSAGE = np.dtype(
+MESSAGE = whole_lines(
     [
         ("body", "i8"),
         ("older", "i4"),  # the aircraft's previous open message, in order of arrival
         ("copies", "i4"),  # the first row of its block
-        ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
+        ("kept_until", "f8"),  # it is not settled before this
         ("spread_s", "f4"),  # one sigma of `claim.time`
         ("share", "f4"),  # the most that calibration wants of any of its copies
         ("witness", "i4"),  # the first receiver to hear it with its own radio
@@ -50,8 +51,8 @@ MESSAGE = np.dtype(
         ("missed", "?"),  # it came after a later message's verdict, and so takes no seq
         ("head", "u4"),
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
+        ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
         ("earliest", "f8"),  # time of sending that any copy has suggested
-        ("kept_until", "f8"),  # it is not settled before this
         ("arrived", "f8"),
         ("stamp", STAMP),
         ("track", "i1"),
@@ -61,20 +62,20 @@ MESSAGE = np.dtype(
         ("generation", "u4"),  # of that track
         ("seq", "u4"),
         ("route", ROUTE),
-    ],
-    align=True,
+    ]
 )
+"""A search of the open messages needs only the first line, which ends with `claim.time`."""
 
 TRUTH = np.dtype(
     [(name, "f8") for name in ("time", "dx", "dy", "dz", "radius_m")], align=True
 )  # where the crowd put the aircraft, less where it claimed to be; time 0 if it has not
 
-TRACK = np.dtype(
+TRACK = whole_lines(
     [
-        ("motion", MOTION),
-        *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
         ("generation", "u4"),  # 0 for a free track; renewed whenever evidence is discarded
         ("messages", "u4"),
+        ("motion", MOTION),
+        *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
         ("corroborated", "i4"),  # credit for messages with two witnesses
         ("jumped", "?"),
         ("parities", "u1"),  # a bit for each parity that has borne its decoding out
@@ -90,8 +91,7 @@ TRACK = np.dtype(
         ("truth", TRUTH),
         ("window", WINDOW),
         ("fingerprint", FINGERPRINT),
-    ],
-    align=True,
+    ]
 )
 """A run of claims with no jump in it. An address has two, since addresses get borrowed."""
 
@@ -109,10 +109,12 @@ INCIDENT = np.dtype(
     align=True,
 )
 
-AIRCRAFT = np.dtype(
+AIRCRAFT = whole_lines(
     [
+        ("remembered", "u4", REMEMBERED),
         ("newest", "i8"),  # open message
         ("open", "i8"),
+        ("open_bits", "i8"),  # `bit_of` each open message, to spare a search of them
         ("hovering", "?"),
         ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
         ("repeated_at", "f8"),
@@ -132,9 +134,7 @@ AIRCRAFT = np.dtype(
         ("lost", "?"),
         ("route", ROUTE),
         ("incident", INCIDENT),
-        ("remembered", "u4", REMEMBERED),
-    ],
-    align=True,
+    ]
 )
 
 
@@ -147,6 +147,16 @@ class Sky(NamedTuple):
     copies: Array  # COPY pool
     spare_messages: Array  # a count, then that many free rows of the pool
     spare_copies: Array  # free blocks
+
+
+@inner
+def digest_of(body: int) -> np.uint32:
+    return np.uint32(body * 0x2545F4914F6CDD1D >> 32)
+
+
+@inner
+def bit_of(body: int) -> int:
+    return 1 << (int(digest_of(body)) >> 26)
 
 
 BLANK_MESSAGE = np.zeros(1, MESSAGE)

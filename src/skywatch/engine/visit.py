@@ -10,11 +10,11 @@ import math
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.engine import incidents, ordering, pools
-from skywatch.engine.context import Output, Tick, Work
+from skywatch.engine.context import BLOCK, Output, Tick, Work
 from skywatch.engine.judging import judge
 from skywatch.engine.settling import settle
-from skywatch.engine.state import GONE, NONE, Sky
-from skywatch.engine.warming import BLOCK, warm_visits
+from skywatch.engine.state import GONE, NONE, Sky, bit_of
+from skywatch.engine.warming import warm_visits
 
 LOST_S = 10.0
 
@@ -79,7 +79,9 @@ def _close(sky: Sky, aircraft: Record, open_: Array, count: int, place: int) -> 
     for later in range(place + 1, count):
         open_[later - 1] = open_[later]
     pools.give_message(sky, index)
-    aircraft.open -= 1
+    aircraft.open, aircraft.open_bits = count - 1, 0
+    for index in open_[: count - 1]:
+        aircraft.open_bits |= bit_of(sky.messages[index].body)
     return count - 1
 
 

@@ -176,7 +176,10 @@ def _fill_bytes(frame: Record, data: Array, at: int, size: int, is_hex: bool) ->
             if byte < 0:
                 return
             frame.data[i] = byte
+    elif at + 14 <= len(data):  # one move, with no branch on the length
+        for i in range(14):
+            frame.data[i] = data[np.uint64(at + i)] * (i < length)
     else:
-        for i in range(14):  # a fixed count is quicker than one that the processor cannot guess
-            frame.data[i] = data[min(at + i, len(data) - 1)] * (i < length)
+        for i in range(length):
+            frame.data[i] = data[at + i]
     frame.length = length

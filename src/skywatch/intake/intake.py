@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from skywatch.base.cache import LINE, prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.intake.clock import is_marker, is_time
 from skywatch.intake.frames import big_endian, is_position_message
@@ -20,6 +21,7 @@ from skywatch.intake.spans import (
 )
 
 _OLDEST_BURST_S = 600.0
+_TRACK_BYTES, _PACE_BYTES = TRACK.itemsize + LINE - 1, PACE.itemsize + LINE - 1
 
 
 class Intake:
@@ -73,9 +75,17 @@ def _shows_listening(frame: Record) -> bool:
     return bool(frame.length >= 7 and not is_marker(frame.clock))
 
 
+@inner
+def _warm(frames: Array, row: int, tracks: Array, paces: Array) -> None:
+    receiver = frames[min(row + 12, len(frames) - 1)].receiver
+    prefetch(tracks[receiver], 0, _TRACK_BYTES)
+    prefetch(paces[receiver], 0, _PACE_BYTES)
+
+
 @kernel
 def _follow_streams(frames: Array, tracks: Array, paces: Array, epochs: Array) -> None:
     for row, frame in enumerate(frames):
+        _warm(frames, row, tracks, paces)
         epochs[row] = NO_EPOCH
         if not _shows_listening(frame):
             continue
@@ -92,6 +102,7 @@ def _follow_streams(frames: Array, tracks: Array, paces: Array, epochs: Array) -
 def _pick_receptions(frames: Array, tracks: Array, paces: Array, epochs: Array, out: Array) -> int:
     count = 0
     for row, frame in enumerate(frames):
+        _warm(frames, row, tracks, paces)
         lag_s, flags = 0.0, HEARSAY
         if _shows_listening(frame):
             track, pace = tracks[frame.receiver], paces[frame.receiver]

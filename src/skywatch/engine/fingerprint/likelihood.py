@@ -7,9 +7,10 @@ import numpy as np
 from skywatch.base.exact import exp, log
 from skywatch.base.geo import LIGHT_M_S, Point
 from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.fingerprint import link
 from skywatch.engine.fingerprint.crowd import Crowd
 from skywatch.engine.fingerprint.link import band_of, decades, range_km, ring_of, sector_of
-from skywatch.engine.fingerprint.panel import HEARD_SOME, LEVEL, ORDER, Scratch
+from skywatch.engine.fingerprint.panel import HEARD_SOME, LEVEL, MOST_PLACES, ORDER, Scratch
 
 _POWER_SHIFTS: Final = np.array([0, -3, 3, 6])
 """Transponders differ by over 10 dB, which moves every receiver's rings in or out together."""
@@ -52,37 +53,8 @@ def fit(
     crowd: Crowd,
 ) -> None:
     """After `aim`, set the `fit` of the first `count` places, and each witness's part in it."""
-    panel, places = scratch.panel[:size], scratch.places[:count]
-    for witness in panel:
-        mast, coverage = crowd.masts[witness.receiver], crowd.coverage[witness.receiver]
-        radio = crowd.radios[witness.receiver]
-        log_odds = crowd.log_odds[coverage.plateau, :, :, max(witness.outcome, 0)]
-        for index in range(count):
-            point = places[index].x, places[index].y, places[index].z
-            km = range_km(mast, point)
-            band = band_of(mast, km, height_km)
-            if band < 0 and not witness.heard:
-                witness.fit[index] = log_odds[0, 0]
-                continue
-            sector = sector_of(mast, point)
-            sight, share = coverage.sight[sector, band], coverage.share[ring_of(km, shift)]
-            witness.fit[index] = log_odds[sight, share] if band >= 0 else log_odds[0, 0]
-            if witness.heard:
-                level_db = radio.gain_db - radio.slope_db * decades(km)
-                level_db += coverage.level_db[sector] + crowd.curve_db[ring_of(km, 0)]
-                witness.error[LEVEL, index] = witness.reading[LEVEL] - min(level_db, 0.0)
-                witness.error[ORDER, index] = witness.reading[ORDER] - km * (1000 / LIGHT_M_S)
-        if witness.outcome < 0:
-            counts = witness.outcome == HEARD_SOME or witness.band < 0
-            for index in range(count):
-                witness.fit[index] = counts * log(max(1 - exp(float(witness.fit[index])), 0.001))
-    for index in range(count):
-        total = 0.0
-        for channel in range(2):
-            total += _fit_readings(panel[:hearers], places[index], index, channel)
-        for witness in panel:
-            total += witness.say * witness.fit[index]
-        places[index].fit = total
+    _survey(scratch, size, count, height_km, crowd)
+    _fit_surveyed(scratch, hearers, size, count, shift, crowd)
 
 
 @inner
@@ -95,13 +67,71 @@ def fit_rivals(
     """
     places = scratch.places[:count]
     shift = aim(scratch.panel, size, (places[0].x, places[0].y, places[0].z), height_km, crowd)
+    _survey(scratch, size, count, height_km, crowd)
     for place in places:
         place.best_fit = -np.inf
     for power in range(len(_POWER_SHIFTS)):
         if _POWER_SHIFTS[power] in (0, shift):
-            fit(scratch, hearers, size, count, height_km, _POWER_SHIFTS[power], crowd)
+            _fit_surveyed(scratch, hearers, size, count, _POWER_SHIFTS[power], crowd)
             for place in places:
                 place.best_fit = max(place.best_fit, place.fit + _POWER_LOG_PRIOR[power])
+
+
+@inner
+def _survey(scratch: Scratch, size: int, count: int, height_km: float, crowd: Crowd) -> None:
+    """Whatever each witness makes of each place that does not depend on the power."""
+    survey = scratch.survey[0]
+    for index, place in enumerate(scratch.places[:count]):
+        survey.x[index], survey.y[index], survey.z[index] = place.x, place.y, place.z
+    for witness in scratch.panel[:size]:
+        mast, coverage = crowd.masts[witness.receiver], crowd.coverage[witness.receiver]
+        for index in range(MOST_PLACES if count > 4 else count):  # all at once is quicker
+            point = survey.x[index], survey.y[index], survey.z[index]
+            km = witness.kms[index] = range_km(mast, point)
+            survey.elevation[index] = link.elevation_step(mast, km, height_km)
+            survey.bearing[index] = link.bearing_step(mast, point)
+        for index in range(count):
+            band = link.BAND[survey.elevation[index]]
+            sight = coverage.sight[link.SECTOR[survey.bearing[index]], max(band, 0)]
+            witness.sights[index] = sight * (band >= 0)
+        if witness.heard:
+            _compare_readings(witness, survey, count, crowd)
+
+
+@inner
+def _compare_readings(witness: Record, survey: Record, count: int, crowd: Crowd) -> None:
+    radio, coverage = crowd.radios[witness.receiver], crowd.coverage[witness.receiver]
+    for index in range(count):
+        km, sector = witness.kms[index], link.SECTOR[survey.bearing[index]]
+        level_db = radio.gain_db - radio.slope_db * decades(km)
+        level_db += coverage.level_db[sector] + crowd.curve_db[ring_of(km, 0)]
+        witness.error[LEVEL, index] = witness.reading[LEVEL] - min(level_db, 0.0)
+        witness.error[ORDER, index] = witness.reading[ORDER] - km * (1000 / LIGHT_M_S)
+
+
+@inner
+def _fit_surveyed(
+    scratch: Scratch, hearers: int, size: int, count: int, shift: int, crowd: Crowd
+) -> None:
+    panel, places = scratch.panel[:size], scratch.places[:count]
+    for witness in panel:
+        coverage = crowd.coverage[witness.receiver]
+        log_odds = crowd.log_odds[coverage.plateau, :, :, max(witness.outcome, 0)]
+        for index in range(count):
+            sight = witness.sights[index]
+            share = coverage.share[ring_of(witness.kms[index], shift)] * (sight > 0)
+            witness.fit[index] = log_odds[sight, np.uint8(share)]
+        if witness.outcome < 0:
+            counts = witness.outcome == HEARD_SOME or witness.band < 0
+            for index in range(count):
+                witness.fit[index] = counts * log(max(1 - exp(float(witness.fit[index])), 0.001))
+    for index, place in enumerate(places):
+        place.fit = 0.0
+        for channel in range(2):
+            place.fit += _fit_readings(panel[:hearers], place, index, channel)
+    for witness in panel:
+        for index in range(count):
+            places[index].fit += witness.say * witness.fit[index]
 
 
 @inner

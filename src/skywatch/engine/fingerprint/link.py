@@ -20,16 +20,19 @@ _RING: Final = np.floor((_DECADES - log(FIRST_RING_KM / 100) / log(10)) * RINGS_
 _STEPS_PER_DEG: Final = 20
 _LOWEST_DEG: Final = float(BAND_FLOORS_DEG[0])
 _BAND_STEPS: Final = np.round((BAND_FLOORS_DEG - _LOWEST_DEG) * _STEPS_PER_DEG)
-_BAND: Final = (np.searchsorted(_BAND_STEPS, np.arange(256), "right") - 1).astype(np.int8)
+BAND: Final = (np.searchsorted(_BAND_STEPS, np.arange(-1, 256), "right") - 1).astype(np.int8)
+"""By `elevation_step`. It is -1 below the horizon."""
 
 _LEAST_CLIMB_KM: Final = 0.3
 """Pressure altitudes and typed heights are rough, so a near aircraft is never out of sight."""
 
 _QUARTER: Final = SECTORS // 4
-_SECTOR: Final = np.array(
+_IN_QUADRANT: Final = np.array(
     [atan2_degrees(step + 0.5, 256.5 - step) * _QUARTER // 90 for step in range(257)], np.int8
 )
-"""The sector within a quadrant, by east / (east + north) in 256ths."""
+_IN_HALF: Final = np.append(_IN_QUADRANT, 2 * _QUARTER - 1 - _IN_QUADRANT)
+SECTOR: Final = np.append(_IN_HALF, SECTORS - 1 - _IN_HALF).astype(np.uint8)
+"""By `bearing_step`."""
 
 
 @inner
@@ -41,33 +44,43 @@ def range_km(mast: Record, point: Point) -> float:
 @inner
 def decades(km: float) -> float:
     """The base-10 logarithm of a range in units of 100 km."""
-    return float(_DECADES[min(int(km), _FARTHEST_KM)])
+    return float(_DECADES[np.uint32(min(km, _FARTHEST_KM))])
 
 
 @inner
 def ring_of(km: float, shift: int) -> int:
-    return min(max(int(_RING[min(int(km), _FARTHEST_KM)]) + shift, 0), RINGS - 1)
+    return min(max(int(_RING[np.uint32(min(km, _FARTHEST_KM))]) + shift, 0), RINGS - 1)
 
 
 @inner
 def band_of(mast: Record, km: float, height_km: float) -> int:
-    """The band of elevation, or -1 below the horizon.
+    return int(BAND[elevation_step(mast, km, height_km)])
 
-    It is measured at the lower end of the path, which is where the ground gets in the way. From a
-    mountain, that is the aircraft.
+
+@inner
+def sector_of(mast: Record, point: Point) -> int:
+    return int(SECTOR[bearing_step(mast, point)])
+
+
+@inner
+def elevation_step(mast: Record, km: float, height_km: float) -> np.uint32:
+    """Like `bearing_step` it has no branch and no table, so that several are worked out at once.
+
+    Elevation is measured at the lower end of the path, which is where the ground gets in the way.
+    From a mountain, that is the aircraft.
     """
     dip = min(float(mast.dip), math.sqrt(max(height_km, 0.0) * (2 / RADIO_EARTH_KM)))
     rise = abs(height_km - mast.height_km) / km + dip
     rise = max(rise, _LEAST_CLIMB_KM / km) - km * (0.5 / RADIO_EARTH_KM)
     steps = (rise * (180 / math.pi) - _LOWEST_DEG) * _STEPS_PER_DEG
-    return int(_BAND[min(int(steps), 255)]) if steps >= 0 else -1
+    return np.uint32(min(steps, 255.0) + 1.0 if steps >= 0 else 0.0)
 
 
 @inner
-def sector_of(mast: Record, point: Point) -> int:
+def bearing_step(mast: Record, point: Point) -> np.uint32:
+    """The quadrant, and within it east / (east + north) in 256ths."""
     x, y, z = point[0] - mast.x, point[1] - mast.y, point[2] - mast.z
     east = x * mast.east_x + y * mast.east_y
     north = x * mast.north_x + y * mast.north_y + z * mast.north_z
-    sector = int(_SECTOR[int(256 * abs(east) / (abs(east) + abs(north) + 1.0))])
-    sector = sector if north >= 0 else 2 * _QUARTER - 1 - sector
-    return sector if east >= 0 else SECTORS - 1 - sector
+    step = np.floor(256 * abs(east) / (abs(east) + abs(north) + 1.0))
+    return np.uint32(step + (0.0 if north >= 0 else 257.0) + (0.0 if east >= 0 else 514.0))

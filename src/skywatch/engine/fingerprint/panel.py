@@ -5,12 +5,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from skywatch.base.cache import prefetch
 from skywatch.base.geo import Point, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.fingerprint.crowd import MOST_LISTED, Crowd, square_of
 from skywatch.engine.fingerprint.link import band_of, range_km
 from skywatch.engine.fingerprint.tally import MOST_HEARERS
-from skywatch.model.cells import OUTCOME_OF_COUNT, WINDOW
+from skywatch.model.cells import COVERAGE, OUTCOME_OF_COUNT, WINDOW
 from skywatch.model.radios import RadioState, is_witness
 
 _BEYOND_HORIZON_KM: Final = 110.0
@@ -19,7 +20,9 @@ _BEYOND_HORIZON_KM: Final = 110.0
 MOST_SILENT: Final = 72
 """Around each place that a panel is gathered for."""
 
-MOST_PLACES: Final = 31
+MOST_PLACES: Final = 32
+
+_COVERAGE_BYTES: Final = COVERAGE.itemsize
 
 LEVEL: Final = 0
 ORDER: Final = 1
@@ -45,8 +48,10 @@ WITNESS = np.dtype(
         ("sector", "i4"),
         ("band", "i4"),
         ("sight", "i4"),
-        ("error", "f4", (2, MOST_PLACES)),  # of each reading, at each place
-        ("fit", "f4", MOST_PLACES),  # log-likelihood at each place
+        ("sights", "u1", MOST_PLACES),  # this and the rest are for each place
+        ("kms", "f8", MOST_PLACES),
+        ("error", "f4", (2, MOST_PLACES)),  # of each reading
+        ("fit", "f4", MOST_PLACES),  # log-likelihood
     ],
     align=True,
 )
@@ -62,13 +67,23 @@ PLACE = np.dtype(
 )
 
 
+SURVEY = np.dtype(
+    [(name, "f8", MOST_PLACES) for name in "xyz"]
+    + [(name, "u4", MOST_PLACES) for name in ("elevation", "bearing")],
+    align=True,
+)
+"""The places as columns, which the processor can work on together, and one witness's view."""
+
+
 class Scratch(NamedTuple):
     panel: Array  # WITNESS: hearers, then the silent
     places: Array  # PLACE
+    survey: Array  # one SURVEY
 
 
 def new_scratch() -> Scratch:
-    return Scratch(np.zeros(MOST_HEARERS + 2 * MOST_SILENT, WITNESS), np.zeros(MOST_PLACES, PLACE))
+    panel = np.zeros(MOST_HEARERS + 2 * MOST_SILENT, WITNESS)
+    return Scratch(panel, np.zeros(MOST_PLACES, PLACE), np.zeros(1, SURVEY))
 
 
 @inner
@@ -126,6 +141,7 @@ def seat_silent(
 
 @inner
 def seat(witness: Record, receiver: int, heard: int, listened: bool, crowd: Crowd) -> None:
+    prefetch(crowd.coverage[receiver], 0, _COVERAGE_BYTES)
     witness.receiver, witness.say, witness.heard = receiver, crowd.masts[receiver].say, heard
     witness.outcome = OUTCOME_OF_COUNT[min(heard, WINDOW)] if listened else HEARD_SOME
     witness.trusted = crowd.radios[receiver].state == RadioState.TRUSTED.value

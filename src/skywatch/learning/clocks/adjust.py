@@ -21,11 +21,11 @@ _FLOOR: Final = 1000.0**-2  # a prior, so that what one second barely shows is n
 _COMPANY_S: Final = 15.0
 
 TERM = np.dtype(
-    [*((name, "f4") for name in ("weight", "a", "b", "c")), ("receiver", "i4"), ("count", "i4")],
+    [*((name, "f4") for name in ("weight", "a", "b", "c")), ("receiver", "u4"), ("count", "u4")],
     align=True,
 )
 """One of a message's `count` copies. The message's part of the normal matrix is diag(weight), less
-the outer product of each of a, b and c with itself."""
+the outer product of each of a, b and c with itself. Numba indexes faster with unsigned rows."""
 
 UNKNOWN = np.dtype(
     [(name, "f8") for name in ("late_m", "residual", "direction", "product", "diagonal", "time")],

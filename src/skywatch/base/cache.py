@@ -1,0 +1,50 @@
+"""The processor's cache: rows that fill its lines, and fetching them before they are needed.
+
+Neither changes a result. A line that is not in the cache costs as much as a hundred instructions.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import extending, types
+
+from skywatch.base.jit import Array, Record, inner
+
+LINE = 64
+
+
+def whole_lines(fields: list[Any]) -> np.dtype[Any]:
+    """A record that is padded to the end of a line."""
+    missing = -np.dtype(fields, align=True).itemsize % LINE
+    return np.dtype([*fields, ("padding", "u1", missing)] if missing else fields, align=True)
+
+
+def lined_zeros(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Array:
+    """Like `np.zeros`, but it starts at the start of a line."""
+    room = np.zeros(math.prod(shape) * dtype.itemsize + LINE, np.uint8)
+    return np.ndarray(shape, dtype, room, -room.ctypes.data % LINE)
+
+
+def offset_of(dtype: Any, field: str) -> int:
+    return int(dtype.fields[field][1])
+
+
+@inner
+def prefetch(record: Record, start: int, end: int) -> None:
+    """These bytes, counted from the start of a record. They may run on past its end."""
+    for offset in range(start, end, LINE):
+        _prefetch_line(record, offset)
+
+
+@extending.intrinsic  # type: ignore[untyped-decorator]
+def _prefetch_line(_context: Any, record: Any, offset: Any) -> Any:
+    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
+        byte, word = ir.IntType(8).as_pointer(), ir.IntType(32)
+        kind = ir.FunctionType(ir.VoidType(), [byte, word, word, word])
+        address = builder.gep(builder.bitcast(arguments[0], byte), [arguments[1]])
+        hint = builder.module.declare_intrinsic("llvm.prefetch", [byte], kind)
+        builder.call(hint, [address, word(0), word(3), word(1)])  # to read, soon, as data
+
+    return types.void(record, types.int64), generate
