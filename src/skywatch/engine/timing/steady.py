@@ -31,11 +31,11 @@ def height_error_m(body: int) -> float:
 
 @inner
 def is_wanted(track: Record, time: float) -> bool:
-    """A track that is confirmed to a few hundred metres needs only every other message."""
+    """A track that is confirmed to a few hundred metres needs only every third message."""
     sure = (
         track.timing_against < 0.25 and track.timing_resolution_m + track.motion.strain_m < _SURE_M
     )
-    return bool(not sure or time - track.window.time > 0.75)
+    return bool(not sure or time - track.window.time > 1.25)
 
 
 @inner

@@ -15,6 +15,7 @@ from skywatch.learning.clocks.consensus import Consensus, expected
 from skywatch.learning.clocks.tracks import VOUCHERS, WANDER_M2_S3, correct
 
 _ITERATIONS: Final = 60  # each carries a correction one receiver's range further
+_SOLVED: Final = 2e-6  # of each clock's chi-square, which leaves it a metre or two out
 _LASTING_M: Final = 30.0  # aircraft errors persist, so a second's mean is never better than this
 _MOST_WANDER_M2_S3: Final = 50.0
 _FLOOR: Final = 1000.0**-2  # a prior, so that what one second barely shows is not guessed at
@@ -71,6 +72,8 @@ def _solve(terms: Array, unknowns: Array) -> None:
         size = 1e-30
         for u in unknowns:
             size += u.residual * u.residual / (u.diagonal + _FLOOR)
+        if size < _SOLVED * len(unknowns):
+            return
         for u in unknowns:
             u.direction = u.residual / (u.diagonal + _FLOOR) + size / previous * u.direction
             u.product = _FLOOR * u.direction
