@@ -48,6 +48,7 @@ class Mishap(NamedTuple):
     cut_off: tuple[int, ...] = ()  # their entries are committed afterwards
     stalled: Callable[[int], bool] = lambda row: False  # these receivers' bytes wait
     moves: Callable[[int], tuple[float, int] | None] = lambda row: None  # when, and to which node
+    joins: Callable[[int], float | None] = lambda row: None  # it sends nothing until then
 
 
 MISHAPS = {
@@ -57,6 +58,7 @@ MISHAPS = {
     "freeze-all": Mishap(frozen=(0, 1, 2)),
     "long-freeze": Mishap(90.0, frozen=(0,)),
     "join-frozen": Mishap(frozen=(0,), moves=lambda row: (row % 14, 0) if row % 3 == 1 else None),
+    "start-frozen": Mishap(frozen=(0,), joins=lambda row: 8 if row % 3 == 0 else None),
     "move": Mishap(moves=lambda row: (0, 1) if row % 3 == 0 else None),
     "stall": Mishap(stalled=lambda row: row % 4 == 0),
     "long-stall": Mishap(90.0, stalled=lambda row: row % 4 == 0),
@@ -136,7 +138,9 @@ def rehearse(scenario, mishap):
         since_s = now - START - BEGINS_S
         harm = mishap if 0 <= since_s < mishap.lasts_s else MISHAPS["none"]
         for row, data in _by_receiver(written):
-            move = mishap.moves(row)
+            move, joins_s = mishap.moves(row), mishap.joins(row)
+            if joins_s is not None and since_s < joins_s:
+                continue
             nodes[move[1] if move and since_s >= move[0] else row % _NODES].unsent[row] += data
         for index, node in enumerate(nodes):
             if index not in harm.frozen:

@@ -19,7 +19,7 @@ from skywatch.model.model import Model
 
 FEED = np.dtype([(name, "f4") for name in ("delay_s", "spread_s", "share")], align=True)
 
-UNKNOWN_SPREAD_S = 0.3
+UNKNOWN_SPREAD_S = 0.6  # of a feed whose delay is not learned yet, and may be 2 s
 BLOCK = 64
 """Aircraft or receptions whose rows are fetched together."""
 

@@ -36,6 +36,7 @@ _ECHO_S = 0.1  # some decoders report one reception two or three times
 _LONGEST_BATCH_S = 0.6
 _SURE_S = 0.2
 _HABIT_S = 60.0
+_LAST_RESORT_S = 1e4
 
 
 @kernel
@@ -57,7 +58,7 @@ def group(
             feed = feeds[reception.receiver]
             delay_s, spread_s, share = feed.delay_s, feed.spread_s, feed.share
         if reception.flags & (BACKLOG | CLOCKED) == BACKLOG:
-            spread_s = UNKNOWN_AGE_S
+            delay_s, spread_s = 0.0, UNKNOWN_AGE_S  # so that `sent` is the latest it can be
         sent = reception.server_time - reception.lag_s - delay_s
         aircraft = sky.aircraft[slots[row]]
         index = _match(aircraft, sky.messages, sky.copies, reception, sent, spread_s)
@@ -86,6 +87,10 @@ def _date(message: Record, reception: Record, sent: float, spread_s: float) -> N
     agreed = abs(sent - message.earliest) + spread_s < _SAME_S and reception.flags & CLOCKED
     if agreed and sent < message.claim.time - _SAME_S:
         rank = sent
+    if spread_s >= UNKNOWN_AGE_S:
+        rank = sent + _LAST_RESORT_S
+    elif message.spread_s >= UNKNOWN_AGE_S:
+        sent = min(sent, message.claim.time)
     if rank < message.rank:
         message.rank, message.claim.time, message.spread_s = rank, sent, spread_s
     message.earliest = min(message.earliest, sent)

@@ -4,8 +4,8 @@ A verdict closes the door on every earlier message that has not come yet. But an
 positions at least 0.4 s apart, so a message within 0.8 s of the last one has nothing before it
 and need not wait. Only a message after a gap waits for the slowest feeds.
 
-Where times are too rough to order two messages, their places along the track do. A backlog that
-no clock dates is ordered and dated by place alone.
+Where times are too rough to order two messages, their places along the track do, or else the
+receivers that heard both. A backlog that no clock dates is also dated by place.
 """
 
 import math
@@ -27,12 +27,13 @@ _LEAST_S = 0.25
 _SAME_PLACE_S = 0.1
 _NEXT_COUNTS = 1 << 36  # a minute or more on any real counter, which a random one seldom hits
 _COMPARED_BY_PLACE = 64  # bounds the cost of a long backlog
+_VOTERS = 12
 _CROWDED = 256
 
 
 @inner
 def next_in_order(
-    aircraft: Record, tracks: Array, messages: Array, open_: Array, count: int
+    aircraft: Record, tracks: Array, messages: Array, copies: Array, open_: Array, count: int
 ) -> int:
     """The earliest message that can still take a `seq`. Marks those that no longer can."""
     best, waiting = NONE, 0
@@ -47,7 +48,7 @@ def next_in_order(
         message.missed = _is_before_last(aircraft, tracks, message, by_place)
         if message.missed:
             continue
-        if best == NONE or _is_before(tracks, message, messages[best], by_place):
+        if best == NONE or _is_before(tracks, copies, message, messages[best], by_place):
             best = open_[place]
     return best
 
@@ -63,7 +64,8 @@ def fix_time(
             message.claim.time = by_place
     for place in range(count):
         later = messages[open_[place]]
-        if not later.judged and not later.missed and later.spread_s < message.spread_s:
+        surer = later.corroborated or later.spread_s <= message.spread_s
+        if surer and not later.judged and not later.missed:
             message.claim.time = min(message.claim.time, later.claim.time)
     message.claim.time = max(message.claim.time, aircraft.last_time + 0.001)
     if message.spread_s < UNKNOWN_AGE_S:
@@ -105,7 +107,9 @@ def settles_at(message: Record) -> float:
 
 
 @inner
-def _is_before(tracks: Array, message: Record, other: Record, by_place: bool) -> bool:
+def _is_before(
+    tracks: Array, copies: Array, message: Record, other: Record, by_place: bool
+) -> bool:
     """A tie goes to `other`, which arrived first."""
     if _follows(message.stamp, other.stamp):
         return False
@@ -116,8 +120,9 @@ def _is_before(tracks: Array, message: Record, other: Record, by_place: bool) ->
             return others_s > own_s
         if spread_s >= UNKNOWN_AGE_S and math.isnan(own_s) != math.isnan(others_s):
             return math.isnan(others_s)  # the track comes before a jump from it
-    if min(message.spread_s, other.spread_s) >= UNKNOWN_AGE_S:
-        return bool(apart_s > _STILL_GOING_S)  # else the order of arrival says more
+        votes = _heard_first(copies, message, other)
+        if votes != 0:
+            return votes > 0
     return bool(apart_s > 0.01)
 
 
@@ -143,6 +148,19 @@ def _is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: 
     # Within 0.25 s it is another aircraft with the same address, and takes its turn.
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return bool(apart_s < -max(0.25, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))
+
+
+@inner
+def _heard_first(copies: Array, message: Record, other: Record) -> int:
+    """How many more receivers passed on `message` before `other` than after it."""
+    votes = 0
+    for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
+        for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
+            if own.receiver == others.receiver:
+                by_clock_s = others.reading_s - own.reading_s
+                first = by_clock_s > 0.0 if abs(by_clock_s) < SETTLE_S else own.id < others.id
+                votes += 1 if first else -1
+    return votes
 
 
 @inner

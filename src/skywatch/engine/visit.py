@@ -37,13 +37,13 @@ def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> int:
 @inner
 def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     """Returns when the aircraft is next due."""
-    aircraft, messages = sky.aircraft[slot], sky.messages
+    aircraft, tracks, messages = sky.aircraft[slot], sky.tracks[slot], sky.messages
     count, index = aircraft.open, aircraft.newest
     for place in range(count - 1, -1, -1):
         work.open[place], index = index, messages[index].older
     while True:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
-        waiting = ordering.next_in_order(aircraft, sky.tracks[slot], messages, work.open, count)
+        waiting = ordering.next_in_order(aircraft, tracks, messages, sky.copies, work.open, count)
         place = ordering.next_to_settle(messages, work.open, count)
         judge_at = math.inf if waiting == NONE else ordering.ready_at(aircraft, messages[waiting])
         settle_at = math.inf if place == NONE else ordering.settles_at(messages[work.open[place]])

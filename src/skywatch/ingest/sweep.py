@@ -28,7 +28,7 @@ CONNECTIONS_PER_RECEIVER: Final = 4
 _LEAST_READ_BYTES = 8 * 1024
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Stream:
     """One connection's Beast bytes."""
 
@@ -47,7 +47,7 @@ class Feeders:
         self._poller = select.epoll()
         self._open: dict[int, tuple[socket.socket, Stream]] = {}
         self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
-        self._early: list[Chunk] = []
+        self._early: dict[Stream, bytes] = {}
 
     def __len__(self) -> int:
         return len(self._open)
@@ -64,17 +64,15 @@ class Feeders:
         files.append(connection.fileno())
         self._open[connection.fileno()] = connection, stream
         self._poller.register(connection, select.EPOLLIN)
-        self._early.append((stream, received))
+        self._early[stream] = received
 
     def sweep(self) -> list[Chunk]:
         """What has arrived since the last sweep, as at most one chunk for each stream."""
-        chunks, self._early = self._early, []
+        early, self._early = self._early, {}
+        chunks: list[Chunk] = []
         ready = self._poller.poll(0, len(self._open) + 1)
-        if chunks:
-            fresh = {id(stream) for stream, _ in chunks}
-            ready = [event for event in ready if id(self._open[event[0]][1]) not in fresh]
         size = min(max(SWEEP_BYTES // (len(ready) + 1), _LEAST_READ_BYTES), MOST_READ_BYTES)
-        self.behind = bool(chunks)
+        self.behind = False
         for file, _ in ready:
             connection, stream = self._open[file]
             try:
@@ -86,10 +84,10 @@ class Feeders:
             if not data:
                 self._close(file)
                 continue
-            chunks.append((stream, data))
             if len(data) == size:
                 self.behind = True
-        return chunks
+            chunks.append((stream, early.pop(stream) + data if stream in early else data))
+        return chunks + list(early.items())
 
     def send_away(self) -> None:
         """Tell every feeder that we are closing, and go on reading what each has already sent."""
