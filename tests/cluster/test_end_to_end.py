@@ -3,79 +3,25 @@
 import asyncio
 import contextlib
 import json
-import time
-from collections import Counter, defaultdict
-from dataclasses import replace
+from collections import Counter
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from skywatch.client import Client
-from skywatch.simulator.live import feed
 from skywatch.simulator.saving import write_world
-from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Spoof
 from skywatch.simulator.simulation import Simulation
+from tests.cluster.live import SMALL, Run, check_export, check_order
 from tests.support.cluster import Cluster, skywatch, write_operators
 
 pytestmark = pytest.mark.cluster
 
-SMALL = replace(
-    SCENARIOS["demo"],
-    receivers=40,
-    aircraft=60,
-    duration_s=55,
-    quiet_s=8,
-    attacks=(FAR_AIRPORT, Attack(Spoof.JUMP, 200)),
-    attacks_per_minute=40,
-    other_frames=1,
-    routine_faults=False,
-)
 
-
-class Run:
-    """What the feeders sent and the operator received."""
-
-    def __init__(self, cluster, simulation):
-        self.cluster, self.simulation = cluster, simulation
-        self.sent, self.messages, self.verdicts, self.alerts = [], [], [], []
-        self.complete_through = 0.0
-
-    async def play(self):
-        status, token = self.cluster.status(), self.cluster.token()
-        client = Client(status["api"], token)
-        async with asyncio.TaskGroup() as tasks:
-            listening = [*map(tasks.create_task, (self._verdicts(client), self._alerts(client)))]
-            tasks.create_task(self._kill())
-            await asyncio.to_thread(self._feed, status["feed"])
-            ended = time.time()
-            async with asyncio.timeout(120):
-                while self.complete_through < ended + 3:
-                    await asyncio.sleep(0.2)
-            for task in listening:
-                task.cancel()
-
-    def _feed(self, addresses):
-        for fed in feed(self.simulation, addresses):
-            self.sent.append(fed.second.frames[fed.connection >= 0])
-            self.messages.append(fed.second.messages)
-
-    async def _kill(self):
-        for third, name in enumerate(("scorer-0a", "storage-1"), 1):
-            while len(self.sent) < self.simulation.scenario.duration_s * third / 3:
-                await asyncio.sleep(0.1)
-            await asyncio.to_thread(self.cluster.kill, name)
-
-    async def _verdicts(self, client):
-        async for event in client.verdicts():
-            if event.kind == "verdicts":
-                self.verdicts += [each | {"received": time.time()} for each in event.data]
-            elif event.kind == "status":
-                self.complete_through = time.time() - event.data["lag_s"]
-
-    async def _alerts(self, client):
-        async for alert in client.alerts(after=0):
-            self.alerts.append(alert)
+def kill_two_nodes(run):
+    for third, name in enumerate(("scorer-0a", "storage-1"), 1):
+        run.wait_for_second(run.simulation.scenario.duration_s * third / 3)
+        run.cluster.kill(name)
 
 
 def play(folder, scenario):
@@ -84,7 +30,7 @@ def play(folder, scenario):
     operators = write_operators(folder / "operators.geojson", ["world"])
     with Cluster.up(folder / "cluster", folder / "receivers.csv", operators) as cluster:
         run = Run(cluster, simulation)
-        asyncio.run(run.play())
+        asyncio.run(run.play(lambda: kill_two_nodes(run)))
         cluster.wait_ready()
         yield run
 
@@ -95,13 +41,7 @@ def run(tmp_path_factory):
 
 
 def test_each_aircrafts_verdicts_come_in_order_with_no_gap(run):
-    seqs = defaultdict(list)
-    for verdict in run.verdicts:
-        if verdict["revision"] == 0:
-            seqs[verdict["aircraft"]].append(verdict["seq"])
-    assert seqs
-    assert all(each == list(range(each[0], each[0] + len(each))) for each in seqs.values())
-    assert len({verdict["id"] for verdict in run.verdicts}) == len(run.verdicts)
+    check_order(run)
 
 
 def test_gross_spoofs_are_alerted_once_and_nothing_else_is(run):
@@ -116,16 +56,7 @@ def test_gross_spoofs_are_alerted_once_and_nothing_else_is(run):
 
 
 def test_export_holds_every_reception_once(run, tmp_path):
-    run.cluster.run("export", "receptions", "--out", tmp_path / "all.parquet")
-    table = pq.read_table(tmp_path / "all.parquet").to_pydict()
-    assert len(set(table["id"])) == len(table["id"])
-    stored = Counter(zip(table["receiver"], table["frame"], strict=True))
-    sent = np.concatenate(run.sent)
-    kind, code = sent["data"][:, 0], sent["data"][:, 4] >> 3
-    squitter = (kind >> 3 == 17) | (kind == 18 << 3)
-    positions = sent[squitter & (code >= 9) & (code <= 22) & (code != 19)]
-    ids = run.simulation.ids
-    assert stored == Counter((ids[each["receiver"]], bytes(each["data"])) for each in positions)
+    check_export(run, tmp_path)
 
 
 def test_verdicts_replay_to_the_same_result(run):

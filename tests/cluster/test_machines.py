@@ -1,19 +1,26 @@
 """A cluster with a supervisor for each machine, and TLS between them."""
 
+import asyncio
 import contextlib
 import shutil
 import signal
 import ssl
 import urllib.request
+from dataclasses import replace
 
 import pytest
 
 from skywatch.client import Client, RefusedError
 from skywatch.cluster.config import load_config
 from skywatch.cluster.planning.ports import free_block
+from skywatch.simulator.saving import write_world
+from skywatch.simulator.simulation import Simulation
+from tests.cluster.live import SMALL, Run, check_export, check_order
 from tests.support.cluster import Cluster, skywatch, write_inputs
 
 pytestmark = pytest.mark.cluster
+
+MOVING_ROLES = ("ingest", "scorer", "calibrator", "learner", "dispatcher", "archiver")
 
 
 class Fleet:
@@ -100,3 +107,32 @@ def test_a_machine_is_added_and_takes_on_scorers(fleet):
     assert f"127.0.0.4:{fleet.port + 3}" in first.wait_ready()["feed"]
     assert len(first.active("scorer")) == 2
     assert first.nodes(role="scorer", machine="m4")
+
+
+def test_a_machine_is_removed_under_load_and_never_starts_again(fleet, tmp_path):
+    first, leaving = fleet.running["m1"], fleet.running["m3"]
+    simulation = Simulation(replace(SMALL, duration_s=600, attacks_per_minute=2))
+    write_world(tmp_path, simulation)
+    first.run("receivers", "add", tmp_path / "receivers.csv")
+    jobs = {node["name"] for node in first.wait_ready()["nodes"] if node["role"] in MOVING_ROLES}
+    shutil.copytree(leaving.folder, tmp_path / "m3")
+    run = Run(first, simulation)
+
+    def remove():
+        run.wait_for_second(3)
+        first.run("machines", "remove", "m3")
+        run.wait_for_second(len(run.sent) + 3)
+        run.enough.set()
+
+    asyncio.run(run.play(remove, ca=first.folder / "tls/ca.pem"))
+    nodes = first.wait_ready()["nodes"]
+    assert {node["machine"] for node in nodes} == {"m1", "m2", "m4"}
+    assert jobs <= {node["name"] for node in nodes}
+    check_order(run)
+    check_export(run, tmp_path)
+    first.run("replay", "--sample", 100)
+
+    assert leaving.process.wait(60)
+    assert "m3 has been removed" in leaving.log_text()
+    assert "m3 has been removed" in skywatch("serve", "--dir", tmp_path / "m3", check=False).stderr
+    assert "at least 3 machines" in first.run("machines", "remove", "m2", check=False).stderr

@@ -4,7 +4,14 @@ import pytest
 
 from skywatch.base.errors import InputError
 from skywatch.cluster.config import Machine, Role
-from skywatch.cluster.planning.plan import plan, with_machine, with_replacement, with_shards
+from skywatch.cluster.planning.plan import (
+    plan,
+    relieved,
+    with_machine,
+    with_replacement,
+    with_shards,
+    without_machine,
+)
 
 
 def machines(count):
@@ -65,10 +72,31 @@ def test_a_replacement_takes_the_same_nodes_to_its_own_address():
     ]
 
 
+@pytest.mark.parametrize("count", [4, 5, 12])
+def test_a_removed_machines_jobs_keep_their_ranks_and_stay_apart(count):
+    before = plan(machines(count), 10_000)
+    for gone in before.machines:
+        assert not relieved(before, gone.name).workers(gone.name)
+        after = without_machine(before, gone.name)
+        assert {node.machine for node in after.nodes} == {m.name for m in after.machines}
+        assert len(after.machines) == count - 1
+        assert len(after.with_role(Role.GATEWAY)) >= 3
+        assert len(set(addresses(after))) == len(addresses(after))
+        for node in before.workers(gone.name):
+            if node.role is not Role.GATEWAY:
+                old, new = (each.group(node.role, node.index) for each in (before, after))
+                assert [each.name for each in new] == [each.name for each in old]
+                assert len({each.machine for each in new}) == len(new)
+        grown = with_machine(after, Machine("new", "10.9.9.9", 7400))
+        assert len({node.name for node in grown.nodes}) == len(grown.nodes)
+
+
 def test_impossible_layouts_are_refused():
     with pytest.raises(InputError, match="at least 3"):
         plan(machines(2), 10)
     layout = plan(machines(3), 10)
+    with pytest.raises(InputError, match="add one first"):
+        without_machine(layout, "m1")
     with pytest.raises(InputError, match="two machines are named m1"):
         with_machine(layout, Machine("m1", "elsewhere", 7400))
     with pytest.raises(InputError, match="100 apart"):

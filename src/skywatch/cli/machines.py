@@ -1,3 +1,5 @@
+import asyncio
+import functools
 from collections.abc import Callable
 from pathlib import Path
 
@@ -6,9 +8,9 @@ import click
 from skywatch.base.errors import InputError
 from skywatch.cli._cluster import MachineType, config_option
 from skywatch.cli._paths import FOLDER
-from skywatch.cluster import edits
+from skywatch.cluster import edits, membership
 from skywatch.cluster.access import commit
-from skywatch.cluster.config import Config, Layout, Machine
+from skywatch.cluster.config import Config, Layout, Machine, Tls
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.planning.certificates import Authority
 
@@ -18,7 +20,7 @@ _out_option = click.option("--out", type=FOLDER, required=True, help="The new ma
 
 @click.group()
 def command() -> None:
-    """Add or replace a machine while the cluster runs."""
+    """Add, replace or remove a machine while the cluster runs."""
 
 
 @command.command()
@@ -26,7 +28,7 @@ def command() -> None:
 @config_option
 @_out_option
 def add(machine: Machine, config: Config, out: Path) -> None:
-    """Add a machine that stores, ingests and serves. `reshard` then gives it scorers."""
+    """Add a machine. Once it runs, `machines balance` gives it replicas, and `reshard` scorers."""
     _enrol(machine, config, out, plan.with_machine)
 
 
@@ -36,18 +38,48 @@ def add(machine: Machine, config: Config, out: Path) -> None:
 @_out_option
 def replace(machine: Machine, config: Config, out: Path) -> None:
     """Hand a dead machine's name and nodes to a new one. The old one must never start again."""
-    if machine.name == config.machine:
-        raise InputError(f"run this on a machine other than {machine.name}")
     _enrol(machine, config, out, plan.with_replacement)
+
+
+@command.command()
+@click.argument("name")
+@config_option
+def remove(name: str, config: Config) -> None:
+    """Take a machine away for good, running or dead. Its nodes and replicas go to the others.
+
+    If this is interrupted, run it again.
+    """
+    _require_another(config, name)
+    asyncio.run(membership.remove_machine(config, name, _say))
+    click.echo(f"{name} is removed. `skywatch status` lists the addresses that are left.")
+
+
+@command.command()
+@config_option
+def balance(config: Config) -> None:
+    """Spread the replicas evenly over the machines, one at a time."""
+    asyncio.run(membership.balance_replicas(config, _say))
+    click.echo("The replicas are spread evenly.")
+
+
+@functools.lru_cache(1)  # so that a long wait is announced once
+def _say(step: str) -> None:
+    click.echo(step, err=True)
+
+
+def _require_another(config: Config, name: str) -> Tls:
+    if config.tls is None:
+        raise InputError("a cluster made by `up` stays on one machine: see `skywatch init`")
+    if name == config.machine:
+        raise InputError(f"run this on a machine other than {name}")
+    return config.tls
 
 
 def _enrol(
     machine: Machine, config: Config, out: Path, change: Callable[[Layout, Machine], Layout]
 ) -> None:
-    if config.tls is None:
-        raise InputError("a cluster made by `up` stays on one machine: see `skywatch init`")
+    authority = Authority.read(_require_another(config, machine.name))
     folders.require_empty(out)
-    authority = Authority.read(config.tls)
     registry = commit(config, lambda now: edits.rearrange(now, lambda old: change(old, machine)))
     assert registry.layout
     new = folders.machine_folder(out, registry.layout, machine, config.password, authority)

@@ -1,7 +1,7 @@
 """A cluster's configuration: its machines, their nodes, its logs and its credentials.
 
-A node reads it once, at start. When the machines change, nodes are restarted one at a time; when
-the shards change, only the scorers are, and the others find the new layout in the registry.
+A node reads it once, at start. When the machines change, keepers and gateways are restarted one at
+a time; when the shards change, the scorers are. The others find the new layout in the registry.
 """
 
 import hashlib
@@ -93,6 +93,11 @@ class Layout(msgspec.Struct, frozen=True):
 
     def group(self, role: Role, index: int = 0) -> list[NodeSpec]:
         return [node for node in self.with_role(role) if node.index == index]
+
+    def workers(self, machine: str) -> list[NodeSpec]:
+        """A machine's nodes other than storage and its keeper: those that could run elsewhere."""
+        fixed = Role.STORAGE, Role.KEEPER
+        return [node for node in self.nodes if node.machine == machine and node.role not in fixed]
 
     def address(self, node: NodeSpec, port: Port) -> str:
         """The "host:port" that others connect to."""

@@ -4,6 +4,8 @@ A problem means that the cluster could not take another failure at full speed. A
 administrator's attention, but costs no verdict yet.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 
 from skywatch.cluster.config import Config, NodeSpec, Role
@@ -47,6 +49,10 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     api: list[str] = []
     nodes: list[NodeStatus] = []
     machines: list[MachineStatus] = []
+
+
+def problems_of(parts: Iterable[MachineStatus | NodeStatus]) -> list[str]:
+    return [f"{part.name}: {problem}" for part in parts for problem in part.problems]
 
 
 def node_status(config: Config, spec: NodeSpec, pid: int | None, health: NodeHealth) -> NodeStatus:

@@ -34,6 +34,8 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         registry = await StoredRegistry.open(store)
         await registry.read_through(1)
         node = Node(config, spec, store, registry, _log, Clock(config.folder).now)
+        _learn_servers(node)
+        registry.on_change(lambda _change: _learn_servers(node))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task((await _serve_probes(node)).serve_forever())
             tasks.create_task(registry.follow())
@@ -41,6 +43,13 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
             tasks.create_task(_give_memory_back())
             await role.run(node)
             raise RuntimeError("the role returned")
+
+
+def _learn_servers(node: Node) -> None:
+    """Replicas move to added machines, and a restart to reach them would cost time or feeders."""
+    if node.newest_layout.version > node.layout.version:
+        newest = msgspec.structs.replace(node.config, layout=node.newest_layout)
+        node.store.links.learn(access_of(newest).servers)
 
 
 async def _serve_probes(node: Node) -> asyncio.Server:

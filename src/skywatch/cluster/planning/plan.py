@@ -85,6 +85,27 @@ def with_replacement(layout: Layout, machine: Machine) -> Layout:
     return replace(layout, version=layout.version + 1, machines=machines, nodes=nodes)
 
 
+def relieved(layout: Layout, name: str) -> Layout:
+    """Leave a machine with only its storage, and give each of its other nodes to another."""
+    others = [machine for machine in layout.machines if machine != layout.machine(name)]
+    if len(others) < REPLICAS:
+        raise InputError(f"a cluster needs at least {REPLICAS} machines: add one first")
+    leaving = layout.workers(name)
+    placer = _Placer(others, [node for node in layout.nodes if node not in leaving])
+    for node in leaving:
+        placer.add_heir(node)
+    placed = {node.name: node for node in placer.nodes}
+    nodes = [placed[node.name] for node in layout.nodes if node.name in placed]  # ranks stay
+    return replace(layout, version=layout.version + 1, nodes=nodes)
+
+
+def without_machine(layout: Layout, name: str) -> Layout:
+    """For a machine whose replicas have all moved."""
+    layout = relieved(layout, name)
+    machines = [machine for machine in layout.machines if machine.name != name]
+    return replace(layout, machines=machines, nodes=[n for n in layout.nodes if n.machine != name])
+
+
 def with_shards(layout: Layout, shards: int) -> Layout:
     """Begin a new generation of shards, spread over all the machines."""
     others = [node for node in layout.nodes if node.role is not Role.SCORER]
@@ -120,7 +141,7 @@ class _Placer:
         self._pairs: list[tuple[Role, str, str]] = []  # the active machine, then the standby
 
     def add_next(self, role: Role, machine: str) -> None:
-        index = sum(node.role is role for node in self.nodes)
+        index = 1 + max((node.index for node in self.nodes if node.role is role), default=-1)
         self._add(f"{role}-{index}", role, index, machine)
 
     def add_pair(self, role: Role, index: int) -> None:
@@ -143,6 +164,14 @@ class _Placer:
         emptiest = sorted(self._machines, key=lambda name: self._load(Role.ARCHIVER, name))
         for letter, machine in zip("abc", emptiest, strict=False):
             self._add(f"{Role.ARCHIVER}-{letter}", Role.ARCHIVER, 0, machine)
+
+    def add_heir(self, node: NodeSpec) -> None:
+        """Apart from the rest of its group. A machine has no use for a second gateway."""
+        alike = [other for other in self.nodes if other.role is node.role]
+        taken = {n.machine for n in alike if n.index == node.index or n.role is Role.GATEWAY}
+        if free := [name for name in self._machines if name not in taken]:
+            emptiest = min(free, key=lambda name: self._load(node.role, name))
+            self._add(node.name, node.role, node.index, emptiest)
 
     def _add(self, name: str, role: Role, index: int, machine: str) -> None:
         wanted = _PORTS.get(role, ())

@@ -27,6 +27,9 @@ class _Handlers:
     async def clocks(self, _request: web.Request) -> web.Response:
         return _json(self._survey.timekeeper.read())
 
+    async def layout(self, _request: web.Request) -> web.Response:
+        return _json(self._survey.supervisor.config.layout)
+
     async def machine(self, _request: web.Request) -> web.Response:
         return _json(await self._survey.machine())
 
@@ -75,7 +78,7 @@ def _json(value: object) -> web.Response:
 @contextlib.asynccontextmanager
 async def endpoint(survey: Survey) -> AsyncIterator[None]:
     config, handlers, app = survey.supervisor.config, _Handlers(survey), web.Application()
-    for name in ("clocks", "machine", "cluster", "health", "metrics"):
+    for name in ("clocks", "layout", "machine", "cluster", "health", "metrics"):
         app.router.add_get(f"/{name}", getattr(handlers, name))
     app.router.add_post("/start/{name}", handlers.start)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)

@@ -20,7 +20,7 @@ from skywatch.cluster.registry import Proposal
 from skywatch.cluster.supervision.compiling import compile_roles
 from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.endpoint import endpoint
-from skywatch.cluster.supervision.layouts import follow_layouts
+from skywatch.cluster.supervision.layouts import ask_for_layout, follow_layouts
 from skywatch.cluster.supervision.peers import Peers
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey, alarms_of
@@ -78,6 +78,7 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
     async with Peers.open(config) as peers:
         timekeeper = Timekeeper(lambda: supervisor.config, peers)
         survey = Survey(supervisor, peers, timekeeper, DiskWatch(data))
+        await ask_for_layout(survey)
         try:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:
                 supervisor.start_role(Role.STORAGE)

@@ -8,7 +8,7 @@ import structlog
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.backups.restore import load_if_waiting
 from skywatch.cluster.clock import uptime
-from skywatch.cluster.config import Machine, Role
+from skywatch.cluster.config import Layout, Machine, Role
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.registry import Change, Proposal
 from skywatch.cluster.supervision.survey import Survey
@@ -19,6 +19,14 @@ SETTLE_S: Final = 60.0
 _POLL_S: Final = 0.25
 
 _log = structlog.get_logger()
+
+
+async def ask_for_layout(survey: Survey) -> None:
+    """Before any node starts: a machine that was removed while it was down must not rejoin."""
+    others = survey.supervisor.config.other_machines
+    asking = (survey.peers.ask_machine(machine, "/layout", Layout) for machine in others)
+    for layout in await asyncio.gather(*asking):
+        survey.supervisor.adopt(layout)
 
 
 async def follow_layouts(survey: Survey, proposal: Proposal) -> NoReturn:
@@ -47,10 +55,11 @@ async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
         survey.registry = registry
         if supervisor.layout_version < supervisor.config.layout.version:
             await _renew(survey)
-        while not supervisor.adopt(registry.layout):
+        while not _superseded(survey):
             await changed.wait()
             changed.clear()
         following.cancel()
+    supervisor.adopt(registry.layout)
 
 
 async def _redirect_storage(survey: Survey) -> None:
@@ -70,10 +79,14 @@ async def _renew(survey: Survey) -> None:
     """
     supervisor, config = survey.supervisor, survey.supervisor.config
     _log.info("moving to a new layout", version=config.layout.version)
-    await supervisor.reshard()
-    for machine in config.layout.machines[: config.layout.machines.index(config.own_machine)]:
+    await supervisor.shed()
+    # A machine that is leaving goes first, so that its ingest nodes end before their heirs start.
+    turns = sorted(config.layout.machines, key=lambda m: bool(config.layout.workers(m.name)))
+    for machine in turns[: turns.index(config.own_machine)]:
         while not _superseded(survey) and await _is_renewing(survey, machine):
             await asyncio.sleep(_POLL_S)
+    for role in Role:
+        supervisor.start_role(role)
     for name in supervisor.outdated():
         if _superseded(survey):
             return

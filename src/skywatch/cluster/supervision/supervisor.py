@@ -6,7 +6,8 @@ import contextlib
 import structlog
 from msgspec.structs import replace
 
-from skywatch.cluster.config import Config, Layout, Role
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Role
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child
 from skywatch.log.server.keeper import RESTART_FILE
@@ -31,17 +32,30 @@ class Supervisor:
         """Save the layout, for the nodes that start from now on, if it is a newer one."""
         if layout is None or layout.version <= self.config.layout.version:
             return False
+        if self.config.own_machine not in layout.machines:
+            path = self.config.folder / CONFIG_FILE
+            path.rename(path.with_suffix(".retired"))  # so that it never starts again
+            raise SkywatchError(f"{self.config.machine} has been removed or replaced")
         self.config = replace(self.config, layout=layout)
         self.config.save()
+        if not self.children:
+            self.layout_version = layout.version
         return True
 
-    async def reshard(self) -> None:
-        """Replace all the scorers at once: the first new one ends every old shard anyway."""
+    async def shed(self) -> None:
+        """Stop the nodes that now run elsewhere, and replace the scorers of old shards.
+
+        Those go all at once: the first new one ends every old shard anyway.
+        """
+        local = {node.name for node in self.config.local_nodes}
         old = [
             name
             for name, layout in self._started_on.items()
-            if layout.node(name).role is Role.SCORER
-            and layout.generation < self.config.layout.generation
+            if name not in local
+            or (
+                layout.node(name).role is Role.SCORER
+                and layout.generation < self.config.layout.generation
+            )
         ]
         await asyncio.gather(*map(self._remove, old))
         self.start_role(Role.SCORER)
@@ -91,8 +105,7 @@ class Supervisor:
 
 
 def _outdated(role: Role, known: Layout, layout: Layout) -> bool:
-    if role is Role.STORAGE:  # it learns of new peers from the peers themselves
-        return False
-    if role is Role.INGEST:  # a restart disconnects feeders, and it needs no added machine
-        return not set(known.machines) <= set(layout.machines)
-    return known.machines != layout.machines
+    """Storage learns of new peers from the peers themselves, and the rest from the registry."""
+    if role is Role.GATEWAY:  # it tells consoles of the other gateways
+        return known.addresses(role, "api") != layout.addresses(role, "api")
+    return role is Role.KEEPER and known.machines != layout.machines

@@ -16,6 +16,7 @@ from skywatch.cluster.health import (
     NodeStatus,
     cluster_status,
     node_status,
+    problems_of,
 )
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.disk import ALARM_DAYS, DiskWatch
@@ -43,7 +44,7 @@ class Survey:
             machines = await asyncio.gather(
                 self.machine(), *map(self._other, config.other_machines)
             )
-            problems = [each for machine in machines for each in _problems_of(machine)]
+            problems = [each for m in machines for each in problems_of([m, *m.nodes])]
             # Storage is slow to answer during an election, and need not be waited out to say no.
             await asyncio.wait([asking], timeout=HASTE_S if problems else None)
             problems += asking.result() if asking.done() else ["storage is slow to answer"]
@@ -101,11 +102,6 @@ class Survey:
         specs = [node for node in config.layout.nodes if node.machine == machine.name]
         nodes = [node_status(config, spec, None, NodeHealth([])) for spec in specs]
         return MachineStatus(name=machine.name, nodes=nodes, problems=["does not answer"])
-
-
-def _problems_of(machine: MachineStatus) -> Iterator[str]:
-    yield from (f"{machine.name}: {problem}" for problem in machine.problems)
-    yield from (f"{node.name}: {problem}" for node in machine.nodes for problem in node.problems)
 
 
 def alarms_of(machine: MachineStatus) -> Iterator[str]:

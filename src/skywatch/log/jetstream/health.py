@@ -72,7 +72,7 @@ def _lane_problems(groups: dict[str, Group | None]) -> list[str]:
             continue
         for machine in group.behind:
             lanes.setdefault(f"the replica on {machine} is behind", []).append(name)
-        if 1 + len(group.current) + len(group.behind) < REPLICAS:
+        if len(group.members) < REPLICAS:
             lanes.setdefault("too few replicas", []).append(name)
     return [
         f"{problem}: {names[0]}" + (f" and {len(names) - 1} more" if names[1:] else "")

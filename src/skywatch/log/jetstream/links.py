@@ -6,7 +6,7 @@ A frozen or cut-off server shows within four probes, long before TCP would notic
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from typing import Final
 
@@ -150,6 +150,12 @@ class Links:
         responsive = (link for link in self.all.values() if link.responsive)
         return sorted(responsive, key=lambda link: (not link.linked, not link.steady))
 
+    def learn(self, servers: Iterable[Server]) -> None:
+        """Reach these servers too, or at their new addresses."""
+        self.all = dict(self.all)  # others may be half way through it
+        for server in servers:
+            self.all.setdefault(server.machine, Link(server)).server = server
+
     async def subscribe(self, handler: Handler, subject: str, servers: int) -> None:
         """Through that many of the best servers, whichever they are at the time."""
         self._subjects[handler] = subject, servers
@@ -159,10 +165,14 @@ class Links:
         del self._subjects[handler]
 
     async def run(self) -> None:
+        maintained: set[Link] = set()
         async with asyncio.TaskGroup() as tasks:
-            for link in self.all.values():
-                tasks.create_task(link.maintain(self.access, self._probes, self._hearer(link)))
             while True:
+                for link in self.all.values():
+                    if link not in maintained:
+                        maintained.add(link)
+                        hearer = self._hearer(link)
+                        tasks.create_task(link.maintain(self.access, self._probes, hearer))
                 await self._probe()
                 await asyncio.sleep(PROBE_S)
                 for link in self.all.values():

@@ -28,6 +28,10 @@ class Group(NamedTuple):
     current: list[str]  # the followers that have caught up
     behind: list[str]
 
+    @property
+    def members(self) -> list[str]:
+        return [self.leader, *self.current, *self.behind]
+
     @classmethod
     def of(cls, info: dict[str, Any] | None) -> Self | None:
         cluster = (info or {}).get("cluster", {})
@@ -60,7 +64,7 @@ async def _ask_leader(links: Links, lane: str) -> Group | None:
     leader = ""
     for _ in range(_ASKS):
         group = Group.of(await call(links, f"STREAM.INFO.{lane}", via=leader))
-        if group is None or group.leader not in (*group.current, *group.behind):
+        if group is None or group.members.count(group.leader) == 1:
             return group
         leader = group.leader
     return None

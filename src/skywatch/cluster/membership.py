@@ -1,0 +1,54 @@
+"""Removing a machine, and spreading replicas. Either carries on if it is run again."""
+
+import asyncio
+from collections.abc import Collection
+from typing import Final
+
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster import edits
+from skywatch.cluster.access import access_of, connect
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.health import problems_of
+from skywatch.cluster.planning import plan
+from skywatch.cluster.supervision.control import read_status
+from skywatch.log.server import moving
+from skywatch.log.server.moving import Say
+
+_LOOK_S: Final = 1.0
+_KEEPING_DATA: Final = (Role.STORAGE, Role.KEEPER, Role.ARCHIVER)
+
+
+async def remove_machine(config: Config, name: str, say: Say) -> None:
+    """Its nodes go to the others, then its replicas, and only then is it dropped."""
+    plan.without_machine(config.layout, name)  # refuses what cannot be done
+    if problems := await _problems(config, name, _KEEPING_DATA):
+        raise SkywatchError(f"the machines that stay must be well first: {'; '.join(problems)}")
+    async with connect(config) as (store, registry):
+        say(f"Handing the nodes of {name} to the other machines")
+        await registry.edit(lambda now: edits.rearrange(now, lambda old: plan.relieved(old, name)))
+        await moving.vacate(store.links, name, say)
+        while problems := await _problems(
+            config, name, list(Role)
+        ):  # a new archiver copies meanwhile
+            say(f"Waiting for {problems[0]}")
+            await asyncio.sleep(_LOOK_S)
+        await moving.vacate(store.links, name, say)  # any log that was created since
+        await moving.expel(access_of(config), name, through=config.own_machine.name)
+        await registry.edit(
+            lambda now: edits.rearrange(now, lambda old: plan.without_machine(old, name))
+        )
+
+
+async def balance_replicas(config: Config, say: Say) -> None:
+    if problems := await _problems(config, None, _KEEPING_DATA):
+        raise SkywatchError(f"every machine must be well first: {'; '.join(problems)}")
+    async with connect(config) as (store, _registry):
+        await moving.balance(store.links, say)
+
+
+async def _problems(config: Config, leaving: str | None, roles: Collection[Role]) -> list[str]:
+    """Of the machines that stay, and of their nodes that have these roles."""
+    status = await asyncio.to_thread(read_status, config)
+    machines = [machine for machine in status.machines if machine.name != leaving]
+    nodes = [node for node in status.nodes if node.machine != leaving and node.role in roles]
+    return problems_of([*machines, *nodes])
