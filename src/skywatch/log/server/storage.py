@@ -84,6 +84,7 @@ def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
         "listen": address(access.listen, me.port),
         "max_payload": MESSAGE_BYTES,
         "no_fast_producer_stall": True,  # a frozen receiver loses messages, and slows nobody
+        "reconnect_error_reports": 600,  # or a peer that is gone fills the log
         "authorization": {"timeout": 10},
         "accounts": {
             name: {
