@@ -145,6 +145,21 @@ async def test_a_damaged_replica_is_read_around_and_mended(servers, offset):
         assert list(servers.data_dir("a").glob(f"{SET_ASIDE}/*/x_?/msgs/{block.name}"))
 
 
+async def test_two_damaged_replicas_of_one_lane_are_mended_from_the_third(servers):
+    async with traffic(servers) as flow:
+        await flow.write(50)
+        await servers.healthy()
+        lane = largest_block(servers.data_dir("a")).relative_to(servers.data_dir("a"))
+        for machine, offset in (("a", 50_000), ("b", 90_000)):
+            servers.stop(machine)
+            flip(servers.data_dir(machine) / lane, offset)
+        async with background(flow.flow(), *(supervise(servers, machine) for machine in "ab")):
+            servers.start("a", "b")
+            await until(lambda: all(servers.said(m, "replacing a damaged") for m in "ab"))
+            await servers.healthy()
+            await flow.check()
+
+
 async def test_a_server_whose_disk_refused_a_write_is_brought_back(servers):
     async with traffic(servers) as flow, background(flow.flow(), supervise(servers, "a")):
         await flow.advance()

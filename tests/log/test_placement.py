@@ -1,6 +1,7 @@
 """When a lane's leader is moved to a replica that JetStream calls current."""
 
 import asyncio
+import json
 from types import SimpleNamespace
 
 import pytest
@@ -33,11 +34,21 @@ class Writer:
         pass
 
 
+class Keeper:
+    """A bus on which every keeper has these complaints."""
+
+    def __init__(self, complaints):
+        self._answer = json.dumps(complaints)
+
+    async def request(self, *_):
+        return self._answer
+
+
 @pytest.fixture
 def first_move_s(monkeypatch):
     """Both lanes are led by `a`. Whenever `b` is current, one should move there."""
 
-    def run(copy, current=lambda: True):
+    def run(copy, current=lambda: True, complaints=()):
         moves = []
 
         async def call(_links, endpoint, _request=None, via=""):
@@ -49,7 +60,7 @@ def first_move_s(monkeypatch):
             links = SimpleNamespace(
                 all=dict.fromkeys("ab", SimpleNamespace(steady=True, linked=True))
             )
-            placer, writer = Placer(links), Writer(copy)
+            placer, writer = Placer(links, Keeper(complaints)), Writer(copy)
             while now() < 300 and not moves:
                 await placer.improve([writer], "c")
                 await asyncio.sleep(1)
@@ -69,6 +80,11 @@ def test_a_replica_that_lacks_it_never_leads(first_move_s):
     assert first_move_s(list) is None
 
 
+def test_a_damaged_replica_never_leads(first_move_s):
+    damage = [f"the replica of {lane} is damaged" for lane in "xy"]
+    assert first_move_s(lambda: HEAD, complaints=damage) is None
+
+
 def test_a_replica_that_serves_no_reads_leads_after_half_a_minute(first_move_s):
     assert 30 < first_move_s(lambda: None) < 33
 
@@ -86,7 +102,7 @@ def test_a_writer_is_not_placed_while_its_move_waits_for_a_replica(monkeypatch):
             await placer.improve([writer], "c")
 
         links = {"a": SimpleNamespace(linked=True), "b": SimpleNamespace(linked=b_runs)}
-        placer, writer = Placer(SimpleNamespace(all=links)), Writer(list)
+        placer, writer = Placer(SimpleNamespace(all=links), Keeper([])), Writer(list)
         simulate(scenario, 0)
         return writer in placer.placed
 

@@ -25,7 +25,7 @@ class Store:
         self._machine = machine
         self._logs: dict[str, Log] = {}
         self._ledgers: dict[str, Ledger] = {}
-        self._placer = Placer(links)
+        self._placer = Placer(links, self.bus)
 
     @classmethod
     @asynccontextmanager

@@ -1,19 +1,15 @@
 """Whether storage could take another failure at full speed, and if not, why."""
 
 import asyncio
-from contextlib import suppress
 from itertools import chain
 from typing import Final, NamedTuple
 
-import msgspec
-
 from skywatch.log.bus import Bus
+from skywatch.log.jetstream.keepers import ask_keeper
 from skywatch.log.jetstream.lanes import REPLICAS, lane_names
 from skywatch.log.jetstream.links import PROBE_S, Links
 from skywatch.log.jetstream.placement import Group, group_of
 
-KEEPER_SUBJECT: Final = "keeper"
-_KEEPER_S: Final = 0.5
 _SETTLE_PROBES: Final = 6  # for a new process to connect
 
 
@@ -28,16 +24,13 @@ class Health(NamedTuple):
 
 
 async def survey(links: Links, bus: Bus) -> Health:
-    async def ask_keeper(machine: str) -> list[str]:
-        with suppress(TimeoutError):  # whether keepers run is the supervisor's business
-            answer = await bus.request(f"{KEEPER_SUBJECT}.{machine}", b"", _KEEPER_S)
-            return [f"storage on {machine}: {problem}" for problem in msgspec.json.decode(answer)]
-        return []
+    async def complaints(machine: str) -> list[str]:
+        return [f"storage on {machine}: {problem}" for problem in await ask_keeper(bus, machine)]
 
     for _ in range(_SETTLE_PROBES):
         if not all(link.linked for link in links.all.values()):
             await asyncio.sleep(PROBE_S)
-    keepers = asyncio.gather(*map(ask_keeper, sorted(links.all)))
+    keepers = asyncio.gather(*map(complaints, sorted(links.all)))
     health, answers = await asyncio.gather(survey_lanes(links), keepers)
     return health._replace(problems=[*health.problems, *chain(*answers)])
 

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
+from skywatch.log.bus import Bus
+from skywatch.log.jetstream.keepers import ask_keeper
 from skywatch.log.jetstream.lanes import call
 from skywatch.log.jetstream.links import Links
 from skywatch.log.lane import Lane
@@ -70,6 +72,10 @@ async def _ask_leader(links: Links, lane: str) -> Group | None:
     return None
 
 
+async def hand_over(links: Links, lane: str, target: str) -> None:
+    await call(links, f"STREAM.LEADER.STEPDOWN.{lane}", {"placement": {"preferred": target}})
+
+
 def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
     """Which lane to move, and where, for a writer on `machine`. None if no move would help."""
 
@@ -85,9 +91,10 @@ def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
 
 
 class Placer:
-    def __init__(self, links: Links) -> None:
+    def __init__(self, links: Links, bus: Bus) -> None:
         self.placed: set[Writer] = set()  # as of the last look
         self._links = links
+        self._bus = bus
         self._moved_at: dict[Lane, float] = {}
         self._mute: dict[tuple[Lane, str], tuple[float, float]] = {}  # first and last seen so
 
@@ -120,15 +127,17 @@ class Placer:
             return
         self._moved_at[lane] = now
         writer.prefer(next(other for other in writer.lanes if other is not lane))
-        request = {"placement": {"preferred": target}}
-        await call(self._links, f"STREAM.LEADER.STEPDOWN.{lane.name}", request)
+        await hand_over(self._links, lane.name, target)
 
     async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
         """A replica counts as current while it still copies records, but would refuse to lead.
 
-        One whose copy was interrupted may serve no reads again until it has led.
+        One whose copy was interrupted may serve no reads again until it has led. One that is
+        damaged would pass its gaps on to any replica that is being mended.
         """
         if not {source, target} <= {name for name, link in self._links.all.items() if link.steady}:
+            return False
+        if any(lane.name in problem for problem in await ask_keeper(self._bus, target)):
             return False
         head = await lane.fetch(source, None, 1)
         await asyncio.sleep(_SECOND_LOOK_S)

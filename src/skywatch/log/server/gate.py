@@ -15,11 +15,13 @@ import structlog
 from skywatch.log.access import SYSTEM, Access, Server
 from skywatch.log.jetstream.connection import BROKEN, connection
 from skywatch.log.jetstream.lanes import REPLICAS, NatsLane
+from skywatch.log.jetstream.links import Links
+from skywatch.log.jetstream.placement import group_of, hand_over
 from skywatch.log.jetstream.system import raft_states
 from skywatch.log.lane import backoff
 from skywatch.log.server.admission import Admission, Report
 from skywatch.log.server.disk import META, Disk, Position, Positions
-from skywatch.log.server.scrub import is_held_elsewhere, other_holders
+from skywatch.log.server.scrub import other_holders, whole_elsewhere
 from skywatch.log.store import Store
 
 AT_START: Final = "positions"  # the server's metadata: what its disk held when it started
@@ -58,8 +60,7 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
             damaged.remove(META)
         if damaged and running_peers >= REPLICAS - 1:  # or else the keeper sees to it later
             async with Store.connect(access) as store:
-                lanes = [NatsLane(store.links, name) for name in damaged]
-                await asyncio.gather(*(_mend(lane, machine, disk) for lane in lanes))
+                await asyncio.gather(*(_mend(store.links, name, machine, disk) for name in damaged))
     finally:
         listener.close()
 
@@ -113,17 +114,23 @@ async def _running_report(access: Access, server: Server) -> Report | None:
     return Report(True, {group: end for group, end in positions.items() if end.entries})
 
 
-async def _mend(lane: NatsLane, machine: str, disk: Disk) -> None:
-    proven = False
+async def _mend(links: Links, name: str, machine: str, disk: Disk) -> None:
+    lane, proven = NatsLane(links, name), False
     with suppress(TimeoutError):
         async with asyncio.timeout(_ELECTION_S) as limit:
             await lane.mark()  # committed without this server, so both others hold all before it
             while len(await other_holders(lane, machine)) < REPLICAS - 1:
                 await asyncio.sleep(_LOOK_S[1])
             limit.reschedule(None)
-            proven = await is_held_elsewhere(lane, machine)
+            whole = await whole_elsewhere(lane, machine)
+            limit.reschedule(asyncio.get_running_loop().time() + _ELECTION_S)
+            # The new replica is copied from whichever leads.
+            while whole and not ((group := await group_of(links, name)) and group.leader in whole):
+                await hand_over(links, name, whole[0])
+                await asyncio.sleep(_LOOK_S[1])
+            proven = bool(whole)
     if proven:
-        kept = disk.set_aside(lane.name)
-        _log.warning("replacing a damaged replica", lane=lane.name, set_aside=str(kept))
+        kept = disk.set_aside(name)
+        _log.warning("replacing a damaged replica", lane=name, set_aside=str(kept))
     else:
-        _log.error("keeping a damaged replica, for want of two whole ones", lane=lane.name)
+        _log.error("keeping a damaged replica, for want of a whole one", lane=name)

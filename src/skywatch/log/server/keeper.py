@@ -16,13 +16,14 @@ import structlog
 
 from skywatch.log.access import SYSTEM
 from skywatch.log.jetstream.connection import BROKEN, connection
-from skywatch.log.jetstream.health import KEEPER_SUBJECT, lane_groups
+from skywatch.log.jetstream.health import lane_groups
+from skywatch.log.jetstream.keepers import KEEPER_SUBJECT
 from skywatch.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
 from skywatch.log.jetstream.placement import Group, group_of
 from skywatch.log.jetstream.system import ask_server
 from skywatch.log.server.disk import Disk
 from skywatch.log.server.elections import hurry_elections
-from skywatch.log.server.scrub import Pace, is_held_elsewhere, is_whole
+from skywatch.log.server.scrub import Pace, is_whole, whole_elsewhere
 from skywatch.log.server.storage import PID_FILE
 from skywatch.log.store import Store
 
@@ -133,9 +134,12 @@ class _Keeper:
         groups = await lane_groups(links)
         if not groups or any(not g or set(g.behind) - {self._machine} for g in groups.values()):
             return False
-        for name in groups.keys() & damaged:
-            if await is_held_elsewhere(NatsLane(links, name), self._machine):
-                return True
+        for name in damaged:
+            if group := groups.get(name):
+                whole = await whole_elsewhere(NatsLane(links, name), self._machine)
+                # Two damaged replicas take turns, by name.
+                if whole and self._machine == min(set(group.members).difference(whole)):
+                    return True
         return False
 
     async def _check_all(self, server: psutil.Process) -> None:

@@ -20,7 +20,7 @@ from skywatch.log.jetstream.connection import BROKEN, connection
 from skywatch.log.jetstream.health import lane_groups
 from skywatch.log.jetstream.lanes import REPLICAS, NatsLane, call, succeeded
 from skywatch.log.jetstream.links import Links
-from skywatch.log.server.scrub import is_held_elsewhere, is_whole
+from skywatch.log.server.scrub import is_whole, whole_elsewhere
 
 _LOOK_S: Final = 0.25
 _ANSWER_S: Final = 2.0
@@ -74,7 +74,7 @@ async def expel(access: Access, machine: str, through: str) -> None:
 async def _move(links: Links, name: str, source: str) -> None:
     lane, before = NatsLane(links, name), (await _holders(links))[name]
     await lane.mark()  # an empty replica could not be told from one that does not answer
-    while not await is_held_elsewhere(lane, source):
+    while len(await whole_elsewhere(lane, source)) < REPLICAS - 1:
         await asyncio.sleep(_LOOK_S)
     ordered = False
     while source in (held := (await _holders(links))[name]) or len(held) != REPLICAS:

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Final
 
-from skywatch.log.jetstream.lanes import REPLICAS
 from skywatch.log.lane import Lane
 
 _BATCH_RECORDS: Final = 1000
@@ -45,7 +44,8 @@ async def other_holders(lane: Lane, machine: str) -> list[str]:
     return [replica for replica in others if await lane.fetch(replica, None, 1)]
 
 
-async def is_held_elsewhere(lane: Lane, machine: str) -> bool:
-    """Both other replicas must be whole, as a new one is copied from whichever leads."""
-    checks = (is_whole(lane, replica) for replica in await other_holders(lane, machine))
-    return (await asyncio.gather(*checks)).count(True) >= REPLICAS - 1
+async def whole_elsewhere(lane: Lane, machine: str) -> list[str]:
+    """The other machines whose replicas can be read in full."""
+    holders = await other_holders(lane, machine)
+    checks = await asyncio.gather(*(is_whole(lane, replica) for replica in holders))
+    return [replica for replica, whole in zip(holders, checks, strict=True) if whole]
