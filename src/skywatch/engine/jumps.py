@@ -8,8 +8,10 @@ honest transponders send the odd wild position.
 
 from skywatch.base.geo import Point, distance_m, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
+from skywatch.engine import standing
 from skywatch.engine.context import Reason, Tick, Work
-from skywatch.engine.fingerprint.jump import CONVINCING, compare
+from skywatch.engine.fingerprint.jump import compare
+from skywatch.engine.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.engine.grouping import gather
 from skywatch.engine.position import motion
 from skywatch.engine.position.tracks import (
@@ -26,6 +28,14 @@ from skywatch.engine.timing.steady import LATENCY_S
 _TESTED_S = 12.0  # after which the old track's prediction says too little
 _MESSAGE_CHI2 = 6.0
 _TOTAL_CHI2 = 24.0
+
+# Means over the messages, in nats. They share their hearers, so a sum would overstate.
+_CONVINCING = 2.0
+_NOT_AGAINST = -2.0
+
+_FINEST_KM = 45.0
+_STEADILY_HEARD = 0.7
+_SEAMLESS_S = 4.0
 
 
 @inner
@@ -57,12 +67,17 @@ def test(
     messages = timed = compared = 0
     total_chi2 = total_llr = latest = 0.0
     rivals.begin(work.debts)
+    jump_km = 1e-3 * motion.miss_m(old.motion, anchor, newest.claim.time)
+    ruled_out = _rules_out(old, jump_km)
+    comparable = (
+        newest.track != NONE and is_confirmed(near) and (ruled_out or jump_km > LONG_JUMP_KM)
+    )
     for place in range(count):
         message = sky.messages[work.open[place]]
         time = message.claim.time
         if not message.placed or message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
             continue
-        claim, here = message.claim, decode_on(near, message.body)[2]
+        here = decode_on(near, message.body)[2]
         together = distance_m(here, anchor) < 500.0 + 400.0 * abs(newest.claim.time - time)
         if not together or not motion.miss_m(old.motion, here, time) > window.LEAST_ERROR_M:
             continue
@@ -72,17 +87,26 @@ def test(
         chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
         timed += chi2 > _MESSAGE_CHI2
         total_chi2 += chi2
-        if message.track != NONE and witnesses >= 2 and is_confirmed(tracks[message.track]):
-            there = expected_claim(old, time, work.claims[0])
-            total_llr += compare(work.heard, witnesses, claim, there, tick.crowd, tick.scratch)
+        if comparable and witnesses >= 2:
+            heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
+            total_llr += compare(heard, here, there, 1e-3 * near.alt_m, tick.crowd, tick.scratch)
             compared += 1
     if latest - old.motion.time < 3.0 * LEAST_INTERVAL_S:  # the old track has not missed a beat
         return Reason.NONE.value, messages
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         return Reason.JUMP_TIMING.value, messages
-    if compared >= 3 and total_llr / compared > CONVINCING and total_chi2 >= 0.0:
+    seamless = ruled_out and compared >= 3 and latest - old.motion.time < _SEAMLESS_S
+    needed = _NOT_AGAINST if seamless else _CONVINCING
+    if compared >= 2 and total_llr > needed * compared and total_chi2 >= 0.0:
         return Reason.JUMP_FINGERPRINT.value, messages
     return Reason.NONE.value, messages
+
+
+@inner
+def _rules_out(old: Record, jump_km: float) -> bool:
+    """Whether a steadily heard track had just been found not to be this far out."""
+    clean = old.clean_since and old.well_heard > _STEADILY_HEARD
+    return bool(clean and jump_km > max(standing.resolution_km(old, old.motion.time), _FINEST_KM))
 
 
 @inner
