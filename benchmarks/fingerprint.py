@@ -18,10 +18,11 @@ from detection_cases import CASES, Case
 
 from skywatch.engine.fingerprint.crowd import Crowd, crowd_of
 from skywatch.evaluation.figures import figures
-from skywatch.model.cells import LEAST_MARGIN, blank_cells
+from skywatch.model.cells import blank_cells
 from skywatch.simulator.scenario import Attack, Spoof
 
 OFFSETS_KM = (100, 200)
+MARGIN = 2.0
 _blank_cells = functools.cache(blank_cells)
 
 
@@ -67,7 +68,7 @@ def main(seed: int) -> None:
     for name, hidden in ROWS.items():
 
         def masked(model, hidden=hidden) -> Crowd:
-            crowd = crowd_of(model)._replace(margin=LEAST_MARGIN)  # the same bar for every row
+            crowd = crowd_of(model)._replace(margin=MARGIN)  # the same bar for every row
             for hide in hidden:
                 crowd = hide(crowd)
             return crowd

@@ -55,7 +55,7 @@ class Learner:
         if self.due == math.inf and len(lessons.settled.messages):
             time = float(lessons.settled.messages["claim"]["time"][0])
             self._began = min(self._began, time)
-            self.due = time + min(max(2.0, (time - self._began) / 8.0), 60.0) + SETTLE_S
+            self.due = time + min(max(2.0, (time - self._began) / 5.0), 60.0) + SETTLE_S
 
     def publish(self, now: float) -> dict[str, Any]:
         self.due = math.inf

@@ -38,8 +38,8 @@ OUTCOME_OF_COUNT: Final = np.array([0, 1, 2, 2, 3, 3, 3, 4, 4, 4, 4])
 OUTCOMES: Final = 5
 TABLE_SHAPE: Final = (len(PLATEAUS) + 1, len(SIGHTS), len(SHARES), OUTCOMES)
 
-LEAST_MARGIN: Final = 1.2
-"""Log-odds that fewer than 1 in 20 aircraft 100 km out reach, however poor the crowd."""
+FIRST_MARGIN: Final = 4.0
+"""The log-odds that clean takes until the network has shown what it can spare."""
 
 COVERAGE = np.dtype(
     [
@@ -80,7 +80,7 @@ def blank_cells(count: int) -> Cells:
     """Physics alone: a likely horizon and range, with wide odds."""
     outcomes = np.zeros(TABLE_SHAPE, np.float32)
     experience = np.zeros((count, EXPERIENCE.itemsize // 4), np.int8)
-    curve_db, margin = np.zeros(RINGS, np.float32), np.array([LEAST_MARGIN], np.float32)
+    curve_db, margin = np.zeros(RINGS, np.float32), np.array([FIRST_MARGIN], np.float32)
     coverage = _blank_coverage(count)
     return Cells(coverage, log_odds_of(outcomes), curve_db, margin, experience, outcomes)
 

@@ -28,6 +28,7 @@ class Crowd(Stage):
         self.model = Model.blank(make_sites([f"r{k}" for k in range(len(sites))], lat, lon, 10.0))
         radios = self.model.radios
         radios["delay_spread_s"], radios["gain_db"], radios["state"] = 0.02, -15, state
+        self.model.cells.margin[0] = 1.5  # what it falls to in so poorly modelled a network
         self.reach_km = reach_km
         self.off = set()  # they send nothing, and so are not known to be listening
         self.liars = {}  # receiver: the place that it pretends to hear every message from
@@ -98,6 +99,37 @@ def test_a_jump_is_alerted_and_none_of_it_is_clean(km, by_s):
     assert "clean" not in kinds(verdicts, 30)
     assert states(crowd) == ["opened"]
     assert crowd.incidents[0].issued - T0 < 30 + by_s
+
+
+def test_a_long_jump_is_alerted_at_its_second_message():
+    crowd = Crowd().fly(0, 30).fly(30, 31, claim=north(300))
+    crowd.run()
+    assert states(crowd) == ["opened"]
+
+
+@pytest.mark.parametrize("messages", [1, 3])
+def test_wild_positions_that_agree_on_nothing_are_no_jump(messages):
+    crowd = Crowd().fly(0, 30).fly(30 + messages / 2, 60)
+    for k in range(messages):
+        crowd.fly(30 + k / 2, 30.5 + k / 2, claim=north(150 + 40 * k))
+    assert "suspect" not in kinds(crowd.run())
+
+
+@pytest.mark.parametrize(("km", "alerted"), [(110, True), (40, False)])
+def test_a_jump_that_the_old_track_had_ruled_out_needs_only_the_same_hearers(km, alerted):
+    """Two receivers between the two places cannot tell them apart."""
+    crowd = Crowd().fly(0, 30)
+    crowd.off = set(range(len(GRID))) - set(crowd.nearest(north(km / 2)(30), 2))
+    crowd.fly(30, 32, claim=north(km))
+    crowd.off = set()
+    crowd.run()
+    assert bool(crowd.incidents) == alerted
+
+
+def test_a_twin_that_appears_nearby_while_the_first_flies_on_is_no_spoof():
+    crowd = Crowd().fly(0, 60).fly(30.25, 60, claim=north(110), truth=north(110))
+    crowd.run()
+    assert not crowd.incidents
 
 
 def test_another_aircraft_that_takes_over_an_address_is_no_spoof():

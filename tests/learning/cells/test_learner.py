@@ -22,9 +22,9 @@ EAST = grid.SECTORS // 4
 def test_a_cold_start_soon_calls_honest_traffic_clean():
     run = honest()
     assert not run.alerted
-    assert run.clean_share(15, 45) > 0.7
+    assert run.clean_share(45, 75) > 0.7
     assert run.clean_share(120, 240) > 0.9
-    assert run.model.cells.margin[0] > grid.LEAST_MARGIN
+    assert run.model.cells.margin[0] > grid.FIRST_MARGIN
 
 
 def test_the_learned_skyline_follows_the_terrain():
@@ -58,7 +58,7 @@ def describe(tally, time, place_km, hearers):
     tally["receiver"][: len(hearers)], tally["heard"][: len(hearers)] = hearers, 9
 
 
-def passes_taught(seconds=120, resolution_km=100.0, doubted_from_s=np.inf):
+def passes_taught(seconds=120, resolution_km=100.0, margin=-5.0, doubted_from_s=np.inf):
     """An aircraft 200 km east of receiver 0, which three others hear and it does not."""
     lat, lon = zip(near(0, 0), near(190, 50), near(150, -60), near(260, 0), strict=True)
     model = Model.blank(make_sites(list("abcd"), lat, lon, 10.0))
@@ -67,6 +67,7 @@ def passes_taught(seconds=120, resolution_km=100.0, doubted_from_s=np.inf):
         tally = np.zeros(1, TALLY)
         describe(tally[0], time, (200, -20), (1, 2, 3))
         tally["resolution_km"], tally["doubted"] = resolution_km, time - 1000 >= doubted_from_s
+        tally["margin"] = margin
         learner.observe(no_lessons()._replace(tallies=tally), spans, model)
         cells = learner.publish(time)
     stored = cells.experience[0, : 2 * grid.SECTORS * grid.BANDS]
@@ -77,10 +78,14 @@ def test_a_clean_aircraft_teaches_its_own_bearing_only():
     assert passes_taught() == [EAST]
 
 
+def test_an_aircraft_that_fits_about_as_well_as_its_rivals_can_correct_a_cell():
+    assert passes_taught(resolution_km=np.inf, margin=-1.0) == [EAST]
+
+
 @pytest.mark.parametrize(
     "how",
     [{"seconds": 40}, {"resolution_km": np.inf}, {"doubted_from_s": 30}],
-    ids=["still on probation", "never clean", "doubted during probation"],
+    ids=["still on probation", "a rival fits better", "doubted during probation"],
 )
 def test_other_aircraft_teach_no_cell(how):
     assert passes_taught(**how) == []

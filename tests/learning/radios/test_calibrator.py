@@ -82,8 +82,9 @@ def test_gains_follow_the_truth():
     assert 5 < np.median(radios["slope_db"]) < 15
 
 
-def test_sound_receivers_are_trusted_soon_and_stay_so():
-    states = honest().radios["state"][20:, busiest(40)]
+def test_sound_receivers_are_trusted_within_a_minute_and_stay_so():
+    assert not np.any(honest().radios["state"][:30] == RadioState.TRUSTED)
+    states = honest().radios["state"][45:, busiest(40)]
     assert np.mean(states == RadioState.TRUSTED) > 0.98
     assert states.max() <= RadioState.GAIN_CHANGED
 

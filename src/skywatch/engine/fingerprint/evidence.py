@@ -29,11 +29,11 @@ _FADING_S: Final = 60.0
 """Tallies this far apart count as independent."""
 _LONGEST_TALLY_S: Final = 20.0
 _STALE_S: Final = 60.0
-_THIN_COPIES: Final = 3.3
-_THIN_MARGIN: Final = 2.0
+_WELL_HEARD_COPIES: Final = 4.0
+_MARGIN_PER_COPY: Final = 2.0
 """With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
 
-_DOUBT: Final = 4.0
+_DOUBT: Final = 3.0
 
 FINDING = np.dtype(
     [
@@ -135,15 +135,16 @@ def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
     fit_rivals(scratch, hearers, size, count, height_km, crowd)
     _count_oddities(finding, panel[:size])
     finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)
-    tally.margin = rivals.margin_over(state.rivals, rivals.MIDDLE)
+    tally.margin = rivals.margin(state.rivals)
     finding.suspect = rivals.convicts(state.rivals, finding.strength)
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     if finding.suspect:
         true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
     elif not finding.doubt and hearers >= 3:
-        margin = crowd.margin + _THIN_MARGIN * (copies_per_message(tally) < _THIN_COPIES)
-        finding.resolution_km = rivals.ruled_out_km(state.rivals, margin)
+        lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
+        if tally.margin > crowd.margin + _MARGIN_PER_COPY * lacking:
+            finding.resolution_km = rivals.ruled_out_km(state.rivals)
 
 
 @inner

@@ -17,7 +17,7 @@ from skywatch.engine.fingerprint.locate import put
 from skywatch.engine.fingerprint.panel import Scratch
 from skywatch.engine.fingerprint.tally import claimed
 
-_INNER, MIDDLE, _OUTER = range(3)
+_INNER, _MIDDLE, _OUTER = range(3)
 _RING_KM: Final = (50.0, 100.0, 200.0)
 _RING_STARTS: Final = (1, 7, 19, 29)
 _OFFSETS_KM: Final = np.array(
@@ -33,20 +33,20 @@ _AMONG_HEARERS: Final = len(_OFFSETS_KM)
 _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 
 _MEMORY_S: Final = 240.0
+_BLOCKED: Final = 3  # the highest grade of sight that means so
+_BEHIND_HILLS_KM: Final = 300.0
 
 # The rest are log-likelihood ratios, in nats.
 _HIGHEST_RATIO: Final = 40.0
-_SILENCE_ALONE: Final = 3.0
+_SILENCE_ALONE: Final = 2.0
 """The most that silence adds to a tally's case. Summed over the memory, it cannot convict."""
 _LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
 _INNER_MARGIN: Final = 2.5
-_OUTER_EXTRA: Final = 3.0
+_OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
-_LEAST_SUPPORT: Final = -0.7
-"""One hearer cannot overrule the rest: without it, the claim must be half as likely or better."""
-_CONVICTS: Final = 10.0
+_CONVICTS: Final = 6.0
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
 _JUMP_ACQUITS: Final = 8.0
@@ -105,7 +105,7 @@ def add_tally(
 @inner
 def _least_support(scratch: Scratch, hearers: int) -> float:
     """The log-odds of the claim over the middle ring, with its most helpful hearer left out."""
-    first, last = _RING_STARTS[MIDDLE], _RING_STARTS[MIDDLE + 1]
+    first, last = _RING_STARTS[_MIDDLE], _RING_STARTS[_MIDDLE + 1]
     most = 1e-9
     for witness in scratch.panel[:hearers]:
         odds = 0.0
@@ -120,23 +120,36 @@ def _least_support(scratch: Scratch, hearers: int) -> float:
 def case_for(panel: Array, index: int, height_km: float) -> float:
     """A rival's lead, counting only what an honest aircraft could not bring about.
 
-    The most damning site is left out, and receivers not yet trusted count half. So do the cells of
-    a low aircraft, which lingers in them and may be in front of the hill that blocks them. Silence
-    counts only as far as the hearers bear it out, since a failing transponder silences many.
+    The most damning site is left out. Silence counts only as far as the hearers bear it out, since
+    a failing transponder silences many.
     """
-    cell_trust = min(0.4 + height_km / 7, 1.0)
     hearing = silence = worst_hearing = worst_silence = 0.0
     for witness in panel:
         lead = float(witness.fit[index] - witness.fit[CLAIM])
         if lead > 0:
-            lead *= (1.0 if witness.trusted else 0.5) * (1.0 if witness.band < 0 else cell_trust)
+            lead *= _trust(witness, height_km)
         if witness.heard:
             hearing, worst_hearing = hearing + witness.say * lead, max(worst_hearing, lead)
         else:
             silence, worst_silence = silence + witness.say * lead, max(worst_silence, lead)
-    most = _SILENCE_ALONE + max(hearing - worst_hearing, 0.0)
+    most = _SILENCE_ALONE + 2 * max(hearing - worst_hearing, 0.0)
     without_hearer = hearing - worst_hearing + min(silence, most)
     return min(without_hearer, hearing + min(silence - worst_silence, most))
+
+
+@inner
+def _trust(witness: Record, height_km: float) -> float:
+    """How much of a witness's evidence against the claim counts. Horizons are surer than cells.
+
+    A low aircraft lingers in its cells, and a near one may be in front of the hill that blocks one.
+    """
+    trust = 1.0 if witness.trusted else 0.5
+    if witness.band < 0:
+        return trust
+    cell_trust = min(0.4 + height_km / 7, 1.0)
+    if witness.heard and witness.sight <= _BLOCKED:
+        cell_trust = min(cell_trust, float(witness.km) / _BEHIND_HILLS_KM)
+    return trust * trust * cell_trust
 
 
 @inner
@@ -151,7 +164,13 @@ def convicts(rivals: Record, strongest: float) -> bool:
 
 
 @inner
-def margin_over(rivals: Record, ring: int) -> float:
+def margin(rivals: Record) -> float:
+    """The log-odds of the claim over being 100 km or more out."""
+    return min(_margin_over(rivals, _MIDDLE), _margin_over(rivals, _OUTER) - _OUTER_EXTRA)
+
+
+@inner
+def _margin_over(rivals: Record, ring: int) -> float:
     """The log-odds of the claim over being somewhere on a ring."""
     first, last = _RING_STARTS[ring], _RING_STARTS[ring + 1]
     odds = 0.0
@@ -161,15 +180,17 @@ def margin_over(rivals: Record, ring: int) -> float:
 
 
 @inner
-def ruled_out_km(rivals: Record, margin: float) -> float:
-    """The inner or middle ring, if the claim beats it and all beyond it. Otherwise infinity."""
-    beaten = (
-        margin_over(rivals, MIDDLE) > margin and margin_over(rivals, _OUTER) > margin + _OUTER_EXTRA
-    )
-    if not beaten or rivals.support < _LEAST_SUPPORT or _jump_km(rivals) > LONG_JUMP_KM:
+def ruled_out_km(
+    rivals: Record,
+) -> float:
+    """The ring that a claim with margin enough has beaten, or infinity.
+
+    No single hearer can make it clean: the rest must favour it too.
+    """
+    if rivals.support <= 0 or _jump_km(rivals) > LONG_JUMP_KM:
         return math.inf
-    finer = margin_over(rivals, _INNER) > _INNER_MARGIN and not _jump_km(rivals)
-    return _RING_KM[_INNER if finer else MIDDLE]
+    finer = _margin_over(rivals, _INNER) > _INNER_MARGIN and not _jump_km(rivals)
+    return _RING_KM[_INNER if finer else _MIDDLE]
 
 
 @inner

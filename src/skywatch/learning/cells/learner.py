@@ -3,7 +3,7 @@
 What many aircraft share is learned at once, from every track that is not in doubt: the network's
 table, and each receiver's range. That is what lets a cold start reach its first clean verdicts.
 A cell is crossed by few aircraft, so one could teach it a lie. A tally therefore reaches the cells
-only after a probation, and only if its aircraft is clean at the end of it.
+only after a probation, and only if its claim still stands at the end of it.
 """
 
 from collections.abc import Iterator
@@ -28,6 +28,8 @@ from skywatch.model.sites import Sites
 
 PROBATION_S: Final = 40.0
 _LONGEST_PROBATION_S: Final = 120.0
+_MARGIN_TO_TEACH: Final = -2.0
+"""Far less than clean takes. A wrong cell spoils the fit of the flights that could correct it."""
 _RELEARN_DEAF_S: Final = 600.0
 """A receiver that stays deaf this long has changed for good, and is learned afresh."""
 _TABLE_MEMORY_S: Final = 1800.0
@@ -82,7 +84,7 @@ class CellLearner:
             self._coverage(),
             grid.log_odds_of(self._outcomes),
             curve_db,
-            self._margins.affordable(fresh, cells.margin),
+            self._margins.affordable(fresh, cells.margin, elapsed_s),
             sums.to_bytes(self._experience),
             self._outcomes.astype(np.float32),
         )
@@ -104,7 +106,7 @@ class CellLearner:
         held = held.compress(~np.isin(held["aircraft"], fresh["aircraft"][fresh["doubted"]]))
         aircraft, index = np.unique(held["aircraft"], return_inverse=True)
         clean_until = np.full(len(aircraft), -np.inf)
-        clean = np.isfinite(held["resolution_km"])
+        clean = np.isfinite(held["resolution_km"]) | (held["margin"] > _MARGIN_TO_TEACH)
         np.maximum.at(clean_until, index[clean], held["end"][clean])
         released = held["end"] + PROBATION_S <= clean_until[index]
         waiting = held["end"] + _LONGEST_PROBATION_S > fresh["end"].max()

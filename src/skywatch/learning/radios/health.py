@@ -21,6 +21,8 @@ _PAROLE, _LIMIT, _HIGHEST = 7.0, 10.0, 12.0
 _FORGIVEN_AFTER: Final = 500.0  # tallies that agree
 
 _AGREED_FOR_TRUST: Final = 4.0
+_ROUNDS_FOR_TRUST: Final = 30.0
+"""However busy it is, the first few seconds give only a rough model of it."""
 _OVERHEAD_KM, _OVERHEAD_BAND = 100.0, 8
 _MISSED_FOR_DEAF: Final = 8.0
 """Aircraft overhead that a receiver may miss before it has ever been trusted."""
@@ -31,6 +33,7 @@ HEALTH: Final = np.dtype(
         ("guilty", "?", len(_CHARGES)),
         ("offences", "f8"),
         ("agreed", "f8"),
+        ("rounds", "f8"),  # since it first agreed
         ("missed_overhead", "f8"),
     ]
 )
@@ -41,7 +44,8 @@ def start(radios: Array) -> Array:
     health = np.zeros(len(radios), HEALTH)
     health["guilty"] = radios["state"][:, None] == np.array(_CHARGES)
     health["charge"] = health["guilty"] * _LIMIT / 2
-    health["agreed"] = _AGREED_FOR_TRUST * (radios["state"] == RadioState.TRUSTED)
+    trusted = radios["state"] == RadioState.TRUSTED
+    health["agreed"], health["rounds"] = _AGREED_FOR_TRUST * trusted, _ROUNDS_FOR_TRUST * trusted
     return health
 
 
@@ -69,6 +73,7 @@ def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> N
     health["charge"] = np.where(freed, _PAROLE, charge)
     health["offences"] = health["offences"] / (1 + agreed / _FORGIVEN_AFTER) + freed.any(axis=1)
     health["agreed"] += agreed
+    health["rounds"] += health["agreed"] > 0
     overhead = (rows["km"] < _OVERHEAD_KM) & (rows["band"] >= _OVERHEAD_BAND)
     health["missed_overhead"] += total(missed & overhead)
     radios["state"] = _states(health)
@@ -76,8 +81,9 @@ def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> N
 
 def _states(health: Array) -> Array:
     state = np.full(len(health), RadioState.LEARNING)
-    state[health["missed_overhead"] > _MISSED_FOR_DEAF] = RadioState.DEAF
-    state[health["agreed"] >= _AGREED_FOR_TRUST] = RadioState.TRUSTED
+    agreed = health["agreed"] >= _AGREED_FOR_TRUST
+    state[~agreed & (health["missed_overhead"] > _MISSED_FOR_DEAF)] = RadioState.DEAF
+    state[agreed & (health["rounds"] >= _ROUNDS_FOR_TRUST)] = RadioState.TRUSTED
     for column, charge in enumerate(_CHARGES):
         state[health["guilty"][:, column]] = charge
     return state
