@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skywatch.archive import builder, export
+from skywatch.archive import builder, export, sharing, writing
 from skywatch.archive.sources import Unavailable
 from skywatch.cluster.registry import Change, Settings
 from skywatch.gateway.evidence import AFTER_S, read_evidence
@@ -26,7 +26,8 @@ from tests.log.fake import simulate
 
 @pytest.fixture
 def run(tmp_path, monkeypatch):
-    monkeypatch.setattr(builder, "_PART_RECEPTIONS", 400)
+    monkeypatch.setattr(writing, "_PART_RECEPTIONS", 400)
+    monkeypatch.setattr(writing, "_PART_ROWS_PER_RECEIVER", 0)
     monkeypatch.setattr(builder, "_PART_VERDICTS", 100)
     monkeypatch.setattr(builder, "MOST_ENTRIES", 25)
 
@@ -45,7 +46,11 @@ def written(rig):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_every_entry_can_be_read_back_after_random_faults(run, seed):
+@pytest.mark.parametrize("shared", [False, True])
+def test_every_entry_can_be_read_back_after_random_faults(run, seed, shared, monkeypatch):
+    if shared:
+        monkeypatch.setattr(sharing, "RECEIVERS_PER_WRITER", 1)
+
     async def story(rig):
         await rig.world.torment(list(rig.archivers.values()), 200)
         await asyncio.sleep(140)
@@ -54,6 +59,42 @@ def test_every_entry_can_be_read_back_after_random_faults(run, seed):
         await rig.assert_nothing_is_lost(rig.history("elsewhere" if seed % 2 else None))
 
     run(story, seed)
+
+
+@pytest.mark.parametrize("trouble", [None, "full disk", "slow", "dead"])
+def test_archivers_share_the_writing_and_each_ends_with_every_row_once(run, trouble, monkeypatch):
+    writers, write_share = set(), sharing.write_share
+
+    async def troubled(node, shelf, share):
+        parts = await write_share(node, shelf, share)
+        writers.add(node.machine)
+        if node.machine == "b" and trouble == "full disk":
+            raise OSError("no space left")
+        if node.machine == "b" and trouble == "slow":
+            await asyncio.sleep(20)
+            await write_share(node, shelf, share)
+        return parts
+
+    async def story(rig):
+        if trouble == "dead":
+            await asyncio.sleep(5)
+            rig.archivers["b"].kill()
+        await asyncio.sleep(150)
+        rig.pipeline.kill()
+        if trouble == "dead":
+            rig.archivers["b"].revive()
+        await asyncio.sleep(120)
+        assert writers == ({*"bc"} if trouble in (None, "dead") else {*"abc"})
+        await rig.assert_nothing_is_lost(rig.history())
+        for machine in "abc":
+            query = f"select id from '{rig.shelf(machine)}/segments/*/*/receptions-*.parquet'"
+            ids = duckdb.sql(query).fetchnumpy()["id"]
+            assert np.array_equal(np.sort(ids), np.sort(written(rig)["id"]))
+            assert not list(rig.shelf(machine).glob("incoming/*/receptions-*"))
+
+    monkeypatch.setattr(sharing, "RECEIVERS_PER_WRITER", 1)
+    monkeypatch.setattr(sharing, "write_share", troubled)
+    run(story)
 
 
 def test_export_and_duckdb_both_find_each_reception_once(run, monkeypatch):

@@ -6,7 +6,7 @@ from typing import Final
 
 from skywatch.archive import retention
 from skywatch.archive.catalogue import Catalogue, Segment
-from skywatch.archive.shelf import Shelf
+from skywatch.archive.shelf import Shelf, number_of
 from skywatch.archive.sources import Sources, Unavailable
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
@@ -42,6 +42,12 @@ class Mirror:
         async with self._lock:
             if not await asyncio.to_thread(self._shelf.manifest, name, listed=False):
                 await self._sources.stage(name, self._shelf)
+
+    async def drop_if_late(self, name: str) -> None:
+        """Drop a share that was finished after its segment, or a rival, was shelved."""
+        async with self._lock:
+            if number_of(name) <= self.seen:
+                await asyncio.to_thread(self._shelf.discard, name)
 
     async def _follow(self) -> None:
         async for segment in self._catalogue.follow(1):

@@ -19,6 +19,7 @@ from skywatch.archive.catalogue import Catalogue, Segment
 from skywatch.archive.frames import frame_column
 from skywatch.archive.mirror import Mirror
 from skywatch.archive.needs import trim
+from skywatch.archive.sharing import help_authors
 from skywatch.archive.shelf import Shelf, number_of
 from skywatch.cluster.node import Node
 from skywatch.intake.records import RECEPTION
@@ -59,6 +60,7 @@ class Archiver:
         listed = await self._catalogue.count()
         serving = sources.serve(node.store.bus, node.name, self._shelf)
         async with asyncio.TaskGroup() as group:
+            group.create_task(help_authors(node, self._shelf, mirror))
             for job in (serving, mirror.run(), self._copy_for_others(), self._write()):
                 group.create_task(job)
             node.ready(
@@ -106,8 +108,10 @@ class Archiver:
             with _SECONDS.labels("writing").time():
                 segment = await builder.build()
             with _SECONDS.labels("copying").time():
-                await self._have_copied(segment)
+                await self._have_two_copies(segment)
             await self._catalogue.add(segment)
+        except sources.Unavailable as error:
+            self._node.log.warning("a share was lost with its writer", error=str(error))
         except OSError as error:
             self._trouble = f"cannot write the archive: {error.strerror}"
             self._node.log.error(self._trouble)
@@ -117,6 +121,14 @@ class Archiver:
             return segment
         await asyncio.to_thread(self._shelf.discard, builder.name)
         return None
+
+    async def _have_two_copies(self, segment: Segment) -> None:
+        elsewhere = asyncio.create_task(self._have_copied(segment))
+        try:
+            await self._mirror.stage(segment.name)
+            await elsewhere
+        finally:
+            elsewhere.cancel()
 
     async def _have_copied(self, segment: Segment) -> None:
         request = f"{self._node.name} {segment.name}".encode()

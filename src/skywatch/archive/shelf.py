@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 from typing import Final
 
-from skywatch.archive.parts import Manifest, decode_manifest
+from skywatch.archive.parts import File, Manifest, decode_manifest
 from skywatch.base.errors import FormatError
 from skywatch.base.private import write_private
 
@@ -60,6 +60,10 @@ class Shelf:
             return sum(file.size for file in manifest.files)
         return None
 
+    def has_staged(self, name: str, file: File) -> bool:
+        path = self._incoming(name) / file.name
+        return path.exists() and file.matches(path.read_bytes())
+
     def stage(self, name: str, contents: dict[str, bytes]) -> None:
         for file, data in contents.items():
             write_private(self._incoming(name) / file, data)
@@ -71,6 +75,10 @@ class Shelf:
         folder.parent.mkdir(parents=True, exist_ok=True)
         shutil.rmtree(folder, ignore_errors=True)
         self._incoming(name).rename(folder)
+        if manifest := self.manifest(name):  # a share that came too late was written again
+            listed = {MANIFEST, *(file.name for file in manifest.files)}
+            for path in [path for path in folder.iterdir() if path.name not in listed]:
+                path.unlink()
         _sync(folder.parent, folder.parent.parent, self._root)
 
     def discard(self, name: str) -> None:

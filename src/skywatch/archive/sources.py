@@ -80,8 +80,9 @@ class Sources:
             with contextlib.suppress(FormatError, Unavailable):
                 manifest = await read(MANIFEST)
                 for file in decode_manifest(manifest).files:
-                    contents = {file.name: await self.file(name, file)}
-                    await asyncio.to_thread(shelf.stage, name, contents)
+                    if not await asyncio.to_thread(shelf.has_staged, name, file):
+                        contents = {file.name: await self.file(name, file)}
+                        await asyncio.to_thread(shelf.stage, name, contents)
                 return await asyncio.to_thread(shelf.stage, name, {MANIFEST: manifest})
         raise Unavailable(name)
 
