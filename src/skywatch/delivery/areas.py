@@ -8,8 +8,6 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 
 from skywatch.delivery.alerts import Alert
 
@@ -40,11 +38,13 @@ def regroup(incidents: Mapping[str, Alert], moved: Collection[str]) -> dict[str,
 def _components(alerts: list[Alert], moved: Collection[str]) -> list[int]:
     lat, lon = np.radians([(alert.heard_lat, alert.heard_lon) for alert in alerts]).T
     up = np.c_[np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
-    movers = np.flatnonzero([alert.incident in moved for alert in alerts])
-    mover, neighbour = np.nonzero(np.einsum("ik,jk->ij", up[movers], up) >= _LINK_COSINE)
     firsts: dict[str, int] = {}
-    kin = [firsts.setdefault(a.area_event or a.incident, row) for row, a in enumerate(alerts)]
-    links = np.r_[movers[mover], np.arange(len(alerts))], np.r_[neighbour, kin]
-    graph = coo_array((np.ones(len(links[0])), links), shape=(len(alerts), len(alerts)))
-    labels: list[int] = connected_components(graph, directed=False)[1].tolist()
-    return labels
+    labels = np.array(
+        [firsts.setdefault(a.area_event or a.incident, row) for row, a in enumerate(alerts)]
+    )
+    for row, alert in enumerate(alerts):
+        if alert.incident in moved:
+            linked = np.zeros(len(alerts), bool)
+            linked[labels[(up * up[row]).sum(axis=1) >= _LINK_COSINE]] = True
+            labels[linked[labels]] = labels[row]
+    return list(labels.tolist())

@@ -125,12 +125,13 @@ def _note_gross_jump(aircraft: Record, tracks: Array, message: Record, work: Wor
 def _sample_previous(sky: Sky, slot: int, count: int, tick: Tick, work: Work, out: Output) -> None:
     """The message before the one just judged has most of its copies, and is still fresh."""
     aircraft, tracks = sky.aircraft[slot], sky.tracks[slot]
-    for place in range(count):
+    for place in range(count - 1, -1, -1):
         message = sky.messages[work.open[place]]
-        if message.judged and message.seq + 1 == aircraft.next_seq and message.corroborated:
+        if message.judged and message.seq + 1 == aircraft.next_seq:
             which = tracking.track_of(tracks, message)
-            fresh = tick.now - message.claim.time < _PROMPT_S
+            fresh = message.corroborated and tick.now - message.claim.time < _PROMPT_S
             if which != NONE and fresh and message.share > sampling.draw(message):
                 heard = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
                 track, warned = tracks[which], aircraft.incident.began != 0
                 sampling.send_prompt(message, track, warned, work.heard, heard, tick.feeds, out)
+            return

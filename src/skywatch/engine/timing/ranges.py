@@ -11,6 +11,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from skywatch.base.cache import LINE, prefetch
 from skywatch.base.geo import Point, dot, east_north_up, minus
 from skywatch.base.jit import Array, inner
 from skywatch.model.clocks import arrival_m, variance_m2
@@ -41,6 +42,8 @@ _OUTLIER_CHI2 = 30.0
 @inner
 def load(ranges: Array, copies: Array, count: int, clocks: Array, time: float) -> int:
     """Fill `ranges` from the copies whose clocks are on the commonest island."""
+    for index in range(count):
+        prefetch(clocks[copies[index].receiver], 0, 2 * LINE)
     island = lead = 0
     for index in range(count):  # Boyer and Moore's majority vote
         mine = clocks[copies[index].receiver].island

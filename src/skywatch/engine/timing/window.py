@@ -97,9 +97,11 @@ def offset(window: Record) -> tuple[float, float, float]:
 @inner
 def _row_for(window: Record, receiver: int, taken: int) -> int:
     """The receiver's row. A newcomer replaces whoever matters least, and is not `taken`."""
+    own = 0
     for row in range(1, 1 + _LINKS):
-        if window.receivers[row] == receiver:
-            return row
+        own += row * (window.receivers[row] == receiver)  # quicker than a branch
+    if own:
+        return own
     spare, least = 1, math.inf
     for row in range(1, 1 + _LINKS):
         matters = window.sums[row, 5] + window.sums[row, 6]
