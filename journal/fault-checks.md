@@ -56,32 +56,18 @@ The 0.1% is slack. In the last full run the worst promise of any passing cluster
 0.02% would probably do. The limit for one second does the work: the 187 swaps below were 0.06% of
 their run.
 
-## Two misses that stay
+## Two misses that took longer
 
-An ingest node that is cut off from its peers reads for 2 s more, and records that after the heal
-with its true `server_time`. By then later messages have been judged, 3 to 4 s after that time, so
-a message heard only through it gets no `seq`, and the interface's slack of 2 s does not cover it.
-Waiting would delay everyone for as long as the partition lasts. Restamping the receptions would
-satisfy the letter, give no more verdicts, and make `server_time` untrue. So the check stays, and
-fails on such a partition.
-
-It is worse when feeders herd. They move to the next address and never back, so after two
+An ingest node that is cut off from its peers leaves some messages without a `seq`. That is a
+[choice](ordering-backlogs.md#a-node-that-is-cut-off), so the check stays, and fails on such a
+partition. It is worse when feeders herd. They move to the next address and never back, so after two
 partitions all 4,000 were on one node, and cutting that one off cost 71,091 messages, not 3,655.
 
-The second came in the last full run, on commit 597d56c: 187 messages out of order after a machine
-was frozen. The load was 130, which I blamed at first. Running the exported frames through intake
-again showed otherwise. The misplaced messages' copies had no lag, from receivers that the node had
-never heard before. 18 feeders had connected during the freeze, since the kernel accepts for a
-stopped process. Nine seconds of clock then arrived in one sweep with no floor to measure from,
-which intake takes for a replay of unknown age. One repeat on a quieter machine swapped 124,
-while the same run's two misses of "on time" did not come back.
-
-The newest frame of such a backlog now dates the rest, for order only and not as evidence. One run
-then swapped 45, which still fails the check. We have not traced those. The examples printed were
-sent in the last 2 s of the freeze, so the suspect is the slack that lets a well-dated message follow
-a roughly dated one. Detection on `mixed` did not move; second `seq`s in `sick` rose from 6,763 to
-7,557 in 9.6 million. The whole suite then passed, but it draws other seeds, so that clears
-nothing. To repeat the failure:
+On commit 597d56c, 187 messages were out of order after a machine was frozen. The load was 130,
+which I blamed at first. But 18 feeders had connected during the freeze, since the kernel accepts for
+a stopped process, and nine seconds of their clocks arrived with no floor to measure from. Dating such
+a burst by its newest frame left 45. The whole suite then passed, but it draws other seeds, so that
+cleared nothing. The cure took [a faster instrument](ordering-backlogs.md). This was the run:
 
     python -m tests.faults local --out run/faults --seed 4 --each 5 \
         crash-keeper crash-storage crash-supervisor freeze-machine old-replica
