@@ -28,27 +28,94 @@ good to about a third:
 Taking rows from the free list then became the top line, at 12%, since it is a list too. As a stack
 it can be read ahead, and it left the profile.
 
-A track that is confirmed to 450 m now has only every other message timed. Alert times did not move
+A track that is confirmed to 450 m then had only every other message timed. Alert times did not move
 on the same seed, and the median resolution went from 0.40 to 0.41 km.
 
-## Where it stands, and what we would try next
+That left `score` at about 610,000 receptions a second at peak, no faster than the baseline, and we
+wrote here that no hot spot was left. That was wrong. The profile named only whole functions, and a
+cost that every function shares does not show in one.
 
-On a quiet machine, `benchmarks/score.py` gave 593,000, 609,000 and 642,000 receptions a second at
-peak on one core, against 573,000, 593,000 and 628,000 for the baseline, run in turn. That is no
-gain: prefetching was already in the baseline, and what we saved afterwards went on new checks. The
-target of a million is missed.
+## The second round: from 600,000 to a million
 
-No hot spot is left. The largest function, the fingerprint's likelihood, takes 6%. Of one run on
-the peak world, the engine took 55%, learning 19%, reading 7%, writing 6% and intake 5%. The next
-steps would be to keep a message's copies in one block, so that there is no list to warm, and to
-stop tallying tracks that clocks have confirmed once their cells are well learned. Reading and
-writing now run beside the engine, which helps only with a spare core.
+The better profile came from compiling with line tables but with inlining left on, and passing
+`perf`'s addresses through `addr2line -i`. Each step below was checked against the verdicts of the
+one before, on 2.6 million messages, and is exact unless it says otherwise. Times are single runs
+on a busy machine (load 25-50), where unchanged functions moved by 20-40% between runs. *Region*
+is 17.4 million receptions from 400 receivers, and *peak* 41.9 million from 4,000.
+
+| step | commit | region, s | peak, s |
+| --- | --- | --- | --- |
+| before | 561fe3c | 28.6 | 78.0 |
+| each kernel optimised as a whole (see Compiling) | b72feae | 22.6 | 52.8 |
+| copies in blocks; fewer passes in reading and writing | 23f518b | 19.9 | 56.5 |
+| whole cache lines; several places fitted at once | d417dc0 | | 46.0 |
+| sure tracks timed less often; the clock fit stops when solved (not exact) | 6e8032d | 19.5 | 40.8 |
+
+**Copies in blocks.** A message's copies now lie side by side, in a block of 8 that doubles when
+full. At peak, gathering, listing and freeing them fell from 3.5 s to 1.2, but joining one rose to
+0.9, so the gain was half of what we expected. A bump allocator with compaction would need no free
+lists, but it walks through 60 MB of cold memory where a free list hands back warm rows. Not built.
+
+**Lines, not waits.** A small test showed what memory costs on this machine: 180 ns for a line that
+is waited for, but still 11-20 ns for one that is fetched ahead. So prefetching has a floor, which
+is the count of lines, and a visit fetched about 60. Rows now start on a line, all that a search
+needs is in a message's first line, and a track's window and tally are fetched only when they will
+be used. A mask of 64 bits for each aircraft spares a first copy the search of its open messages.
+
+**A prefetch can wait too.** More stages of prefetching inside the grouping loop made it slower,
+7.4 s against 4.7, with the samples on the prefetches themselves. Our reading is that each waits
+for its address to be translated, and that a loop full of unpredictable branches overlaps few of
+them. As short loops over 64 receptions, grouping takes 5.2-5.9 s. It is the largest single item,
+and no better than before this round.
+
+**The fingerprint's fit** worked out range, elevation and bearing for 31 places and some 70
+witnesses, with branches and table look-ups in between, and then all again for a second power. With
+the arithmetic apart from the tables, the processor does several places at once, and the geometry
+serves both powers: 5.6 s became 2.1, with the same bits.
+
+**The clock solver** spent a quarter of its time on Numba's test for negative indices, which an
+unsigned field removes (9.4 ms a solve, then 7.1). Fewer iterations are not free at 4,000 receivers:
+after 20 the offsets are still 15 m from where 60 put them. At 400 they are within 2 m after 30, so
+it now stops on a tolerance.
+
+**Timing a sure track every third message**, with that stop, changed no detection figure by more
+than one episode on six seeds of `mixed`, `jamming-drag` and `honest`: drag-offs in jamming stayed
+at 94% in 30 s of 1,259, and neither version had a false incident in 4,400 flight-hours. The median
+resolution went from 0.41 to 0.44 km.
+
+**CSV** was the worst gap: Python's reader gave 390,000 rows a second. Arrow's cannot pad a short
+row, and its handler for one runs ahead of the batches, so it could not simply replace it. It now
+splits each megabyte in which every line is one full row, and Python reads the rest: 1,280,000.
+
+### What did not help
+
+| tried | result |
+| --- | --- |
+| Sorting a tick's receptions by aircraft | Grouping 4.31 s unsorted and 4.06 sorted, in alternate ticks of one run, and the sort cost 0.63. |
+| Sorting the solver's messages by length, for the branch predictor | 7.1 ms either way. |
+| The solver in single precision | 5.9 ms against 7.1, but not the same answer. Left out. |
+| LLVM's straight-line vectoriser | 19.4, 18.6 and 24.0 s against 18.8, 19.6 and 21.2. |
+| Smaller batches and row groups, to stay in cache | Reading the same, writing 5-15% slower. |
+| Telling malloc to keep its memory | 0.3 s less system time. Not reading in a thread on one core gave as much, and 55 MB. |
+| Without SciPy, which Numba imports if it can | 0.15 s of start-up. Not worth writing a gamma function. |
+
+We did not stop fitting rivals for tracks that clocks confirm, which would save about 6%. That fit
+is what keeps a track clean when its clocks fail. Nor did we take fewer samples for the clocks, since
+quarantine within 2 s needs them.
 
 ## Compiling
 
 Numba compiled several large functions twice, because a count was 32 bits on one path and 64 on
 another. Its cache also watches only a function's own file, so an edited callee stayed stale. Each
 function's cache is now stamped with everything that its module imports.
+
+Numba also optimises each function alone, makes machine code for it, and repeats both inside every
+caller: 21 s of a cold compile's 54. And it leaves every function visible from outside, so LLVM may
+not drop unused arguments. The engine passes four tuples of arrays, about 300 words, to calls that
+read a few of them. `base/linking.py` skips that work for inner functions and makes them private
+to their kernel. The compile fell to 35 s, and `score` ran a fifth faster with no change to the
+engine. It overrides private methods of Numba, so Numba's minor version is pinned. Skipping the
+first light pass over each function too was no better (44 s, against 35 to 41).
 
 ## Exact on every processor
 
