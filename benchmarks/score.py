@@ -2,7 +2,7 @@
 
     python benchmarks/score.py FOLDER [SEED]
 
-The first run simulates its recordings into FOLDER, which takes about 5 GB. Each run compiles
+The first run simulates its recordings into FOLDER, which takes about 4 GB. Each run compiles
 afresh, in its first case.
 """
 
@@ -31,7 +31,7 @@ WORLDS = {
 CASES = {
     "short, compiling": "short/recording.parquet",
     **{name: f"{name}/recording.parquet" for name in WORLDS},
-    "region, CSV": "region/recording.csv",
+    "short, CSV": "short/recording.csv",
 }
 
 

@@ -83,9 +83,12 @@ than one episode on six seeds of `mixed`, `jamming-drag` and `honest`: drag-offs
 at 94% in 30 s of 1,259, and neither version had a false incident in 4,400 flight-hours. The median
 resolution went from 0.41 to 0.44 km.
 
-**CSV** was the worst gap: Python's reader gave 390,000 rows a second. Arrow's cannot pad a short
-row, and its handler for one runs ahead of the batches, so it could not simply replace it. It now
-splits each megabyte in which every line is one full row, and Python reads the rest: 1,280,000.
+**CSV** is the worst gap, and stays one. Python's reader gives about 420,000 rows a second. Arrow's
+cannot pad a short row or pass over a space before a quote, so alone it would refuse files that
+people really save. In 46dd8c7 Arrow split each megabyte in which every line was one full row, and
+Python the rest: 1,280,000 rows a second. But that is two parsers which must agree for ever, for a
+format that large recordings need not use, so we took it out. Handing Python's rows to Arrow whole,
+with no transposing, gave 450,000, which is no gain.
 
 ### What did not help
 

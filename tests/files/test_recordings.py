@@ -142,16 +142,3 @@ def test_an_interrupted_write_leaves_the_old_file(tmp_path):
     with pytest.raises(KeyboardInterrupt), recording_writer(path, []):
         raise KeyboardInterrupt
     assert list(tmp_path.iterdir()) == [path] and read(path) == EXPECTED
-
-
-def test_a_long_csv_reads_the_same_with_untidy_rows_among_its_tidy_ones(tmp_path):
-    rows = [f"7,{100 + row / 64},{row},9,{LONG}," for row in range(60_000)]
-    header = "receiver,server_time,clock,signal,frame,notes"
-    clean = read(saved(tmp_path, "\n".join([header, *rows])))
-    rows[20_000] += '"' + ("\n" + "x" * 99) * 1000 + '"'  # this crosses the end of the first batch
-    rows[45_000] = rows[45_000].rstrip(",") + "\n\n,,,,,"
-
-    assert len(clean) == len(rows)
-    assert read(saved(tmp_path, "\n".join([header, *rows]))) == clean
-    with pytest.raises(InputError, match="row 60004: signal 'x'"):
-        read(saved(tmp_path, "\n".join([header, *rows, f"7,2000,1,x,{LONG},"])))

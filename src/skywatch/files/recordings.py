@@ -170,16 +170,12 @@ def _fill_bytes(frame: Record, data: Array, at: int, size: int, is_hex: bool) ->
     length = size >> is_hex
     if length << is_hex != size or (length != 2 and length != 7 and length != 14):
         return
-    if is_hex:
-        for i in range(length):
+    for i in range(length):
+        if is_hex:
             byte = _HEX_DIGITS[data[at + 2 * i]] << 4 | _HEX_DIGITS[data[at + 2 * i + 1]]
             if byte < 0:
                 return
             frame.data[i] = byte
-    elif at + 14 <= len(data):  # one move, with no branch on the length
-        for i in range(14):
-            frame.data[i] = data[np.uint64(at + i)] * (i < length)
-    else:
-        for i in range(length):
+        else:
             frame.data[i] = data[at + i]
     frame.length = length

@@ -1,6 +1,5 @@
 """Columns of a CSV or Parquet file, in batches that can name the row of a bad value."""
 
-import contextlib
 import csv
 import itertools
 import re
@@ -12,14 +11,12 @@ from typing import TextIO
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.csv
 import pyarrow.parquet as pq
 
 from skywatch.base.errors import InputError
 from skywatch.base.jit import Array
 
 _BATCH_ROWS = 1 << 16
-_BATCH_CHARACTERS = 1 << 20
 _TITLE_ROWS = 50
 _NUMBER = r"^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$"
 _MISSING = ["", "null", "none", "nan", "na", "n/a"]
@@ -67,9 +64,6 @@ class Rows:
         return np.asarray(found.fill_null(False))
 
     def _numerals(self, name: str) -> pa.Array:
-        if not self.decimal_comma:
-            with contextlib.suppress(pa.ArrowInvalid):
-                return self.columns[name].cast(pa.string()).cast(pa.float64())
         text = pc.replace_substring(self.columns[name].cast(pa.string()), "\N{MINUS SIGN}", "-")
         if self.decimal_comma:
             self.refuse(self.matches(name, r"\."), name, "has a point, among decimal commas")
@@ -116,11 +110,15 @@ def read_csv(path: Path, names: Sequence[str], optional: Sequence[str] = ()) -> 
             wanted = {name: header.index(name) for name in (*names, *optional) if name in header}
             if twice := [name for name in wanted if header.count(name) > 1]:
                 raise InputError(f"{path}, row {line}: two columns are called {twice[0]}")
+            rows = _filled_rows(path, file, line, separator, len(header))
             decimal_comma = False
-            for numbering, cells in _batches(path, file, line + 1, separator, len(header)):
-                columns = {name: pc.utf8_trim_whitespace(cells[at]) for name, at in wanted.items()}
-                sample = (cell for column in columns.values() for cell in column[:200].to_pylist())
+            while batch := list(itertools.islice(rows, _BATCH_ROWS // 8)):
+                numbering, *cells = zip(*batch, strict=True)
+                sample = (cell.strip() for at in wanted.values() for cell in cells[at][:200])
                 decimal_comma = decimal_comma or any(map(_DECIMAL_COMMA.fullmatch, sample))
+                columns = {
+                    n: pc.utf8_trim_whitespace(pa.array(cells[i])) for n, i in wanted.items()
+                }
                 yield Rows(path, columns, numbering, decimal_comma)
     except UnicodeDecodeError as error:
         raise InputError(f'{path} is not UTF-8 text; save it as "CSV UTF-8"') from error
@@ -145,49 +143,15 @@ def _lacks(path: Path, names: Sequence[str], found: Sequence[str]) -> InputError
     return InputError(f"{path} has no column {missing}; its header must name {', '.join(names)}")
 
 
-def _batches(
-    path: Path, file: TextIO, number: int, separator: str, width: int
-) -> Iterator[tuple[Sequence[int], list[pa.Array]]]:
-    """Rows' numbers, counted on from `number`, and their cells by column."""
-    while lines := file.readlines(_BATCH_CHARACTERS):
-        if columns := _regular_columns(lines, separator, width):
-            yield range(number, number := number + len(lines)), columns
-            continue
-        # A quoted value may run on past these lines.
-        reader = csv.reader(
-            itertools.chain(lines, file), delimiter=separator, skipinitialspace=True
-        )
-        rows = {}
-        while reader.line_num < len(lines):
-            cells = _fitted(next(reader), width, f"{path}, row {number}")
-            if "".join(cells).strip():
-                rows[number] = cells
-            number += 1
-        if rows:
-            yield list(rows), [pa.array(column) for column in zip(*rows.values(), strict=True)]
-
-
-def _regular_columns(lines: list[str], separator: str, width: int) -> list[pa.Array] | None:
-    """Arrow splits ten times faster than Python, but only if each line is one full row."""
-    text = "".join(lines).rstrip("\r\n") + "\n\n"  # a quote left open would swallow the empty row
-    if ' "' in text:
-        return None
-    names = [str(place) for place in range(width)]
-    try:
-        table = pyarrow.csv.read_csv(
-            pa.py_buffer(text.encode()),
-            pyarrow.csv.ReadOptions(column_names=names, use_threads=False, block_size=1 << 30),
-            pyarrow.csv.ParseOptions(delimiter=separator, ignore_empty_lines=False),
-            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
-        )
-    except pa.ArrowInvalid:
-        return None
-    columns = [column.chunk(0)[:-1] for column in table.combine_chunks().columns]
-    blank = pc.any(pc.equal(pc.utf8_trim_whitespace(columns[0]), "")).as_py()
-    return columns if len(columns[0]) == len(lines) and not blank else None
-
-
-def _fitted(cells: list[str], width: int, where: str) -> list[str]:
-    if "".join(cells[width:]).strip():
-        raise InputError(f"{where} has {len(cells)} values, but the header has {width}")
-    return (cells + [""] * width)[:width]
+def _filled_rows(
+    path: Path, file: TextIO, line: int, separator: str, width: int
+) -> Iterator[tuple[int, *tuple[str, ...]]]:
+    reader = csv.reader(file, delimiter=separator, skipinitialspace=True)
+    for number, cells in enumerate(reader, line + 1):
+        if len(cells) != width:
+            if "".join(cells[width:]).strip():
+                cause = f"has {len(cells)} values, but the header has {width}"
+                raise InputError(f"{path}, row {number} {cause}")
+            cells = (cells + [""] * width)[:width]
+        if cells[0].strip() or "".join(cells).strip():
+            yield number, *cells
