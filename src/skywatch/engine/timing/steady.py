@@ -17,6 +17,7 @@ LATENCY_S = 0.3
 """An honest position is typically this old when it is sent."""
 
 _CONVICTING_S = 5.0
+_WAVERING = 0.6  # a case that sinks only this far is kept, as thin coverage makes it waver
 _FRESH_S = 2.0
 _SURE_M = 450.0
 _LINEAR_M = 3000.0  # up to this offset, the window's straight-line fit is exact enough
@@ -57,14 +58,16 @@ def weigh(track: Record, message: Record, ranges: Array, count: int, warned: boo
     if track.timing_against >= 1.0 or window.is_disputed(track.window):
         track.disputed = claim.time
     if track.timing_against < 1.0:
-        track.misfit_s = max(track.misfit_s - 2.0 * step_s, 0.0)
+        if track.timing_against < _WAVERING:
+            track.misfit_s = max(track.misfit_s - 2.0 * step_s, 0.0)
         return False
     sums = rg.total(ranges, count)[0]
     misfit = rg.solve(sums, window.HONEST_M2)[2] - sums[6]
     vouched = _vouched_misfit(ranges, count, claim.time)
     agreeing = _locate(track, claim, place, ranges, count, height_m)
     if misfit < 2.0:
-        track.misfit_s = max(track.misfit_s - step_s, 0.0)
+        if count > 3:  # fewer often cannot see an error that is there
+            track.misfit_s = max(track.misfit_s - step_s, 0.0)
         return False
     if agreeing < 5 and not vouched and not warned:
         return False

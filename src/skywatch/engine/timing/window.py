@@ -17,7 +17,6 @@ _LINKS = 10
 WINDOW = np.dtype(
     [
         ("time", "f8"),
-        ("messages", "f8"),  # faded count
         ("sums", "f8", (1 + _LINKS, 7)),  # the total, then each receiver's share
         ("receivers", "i4", 1 + _LINKS),  # plus one, so that 0 is a free row
     ],
@@ -41,7 +40,7 @@ def absorb(window: Record, ranges: Array, count: int, time: float) -> None:
     sums, centre = rg.total(ranges, count)
     fade = 1.0 / (1.0 + max(time - window.time, 0.0) / (2.0 * MEMORY_S))
     fade *= fade if rg.fits(sums, HONEST_M2) else 0.7 * fade  # let news through sooner
-    window.time, window.messages = time, window.messages * fade + 1.0
+    window.time = time
     for row in range(1 + _LINKS):
         for column in range(7):
             window.sums[row, column] *= fade
@@ -57,7 +56,7 @@ def absorb(window: Record, ranges: Array, count: int, time: float) -> None:
 @inner
 def assess(window: Record) -> tuple[float, float]:
     """How strongly the window speaks against the claim (1 is decisive), and what it rules out."""
-    inflation = 1.0 + (window.messages - 1.0) * _LASTING_SHARE
+    inflation = _inflation(window)
     whole = _row(window, 0)
     against, resolution_m = math.inf, 0.0
     for row in range(1, 1 + _LINKS):
@@ -90,8 +89,21 @@ def offset(window: Record) -> tuple[float, float, float]:
     """Where the aircraft is, east and north of its claim, and the 95% radius. For small offsets."""
     sums = _row(window, 0)
     east, north, chi2 = rg.solve(sums, _FREE_M2)
-    scatter = (1.0 + (window.messages - 1.0) * _LASTING_SHARE) * max(1.0, chi2 / sums[6])
+    scatter = _inflation(window) * max(1.0, chi2 / sums[6])
     return east, north, 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
+
+
+@inner
+def _inflation(window: Record) -> float:
+    """How far the sums overstate what is known, since a receiver repeats its own lasting error.
+
+    Where each receiver hears few of the messages, that is far less than their number suggests.
+    """
+    copies = repeats = 0.0
+    for row in range(1, 1 + _LINKS):
+        heard = window.sums[row, 6]
+        copies, repeats = copies + heard, repeats + heard * heard
+    return float(1.0 + max(repeats / (copies + 1e-9) - 1.0, 0.0) * _LASTING_SHARE)
 
 
 @inner
