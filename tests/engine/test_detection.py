@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import numpy as np
 import pytest
 
 from skywatch.base.geo import distance_m, to_point
@@ -138,6 +139,29 @@ def test_two_aircraft_with_one_address_are_both_clean():
     assert not stage.incidents
     assert len(first(verdicts)) == len(stage.frames)
     assert kinds(verdicts, 25) == {"clean"}
+
+
+def test_twins_first_heard_together_are_not_decoded_from_each_others_frames():
+    """About one in thirty such pairs would pass for one aircraft in a far zone."""
+    stage = Stage()
+    for k, km in enumerate(np.random.default_rng(0).uniform(-90, 90, (200, 2))):
+        other = partial(cruise, east_km=km[0], north_km=km[1])
+        stage.fly(0.75, 9, head=HEAD + k).fly(1, 9, claim=other, truth=other, head=HEAD + k)
+    places = [(v["lat"], v["lon"]) for v in stage.run() if v["lat"] is not None]
+    assert not stage.incidents
+    assert len(places) > 0.95 * len(stage.frames)
+    assert np.abs(np.subtract(places, cruise(0))).max() < 2
+
+
+def test_a_thinly_heard_drag_off_is_alerted_within_30_s_of_being_750_m_out():
+    stage, rng = Stage(), np.random.default_rng(0)
+    stage.model.clocks["noise_m"] = 130
+    for k in range(20):
+        for t in np.arange(0, 105, 0.5):
+            by = np.flatnonzero(rng.random(8) < 0.4)
+            stage.send(t, cruise(t, north_km=0.01 * t), cruise(t), by, head=HEAD + k)
+    stage.run()
+    assert states(stage).count("opened") >= 19
 
 
 def test_an_incident_closes_after_30_s_clean_and_the_next_has_its_own_id():

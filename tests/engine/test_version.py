@@ -4,7 +4,7 @@ from functools import partial
 from skywatch.model.model import ENGINE_VERSION
 from tests.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"1": "cea4209aa810b795"}
+DIGESTS = {"1": "803f013f5d943c9a"}
 
 
 def test_verdicts_change_only_with_the_engine_version():

@@ -19,6 +19,7 @@ LEAST_INTERVAL_S = 0.2
 
 _FORGOTTEN_S = 40.0
 _PAIR_S = 10.0
+_BEAT_S = 0.8  # from one position to the next, with room for rough times
 _FULL_CREDIT = 10
 _BOTH = 0b11
 _FASTEST_M_S = 450.0
@@ -138,23 +139,25 @@ def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point
 def _decode_stray(
     aircraft: Record, tracks: Array, messages: Array, message: Record
 ) -> tuple[float, float, bool]:
-    """Pair with the nearest stray in time: the last one judged, or one that is still waiting."""
+    """Pair with the nearest stray in time: the last one judged, or one that is still waiting.
+
+    Of those within a beat, the nearest in place is taken. The others may be from another aircraft
+    with this address, and would decode to a zone where neither is.
+    """
     other = 1 - cpr.is_odd(message.body)
-    partner = aircraft.loose_body[other]
     apart_s = _apart_s(message, aircraft.loose_time[other], aircraft.loose_clock[other])
+    lat, lon, apart_m = _decode_pair(message, aircraft.loose_body[other], apart_s)
     index, corroborated = aircraft.newest, aircraft.loose_corroborated[other] != 0
     while index != NONE:
         waiting = messages[index]
         away_s = _apart_s(message, waiting.claim.time, waiting.stamp.clock)
-        useful = (
-            not waiting.placed
-            and cpr.is_odd(waiting.body) == other
-            and away_s < min(apart_s, _PAIR_S)
-        )
+        timely = away_s < min(max(apart_s, _BEAT_S), _PAIR_S)
+        useful = timely and not waiting.placed and cpr.is_odd(waiting.body) == other
         if useful and _continued(tracks, waiting)[0] == NONE:
-            partner, apart_s, corroborated = waiting.body, away_s, waiting.corroborated
+            pair = _decode_pair(message, waiting.body, away_s)
+            if apart_s >= _BEAT_S or pair[2] < apart_m:
+                (lat, lon, apart_m), apart_s, corroborated = pair, away_s, waiting.corroborated
         index = waiting.older
-    lat, lon = _decode_pair(message.body, partner, apart_s, message.spread_s)
     return lat, lon, corroborated
 
 
@@ -167,17 +170,19 @@ def _apart_s(message: Record, time: float, clock: int) -> float:
 
 
 @inner
-def _decode_pair(body: int, partner: int, apart_s: float, spread_s: float) -> tuple[float, float]:
-    """Unrelated messages also decode as a pair, but most then lie too far apart to be one."""
-    lat, lon = cpr.decode_pair(body, partner)
+def _decode_pair(message: Record, partner: int, apart_s: float) -> tuple[float, float, float]:
+    """The message's latitude and longitude, and its distance from its partner.
+
+    Unrelated messages also decode as a pair, but most then lie too far apart to be one.
+    """
+    lat, lon = cpr.decode_pair(message.body, partner)
     if apart_s <= _PAIR_S and not math.isnan(lat):
         partner_lat, partner_lon = cpr.decode_near(partner, lat, lon)
-        if math.isnan(partner_lat):
-            return math.nan, math.nan
-        apart_m = distance_m(to_point(lat, lon, 0.0), to_point(partner_lat, partner_lon, 0.0))
-        if apart_m < 300.0 + 400.0 * (apart_s + 2.0 * spread_s):
-            return lat, lon
-    return math.nan, math.nan
+        if not math.isnan(partner_lat):
+            apart_m = distance_m(to_point(lat, lon, 0.0), to_point(partner_lat, partner_lon, 0.0))
+            if apart_m < 300.0 + 400.0 * (apart_s + 2.0 * message.spread_s):
+                return lat, lon, apart_m
+    return math.nan, math.nan, math.inf
 
 
 @inner
