@@ -95,6 +95,7 @@ with no transposing, gave 450,000, which is no gain.
 | tried | result |
 | --- | --- |
 | Sorting a tick's receptions by aircraft | Grouping 4.31 s unsorted and 4.06 sorted, in alternate ticks of one run, and the sort cost 0.63. |
+| Fetching 24 or 160 rows ahead in place of 64, or one more line of each message | Within the 5% by which runs differ. |
 | Sorting the solver's messages by length, for the branch predictor | 7.1 ms either way. |
 | The solver in single precision | 5.9 ms against 7.1, but not the same answer. Left out. |
 | LLVM's straight-line vectoriser | 19.4, 18.6 and 24.0 s against 18.8, 19.6 and 21.2. |
