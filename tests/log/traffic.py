@@ -8,6 +8,7 @@ from itertools import pairwise
 
 from skywatch.log import Store
 from skywatch.log.jetstream.lanes import NatsLane
+from skywatch.log.server.elections import hurry_elections
 from skywatch.log.server.keeper import RESTART_FILE, keep
 
 
@@ -90,7 +91,9 @@ async def supervise(servers, machine):
     wanted = servers.data_dir(machine) / RESTART_FILE
     async with (
         Store.connect(servers.access, machine) as store,
-        background(keep(store, machine, servers.data_dir(machine))),
+        background(
+            keep(store, machine, servers.data_dir(machine)), hurry_elections(store.links, machine)
+        ),
     ):
         while True:
             await asyncio.sleep(0.1)

@@ -20,9 +20,10 @@ from skywatch.cluster.clock import Clock
 from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
-from skywatch.cluster.roles import module_of
+from skywatch.cluster.roles import COMPILED, module_of
 from skywatch.log import Store
 from skywatch.log.server import storage
+from skywatch.log.server.elections import hurry_elections
 
 _TRIM_EVERY_S, _TRIMS_PER_COLLECTION = 3.0, 20
 _log = structlog.get_logger()
@@ -30,19 +31,26 @@ _log = structlog.get_logger()
 
 async def run_node(config: Config, spec: NodeSpec) -> None:
     role = module_of(spec.role)
-    async with Store.connect(access_of(config), spec.machine) as store:
+    if spec.role in COMPILED:
+        role.warm()
+    _log.info("loaded")  # the first output lets the supervisor launch another node
+    async with (
+        Store.connect(access_of(config), spec.machine) as store,
+        asyncio.TaskGroup() as tasks,
+    ):
+        if spec.role is Role.KEEPER:  # after a power cut, the registry too waits for an election
+            tasks.create_task(hurry_elections(store.links, spec.machine))
         registry = await StoredRegistry.open(store)
         await registry.read_through(1)
         node = Node(config, spec, store, registry, _log, Clock(config.folder).now)
         _learn_servers(node)
         registry.on_change(lambda _change: _learn_servers(node))
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task((await _serve_probes(node)).serve_forever())
-            tasks.create_task(registry.follow())
-            tasks.create_task(_calm_the_collector(node))
-            tasks.create_task(_give_memory_back())
-            await role.run(node)
-            raise RuntimeError("the role returned")
+        tasks.create_task((await _serve_probes(node)).serve_forever())
+        tasks.create_task(registry.follow())
+        tasks.create_task(_calm_the_collector(node))
+        tasks.create_task(_give_memory_back())
+        await role.run(node)
+        raise RuntimeError("the role returned")
 
 
 def _learn_servers(node: Node) -> None:
@@ -71,7 +79,6 @@ async def _calm_the_collector(node: Node) -> None:
     while node.problems() == ["starting"]:
         await asyncio.sleep(0.1)
     gc.freeze()
-    gc.set_threshold(20_000)
 
 
 async def _give_memory_back() -> None:
@@ -93,12 +100,14 @@ async def _main(config: Config, spec: NodeSpec) -> None:
         data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     if spec.role is Role.STORAGE:
         assert data_dir
+        _log.info("loaded")
         await storage.serve(access_of(config), spec.machine, data_dir)
     else:
         await run_node(config, spec)
 
 
 def main(folder: str, name: str) -> int:
+    gc.set_threshold(20_000)
     configure_logging(node=name)
     try:
         config = load_config(Path(folder))

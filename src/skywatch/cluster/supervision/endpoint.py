@@ -16,7 +16,7 @@ from skywatch.cluster.supervision.survey import Survey
 DYING_S: Final = 1.0
 """How long a process that was killed a moment ago may take to be seen dead."""
 LAUNCH_S: Final = 20.0
-"""Launches take turns, so on a busy machine the last of many waits for seconds."""
+"""On a busy machine the last of many launches waits for seconds."""
 _POLL_S: Final = 0.01
 
 

@@ -15,6 +15,8 @@ from typing import Final
 import psutil
 import structlog
 
+from skywatch.cluster.supervision.turns import Turns
+
 STOP_GRACE_S: Final = 5.0
 LONGEST_RESTART_WAIT_S: Final = 5.0
 LOG_FILE_BYTES: Final = 20_000_000
@@ -43,7 +45,10 @@ def dying_with_parent() -> Callable[[], None]:
 
 
 async def run_module(
-    arguments: list[str], log_file: Path, started: Callable[[int], None] = lambda pid: None
+    arguments: list[str],
+    log_file: Path,
+    started: Callable[[int], None] = lambda pid: None,
+    spoke: Callable[[], None] = lambda: None,
 ) -> int:
     """Run `python -m ARGUMENTS` to its end, or until cancelled, keeping its output."""
     process = await asyncio.create_subprocess_exec(
@@ -56,7 +61,7 @@ async def run_module(
         preexec_fn=dying_with_parent(),
     )
     assert process.stdout
-    copying = asyncio.create_task(_keep_output(process.stdout, log_file))
+    copying = asyncio.create_task(_keep_output(process.stdout, log_file, spoke))
     try:
         started(process.pid)
         return await process.wait()
@@ -76,11 +81,12 @@ async def _stop(process: asyncio.subprocess.Process) -> None:
     await process.wait()
 
 
-async def _keep_output(output: asyncio.StreamReader, path: Path) -> None:
+async def _keep_output(output: asyncio.StreamReader, path: Path, spoke: Callable[[], None]) -> None:
     """A full disk loses log lines, but never blocks the node that writes them."""
     file = RotatingFileHandler(path, maxBytes=LOG_FILE_BYTES, backupCount=2, delay=True)
     file.terminator = ""
     while chunk := await output.read(1 << 16):
+        spoke()
         file.handle(LogRecord("", 0, "", 0, chunk.decode(errors="replace"), None, None))
     with contextlib.suppress(OSError):
         file.close()
@@ -90,12 +96,19 @@ class Child:
     """One node's process, started again after it ends if `restarts` says so, or else when asked."""
 
     def __init__(
-        self, name: str, folder: Path, restarts: Callable[[], bool], changed: Callable[[], None]
+        self,
+        name: str,
+        folder: Path,
+        turns: Turns,
+        rank: int,
+        restarts: Callable[[], bool],
+        changed: Callable[[], None],
     ) -> None:
         self.name = name
         self.pid: int | None = None
         self.starts = 0
         self._folder = folder
+        self._turns, self._rank = turns, rank
         self._restarts = restarts
         self._changed = changed
         self._asked = asyncio.Event()
@@ -128,7 +141,8 @@ class Child:
         log_file = self._folder / "logs" / f"{self.name}.log"
         arguments = ["skywatch.cluster.runtime", str(self._folder), self.name]
         try:
-            code = await run_module(arguments, log_file, self._set_pid)
+            async with self._turns.take(self._rank, self._asked) as end_turn:
+                code = await run_module(arguments, log_file, self._set_pid, end_turn)
             _log.warning("node ended", name=self.name, code=code, log=str(log_file))
         except OSError as error:
             _log.error("node could not start", name=self.name, error=str(error))

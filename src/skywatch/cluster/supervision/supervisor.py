@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 
 import structlog
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Role
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child
+from skywatch.cluster.supervision.turns import Turns, rank_of
 from skywatch.log.server.keeper import RESTART_FILE
 
 _log = structlog.get_logger()
@@ -21,6 +23,7 @@ class Supervisor:
         self.children: dict[str, Child] = {}
         self.layout_version = config.layout.version  # the newest that every child runs
         self._restart = restart
+        self._turns = Turns(len(os.sched_getaffinity(0)))
         self._started_on: dict[str, Layout] = {}
 
     def start_role(self, role: Role) -> None:
@@ -84,9 +87,15 @@ class Supervisor:
         del self.children[name], self._started_on[name]
 
     def _start(self, name: str) -> None:
-        self._started_on[name] = self.config.layout
+        layout = self._started_on[name] = self.config.layout
+        rank = rank_of(layout, layout.node(name))
         self.children[name] = Child(
-            name, self.config.folder, lambda: self._restarts(name), self._record_pids
+            name,
+            self.config.folder,
+            self._turns,
+            rank,
+            lambda: self._restarts(name),
+            self._record_pids,
         )
 
     def _restarts(self, name: str) -> bool:

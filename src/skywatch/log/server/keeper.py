@@ -1,4 +1,4 @@
-"""Looks after one machine's storage server: hurries its elections, and finds damage.
+"""Looks after one machine's storage server, and finds damage.
 
 While it runs, JetStream recovers neither from damage nor from a disk that was full. So the cure for
 both is a restart, in which the gate mends.
@@ -22,7 +22,6 @@ from skywatch.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
 from skywatch.log.jetstream.placement import Group, group_of
 from skywatch.log.jetstream.system import ask_server
 from skywatch.log.server.disk import Disk
-from skywatch.log.server.elections import hurry_elections
 from skywatch.log.server.scrub import Pace, is_whole, whole_elsewhere
 from skywatch.log.server.storage import PID_FILE
 from skywatch.log.store import Store
@@ -42,7 +41,6 @@ async def keep(store: Store, machine: str, data_dir: Path) -> None:
     async with asyncio.TaskGroup() as tasks:
         for work in (keeper.answer, keeper.take_reports, keeper.scrub, keeper.cure):
             tasks.create_task(work())
-        tasks.create_task(hurry_elections(store.links, machine))
 
 
 class _Keeper:

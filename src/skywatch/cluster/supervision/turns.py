@@ -1,0 +1,61 @@
+"""The order in which nodes load their code, when many start together on few cores.
+
+Loading takes a node a second or two of CPU. If all did so at once, none would be up until all were.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from typing import Final
+
+from skywatch.cluster.config import Layout, NodeSpec, Role
+
+LONGEST_TURN_S: Final = 3.0
+
+_URGENT: Final = (
+    Role.STORAGE,
+    Role.KEEPER,
+    Role.INGEST,
+    Role.SCORER,
+    Role.GATEWAY,
+    Role.DISPATCHER,
+)
+
+
+def rank_of(layout: Layout, node: NodeSpec) -> int:
+    """Those that verdicts and alerts need come first, and standbys last."""
+    if node != layout.group(node.role, node.index)[0]:
+        return len(_URGENT) + 1
+    return _URGENT.index(node.role) if node.role in _URGENT else len(_URGENT)
+
+
+class Turns:
+    def __init__(self, cores: int) -> None:
+        self._cores = cores
+        self._waiting: dict[asyncio.Event, int] = {}
+        self._loading: set[asyncio.Event] = set()
+
+    @contextlib.asynccontextmanager
+    async def take(self, rank: int, go: asyncio.Event) -> AsyncIterator[Callable[[], None]]:
+        """Wait for a core, or until another sets `go`. Gives a function that frees the core."""
+
+        def end() -> None:
+            self._waiting.pop(go, None)
+            self._loading.discard(go)
+            self._admit()
+
+        loop = asyncio.get_running_loop()
+        self._waiting[go] = rank
+        loop.call_soon(self._admit)  # once all that start together have asked
+        with contextlib.ExitStack() as stack:
+            stack.callback(end)
+            await go.wait()
+            stack.callback(loop.call_later(LONGEST_TURN_S, end).cancel)
+            yield end
+
+    def _admit(self) -> None:
+        while self._waiting and len(self._loading) < self._cores:
+            go = min(self._waiting, key=self._waiting.__getitem__)
+            del self._waiting[go]
+            self._loading.add(go)
+            go.set()

@@ -1,0 +1,41 @@
+"""Nodes that start together load their code in order of urgency."""
+
+import asyncio
+
+from skywatch.cluster.config import Machine
+from skywatch.cluster.planning.plan import plan
+from skywatch.cluster.supervision.turns import LONGEST_TURN_S, Turns, rank_of
+from tests.log.fake import now, simulate
+
+
+def launch_times(ranks, load_s, asked_for=()):
+    """When each node begins to load, on two cores."""
+    turns, began = Turns(2), {}
+
+    async def node(name):
+        go = asyncio.Event()
+        if name in asked_for:
+            go.set()
+        async with turns.take(ranks[name], go) as end_turn:
+            began[name] = now()
+            await asyncio.sleep(load_s)
+            end_turn()
+            await asyncio.sleep(100)
+
+    async def scenario(_world):
+        await asyncio.gather(*map(node, ranks))
+
+    simulate(scenario, 0)
+    return began
+
+
+def test_the_path_of_a_verdict_is_up_before_any_standby():
+    layout = plan([Machine(name, name, 7400) for name in "abc"], 10)
+    began = launch_times({node.name: rank_of(layout, node) for node in layout.nodes[::-1]}, 1)
+    assert began["storage-0"] < began["ingest-0"] < began["gateway-0"] < began["scorer-0b"]
+    assert max(began.values()) == (len(layout.nodes) - 1) // 2
+
+
+def test_stuck_nodes_hold_up_the_next_only_briefly_and_one_asked_for_not_at_all():
+    began = launch_times({"a": 0, "b": 0, "c": 1, "d": 2}, 60, asked_for="d")
+    assert began == {"a": 0, "b": 0, "c": LONGEST_TURN_S, "d": 0}
