@@ -1,0 +1,153 @@
+"""Headroom of the two jobs that do not grow with the machines: calibrating and archiving.
+
+    python -m benchmarks.bottlenecks [SCENARIO [SECONDS]]
+
+The traffic is judged as slowly as it must be, and fills the logs of three real storage nodes. So a
+machine that could not carry the whole load can still time these two on it.
+"""
+
+import asyncio
+import gc
+import multiprocessing
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import replace
+from multiprocessing.synchronize import Barrier
+from pathlib import Path
+
+import numpy as np
+import structlog
+import uvloop
+
+from skywatch.archive import node as archiving
+from skywatch.archive.catalogue import Catalogue
+from skywatch.base.jit import Array
+from skywatch.cluster import logs
+from skywatch.cluster.config import Config, Layout, Machine, Role
+from skywatch.cluster.node import Node
+from skywatch.cluster.planning.plan import plan
+from skywatch.cluster.registry import Change, Receiver, Registry
+from skywatch.delivery.regions import Regions
+from skywatch.engine.engine import Engine
+from skywatch.engine.outcome import with_verdicts
+from skywatch.engine.sharding import shard_of
+from skywatch.ingest.entry import Header, encode_entry, first_id_of, numbered
+from skywatch.intake.intake import Intake
+from skywatch.intake.records import TICK_S, Batch
+from skywatch.learning.teacher import Calibrator
+from skywatch.log import Access, Store
+from skywatch.model.model import Model
+from skywatch.model.sites import make_sites
+from skywatch.scoring.inputs import joined
+from skywatch.scoring.tick import Bookmark, Progress, Tick, encode_tick
+from skywatch.scoring.versions import NO_VERSION, next_version
+from skywatch.simulator.scenario import SCENARIOS
+from skywatch.simulator.simulation import Simulation
+from tests.log.servers import Servers
+
+ARCHIVED_S = 30
+"""The last seconds, which make one segment. Before them the calibrator learns its clocks."""
+_LEAD_S = 2.0  # for the archivers to hear one another
+
+Entries = Iterator[tuple[float, str, bytes]]
+
+
+def ticks(simulation: Simulation) -> Iterator[tuple[float, Array]]:
+    for second in simulation:
+        ends = np.linspace(second.until - 1, second.until, 11)[1:]
+        edges = np.searchsorted(second.frames["server_time"], ends[:-1], "right")
+        for end, frames in zip(ends.tolist(), np.split(second.frames, edges), strict=True):
+            frames["server_time"] = end  # one sweep of the sockets
+            yield end, frames
+
+
+def entries(simulation: Simulation, layout: Layout, calibrating_s: list[float]) -> Entries:
+    """What the cluster would write, but for cells and checkpoints."""
+    intakes = [Intake() for _ in layout.with_role(Role.INGEST)]
+    next_ids = [first_id_of(ingest) for ingest in range(len(intakes))]
+    model, engine, version = Model.blank(make_sites(*simulation.listed)), Engine(), NO_VERSION
+    calibrator, spent_s = Calibrator(model), 0.0
+    for now, frames in ticks(simulation):
+        batches, owners = [], frames["receiver"] % len(intakes)
+        for ingest, intake in enumerate(intakes):
+            receptions, beats = intake.take(frames.compress(owners == ingest), now)
+            batches.append(Batch(numbered(receptions, next_ids[ingest]), beats))
+            header = Header(now - TICK_S, now, next_ids[ingest], len(receptions))
+            next_ids[ingest] += len(receptions)
+            yield now, logs.reception_log(ingest), encode_entry(header, batches[-1], layout.shards)
+        outcome, lessons = engine.tick(joined(batches), model, now, now)
+        for shard in range(layout.shards):
+            ours = shard_of(outcome.verdicts["head"], layout.shards) == shard
+            share = with_verdicts(outcome, np.flatnonzero(ours))
+            tick = Tick(Progress(now, now, {}, 0, Bookmark(0, 0)), share, Regions([]).route(share))
+            yield now, logs.shard_log(0, shard), encode_tick(tick)
+        began = time.process_time()
+        calibrator.observe(lessons, engine.listening.spans, model)
+        if due := now >= calibrator.due:
+            parts = calibrator.publish(now)
+            model = model.with_parts(**parts)
+            version, entry = next_version(version, parts, 60, now)
+        spent_s += time.process_time() - began
+        if due:
+            calibrating_s.append(spent_s)
+            spent_s = 0.0
+            yield now, logs.CALIBRATION, entry
+
+
+async def fill(store: Store, simulation: Simulation, layout: Layout) -> None:
+    calibrating_s: list[float] = []
+    writers = {}
+    for now, name, entry in entries(simulation, layout, calibrating_s):
+        await asyncio.sleep(0)
+        if now > simulation.start + simulation.scenario.duration_s - ARCHIVED_S:
+            if name not in writers:
+                writers[name] = await (await store.log(name)).take_over()
+            await writers[name].append(entry)
+    usual, worst = np.percentile(calibrating_s[-ARCHIVED_S:], [50, 100])
+    print(f"calibrating a second: median {usual:.2f} s, at worst {worst:.2f} s")
+
+
+def archiver(access: Access, config: Config, name: str, ids: list[str], ready: Barrier) -> None:
+    async def run() -> None:
+        registry, spec = Registry(), config.layout.node(name)
+        registry.apply(Change(receivers={n: Receiver(i, 0, 0, 0, None) for n, i in enumerate(ids)}))
+        async with Store.connect(access, name[-1]) as store:
+            node = Node(config, spec, store, registry, structlog.get_logger(), time.time)
+            catalogue = await Catalogue.open(store)
+            await asyncio.to_thread(ready.wait)
+            await archiving.Archiver(node, catalogue).run()
+
+    archiving.warm()
+    archiving.SEGMENT_S = _LEAD_S
+    gc.freeze()  # as a node does
+    uvloop.run(run())
+
+
+async def archive(store: Store, access: Access, config: Config, ids: list[str]) -> None:
+    spawn, catalogue = multiprocessing.get_context("spawn"), await Catalogue.open(store)
+    names, ready = [spec.name for spec in config.layout.with_role(Role.ARCHIVER)], spawn.Barrier(4)
+    for name in names:
+        spawn.Process(target=archiver, args=(access, config, name, ids, ready), daemon=True).start()
+    await asyncio.to_thread(ready.wait)
+    began = time.perf_counter() + _LEAD_S
+    await anext(catalogue.follow(1))
+    print(f"archiving {ARCHIVED_S} s onto two shelves: {time.perf_counter() - began:.1f} s")
+    for process in multiprocessing.active_children():
+        process.kill()
+
+
+async def main(servers: Servers, name: str = "growth", seconds: str = "60") -> None:
+    simulation = Simulation(replace(SCENARIOS[name], duration_s=int(seconds)))
+    layout = plan([Machine(f"m{n}", f"m{n}", 7400) for n in range(12)], len(simulation.ids))
+    await servers.healthy()
+    async with Store.connect(servers.access, "a") as store:
+        await fill(store, simulation, layout)
+        config = Config(folder=servers.folder, layout=layout, password="")
+        await archive(store, servers.access, config, simulation.ids)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder, Servers(Path(folder)) as started:
+        uvloop.run(main(started, *sys.argv[1:]))
