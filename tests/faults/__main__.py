@@ -15,6 +15,7 @@ import click
 from tests.faults import rehearsal, rig
 from tests.faults.bugs import BUGS, plant
 from tests.faults.catalogue import FAULTS
+from tests.faults.membership import FLEET_FAULTS
 from tests.faults.promises import check
 
 FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
@@ -34,16 +35,18 @@ def main():
 
 
 @main.command()
-@click.argument("faults", nargs=-1, type=click.Choice(list(FAULTS)), metavar="[FAULT]...")
+@click.argument("faults", nargs=-1, type=click.Choice(list(rig.ALL_FAULTS)), metavar="[FAULT]...")
 @out_option
 @world_option("medium")
 @seed_option
 @jobs_option
 @click.option("--each", default=6, help="Faults for each cluster.")
 def local(faults, out, world, seed, jobs, each):
-    """Run the named faults, or all in a seeded order. Keeps the records of runs that fail."""
-    faults = faults or random.Random(seed).sample(list(FAULTS), len(FAULTS))
-    batches = [faults[first : first + each] for first in range(0, len(faults), each)]
+    """Run the named faults, or all but the partitions. Keeps the records of runs that fail."""
+    faults = faults or [*random.Random(seed).sample(list(FAULTS), len(FAULTS)), *FLEET_FAULTS]
+    shared = [name for name in faults if name not in FLEET_FAULTS]
+    batches = [shared[first : first + each] for first in range(0, len(shared), each)]
+    batches += [[name] for name in faults if name in FLEET_FAULTS]
     with ProcessPoolExecutor(jobs) as pool:
         runs = [pool.submit(_run, out, world, seed + i, batch) for i, batch in enumerate(batches)]
     sys.exit(not all(run.result() for run in runs))

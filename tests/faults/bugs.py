@@ -37,6 +37,13 @@ BUGS = {
         "from_arrays(offsets, used)",
         "from_arrays(offsets, used + 1)",
     ),
+    "a late share stays in its segment": Bug(
+        "archived by all",
+        "freeze-sharing-archiver",
+        "archive/shelf.py",
+        "path.unlink()",
+        "pass",
+    ),
     "scorers skip a backlog": Bug(
         "no silence (inferred)",
         "crash-every-scorer",
@@ -85,6 +92,20 @@ BUGS = {
         "gateway/events.py",
         'int(each.rstrip("v"))',
         'int(each.rstrip("v")) + 1',
+    ),
+    "resuming forgets lost aircraft": Bug(
+        "lost is told",
+        "crash-gateway",
+        "gateway/verdicts.py",
+        'yield event(b"lost", place.id(), share.lost)',
+        'yield event(b"lost", place.id(), share.lost) if self.since else b""',
+    ),
+    "gateways fall silent in an outage": Bug(
+        "streams stay alive (speed)",
+        "crash-every-scorer",
+        "gateway/verdicts.py",
+        "if now < self._status_due and delayed == self._delayed:",
+        "if (now < self._status_due or delayed) and delayed == self._delayed:",
     ),
     "gateways never say delayed": Bug(
         "delay is shown",

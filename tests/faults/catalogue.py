@@ -26,9 +26,9 @@ def bounce(choose, n):
     n.start(*names)
 
 
-def freeze(choose, n):
+def freeze(choose, n, seconds=FROZEN_S):
     n.freeze(*(names := choose(n)))
-    n.hold(FROZEN_S)
+    n.hold(seconds)
     n.thaw(*names)
 
 
@@ -103,8 +103,7 @@ def rolling_restart(n):
     for names in n.machines():
         n.kill(*names, how=signal.SIGTERM)
         n.start(*names)
-        n.cluster.wait_ready()
-        n.survey()
+        n.settle()
 
 
 def empty_disks(choose, n):
@@ -130,9 +129,42 @@ def damaged_disks(choose, how, n):
     for name in _with_disks(n, names):
         n.damage(name, how, count=6)
     n.start(*names)
-    n.cluster.wait_ready()
-    n.survey()
+    n.settle()
     crash(lambda n: [n.rng.choice(sorted({*n.named(role="storage")} - {*names}))], n)
+
+
+def two_damaged_replicas(n):
+    """Of one lane. Once they are mended, the replica that they were mended from is emptied."""
+    *damaged, whole = n.rng.sample(n.named(role="storage"), 3)
+    n.kill(*damaged)
+    disk = n.disk(damaged[0])
+    blocks = (path.relative_to(disk) for path in disk.glob("*/*/streams/*/msgs/*.blk"))
+    shared = [block for block in blocks if (n.disk(damaged[1]) / block).exists()]
+    block = max(shared, key=lambda block: (disk / block).stat().st_size)
+    for name in damaged:
+        n.damage_file(name, block, flip_a_bit)
+    n.start(*damaged)
+    n.settle()
+    empty_disks(lambda _: [whole], n)
+
+
+def harm_a_sharing_archiver(harm, n):
+    """In a network so large that they share each segment, just as one has written its share."""
+    n.add_idle_receivers(25_000)
+    time.sleep(30)
+    for _ in range(2):
+        name, deadline = n.one("archiver"), time.time() + 120
+        while not any(n.disk(name).glob("incoming/*/receptions-*")):
+            assert time.time() < deadline, f"{name} wrote nothing"
+            time.sleep(0.005)
+        harm(lambda _, name=name: [name], n)
+        n.settle()
+        time.sleep(5)
+
+
+def freeze_past_a_grace(choose, n):
+    """The author waits 15 s for a share, and then writes it itself."""
+    freeze(choose, n, seconds=25)
 
 
 def flip_a_bit(data, rng):
@@ -261,6 +293,9 @@ FAULTS = {
     "truncated-replica": partial(damaged_disks, one("storage"), cut_short),
     "flipped-machine": partial(damaged_disks, machine, flip_a_bit),
     "truncated-machine": partial(damaged_disks, machine, cut_short),
+    "two-damaged-replicas": two_damaged_replicas,
+    "crash-sharing-archiver": partial(harm_a_sharing_archiver, crash),
+    "freeze-sharing-archiver": partial(harm_a_sharing_archiver, freeze_past_a_grace),
     "old-majority": partial(forgetful_majority, lambda n, name: n.put_back_copy(name)),
     "empty-majority": partial(forgetful_majority, lambda n, name: n.empty_disk(name)),
     "overlap": overlap,

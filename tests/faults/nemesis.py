@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.faults.record import Fault, append
-from tests.support.cluster import is_gone, wait_until
+from tests.support.cluster import is_gone, uuid_of, wait_until
 
 RECOVERY_S = 120
 
@@ -43,6 +43,10 @@ class Nemesis:
         self.status = self.cluster.status()
         self.nodes = {node["name"]: node for node in self.status["nodes"]}
 
+    def settle(self):
+        self.cluster.wait_ready()
+        self.survey()
+
     def named(self, **wanted):
         return [name for name, node in self.nodes.items() if wanted.items() <= node.items()]
 
@@ -64,6 +68,7 @@ class Nemesis:
         wait_until(lambda: all(map(is_gone, pids)))
 
     def freeze(self, *names):
+        self.fault.hushed |= not {*names}.isdisjoint(self.named(role="gateway"))
         self._frozen |= dict.fromkeys(names, time.time())
         self._signal(signal.SIGSTOP, names)
 
@@ -83,6 +88,11 @@ class Nemesis:
         self._note_crash(self.nodes)
         self.cluster.stop(signal.SIGKILL)
 
+    def destroy_machine(self, machine):
+        self.say(f"destroy {machine}")
+        self._note_crash(self.named(machine=machine))
+        self.cluster.destroy(machine)
+
     def hold(self, seconds):
         """Leave the harm in place. `status` must not call the cluster ready meanwhile."""
         deadline = time.time() + seconds
@@ -94,6 +104,15 @@ class Nemesis:
         began, self.fault.mute = time.time(), {*self.named(role="gateway")} <= {*harmed}
         yield
         self.fault.outage = began, time.time()
+
+    def add_idle_receivers(self, count):
+        ids = [f"idle{number}" for number in range(count)]
+        rows = (
+            f"{each},{uuid_of(each)},{self.rng.uniform(-60, -20)},{self.rng.uniform(-170, 170)},0"
+            for each in ids
+        )
+        (path := self._folder / "idle.csv").write_text("\n".join(["id,uuid,lat,lon,alt_m", *rows]))
+        self.cluster.run("receivers", "add", path)
 
     def disk(self, name):
         return Path(self.nodes[name]["data_dir"])
@@ -116,8 +135,12 @@ class Nemesis:
         files = sorted(path for path in self.disk(name).rglob("*") if path.is_file())
         weights = [path.stat().st_size ** 0.5 for path in files]
         for path in sorted({*self.rng.choices(files, weights, k=count)} if any(weights) else ()):
-            self.say(f"damage {path.relative_to(self.disk(name).parent)}")
-            path.write_bytes(how(bytearray(path.read_bytes()), self.rng))
+            self.damage_file(name, path.relative_to(self.disk(name)), how)
+
+    def damage_file(self, name, file, how):
+        self.say(f"damage {name}/{file}")
+        path = self.disk(name) / file
+        path.write_bytes(how(bytearray(path.read_bytes()), self.rng))
 
     def _signal(self, number, names):
         self.say(f"{number.name} {' '.join(names)}")

@@ -64,7 +64,7 @@ class _Client:
 
     async def run(self):
         with contextlib.ExitStack() as files:
-            for kind in ("verdicts", "status", "alerts", "refusals"):
+            for kind in ("verdicts", "status", "lost", "alerts", "pauses", "refusals"):
                 path = self._folder / f"{kind}-{self._listener.name}.jsonl.zst"
                 self._files[kind] = files.enter_context(
                     zstandard.open(path, "wb", zstandard.ZstdCompressor(1))
@@ -133,12 +133,30 @@ class _Client:
         with contextlib.suppress(*_BROKEN):
             async with self._session.get(url, headers=self._headers | resume) as response:
                 if await self._accepted(response):
-                    async for fields in _server_sent(response.content):
+                    async for fields in self._timed(url, _server_sent(response.content)):
                         if b"event" in fields:
                             yield fields[b"event"].decode(), fields[b"id"].decode(), fields[b"data"]
                         if time.time() > leave:
                             return
         await asyncio.sleep(0.1)
+
+    async def _timed(self, url, events):
+        """A `status` or a comment is a sign of life."""
+        alive = time.time()
+
+        def note_any_pause():
+            if (pause_s := time.time() - alive) > 1:
+                self._note("pauses", json.dumps({"url": url, "pause_s": pause_s}).encode())
+
+        try:
+            async for fields in events:
+                if fields.get(b"event", b"status") == b"status":
+                    note_any_pause()
+                    alive = time.time()
+                yield fields
+        except TimeoutError:
+            note_any_pause()
+            raise
 
     async def _accepted(self, response):
         if response.status not in (200, 503):

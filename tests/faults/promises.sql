@@ -15,6 +15,14 @@ select issued as time, v.id, reception
 from (select id, issued, bytes, unnest(receptions) as reception from verdicts) v
 anti join exported e on e.id = reception and e.bytes = v.bytes;
 
+-- promise: archived by all
+-- Each archiver's own files hold each reception once, but for those of the last 150 s.
+with old as (from exported where server_time < (select max(server_time) from exported) - 150)
+select server_time as time, node, id, 'missing' as what
+from old cross join (select distinct node from archived) anti join archived using (node, id)
+union all
+select null, node, id, 'twice' from archived group by node, id having count(*) > 1;
+
 -- promise: no silence (inferred)
 -- Every recorded message has a verdict, unless a later one had been judged before it came.
 with judged as (select bytes, min(issued) as issued from verdicts where revision = 0 group by all),
@@ -77,6 +85,33 @@ where revision = 0
 union all
 select received, client, data from refusals;
 
+-- promise: lost is told
+-- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
+with silences as (
+    select aircraft, max(last_seen) over (partition by aircraft order by first_seen) as since,
+        lead(first_seen, 1, (select max(first_seen) from messages))
+            over (partition by aircraft order by first_seen) as until, bytes, plain
+    from messages
+    qualify until > since + 12 and bool_and(plain) over (partition by aircraft)
+),
+told as (
+    select *, lead(bytes is null, 1, false) over (partition by client, aircraft order by turn) as then_lost
+    from (
+        select client, aircraft, turn, received, bytes from received where revision = 0
+        union all select client, aircraft, turn, received, null from lost
+    )
+    where aircraft < getvariable('flood_address')
+)
+select since as time, client, aircraft, 'not told' as what
+from told join silences using (aircraft, bytes) where not then_lost
+union all
+select received, client, aircraft, 'told twice' from told where bytes is null and then_lost;
+
+-- promise: streams stay alive (speed)
+-- An open stream gives a status or a comment every second, whatever has failed behind its gateway.
+select received - pause_s as time, client, url, pause_s from pauses
+where not exists (from faults where hushed and received between began and ended + 5);
+
 -- promise: delay is shown
 -- No status says that all is on time while a verdict is over 5 s late.
 with late as (from waits where wait_s > 5), calm as (from statuses where not delayed)
@@ -86,17 +121,25 @@ where s.time > w.time + 5;
 
 -- promise: on time (speed)
 -- With no fault, and from 20 s after a repair, verdicts come within 5 s and none is called delayed.
+-- An alert comes within 5 s of the first verdict that names its incident.
 with late as materialized (from waits where wait_s > 5),
-shown as materialized (from statuses where delayed)
+shown as materialized (from statuses where delayed),
+named as (select client, incident, min(received) as time from received group by all),
+alerted as materialized (
+    select time, client, incident, received - time as wait_s from named join alerts using (client, incident)
+    where state = 'opened' and wait_s > 5 and client not like '%.latecomer'
+)
 select time, client, id, wait_s from late where not excused(time)
+union all
+from alerted where not excused(time)
 union all
 select received, client, 'called delayed', lag_s from shown
 where not excused(received) and received > (select min(time) from messages);
 
 -- promise: no false clean
--- No message that is 100 km or more out is clean.
+-- No message that is 100 km or more out is clean, and none is called clean that coarsely.
 select time, id, error_km, resolution_km from verdicts join messages using (bytes)
-where verdict = 'clean' and error_km >= 100;
+where verdict = 'clean' and (error_km >= 100 or not coalesce(resolution_km <= 100, false));
 
 -- promise: no false incident
 -- Only an aircraft that has been spoofed has an incident.

@@ -22,6 +22,17 @@ select client, received, data.* from read_json('status-*.jsonl.zst', format = 'n
     client: 'text', received: 'double', data: 'struct(delayed bool, lag_s double, time double)'
 }) where client not like '%.latecomer';
 
+create table lost as
+select client, event * 100000 as turn, received, unnest(data) as aircraft
+from read_json('lost-*.jsonl.zst', format = 'newline_delimited', columns = {
+    client: 'text', event: 'bigint', received: 'double', data: 'text[]'
+});
+
+create table pauses as
+select client, received, data.* from read_json('pauses-*.jsonl.zst', format = 'newline_delimited', columns = {
+    client: 'text', received: 'double', data: 'struct(url text, pause_s double)'
+}) where client not like '%.latecomer';
+
 create table alerts as
 select client, split_part(client, '.', 1) as operator, event, received, data::text as content,
     (data ->> 'seq')::int as seq, data ->> 'incident' as incident, data ->> 'state' as state,

@@ -8,10 +8,13 @@
 | `connections-*.jsonl`  | the feeders' connections                                        |
 | `verdicts-*.jsonl.zst` | one client's `verdicts` events, with the time that each arrived |
 | `status-*.jsonl.zst`   | the same for its `status` events                                |
+| `lost-*.jsonl.zst`     | for its `lost` events                                           |
 | `alerts-*.jsonl.zst`   | and for its alerts                                              |
+| `pauses-*.jsonl.zst`   | each time that an open stream gave no sign of life for a second |
 | `refusals-*.jsonl.zst` | answers to it that were neither 200 nor 503                     |
 | `memory.jsonl`         | the size of each local node, once a second                      |
 | `export.parquet`       | what `skywatch export receptions` gave at the end               |
+| `archived.parquet`     | the ids in each local archiver's files, at the end              |
 | `replay.json`          | a list of `Replay`                                              |
 """
 
@@ -32,6 +35,7 @@ class Fault(msgspec.Struct):
     crashed: list[tuple[str, float]] = []  # feed addresses, and when each stopped for good
     outage: tuple[float, float] | None = None  # while there was no majority
     mute: bool = False  # no gateway was left to tell of the outage
+    hushed: bool = False  # a gateway was frozen, or cut off from its clients
     harmless: bool = False  # it excuses no lateness
     called_ready: bool = False  # `status` exited 0 while a node was down
     recovered: bool = True  # `status` exited 0 afterwards, with no help

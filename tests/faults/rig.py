@@ -12,8 +12,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
+import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -25,12 +27,16 @@ from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Jamming,
 from skywatch.simulator.simulation import Simulation
 from tests.faults.catalogue import FAULTS
 from tests.faults.feeders import run_feeders
+from tests.faults.fleet import Fleet
+from tests.faults.membership import FLEET_FAULTS
 from tests.faults.nemesis import Nemesis
+from tests.faults.network import NETWORK_FAULTS, RoutedFleet
 from tests.faults.operators import Habit, Listener, run_operators
 from tests.faults.record import FLOOD, Replay, append
 from tests.faults.tables import verdicts_after_faults
 from tests.support.cluster import SKYWATCH, Cluster, skywatch, uuid_of
 
+ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS
 QUIET_S = 15
 """For the clocks to be learned, before the first spoof or fault."""
 CALM_S = 28
@@ -98,16 +104,25 @@ def write_inputs(folder, scenario):
 def run_locally(folder, scenario, faults, calm_s=CALM_S, other_processor=True):
     """Start a cluster, put it through the named faults in turn, and leave the record."""
     inputs = write_inputs(folder, scenario)
-    with Cluster.up(folder / "cluster", *inputs, "--no-restart") as cluster:
+    with _cluster_for(faults, folder / "cluster", *inputs) as cluster:
         nemesis = Nemesis(cluster, folder, random.Random(scenario.seed))
         with load(folder, scenario, cluster.folder), _weighing(folder, cluster):
             time.sleep(QUIET_S)
             for name in faults:
-                fault = nemesis.inflict(name, FAULTS[name])
+                fault = nemesis.inflict(name, ALL_FAULTS[name])
                 if not fault.recovered:
                     break
                 time.sleep(max(fault.ended + calm_s - time.time(), 3))
         collect(folder, cluster.folder, other_processor)
+        _list_archived(folder, cluster.nodes(role="archiver"))
+
+
+def _cluster_for(faults, *paths):
+    if NETWORK_FAULTS.keys() & faults:
+        return RoutedFleet.up(*paths)
+    if FLEET_FAULTS.keys() & faults:
+        return Fleet.up(*paths)
+    return Cluster.up(*paths, "--no-restart")
 
 
 @contextlib.contextmanager
@@ -202,6 +217,16 @@ def _export(folder, cluster_folder):
     if done.returncode:
         print(f"export failed: {done.stderr.decode()}", file=sys.stderr)
         pq.write_table(_EXPORT.empty_table(), path)
+
+
+def _list_archived(folder, archivers):
+    """An id of -1 keeps an archiver that has no files in the record."""
+    tables = []
+    for node in archivers:
+        paths = Path(node["data_dir"]).glob("segments/*/*/receptions-*.parquet")
+        ids = np.concatenate([[-1], *(pq.read_table(path, columns=["id"])["id"] for path in paths)])
+        tables.append(pa.table({"node": pa.repeat(node["name"], len(ids)), "id": ids}))
+    pq.write_table(pa.concat_tables(tables), folder / "archived.parquet")
 
 
 def _replay(what, asked, cluster_folder, arguments, environment=None):

@@ -23,6 +23,9 @@ def open_record(folder):
     db.execute("create table memory (time double, pid int, node text[], mib int)")
     if (folder / "memory.jsonl").exists():
         db.execute("insert into memory by name from read_json('memory.jsonl')")
+    db.execute("create table archived (node text, id bigint)")
+    if (folder / "archived.parquet").exists():
+        db.execute("insert into archived from 'archived.parquet'")
     for part in ("fed", "messages", "received"):
         add_tables(db, part)
     return db
@@ -66,8 +69,11 @@ def _add_faults(db, faults):
     _table(
         db,
         "faults (name text, began double, ended double, harmless bool, called_ready bool, "
-        "recovered bool)",
-        [(f.name, f.began, f.ended, f.harmless, f.called_ready, f.recovered) for f in faults],
+        "recovered bool, hushed bool)",
+        [
+            (f.name, f.began, f.ended, f.harmless, f.called_ready, f.recovered, f.hushed)
+            for f in faults
+        ],
     )
     crashes = [(*crash, f.ended) for f in faults for crash in f.crashed]
     _table(db, "crashes (address text, time double, repaired double)", crashes)

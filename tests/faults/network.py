@@ -1,0 +1,112 @@
+"""Partitions on one machine, between network namespaces. These need root and `ip`."""
+
+import contextlib
+import ctypes
+import itertools
+import os
+import subprocess
+import time
+from functools import partial
+
+from tests.faults.fleet import Fleet
+
+CUT_S = 20
+_CLONE_NEWNET = 0x40000000
+
+
+def _ip(words):
+    subprocess.run(["ip", *words.split()], check=True)
+
+
+class RoutedFleet(Fleet):
+    """The rig leaves the host's network, and routes between the machines. It always reaches all."""
+
+    def __init__(self, folder, stack):
+        assert ctypes.CDLL(None).unshare(_CLONE_NEWNET) == 0, "partitions need root"
+        _ip("link set lo up")
+        subprocess.run(["sysctl", "-qw", "net.ipv4.ip_forward=1"], check=True)
+        super().__init__(folder, stack)
+
+    @contextlib.contextmanager
+    def dropping(self, paths):
+        """Each path is a sender and a receiver. Neither is told."""
+        rules = [f"from {self._host(a)} to {self._host(b)} blackhole" for a, b in paths]
+        for rule in rules:
+            _ip(f"rule add {rule}")
+        yield
+        for rule in rules:
+            _ip(f"rule del {rule}")
+
+    def _host(self, machine):
+        return f"10.0.{machine[1:]}.2"
+
+    def _wrapper(self, machine):
+        space, router = f"skywatch-{os.getpid()}-{machine}", f"10.0.{machine[1:]}.1"
+        _ip(f"netns add {space}")
+        self._stack.callback(_ip, f"netns del {space}")
+        _ip(f"link add {machine} up type veth peer name eth0 netns {space}")
+        _ip(f"address add {router}/24 dev {machine}")
+        _ip(f"-n {space} address add {self._host(machine)}/24 dev eth0")
+        for link in ("lo", "eth0"):
+            _ip(f"-n {space} link set {link} up")
+        _ip(f"-n {space} route add default via {router}")
+        return "ip", "netns", "exec", space
+
+
+def cut(choose, n):
+    with _dropping(n, choose(n)):
+        n.hold(CUT_S)
+
+
+def flap(n):
+    paths = both_ways("ingest", n)
+    for _ in range(5):
+        with _dropping(n, paths):
+            time.sleep(n.rng.uniform(0.3, 3))
+        time.sleep(n.rng.uniform(0.3, 3))
+
+
+def all_apart(n):
+    with _dropping(n, [*itertools.permutations(_machines(n), 2)]), n.outage([]):
+        n.hold(CUT_S)
+
+
+def outwards(role, n):
+    alone = n.nodes[n.one(role)]["machine"]
+    return [(alone, other) for other in _machines(n) if other != alone]
+
+
+def inwards(role, n):
+    return [path[::-1] for path in outwards(role, n)]
+
+
+def both_ways(role, n):
+    return _and_back(outwards(role, n))
+
+
+def one_link(n):
+    return _and_back([n.rng.choice(outwards("scorer", n))])
+
+
+def _and_back(paths):
+    return paths + [path[::-1] for path in paths]
+
+
+def _machines(n):
+    return sorted({node["machine"] for node in n.nodes.values()})
+
+
+def _dropping(n, paths):
+    n.say(f"drop {', '.join(map(' to '.join, paths))}")
+    return n.cluster.dropping(paths)
+
+
+NETWORK_FAULTS = {
+    "cut-ingest-machine": partial(cut, partial(both_ways, "ingest")),
+    "cut-dispatcher-machine": partial(cut, partial(both_ways, "dispatcher")),
+    "cannot-send": partial(cut, partial(outwards, "scorer")),
+    "cannot-hear": partial(cut, partial(inwards, "gateway")),
+    "cut-link": partial(cut, one_link),
+    "flap": flap,
+    "all-apart": all_apart,
+}
