@@ -48,9 +48,9 @@ class Stage:
             self.send(t, claim(t), truth(t), by, **how)
         return self
 
-    def send(self, t, claim, truth, by=EVERYONE, odd=None, type_code=11, **how):
+    def send(self, t, claim, truth, by=EVERYONE, odd=None, type_code=11, alt_m=HEIGHT_M, **how):
         odd = int(2 * t) % 2 if odd is None else odd
-        body = position_body(type_code, *claim, HEIGHT_M, odd)
+        body = position_body(type_code, *claim, alt_m, odd)
         self.frames.append(f"{body:014x}")
         for receiver in by:
             site = self.model.sites.places[receiver][["x", "y", "z"]].item()

@@ -153,6 +153,13 @@ def test_twins_first_heard_together_are_not_decoded_from_each_others_frames():
     assert np.abs(np.subtract(places, cruise(0))).max() < 2
 
 
+def test_frames_from_two_heights_are_no_pair():
+    stage = Stage()
+    stage.send(0, cruise(0), cruise(0))
+    stage.send(0.5, cruise(0.5), cruise(0.5), alt_m=9000)
+    assert [verdict["lat"] for verdict in stage.run()] == [None, None]
+
+
 def test_a_thinly_heard_drag_off_is_alerted_within_30_s_of_being_750_m_out():
     stage, rng = Stage(), np.random.default_rng(0)
     stage.model.clocks["noise_m"] = 130

@@ -4,7 +4,7 @@ from functools import partial
 from skywatch.model.model import ENGINE_VERSION
 from tests.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"1": "803f013f5d943c9a"}
+DIGESTS = {"1": "88a423d0f0eca5bb"}
 
 
 def test_verdicts_change_only_with_the_engine_version():

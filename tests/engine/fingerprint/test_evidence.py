@@ -8,6 +8,7 @@ import pytest
 
 from skywatch.base.geo import distance_m, to_point
 from skywatch.intake.records import BEAT
+from skywatch.model.cells import FIRST_MARGIN
 from skywatch.model.model import Model
 from skywatch.model.radios import RadioState
 from skywatch.model.sites import make_sites
@@ -22,13 +23,13 @@ GRID = [
 class Crowd(Stage):
     """Each receiver hears everything within `reach_km`, 10 dB weaker at ten times the range."""
 
-    def __init__(self, sites=GRID, reach_km=300, state=RadioState.TRUSTED):
+    def __init__(self, sites=GRID, reach_km=300, state=RadioState.TRUSTED, margin=1.5):
         super().__init__()
         lat, lon = zip(*sites, strict=True)
         self.model = Model.blank(make_sites([f"r{k}" for k in range(len(sites))], lat, lon, 10.0))
         radios = self.model.radios
         radios["delay_spread_s"], radios["gain_db"], radios["state"] = 0.02, -15, state
-        self.model.cells.margin[0] = 1.5  # what it falls to in so poorly modelled a network
+        self.model.cells.margin[0] = margin  # the default is the least that is ever learned
         self.reach_km = reach_km
         self.off = set()  # they send nothing, and so are not known to be listening
         self.liars = {}  # receiver: the place that it pretends to hear every message from
@@ -68,6 +69,12 @@ def test_an_honest_flight_is_clean_but_only_coarsely():
     assert kinds(verdicts, 0, 4) == {"insufficient_coverage"}
     assert kinds(verdicts, 10) == {"clean"}
     assert {v["resolution_km"] for v in first(verdicts, 10)} <= {50, 100}
+
+
+def test_a_new_model_asks_for_more_before_it_says_clean():
+    settled, new = (Crowd(margin=margin).fly(0, 240).run() for margin in (1.5, FIRST_MARGIN))
+    cleans = [sum(v["verdict"] == "clean" for v in verdicts) for verdicts in (settled, new)]
+    assert cleans[0] > cleans[1] > 0
 
 
 @pytest.mark.parametrize("km", [100, 150, 200, 300])

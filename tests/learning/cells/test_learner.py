@@ -6,6 +6,7 @@ import pytest
 from skywatch.base.geo import to_point
 from skywatch.engine.fingerprint.tally import TALLY
 from skywatch.engine.listening import SPAN
+from skywatch.engine.outcome import Verdict
 from skywatch.learning.cells import CellLearner
 from skywatch.learning.cells.reach import shares_by_ring
 from skywatch.learning.cells.sight import chance_of_sight
@@ -13,6 +14,7 @@ from skywatch.model import cells as grid
 from skywatch.model.model import Model
 from skywatch.model.sites import make_sites
 from skywatch.scoring.lessons import no_lessons
+from skywatch.simulator.scenario import Attack, Spoof
 from tests.engine.stage import near
 from tests.learning.clockless import honest, record, score
 
@@ -22,6 +24,7 @@ EAST = grid.SECTORS // 4
 def test_a_cold_start_soon_calls_honest_traffic_clean():
     run = honest()
     assert not run.alerted
+    assert run.clean_share(15, 45) > 0.55
     assert run.clean_share(45, 75) > 0.7
     assert run.clean_share(120, 240) > 0.9
     assert run.model.cells.margin[0] > grid.FIRST_MARGIN
@@ -89,6 +92,18 @@ def test_an_aircraft_that_fits_about_as_well_as_its_rivals_can_correct_a_cell():
 )
 def test_other_aircraft_teach_no_cell(how):
     assert passes_taught(**how) == []
+
+
+def test_much_spoofed_traffic_cannot_teach_a_new_model_its_lie():
+    """They are 120 km out from their first message, so many are never alerted."""
+    attack = Attack(Spoof.JUMP, 120, entering=True)
+    how = {"attacks": (attack,), "attacks_per_minute": 40, "attack_s": 240, "quiet_s": 0}
+    run = score(**how)
+    sent = np.concatenate([second.messages for second in record(**how)[1]])
+    spoofed = np.isin(run.verdicts["body"], sent["body"][sent["episode"] >= 0])
+    assert spoofed.mean() > 0.15
+    assert np.mean(run.verdicts["verdict"][spoofed] == Verdict.CLEAN) < 0.01
+    assert run.alerted <= set((sent["head"][sent["episode"] >= 0] & 0xFFFFFF).tolist())
 
 
 def test_a_short_range_is_learned_and_not_put_down_to_faint_transponders():

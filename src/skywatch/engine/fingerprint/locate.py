@@ -12,6 +12,7 @@ from skywatch.engine.fingerprint.panel import Scratch
 
 _SIDE: Final = 5
 _STEPS_KM: Final = (110.0, 50.0, 20.0)
+_RADIUS_IN_SPREADS: Final = 2.4  # 1.7 if the model had no errors of its own
 _TEMPER: Final = 0.8
 """Receivers' errors are not quite independent, so their product overstates what is known."""
 
@@ -51,4 +52,4 @@ def locate(
         spread_km = step_km * math.sqrt(max(squares / mass - east * east - north * north, 0) + 0.3)
         put(places[0], near, east * step_km, north * step_km)
         near = places[0].x, places[0].y, places[0].z
-    return near, 2 * spread_km
+    return near, _RADIUS_IN_SPREADS * spread_km

@@ -173,14 +173,18 @@ def _apart_s(message: Record, time: float, clock: int) -> float:
 def _decode_pair(message: Record, partner: int, apart_s: float) -> tuple[float, float, float]:
     """The message's latitude and longitude, and its distance from its partner.
 
-    Unrelated messages also decode as a pair, but most then lie too far apart to be one.
+    Unrelated messages also decode as a pair, but most then lie too far apart, or at two heights.
     """
     lat, lon = cpr.decode_pair(message.body, partner)
-    if apart_s <= _PAIR_S and not math.isnan(lat):
+    most_s = apart_s + 2.0 * message.spread_s
+    climb_m = abs(cpr.altitude_m(message.body) - cpr.altitude_m(partner))
+    alike = cpr.type_code(message.body) // 20 == cpr.type_code(partner) // 20  # pressure, or GNSS
+    two_heights = alike and climb_m > 100.0 + 100.0 * most_s
+    if apart_s <= _PAIR_S and not math.isnan(lat) and not two_heights:
         partner_lat, partner_lon = cpr.decode_near(partner, lat, lon)
         if not math.isnan(partner_lat):
             apart_m = distance_m(to_point(lat, lon, 0.0), to_point(partner_lat, partner_lon, 0.0))
-            if apart_m < 300.0 + 400.0 * (apart_s + 2.0 * message.spread_s):
+            if apart_m < 300.0 + 400.0 * most_s:
                 return lat, lon, apart_m
     return math.nan, math.nan, math.inf
 
