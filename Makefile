@@ -19,7 +19,7 @@ demo: install
 	$(BIN)/skywatch demo
 
 test: install
-	$(BIN)/pytest -q -m "not cluster" -n auto --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest -q -m "not cluster" -n $$(nproc) --maxprocesses 8 --dist loadfile
 	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
 
 faults: install

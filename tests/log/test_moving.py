@@ -41,11 +41,19 @@ async def test_replicas_move_off_a_live_server_back_to_it_and_off_a_dead_one(tmp
                 groups = await lane_groups(links)
                 return Counter(machine for group in groups.values() for machine in group.members)
 
+            async def restart(machine):
+                servers.kill(machine)
+                await flow.advance()
+                servers.start(machine)
+                await servers.healthy()
+
             await flow.store.ledger("empty")
             await flow.store.log("y")
             await flow.advance()
+            await restart("d")
             await moving.vacate(links, "d", print)
             assert await counts() == dict.fromkeys("abc", 5)
+            await restart("c")  # its gate must not wait for what d held when it started
             await moving.balance(links, print)
             assert sorted((await counts()).values()) == [3, 4, 4, 4]
 

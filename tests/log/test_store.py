@@ -9,7 +9,7 @@ from skywatch.base.errors import SkywatchError
 from skywatch.log import Fenced, Store, Trimmed
 from skywatch.log.access import SYSTEM
 from skywatch.log.jetstream.connection import connection
-from skywatch.log.jetstream.system import raft_states
+from skywatch.log.jetstream.system import lanes_held, raft_states
 from skywatch.log.server.disk import META, Disk
 from skywatch.log.server.storage import find_server
 from tests.log.traffic import background, traffic
@@ -66,8 +66,10 @@ async def test_the_gate_reads_a_disk_as_its_server_does(servers):
     servers.kill("b", "c")  # so that nothing more is written
     async with connection(servers.access, servers.access.server("a"), SYSTEM) as client:
         states, _ = await raft_states(client, "a")
+        assert await lanes_held(client, "a") == {"x_a", "x_b"}
     disk = Disk(servers.data_dir("a"))
     assert disk.positions() == {name: (state.pterm, state.pindex) for name, state in states.items()}
+    assert sorted(disk.lanes().values()) == [META, "x_a", "x_b"]
     servers.stop("a")
     assert disk.inspect() == []
     for snapshot in disk.folder.rglob("snap.*"):

@@ -21,11 +21,14 @@ _KEEPING_DATA: Final = (Role.STORAGE, Role.KEEPER, Role.ARCHIVER)
 async def remove_machine(config: Config, name: str, say: Say) -> None:
     """Its nodes go to the others, then its replicas, and only then is it dropped."""
     plan.without_machine(config.layout, name)  # refuses what cannot be done
-    if problems := await _problems(config, name, _KEEPING_DATA):
-        raise SkywatchError(f"the machines that stay must be well first: {'; '.join(problems)}")
     async with connect(config) as (store, registry):
-        say(f"Handing the nodes of {name} to the other machines")
-        await registry.edit(lambda now: edits.rearrange(now, lambda old: plan.relieved(old, name)))
+        if (registry.layout or config.layout).workers(name):  # or else an earlier run did this
+            if problems := await _problems(config, name, _KEEPING_DATA):
+                raise SkywatchError(f"the other machines must be well first: {'; '.join(problems)}")
+            say(f"Handing the nodes of {name} to the other machines")
+            await registry.edit(
+                lambda now: edits.rearrange(now, lambda old: plan.relieved(old, name))
+            )
         await moving.vacate(store.links, name, say)
         while problems := await _problems(
             config, name, list(Role)

@@ -40,6 +40,15 @@ async def ask_server(client: Client, machine: str, topic: str, **options: Any) -
     return msgspec.json.decode(reply.data, type=dict)
 
 
+async def lanes_held(client: Client, machine: str) -> set[str]:
+    """A server has loaded these before it takes any connection."""
+    answer = await ask_server(client, machine, "JSZ", account=ACCOUNT, streams=True)
+    if "data" not in answer:
+        raise OSError(f"{machine} does not list its lanes: {answer.get('error')}")
+    accounts = answer["data"].get("account_details", [])
+    return {lane["name"] for account in accounts for lane in account.get("stream_detail", [])}
+
+
 async def raft_states(client: Client, machine: str) -> tuple[dict[str, RaftState], dict[str, str]]:
     """By group, and the metadata in the server's configuration."""
     states: dict[str, RaftState] = {}

@@ -56,6 +56,10 @@ class Disk:
         found = {group.name: _position(group) for group in groups}
         return {group: position for group, position in found.items() if position.entries}
 
+    def lanes(self) -> dict[str, str]:
+        """By Raft group, as far as the files say."""
+        return {group.name: lane for group in self._groups.glob("*") if (lane := _lane_of(group))}
+
     def note_damage(self, lane: str) -> None:
         """The note stays until the replica has been set aside."""
         self._notes.mkdir(exist_ok=True)

@@ -7,7 +7,7 @@ a running server would send its greeting.
 import asyncio
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 import structlog
@@ -17,14 +17,14 @@ from skywatch.log.jetstream.connection import BROKEN, connection
 from skywatch.log.jetstream.lanes import REPLICAS, NatsLane
 from skywatch.log.jetstream.links import Links
 from skywatch.log.jetstream.placement import group_of, hand_over
-from skywatch.log.jetstream.system import raft_states
+from skywatch.log.jetstream.system import lanes_held, raft_states
 from skywatch.log.lane import backoff
 from skywatch.log.server.admission import Admission, Report
 from skywatch.log.server.disk import META, Disk, Position, Positions
 from skywatch.log.server.scrub import other_holders, whole_elsewhere
 from skywatch.log.store import Store
 
-AT_START: Final = "positions"  # the server's metadata: what its disk held when it started
+AT_START: Final = "at-start"  # the server's metadata: what its disk held when it started
 
 _GREETING: Final = b"GATE/1 "
 _TRUST_FILE: Final = "trusted"
@@ -33,6 +33,11 @@ _LOOK_S: Final = (0.05, 0.5)
 _ELECTION_S: Final = 20.0
 
 _log = structlog.get_logger()
+
+
+class AtStart(NamedTuple):
+    positions: Positions
+    lanes: dict[str, str]  # by Raft group
 
 
 def trust(data_dir: Path) -> None:
@@ -105,11 +110,14 @@ async def _report_of(access: Access, server: Server) -> Report | None:
 
 async def _running_report(access: Access, server: Server) -> Report | None:
     async with connection(access, server, SYSTEM) as client:
+        held = await lanes_held(client, server.machine)
         states, metadata = await raft_states(client, server.machine)
     if META not in states:
         return None  # JetStream has stopped itself, as it does on a full disk
-    # A server that has only just started has not yet opened all its groups.
-    positions = msgspec.json.decode(metadata[AT_START], type=Positions)
+    # A server that has only just started has not yet opened all its groups. Others have moved away.
+    start = msgspec.json.decode(metadata[AT_START], type=AtStart)
+    moved = {group for group, lane in start.lanes.items() if lane not in held}
+    positions = {group: end for group, end in start.positions.items() if group not in moved}
     positions |= {group: Position(state.pterm, state.pindex) for group, state in states.items()}
     return Report(True, {group: end for group, end in positions.items() if end.entries})
 

@@ -17,7 +17,7 @@ from skywatch.base.errors import SkywatchError
 from skywatch.log.access import ACCOUNT, SYSTEM, Access, address
 from skywatch.log.bus import MESSAGE_BYTES
 from skywatch.log.server.disk import Disk
-from skywatch.log.server.gate import AT_START, pass_gate
+from skywatch.log.server.gate import AT_START, AtStart, pass_gate
 
 OLDEST_VERSION: Final = (2, 15)  # earlier ones can lose acknowledged data
 PID_FILE: Final = "server.pid"
@@ -66,6 +66,7 @@ def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
     me = access.server(machine)
     secret = sha256(access.password.encode()).hexdigest()  # safe to put in a URL
     peers = [server for server in access.servers if server != me]
+    at_start = AtStart(disk.positions(), disk.lanes())
     local_reads = {"deny": [_DIRECT_GETS]}
     cluster: dict[str, Any] = {
         "name": "skywatch",
@@ -80,7 +81,7 @@ def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
     }
     config: dict[str, Any] = {
         "server_name": machine,
-        "server_metadata": {AT_START: msgspec.json.encode(disk.positions()).decode()},
+        "server_metadata": {AT_START: msgspec.json.encode(at_start).decode()},
         "listen": address(access.listen, me.port),
         "max_payload": MESSAGE_BYTES,
         "no_fast_producer_stall": True,  # a frozen receiver loses messages, and slows nobody
