@@ -19,7 +19,7 @@ _GIVEN_UP: Final = 0.025
 Flying that fits a rival better has no say, or unalerted spoofs would lower their own bar.
 """
 _LEAST_MARGIN, _MOST_MARGIN = 1.5, 11.0
-_FALL_PER_S: Final = 0.05
+_HALF_LIFE_S: Final = 40.0
 """A young model can spare little, but that is a reason to wait for it and not to ask for less."""
 _FEWEST_TALLIES, _ENOUGH_TALLIES = 100, 500
 
@@ -38,5 +38,5 @@ class Margins:
         if len(margins) < _FEWEST_TALLIES:
             return margin
         spare = np.quantile(margins, _GIVEN_UP, weights=weights, method="inverted_cdf")
-        least = max(margin[0] - _FALL_PER_S * elapsed_s, _LEAST_MARGIN)
+        least = max(margin[0] * 0.5 ** (elapsed_s / _HALF_LIFE_S), _LEAST_MARGIN)
         return np.array([min(max(spare, least), _MOST_MARGIN)], np.float32)
