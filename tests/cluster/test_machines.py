@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import signal
+import socket
 import ssl
 import urllib.request
 from dataclasses import replace
@@ -12,7 +13,7 @@ import pytest
 
 from skywatch.client import Client, RefusedError
 from skywatch.cluster.config import load_config
-from skywatch.cluster.planning.ports import free_block
+from skywatch.cluster.planning.ports import BLOCK, free_block
 from skywatch.simulator.saving import write_world
 from skywatch.simulator.simulation import Simulation
 from tests.cluster.live import SMALL, Run, check_export, check_order
@@ -29,6 +30,8 @@ class Fleet:
     def __init__(self, folder, stack):
         self.folder, self.port, self.running = folder, free_block(), {}
         self._stack = stack
+        # So that no cluster that starts meanwhile finds this block free.
+        stack.enter_context(socket.create_server(("127.0.0.1", self.port + BLOCK - 1)))
 
     def address(self, name, number):
         return f"{name}=127.0.0.{number}:{self.port}"

@@ -9,7 +9,7 @@ from skywatch.cluster.logs import WEBHOOKS
 from skywatch.cluster.registry import Webhook
 from skywatch.delivery import webhooks
 from tests.delivery.outcomes import WEST, change
-from tests.gateway.rig import Rig, Stream, until
+from tests.gateway.rig import Rig, until
 
 SECRET = "whsec_c2VjcmV0c2VjcmV0c2VjcmV0c2VjcmV0"
 
@@ -60,12 +60,14 @@ async def test_alerts_are_signed_in_order_and_retried_and_a_dead_endpoint_holds_
 
 async def test_an_endpoint_gets_what_follows_its_adding_and_a_successor_carries_on(served):
     rig, endpoints, hook = served
-    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
-    await (await Stream.open(await rig.gateway(), "alerts")).next("alert")
-    await rig.set_operator("west", webhooks=(hook("good"),))
+    await rig.set_operator("west", webhooks=(hook("hung"),))
     await cursors_saved(rig, 1)
-    await rig.shards[0].say(changes=[change(1, "updated", WEST, seq=2)])
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    await until(lambda: endpoints.seqs("hung"))  # so the dispatcher knows that alert as past
+    await rig.set_operator("west", webhooks=(hook("good"),))
     await cursors_saved(rig, 2)
+    await rig.shards[0].say(changes=[change(1, "updated", WEST, seq=2)])
+    await cursors_saved(rig, 3)
     rig.dispatcher.cancel()
     await rig.shards[0].say(changes=[change(1, "closed", WEST, seq=3)])
     await rig.start_dispatcher("b")

@@ -7,14 +7,15 @@ async def test_something(servers):  # from tests.log.servers import servers
 
 import asyncio
 import pickle
+import random
 import signal
-import socket
 import subprocess
 import sys
-from contextlib import ExitStack
+from itertools import islice
 
 import pytest
 
+from skywatch.cluster.planning.ports import is_free
 from skywatch.log import Access, Server, Store
 
 _SERVE = """
@@ -25,11 +26,9 @@ asyncio.run(serve(*pickle.load(sys.stdin.buffer)))
 
 
 def free_ports(count):
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [listener.getsockname()[1] for listener in sockets]
+    """Below those that `up` picks, and those that an outgoing connection could borrow meanwhile."""
+    ports = random.SystemRandom().sample(range(2000, 10_000), 1000)
+    return list(islice((port for port in ports if is_free("127.0.0.1", port)), count))
 
 
 class Servers:
