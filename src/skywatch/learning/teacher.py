@@ -19,12 +19,12 @@ CALIBRATE_EVERY_S = 1.0
 
 
 class Calibrator:
-    """Clocks and radios, once a second."""
+    """Clocks and radios, once a second. New quarantines are also published halfway between."""
 
     def __init__(self, model: Model) -> None:
         self._clocks = ClockCalibrator(model.sites)
         self._radios = RadioCalibrator(model.sites, model.radios)
-        self.due = 0.0
+        self.due = self._round_due = 0.0
 
     def add_sites(self, sites: Sites) -> None:
         self._clocks.add_sites(sites)
@@ -35,7 +35,12 @@ class Calibrator:
         self._radios.observe(lessons, spans, model)
 
     def publish(self, now: float) -> dict[str, Any]:
-        self.due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
+        if self.due <= now < self._round_due:
+            self.due = self._round_due
+            parts = {"clocks": self._clocks.quarantine(), "radios": self._radios.quarantine()}
+            return {name: part for name, part in parts.items() if part is not None}
+        self._round_due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
+        self.due = self._round_due - CALIBRATE_EVERY_S / 2
         return {"clocks": self._clocks.publish(now), "radios": self._radios.publish(now)}
 
 
