@@ -19,12 +19,12 @@ CALIBRATE_EVERY_S = 1.0
 
 
 class Calibrator:
-    """Clocks and radios, once a second. New quarantines are also published halfway between."""
+    """Clocks and radios, once a second."""
 
     def __init__(self, model: Model) -> None:
         self._clocks = ClockCalibrator(model.sites)
         self._radios = RadioCalibrator(model.sites, model.radios)
-        self.due = self._round_due = 0.0
+        self.due = 0.0
 
     def add_sites(self, sites: Sites) -> None:
         self._clocks.add_sites(sites)
@@ -35,12 +35,7 @@ class Calibrator:
         self._radios.observe(lessons, spans, model)
 
     def publish(self, now: float) -> dict[str, Any]:
-        if self.due <= now < self._round_due:
-            self.due = self._round_due
-            parts = {"clocks": self._clocks.quarantine(), "radios": self._radios.quarantine()}
-            return {name: part for name, part in parts.items() if part is not None}
-        self._round_due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
-        self.due = self._round_due - CALIBRATE_EVERY_S / 2
+        self.due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
         return {"clocks": self._clocks.publish(now), "radios": self._radios.publish(now)}
 
 

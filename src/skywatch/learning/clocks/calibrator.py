@@ -13,7 +13,7 @@ from skywatch.learning.clocks.tracks import TRACK, new_tracks
 from skywatch.learning.clocks.watch import watch
 from skywatch.learning.clocks.window import capacity, empty_window, store
 from skywatch.learning.samples import Lessons
-from skywatch.model.clocks import CLOCK, ClockState
+from skywatch.model.clocks import CLOCK
 from skywatch.model.sites import Sites
 
 _SPLIT_EVERY_S: Final = 20.0
@@ -35,8 +35,6 @@ class ClockCalibrator:
         self._places = sites.places
         self._tracks = np.append(self._tracks, new_tracks(sites.places[known:], known))
         self._scratch = new_scratch(len(self._tracks))
-        self._clocks = np.zeros(len(self._tracks), CLOCK)
-        self._unknowns, self._term_count = np.zeros(len(self._tracks), UNKNOWN), 0
         if capacity(len(self._tracks)) > len(self._window.copies):
             self._open_window(len(self._tracks))
 
@@ -48,24 +46,12 @@ class ClockCalibrator:
         """Learn from what was observed since the last call. Returns a CLOCK for each site."""
         elapsed_s = 0.0 if self._published is None else max(now - self._published, 0.0)
         self._published = now
-        self._watch()
-        adjust(self._tracks, self._terms[: self._term_count], self._unknowns)
-        self._unknowns, self._term_count = np.zeros(len(self._tracks), UNKNOWN), 0
+        self._follow()
         due = np.zeros(len(self._tracks), np.bool_)
         age(self._tracks, now, elapsed_s, due)
         self._acquire(np.flatnonzero(due), now)
-        self._clocks = np.zeros(len(self._tracks), CLOCK)
-        report(self._tracks, self._places, now, self._clocks)
-        return self._clocks
-
-    def quarantine(self) -> Array | None:
-        """The last clocks less those that have failed since, or None if none has."""
-        self._watch()
-        failed = (self._clocks["island"] > 0) & (self._tracks["island"] == 0)
-        if not failed.any():
-            return None
-        clocks = self._clocks.copy()
-        clocks["island"][failed], clocks["state"][failed] = 0, ClockState.JUMPED
+        clocks = np.zeros(len(self._tracks), CLOCK)
+        report(self._tracks, self._places, now, clocks)
         return clocks
 
     def _open_window(self, receivers: int) -> None:
@@ -74,12 +60,11 @@ class ClockCalibrator:
         self._checked = 0
         self._tracks["latest"] = 0
 
-    def _watch(self) -> None:
-        terms, witnesses = self._terms[self._term_count :], self._scratch.witnesses
-        self._term_count += watch(
-            self._window, self._tracks, self._checked, witnesses, terms, self._unknowns
-        )
+    def _follow(self) -> None:
+        tracks, terms, unknowns = self._tracks, self._terms, np.zeros(len(self._tracks), UNKNOWN)
+        count = watch(self._window, tracks, self._checked, self._scratch.witnesses, terms, unknowns)
         self._checked = int(self._window.written["messages"][0])
+        adjust(tracks, terms[:count], unknowns)
 
     def _acquire(self, due: Array, now: float) -> None:
         tracks = self._tracks

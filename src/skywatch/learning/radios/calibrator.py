@@ -57,15 +57,6 @@ class RadioCalibrator:
         )
         return radios
 
-    def quarantine(self) -> Array | None:
-        """The last radios with the gain steps since then set aside, or None if there is none."""
-        stepped = (self._steps["measuring"] > 0) & (self._radios["state"] <= RadioState.TRUSTED)
-        if not stepped.any():
-            return None
-        radios = self._radios.copy()
-        radios["state"][stepped] = RadioState.GAIN_CHANGED
-        return radios
-
     def _weigh_tallies(self, model: ModelParts, spans: Array) -> None:
         tallies, self._tallies = join(self._tallies, TALLY), []
         since = spans["since"][: len(self._radios)]
