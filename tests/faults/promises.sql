@@ -87,6 +87,7 @@ select received, client, data from refusals;
 
 -- promise: lost is told
 -- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
+-- It is not owed if the aircraft is heard again before any client has been told that all is on time.
 with silences as (
     select aircraft, max(last_seen) over (partition by aircraft order by first_seen) as since,
         lead(first_seen, 1, (select max(first_seen) from messages))
@@ -103,7 +104,8 @@ told as (
     where aircraft < getvariable('flood_address')
 )
 select since as time, client, aircraft, 'not told' as what
-from told join silences using (aircraft, bytes) where not then_lost
+from told join silences using (aircraft, bytes)
+where not then_lost and exists (from statuses where not delayed and time between since + 12 and until)
 union all
 select received, client, aircraft, 'told twice' from told where bytes is null and then_lost;
 
