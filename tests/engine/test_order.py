@@ -121,3 +121,15 @@ def test_a_steady_feed_times_a_message_before_an_early_copy_from_a_jittery_one()
         stage.send(t, cruise(t), cruise(t), range(1, 8), odd=t % 2)
         stage.hear(T0 + t, int(stage.frames[-1], 16), 0, clocked=False)
     assert [v["time"] - T0 for v in first(stage.run())] == pytest.approx(range(20), abs=0.05)
+
+
+def test_a_twins_message_goes_before_one_that_waits_for_a_second_witness():
+    stage, sent = Stage(), []
+    for t in range(40):
+        for at, north_km in ((t / 2, 0), (t / 2 + 0.39, 40)):
+            place, last = cruise(at, north_km=north_km), t == 30
+            by = [0] if last and north_km else EVERYONE
+            late_s = 0.55 if last and not north_km else 0.0
+            stage.send(at, place, place, by, odd=t % 2, late_s=late_s)
+            sent.append(stage.frames[-1])
+    assert bodies(stage.run()) == sent

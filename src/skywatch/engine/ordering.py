@@ -8,7 +8,7 @@ and need not wait. Only a message after a gap waits for the slowest feeds.
 import math
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.engine.precedence import is_before, is_before_last, placed_s
+from skywatch.engine.precedence import is_before, is_before_last, is_shared, placed_s
 from skywatch.engine.state import NONE, UNKNOWN_AGE_S
 
 SETTLE_S = 2.3
@@ -17,6 +17,7 @@ SETTLE_S = 2.3
 _NO_ROOM_S = 0.78
 _GAP_WAIT_S = 1.95  # the missing message is at least 0.4 s older, so it has had 2.35 s
 _BURST_S = 0.15  # stalled feeds that recover together do so within this
+_OVERTAKING_S = 2.0  # or each new message could go first, and keep the others waiting for ever
 _COMPARED_BY_PLACE = 64  # bounds the cost of a long backlog
 _CROWDED = 256
 
@@ -26,18 +27,20 @@ def next_in_order(
     aircraft: Record, tracks: Array, messages: Array, copies: Array, open_: Array, count: int
 ) -> int:
     """The earliest message that can still take a `seq`. Marks those that no longer can."""
-    best, waiting = NONE, 0
+    best, waiting, first = NONE, 0, math.inf
     for place in range(count):
         message = messages[open_[place]]
         if message.judged:
             continue
-        if message.placed:
+        if message.placed and not is_shared(tracks):
             return int(open_[place])
         waiting += 1
         by_place = waiting <= _COMPARED_BY_PLACE
         message.missed = is_before_last(aircraft, tracks, message, by_place)
-        if message.missed:
+        dated = message.spread_s < UNKNOWN_AGE_S
+        if message.missed or (dated and message.claim.time > first + _OVERTAKING_S):
             continue
+        first = min(first, message.claim.time)
         if best == NONE or is_before(tracks, copies, message, messages[best], by_place):
             best = open_[place]
     return best

@@ -5,7 +5,7 @@ The witnesses, best first:
 1. One receiver's counter, which is right even when its feed is late or replayed.
 2. Times of sending, unless they are too rough for the gap between them.
 3. Places along the track. An aircraft moves 100 m between messages, and CPR resolves 5 m.
-4. The order in which receivers that heard both passed them on.
+4. Receivers that heard both.
 
 A message from a backlog that no clock dates has only a latest possible time.
 """
@@ -13,10 +13,12 @@ A message from a backlog that no clock dates has only a latest possible time.
 import math
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.engine.position.tracks import lead_s
+from skywatch.engine.position.tracks import is_established, lead_s
 from skywatch.engine.state import UNKNOWN_AGE_S
+from skywatch.intake.records import BACKLOG
 
 _ROUGH_S = 0.12  # two spreads that add up to more than this may have swapped their messages
+_VERY_ROUGH_S = 0.5
 _LATEST_S = 2.3  # the most that a live feed is late by
 _STILL_GOING_S = 2.0  # an aircraft judged this lately is being heard live
 _TWIN_S = 0.25  # a message this close to the last is another aircraft's, with the same address
@@ -59,7 +61,7 @@ def is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: b
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
     doubted = apart_s < (_TWIN_S if message.corroborated else _STILL_GOING_S)
-    if by_place and (rough or doubted) and apart_s > -_LATEST_S:
+    if by_place and (rough or doubted) and apart_s > -_LATEST_S and not is_shared(tracks):
         by_place_s = placed_s(tracks, message, spread_s)
         if doubted and by_place_s < -(_SAME_PLACE_S if rough else _LATENCY_S):
             return True
@@ -70,9 +72,18 @@ def is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: b
 
 
 @inner
+def is_shared(tracks: Array) -> bool:
+    """Whether two aircraft are using the address, so that neither's track speaks for both."""
+    one, other = tracks[0], tracks[1]
+    together_s = min(one.motion.time, other.motion.time) - max(one.began, other.began)
+    both_going = abs(one.motion.time - other.motion.time) < _NEAR_S
+    return bool(together_s > 1.0 and both_going and is_established(one) and is_established(other))
+
+
+@inner
 def placed_s(tracks: Array, message: Record, spread_s: float) -> float:
-    """A slow aircraft's steps are lost in its position's noise, but are better than no time."""
-    return lead_s(tracks, message, 15.0 if spread_s >= UNKNOWN_AGE_S else 50.0)
+    """A slow aircraft's steps are lost in its position's noise, but beat a very rough time."""
+    return lead_s(tracks, message, 15.0 if spread_s > _VERY_ROUGH_S else 50.0)
 
 
 @inner
@@ -94,8 +105,10 @@ def _passed_on_first(copies: Array, message: Record, other: Record) -> int:
         for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
             if own.receiver == others.receiver:
                 by_clock_s = others.reading_s - own.reading_s
-                first = by_clock_s > 0.0 if abs(by_clock_s) < _LATEST_S else own.id < others.id
-                votes += 1 if first else -1
+                if abs(by_clock_s) < _LATEST_S:
+                    votes += 1 if by_clock_s > 0.0 else -1
+                elif own.flags & others.flags & BACKLOG:  # a queue keeps its order
+                    votes += 1 if own.id < others.id else -1
     return votes
 
 

@@ -82,12 +82,12 @@ def decode_on(track: Record, body: int) -> tuple[float, float, Point]:
 def lead_s(tracks: Array, message: Record, slowest_m_s: float) -> float:
     """How long after its track's latest claim a message was sent, to judge by its position alone.
 
-    NaN if the track is too young or too slow to say, or if the message is off its path.
+    NaN if the track is too slow or its heading unsure, or if the message is off its path.
     """
     track = tracks[0 if tracks[0].motion.time > tracks[1].motion.time else 1]
     speed = motion.velocity(track.motion)
     speed2 = dot(speed, speed)
-    if track.messages < 3 or speed2 < slowest_m_s * slowest_m_s:
+    if speed2 < max(slowest_m_s * slowest_m_s, 4.0 * track.motion.speed_m2_s2):
         return math.nan
     step = minus(decode_on(track, message.body)[2], to_point(track.lat, track.lon, track.alt_m))
     along_s, flown_s2 = dot(step, speed) / speed2, dot(step, step) / speed2
