@@ -21,7 +21,7 @@ rig could never have met, since its world has clocks and its stalls last 15 s.
 | The same, from receivers with random clocks. | "This receiver's counter went up" admitted half of them, and each admitted the next. | The step must be plausible. |
 | Positions 20 s old called live, by four receivers in a hundred. | A backlog draining at 45 to 130 times real time looks like a Radarcape's stamps, so intake changed format and lost its floor. | No test of the format while a backlog drains. |
 | The first second of a busy feed's backlog was not flagged. | One read of 32 KiB held less than the second that defines a burst. | 700 frames is a burst too. |
-| Swaps in a cold start's first seconds. | A slow feed's delay is not learned yet, and a track of two messages has no heading. | Ask the receivers that heard both messages. |
+| Swaps in a cold start's first seconds. | A slow feed's delay is not learned yet, and a track of two messages has no heading. | Ask the clocks of receivers that heard both. |
 
 ## Results
 
@@ -40,11 +40,31 @@ the 90 s cases), on seed 1001, which was not used in tuning. "Before" is commit 
 The failing cluster run went from 45 swaps to 4, of which 3 came before any fault.
 
 The price is that more old messages take no `seq`, as the interface allows: 5,665 in place of 2,702 after the long freeze
-with useless clocks. They used to take one out of order. On the second simulator, with no faults, no count moved by more
-than 14 in about 70,000.
+with useless clocks. They used to take one out of order.
 
 Seed 1001 was kind. Of the two tuning seeds, the worse still has 182 second `seq`s and 70 swaps after the 90 s stall with
 useless clocks. Most are aircraft that share an address, or that only stalled feeds heard while their track was young.
+
+## What the cure broke
+
+The rehearsal's feeds keep their own order, as TCP does. Eight worlds of the second simulator showed no harm either. A
+ninth, with no clocks and *each copy* delayed at random by up to 2 s, did:
+
+| version | out of order | no verdict | over 5 s late |
+| --- | --- | --- | --- |
+| before (561fe3c) | 504 | 8 | 0 |
+| the cure (1c3e703) | 786 | 37 | 117 |
+| order of arrival counts only within a backlog, and place counts for slow aircraft too | 64 | 40 | 37 |
+| and a heading must be sure, and nothing overtakes by more than 2 s | 73 | 28 | 0 |
+
+That is of 62,000 messages. The late ones were the worst of it. We had let a track of three messages give a heading. If two
+of those were swapped, the heading was backwards, each new message went to the front, and its wait held up all the others:
+21 s in one case. The old rule, six messages, had only made that rare. Now the filter's own variance decides, and a bound on
+overtaking ends any such chain.
+
+At peak, 1 to 3 messages in 2.3 million had no verdict with no fault at all. All were from two aircraft that share an
+address. One's message waited for a second witness, and kept the other's earlier message from going first; or it was
+placed on the wrong aircraft's track. Neither happens now while both tracks are live.
 
 ## Tried and dropped
 

@@ -1,9 +1,12 @@
 """Every message gets one `seq`, in the order sent, however its copies arrive."""
 
+from itertools import product
+
+import numpy as np
 import pytest
 
 from skywatch.intake.records import BACKLOG, HEARSAY
-from tests.engine.stage import EVERYONE, T0, Stage, bodies, cruise, first, kinds
+from tests.engine.stage import EVERYONE, HEAD, T0, Stage, bodies, cruise, first, kinds
 
 
 def test_each_message_gets_one_seq_and_is_judged_at_once():
@@ -116,7 +119,7 @@ def test_late_copies_take_no_second_seq_while_later_messages_wait():
 
 def test_a_steady_feed_times_a_message_before_an_early_copy_from_a_jittery_one():
     stage = Stage()
-    stage.model.radios[["delay_s", "delay_spread_s"]][0] = 1.0, 0.6
+    stage.model.radios[["delay_s", "delay_spread_s"]][0] = 0.3, 0.4
     for t in range(20):
         stage.send(t, cruise(t), cruise(t), range(1, 8), odd=t % 2)
         stage.hear(T0 + t, int(stage.frames[-1], 16), 0, clocked=False)
@@ -133,3 +136,15 @@ def test_a_twins_message_goes_before_one_that_waits_for_a_second_witness():
             stage.send(at, place, place, by, odd=t % 2, late_s=late_s)
             sent.append(stage.frames[-1])
     assert bodies(stage.run()) == sent
+
+
+def test_rough_times_at_a_tracks_start_hold_no_message_back():
+    stage, rng = Stage(), np.random.default_rng(0)
+    stage.model.radios[["delay_s", "delay_spread_s"]] = 0.3, 0.4
+    for head, t, receiver in product(range(HEAD, HEAD + 300), range(30), range(3)):
+        how = {"late_s": rng.uniform(0, 2), "clocked": False, "head": head}
+        stage.send(t / 2, cruise(t / 2), cruise(t / 2), [receiver], **how)
+    sent = dict(zip(stage.frames[:90:3], T0 + np.arange(30) / 2, strict=True))
+    waits = [v["issued"] - sent[v["frame"][8:22]] for v in first(stage.run())]
+    assert len(waits) > 0.98 * 300 * 30
+    assert max(waits) < 5
