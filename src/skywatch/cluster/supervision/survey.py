@@ -68,7 +68,7 @@ class Survey:
     async def node(self, spec: NodeSpec) -> NodeStatus:
         health, child = await self._health(spec), self.supervisor.children.get(spec.name)
         if child is None or child.pid is None:
-            health = NodeHealth(["stopped" if child else "not started yet"])
+            health = NodeHealth(["stopped" if child and child.starts else "not started yet"])
         elif child.is_frozen():
             health = NodeHealth(["frozen"])
         return node_status(self.supervisor.config, spec, child.pid if child else None, health)
