@@ -30,6 +30,15 @@ The price is availability. While one machine is down, a second that restarts mus
 for an administrator. We looked for evidence that would tell "B crashed" from "B was rolled back
 past writes that only the dead machine holds", and the two survivors' disks can be the same in both.
 
+We looked again, this time at what running processes know and disks do not:
+
+| evidence | why it is not enough |
+| --- | --- |
+| The supervisor notes the size, inode and change time of every file as the server exits, and the gate opens if they are still the same. | The note comes too late. A process that killed a child and then cut its file short beat the parent's first look in 184 of 200 trials, and the short Raft log would then have voted. It also covers neither a reboot nor a restart of the service, which are the common cases. |
+| The running survivor has been in every majority since the third went, so it holds everything. | True, but the third may be only frozen or cut off. It comes back without passing a gate, and it and an old disk are a majority. Shutting it out is a change of membership, with two servers left to make it. |
+
+So the wait stays. With four machines or more, `machines remove` ends it for good.
+
 The gate answers its peers on the server's own client port, and then execs the server. So it needs
 no extra port or process, and a signal to the listed pid always hits the real thing.
 
@@ -71,7 +80,13 @@ disks, trims throughout), then lost nothing and ended with identical replicas.
 
 Mending in place would be nicer than a restart, but JetStream refuses to remove a replica when there
 is no fourth server to take it. So the keeper restarts the server, and the gate moves the replica
-aside once it has read both others in full.
+aside once it has read another in full.
+
+At first it asked for both others to be whole, since a new replica is copied from whichever leads,
+gaps and all. So two damaged replicas waited for each other for ever. Now the gate hands the lane to
+a whole replica, writers move no leader to a damaged one, and the two take turns by name. An election
+during the copy can still spoil it, which costs another round and loses nothing. In five runs with
+two damaged replicas under writes, each was replaced exactly once.
 
 ## A full disk
 
