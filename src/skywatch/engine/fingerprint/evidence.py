@@ -33,7 +33,7 @@ _WELL_HEARD_COPIES: Final = 4.0
 _MARGIN_PER_COPY: Final = 2.0
 """With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
 
-_DOUBT: Final = 3.0
+_DOUBT: Final = 4.0
 
 FINDING = np.dtype(
     [

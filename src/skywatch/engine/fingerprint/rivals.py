@@ -46,7 +46,7 @@ _LOWEST_CASE: Final = -12.0
 _INNER_MARGIN: Final = 2.5
 _OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
-_CONVICTS: Final = 6.0
+_CONVICTS, _CONVICTS_PER_WEIGHT = 7.5, 0.6
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
 _JUMP_ACQUITS: Final = 8.0
@@ -160,7 +160,7 @@ def convicts(rivals: Record, strongest: float) -> bool:
     """
     needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > LONG_JUMP_KM else _JUMP_CONVICTS
     stayed = rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0
-    return bool(stayed or strongest > _CONVICTS + rivals.weight)
+    return bool(stayed or strongest > _CONVICTS + _CONVICTS_PER_WEIGHT * rivals.weight)
 
 
 @inner
