@@ -37,12 +37,12 @@ BUGS = {
         "from_arrays(offsets, used)",
         "from_arrays(offsets, used + 1)",
     ),
-    "a late share stays in its segment": Bug(
+    "archivers shelve a share twice": Bug(
         "archived by all",
-        "freeze-sharing-archiver",
-        "archive/shelf.py",
-        "path.unlink()",
-        "pass",
+        "crash-sharing-archiver",
+        "archive/sharing.py",
+        "edge(*ends, place + 1) - 1)",
+        "min(edge(*ends, place + 1), ends[1]))",
     ),
     "scorers skip a backlog": Bug(
         "no silence (inferred)",

@@ -149,11 +149,11 @@ def two_damaged_replicas(n):
 
 
 def harm_a_sharing_archiver(harm, n):
-    """In a network so large that they share each segment, just as one has written its share."""
+    """In a network so large that they share each segment: each, as it writes its share."""
     n.add_idle_receivers(25_000)
     time.sleep(30)
-    for _ in range(2):
-        name, deadline = n.one("archiver"), time.time() + 120
+    for name in n.rng.sample(n.named(role="archiver"), 3):
+        deadline = time.time() + 120
         while not any(n.disk(name).glob("incoming/*/receptions-*")):
             assert time.time() < deadline, f"{name} wrote nothing"
             time.sleep(0.005)

@@ -88,12 +88,13 @@ select received, client, data from refusals;
 -- promise: lost is told
 -- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
 -- It is not owed if the aircraft is heard again before any client has been told that all is on time.
+-- The silence after a late verdict counts from 2 s before that verdict, which is a stated limit.
 with silences as (
-    select aircraft, max(last_seen) over (partition by aircraft order by first_seen) as since,
-        lead(first_seen, 1, (select max(first_seen) from messages))
-            over (partition by aircraft order by first_seen) as until, bytes, plain
-    from messages
-    qualify until > since + 12 and bool_and(plain) over (partition by aircraft)
+    select v.aircraft, bytes, max(greatest(last_seen, issued - 2)) over in_turn as since,
+        lead(first_seen, 1, (select max(first_seen) from messages)) over in_turn as until
+    from verdicts v join messages using (bytes) where revision = 0
+    window in_turn as (partition by v.aircraft order by seq)
+    qualify until > since + 12 and bool_and(plain) over (partition by v.aircraft)
 ),
 told as (
     select *, lead(bytes is null, 1, false) over (partition by client, aircraft order by turn) as then_lost
