@@ -10,6 +10,8 @@ run. Besides the project's simulator it used worlds with other physics. The two 
 whose range is a random fraction of the horizon on each bearing: **B6** (10 dB a decade, 4 dB of fading) and **hard**
 (7 dB a decade, 7.5 dB of fading).
 
+The bars here were later [moved](fingerprint-thresholds.md).
+
 ## Likelihood ratios against named rivals
 
 A goodness-of-fit test of the claim was rejected on paper. It can say that a claim is odd, but not what a good fit

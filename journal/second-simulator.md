@@ -39,7 +39,9 @@ we dropped it. The delay fell to 3.5 s with the other changes of the same hour; 
 
 These worlds hold about 50 honest flight-hours, which says nothing about 1 false incident in 1,000.
 
-## What still misses
+## What still missed
+
+The first of these led to [new bars](fingerprint-thresholds.md) for the fingerprint.
 
 - **Without clocks, a 200 km spoof with no jump** is caught 79-100% of the time on the fresh seeds,
   75% in a world of long ranges and shallow path loss, and 4 times in 13 with 15% of sites misplaced

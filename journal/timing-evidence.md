@@ -78,6 +78,29 @@ for errors of 1 km and 1,000 km.
 - **The threshold was 550 m** in good geometry, by accident of the prior. Honest positions can be a
   second old, which is 250 m. Errors under 620 m are now never called spoofing.
 
+## Thinly heard drag-offs
+
+During jamming, 7% of well-covered drag-offs took over 30 s. We suspected that the dragged traffic
+bent the clocks. In fact nearly all had three to five copies a message, and a case that wavered
+about its bar for a minute. Seeds 0 to 3:
+
+| | jamming: in 30 s; median | other spoofs with no jump | honest misfits over 1 s, in about 1,500 hours |
+| --- | --- | --- | --- |
+| before | 92.4%; 3.1 s | 97.1% | 3 |
+| lasting errors counted by how often each receiver was heard, not by messages | 95.0%; 2.3 s | 97.5% | 0 |
+| and a case kept while it wavers, or a message has too few copies to see it | 97.0%; 1.7 s | 98.5% | 4 |
+
+No honest misfit reached 3 s of the 5 that convict. We left that slack, since it guards against
+faults that we have not simulated.
+
+## False incidents at peak
+
+Twenty-four cold runs at peak, 13,000 flight-hours, had three. One aircraft's navigation really was
+600 m out. The other two were pairs of aircraft with one address, first heard together. A frame was
+paired with the nearest in time, which is always the twin's. A few such pairs pass for one aircraft
+in a far zone, and each twin then bears out one parity. A frame now takes the partner nearest in
+place. That left twins whose parities did not alternate, so a pair must also be at one height.
+
 ## Quarantine within 2 s
 
 The calibrator publishes once a second, and misses this target. Twice a second, on `sick` (seeds 0
@@ -90,3 +113,10 @@ and 1, 500 s):
 
 It would double the models that are stored and sent, still miss, and change no verdict figure, since
 the engine drops a mistimed copy by itself from the first message on. We kept once a second.
+
+We then built a cheaper form (d53df2d), which publishes between rounds only what has newly been
+quarantined. On seeds 0 to 7 restarts went from 90 to 91%, clock jumps from 91 to 97% and gain steps
+from 62 to 76%. It cost `score` 1 to 2% in the quieter of four pairs of runs at peak, and made 89
+versions in place of 65. We removed it, for the same reasons. A lower bar for large steps would not
+help much either: on paper an 8 dB step is found in 0.4 s, and the rest of the wait is the sample's
+way to the calibrator and the model's way back.
