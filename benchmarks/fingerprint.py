@@ -22,7 +22,7 @@ from skywatch.model.cells import blank_cells
 from skywatch.simulator.scenario import Attack, Spoof
 
 OFFSETS_KM = (100, 200)
-MARGIN = 2.0
+MARGIN = 1.5
 _blank_cells = functools.cache(blank_cells)
 
 

@@ -61,18 +61,19 @@ The last two columns rest on one to six aircraft each. Probation looked useless 
 
 We expected a better rival to be the answer, and searched for the likeliest place whenever the claim was in question.
 That doubled the cost, and gained as much as lowering the bar by 1, with the same rise in honest cases. These gained a
-point or less too: a fifth power for transponders, a rival's own power, more weight for silence, mixing in the plain
-ratio, and discounting evidence for the claim as well as against it. The last also convicted an honest flight.
+point or less too: a fifth power for transponders, a rival's own power, more weight for silence, and discounting evidence
+for the claim as well as against it. The last also convicted an honest flight. Mixing in the plain ratio gained two
+points, but would let one receiver convict.
 
 The gain was in the honest tail. Nearly all of it had three causes:
 
 | cause | worst case | change |
 | --- | --- | --- |
 | Busy receivers were trusted after 5 s, on a model that was still nonsense. | 11.3 | Trust takes 30 s. Until then a receiver's cells count for a quarter. |
-| A low aircraft was heard from nearby, in cells that far ones had shown to be blocked. | 9.9 | A blocked cell counts in proportion to range, up to 300 km. |
+| A low aircraft was heard from nearby, in cells that far ones had shown to be blocked. | 9.9, with that last option | A blocked cell counts in proportion to range, up to 300 km. |
 | Silence added up over minutes. | 7.7 | It adds 2 a tally, not 3, plus twice what the hearers show. |
 
-The strongest honest case in 5,760 hours of our simulator fell from 11.3 to 4.3. The bar went from 10 plus the tallies'
+The strongest honest case in 5,760 hours of our simulator fell from 11.3 to 4.3, on other seeds. The bar went from 10 plus the tallies'
 weight to 6 plus it, until one first tally reached 7.2. It is now 7.5 plus 0.6 of the weight. One very strong
 transponder among mountains reached 12 in the replay, which would be a false incident in 5,200 hours.
 

@@ -99,7 +99,8 @@ Twenty-four cold runs at peak, 13,000 flight-hours, had three. One aircraft's na
 600 m out. The other two were pairs of aircraft with one address, first heard together. A frame was
 paired with the nearest in time, which is always the twin's. A few such pairs pass for one aircraft
 in a far zone, and each twin then bears out one parity. A frame now takes the partner nearest in
-place. That left twins whose parities did not alternate, so a pair must also be at one height.
+place. That left twins whose parities did not alternate, so a pair must also be at one height. The
+same runs then had only the first.
 
 ## Quarantine within 2 s
 
