@@ -27,8 +27,8 @@ change of receiver is a 44-bit step. Integer byte planes are a recent addition t
 0.17 bytes for floats, which old readers know.
 
 Files of a million rows took 9.51 bytes a row and 570 MB of working memory on two threads. Half a
-million took 9.71 and 310 MB, and we chose that. With ten times the receivers a file will span a tenth
-of the time, and clocks will compress worse. We have not measured it.
+million took 9.71 and 310 MB, and we chose that. With 50,000 receivers such a file spans a quarter of a
+second, and takes 10.5 bytes a row. So a file now has at least 20 rows for each receiver, and takes 9.1.
 
 Receptions meet the aim, but are only half of the archive. The verdicts' largest column is the ids of
 the receptions that they used.
@@ -48,6 +48,33 @@ stop all trimming whenever a machine died, so there are three.
 
 The catalogue is searched by bisection in the ledger and never held in memory, since it gains 86,000
 entries a month.
+
+## One author could not keep up with growth
+
+The runs on twelve machines were too short to tell, so `benchmarks/bottlenecks.py` fills real logs with
+30 s of 2 million receptions a second, as slowly as it must, and then lets the archivers loose. One author
+took over 30 s. The logs would have grown until the disks were full, with every other figure healthy.
+
+| seconds to put 30 s on two shelves, on four cores shared with storage | runs |
+| --- | --- |
+| one author, two threads | 34.4, 31.6, 31.6 |
+| five threads, files three times the size, and each log's rows sorted apart | 29.3, 35.8, 38.7, against 35.9, 35.6, 38.2 in turn with them |
+| three archivers, a third of the time each | 21.6, 19.7, 21.8, 21.1 |
+
+The second row was our first guess. On one file alone it cut 0.83 microseconds a reception to 0.40, and
+in the real archiver it gained nothing but a tenth of the size. The profile has no peak to remove:
+writing Parquet is a third, and the rest is reading, unpacking, sorting and hashing. One event loop also
+had to read all 1.3 GB of receptions, and the copy, 8 to 10 s, began only when the writing had ended.
+
+We had planned to split the archive by log, with a catalogue for each group. That would store a message's
+bytes once in every group, and readers, retention and backups would all have to learn of groups. A split
+by time has neither cost. The author asks each free archiver to write a stretch of the segment, lists all
+the files in one manifest, and each shelf then fetches what it lacks, as it already did to mend itself.
+Nothing that reads the archive changed. The author writes again any share that does not come back, under
+other file names, so a helper can be slow, full or dead without harm.
+
+The last row is bound by the four cores, which three machines would not share. What the design does not
+spread is the disk: every archiver still receives and keeps everything, 26 MB/s at growth.
 
 ## Retention
 
