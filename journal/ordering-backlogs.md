@@ -62,6 +62,10 @@ of those were swapped, the heading was backwards, each new message went to the f
 21 s in one case. The old rule, six messages, had only made that rare. Now the filter's own variance decides, and a bound on
 overtaking ends any such chain.
 
+A receiver that replays what it heard also gained from the cure: its copy lies behind the waiting messages, so it went
+first. It was meant to be refused as behind the track, but only within 2 s of the last verdict, and a wait after a gap is
+that long. With 5 s, four seeds of `sick` (3% liars, about 2.5 million messages each) swap 3,687 messages in place of 5,165.
+
 At peak, 1 to 3 messages in 2.3 million had no verdict with no fault at all. All were from two aircraft that share an
 address. One's message waited for a second witness, and kept the other's earlier message from going first; or it was
 placed on the wrong aircraft's track. Neither happens now while both tracks are live.

@@ -57,7 +57,8 @@ def judge(
     grouping.remember(aircraft, message)
     aircraft.next_seq += 1
     aircraft.last_time, aircraft.last_spread_s = claim.time, message.spread_s
-    aircraft.last_issued, aircraft.last_heard = tick.issued, message.arrived
+    copy = sky.copies[message.copies]
+    aircraft.last_issued, aircraft.last_heard = tick.issued, copy.heard + copy.lag_s
     aircraft.last_body[cpr.is_odd(message.body)] = message.body
     aircraft.last_stamp, aircraft.lost = message.stamp, False
     return 0.0

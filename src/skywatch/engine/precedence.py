@@ -21,6 +21,7 @@ _ROUGH_S = 0.12  # two spreads that add up to more than this may have swapped th
 _VERY_ROUGH_S = 0.5
 _LATEST_S = 2.3  # the most that a live feed is late by
 _STILL_GOING_S = 2.0  # an aircraft judged this lately is being heard live
+_WAITING_S = 5.0  # the same, allowing for later messages that are waiting after a gap
 _TWIN_S = 0.25  # a message this close to the last is another aircraft's, with the same address
 _SAME_PLACE_S = 0.1
 _LATENCY_S = 1.5  # how far back an honest position may step
@@ -60,7 +61,7 @@ def is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: b
     rough = _is_rough(apart_s, spread_s)
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
-    doubted = apart_s < (_TWIN_S if message.corroborated else _STILL_GOING_S)
+    doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
     if by_place and (rough or doubted) and apart_s > -_LATEST_S and not is_shared(tracks):
         by_place_s = placed_s(tracks, message, spread_s)
         if doubted and by_place_s < -(_SAME_PLACE_S if rough else _LATENCY_S):
