@@ -75,6 +75,32 @@ async def test_everything_killed_at_once_recovers_by_itself(tls_servers):
         await flow.check()
 
 
+async def test_a_power_cut_after_a_trim_loses_nothing_that_was_kept(servers):
+    """A purge may replace a file of records, and JetStream does not sync the new one."""
+
+    def files():
+        blocks = servers.folder.glob("?/jetstream/skywatch/streams/*/msgs/*.blk")
+        return {block: block.stat().st_ino for block in blocks}
+
+    async with traffic(servers) as flow:
+        await flow.write(1)
+        await until(lambda: not flow.store.problem())  # so that the rest goes to one lane
+        await flow.write(114, size=200_000)
+        await servers.healthy()
+        before = files()
+        await flow.log.trim(113)
+        await until(lambda: len(before.keys() - files().keys()) >= 3)
+        for machine in "abc":
+            servers.stop(machine)  # so that no Raft log can restore them
+        for block, inode in files().items():
+            if inode != before.get(block, inode):
+                os.truncate(block, 0)
+        servers.start(*"abc")
+        await flow.write(1)
+        assert [entry.data async for entry in flow.log.read(113, 116)] == flow.written[112:]
+        await servers.healthy()
+
+
 async def test_a_dead_leader_is_replaced_on_the_keepers_request(servers, monkeypatch):
     """The request uses the servers' own wire format, so this fails if a release changes it."""
     pack = elections._VOTE_REQUEST.pack

@@ -48,7 +48,7 @@ class Lane(ABC):
 
     @abstractmethod
     async def purge(self, before: int) -> bool:
-        """Drop earlier positions. False if unanswered."""
+        """Drop earlier positions, though the last few may linger. False if unanswered."""
 
     @abstractmethod
     def replicas(self) -> list[str]:
