@@ -9,6 +9,7 @@ import asyncio
 import pickle
 import random
 import signal
+import socket
 import subprocess
 import sys
 from itertools import islice
@@ -18,6 +19,7 @@ import pytest
 from skywatch.cluster.planning.ports import is_free
 from skywatch.log import Access, Server, Store
 
+_CLAIMS = []
 _SERVE = """
 import asyncio, pickle, sys
 from skywatch.log.server.storage import serve
@@ -28,7 +30,18 @@ asyncio.run(serve(*pickle.load(sys.stdin.buffer)))
 def free_ports(count):
     """Below those that `up` picks, and those that an outgoing connection could borrow meanwhile."""
     ports = random.SystemRandom().sample(range(2000, 10_000), 1000)
-    return list(islice((port for port in ports if is_free("127.0.0.1", port)), count))
+    return list(islice(filter(_claim, ports), count))
+
+
+def _claim(port):
+    """Keeps tests in other processes off this port, also while its server is down."""
+    claim = socket.socket(socket.AF_UNIX)
+    _CLAIMS.append(claim)
+    try:
+        claim.bind(f"\0skywatch-test-port-{port}")
+    except OSError:
+        return False
+    return is_free("127.0.0.1", port)
 
 
 class Servers:
