@@ -88,9 +88,8 @@ select received, client, data from refusals;
 -- promise: lost is told
 -- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
 -- It is not owed if the aircraft is heard again before any client has been told that all is on time.
--- The silence after a late verdict counts from 2 s before that verdict, which is a stated limit.
 with silences as (
-    select v.aircraft, bytes, max(greatest(last_seen, issued - 2)) over in_turn as since,
+    select v.aircraft, bytes, max(last_seen) over in_turn as since,
         lead(first_seen, 1, (select max(first_seen) from messages)) over in_turn as until
     from verdicts v join messages using (bytes) where revision = 0
     window in_turn as (partition by v.aircraft order by seq)
