@@ -42,6 +42,11 @@ of their entries spans a hole, and only that earns the wait of 8 s. Nor is a log
 The unit test found a second way to lose them. An entry that was in flight as the outage began lands first, and the wait
 used to start then, before any ingest node was back. It now starts when some log flows again.
 
+The wait was at first only for a shard that was over 5 s late. Then two storage nodes bounced, no log could commit for 2.5 s,
+and the second ingest node came back 2.3 s after the first: 243 messages had no verdict. As the gap does not depend on the
+outage's length, a hole now earns the wait from 2 s of lateness on. A change of lanes leaves a hole of about 1 s, so a dead
+machine still costs only the debt.
+
 ## Wrong clocks
 
 The first plan was to defend against a stepped clock here. It cannot be done: receptions stamped five minutes ahead are

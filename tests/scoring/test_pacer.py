@@ -90,6 +90,25 @@ def test_after_an_outage_logs_that_return_an_election_apart_are_waited_for(apart
     assert max(lags_s(ticks, since_s=12.5 + apart_s + 0.5)) < 0.05
 
 
+def held_up(back_s):
+    """No commit lands from 2 s on. Then the one in flight does, and one for all that waited."""
+    return [*log(last=20), (back_s, 2.1), *log(first=round(back_s * 10), last=300)]
+
+
+@pytest.mark.parametrize("apart_s", [0, 1.2, 2.3, 6])
+def test_after_a_short_outage_too_the_logs_are_waited_for(apart_s):
+    late = held_up(4.5 + apart_s)
+    late.insert(21, (4.5 + apart_s, 2.2))
+    ticks = run(held_up(4.5), late)
+    for (_, before), (_, step) in pairwise(ticks):
+        assert all(cut.begins > before.now for cut in step.cuts)
+
+
+def test_a_dead_log_is_soon_passed_over_though_a_live_one_changed_lanes():
+    ticks = run(held_up(3.2), log(last=20))
+    assert max(lags_s(ticks)) < 1.3 + PATIENCE_S
+
+
 def test_after_an_outage_a_log_that_never_returns_costs_one_wait():
     ticks = run(restarted(12.5), log(last=20))
     assert max(lags_s(ticks, since_s=12.5 + PATIENCE_S + GATHERING_S + 0.5)) < 0.05

@@ -128,13 +128,13 @@ class Pacer:
         """Whether to wait for a log that was live when the shard stopped."""
         logs = self._logs.values()
         missing = any(self.now - OUTAGE_S < log.reached < now for log in logs)
-        if (late_s := clock - self.now) > OUTAGE_S:
-            if missing and not any(log.is_flowing(clock) for log in logs):
-                return True  # only what was on its way has come, so the wait has not begun
-            if self._hole_ends > self.now:
-                self._gather_until = clock + GATHERING_S
-            elif clock - self._had_input > 2 * PATIENCE_S:
-                self._gather_until = clock + min(late_s / 4, GATHERING_S)
+        late_s = clock - self.now
+        if late_s > OUTAGE_S and missing and not any(log.is_flowing(clock) for log in logs):
+            return True  # only what was on its way has come, so the wait has not begun
+        if late_s > HOLE_S and self._hole_ends > self.now:
+            self._gather_until = clock + GATHERING_S
+        elif late_s > OUTAGE_S and clock - self._had_input > 2 * PATIENCE_S:
+            self._gather_until = clock + min(late_s / 4, GATHERING_S)
         self._had_input, self._hole_ends = clock, 0.0
         return missing and clock < self._gather_until
 
