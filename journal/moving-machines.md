@@ -36,23 +36,24 @@ left to do, so the command can be run again.
 An ingest node moves too, although its feeders do not follow it. Scorers wait for every reception
 log, and a log with no writer would leave operators `delayed` for ever. Ending a log needs a seal
 that scorers, archivers and `export` all understand; an idle ingest node costs one process. The
-leaving machine stops its nodes before any heir starts, or the heir would fence off its last entries.
+leaving machine stops its nodes before any heir starts, or the heir would fence off its last
+entries.
 
 Nodes used to restart to learn of a new server, except ingest nodes, which would lose their feeders.
 Once replicas move, that is wrong: an ingest node might know none of its own log's servers. Every
 node now adds the connection while it runs, and scorers no longer restart for a new machine either.
 
-A dead machine may come back after its removal, and JetStream lets a removed server rejoin after five
-minutes. So a supervisor asks the others for the layout before it starts anything.
+A dead machine may come back after its removal, and JetStream lets a removed server rejoin after
+five minutes. So a supervisor asks the others for the layout before it starts anything.
 
 ## What we got wrong
 
 A running server reports to the others' gates what its disk held when it started, because it may not
 have opened every Raft log yet. After a move that report was stale, and the next server to restart
-waited for ever for a replica that no longer existed to catch up. Our own runs missed it, since their
-servers had all started empty; the fault checks found it. A log now counts only while the server
-still holds its lane. They also found that `remove`, interrupted and run again at once, refused to go
-on because of the very handover that it had begun.
+waited for ever for a replica that no longer existed to catch up. Our own runs missed it, since
+their servers had all started empty; the fault checks found it. A log now counts only while the
+server still holds its lane. They also found that `remove`, interrupted and run again at once,
+refused to go on because of the very handover that it had begun.
 
 ## Measured
 
@@ -62,7 +63,7 @@ host. Each figure is the range over two runs. A calm cluster's longest wait was 
 | step | took, until ready | p99 wait | longest wait |
 | --- | --- | --- | --- |
 | add a fourth machine | 11 s | 2.1 s | 2.2 s |
-| balance, 15 moves | 35-37 s | 2.1 s | 3.8 s |
+| balance | 35-37 s | 2.1 s | 3.8 s |
 | remove a running machine | 40-43 s | 2.1 s | 3.3-3.5 s |
 | remove one that was killed | 66-69 s | 2.1 s | 3.7-4.2 s |
 

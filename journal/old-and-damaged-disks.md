@@ -84,9 +84,9 @@ aside once it has read another in full.
 
 At first it asked for both others to be whole, since a new replica is copied from whichever leads,
 gaps and all. So two damaged replicas waited for each other for ever. Now the gate hands the lane to
-a whole replica, writers move no leader to a damaged one, and the two take turns by name. An election
-during the copy can still spoil it, which costs another round and loses nothing. In five runs with
-two damaged replicas under writes, each was replaced exactly once.
+a whole replica, writers move no leader to a damaged one, and the two take turns by name. An
+election during the copy can still spoil it, which costs another round and loses nothing. In five
+runs with two damaged replicas under writes, each was replaced exactly once.
 
 ## A full disk
 
@@ -104,8 +104,8 @@ always. All replicas do that at the same moment, so having three is no help, and
 acknowledged records could go. Killing processes had never shown it, since the page cache survives.
 
 Syncing the files ourselves would only shorten the window. Files of 2 MB are never rewritten, but
-JetStream makes them only for streams that are small or encrypted. So a purge now stops at least
-5 MiB short of the trim: whatever is rewritten holds only trimmed records, and is never the last
-file. The distance is measured by reading back up to 680 records, and any more are counted at their
-smallest size, so a lane of small records keeps more than it needs to. A test empties every file that
-a purge has replaced; without the margin it never finishes.
+JetStream makes them only for streams that are small or encrypted. So a purge now stops at least 5
+MiB short of the trim: whatever is rewritten holds only trimmed records, and is never the last file.
+The distance is measured by reading back up to 680 records, and any more are counted at their
+smallest size, so a lane of small records keeps more than it needs to. A test empties every file
+that a purge has replaced; without the margin it never finishes.

@@ -22,11 +22,11 @@ JetStream reports `active: 0` for a replica heard this very moment, and we read 
 Storage now reads it rightly, and looks twice before it calls a replica behind.
 
 That was not all of it. A test found a fresh, idle cluster ready, and a second later not. Polling
-ten times a second after each of 24 starts, four at once on eight cores, showed it in 6:
+ten times a second after each of 24 starts, four at once on eight cores, showed it in 7:
 
 | seen after the first "ready" | cause | change |
 | --- | --- | --- |
-| a replica is behind, on and off for up to 8 s (all 6) | For 10 s a new lane's first leader answers for the lane even after handing it over, and a follower hears from no other follower. The quicker of two answers won. | An answer that lists its leader among the followers is asked for again, through the leader's server. |
+| a replica is behind, on and off for up to 8 s (all 7) | For 10 s a new lane's first leader answers for the lane even after handing it over, and a follower hears from no other follower. The quicker of two answers won. | An answer that lists its leader among the followers is asked for again, through the leader's server. |
 | a scorer is passing over an ingest node, for one tick (once in the next 20 starts) | An idle ingest node had merged two ticks, so its entry ended after the watermark. | It takes a lag of a second. |
 
 My first guess was slow probes on a busy machine, and no survey showed that. My first fix waited for
@@ -35,6 +35,8 @@ one. Reading for more, I found three things that were merely due after "ready": 
 waited for a replica, a learner or calibrator taking its duty back, and a ledger that was created
 late. Readiness now waits for each, except that calibrators no longer hand back at all. A delay
 before reporting a problem would have hidden all of these, and also a node killed a moment ago.
+Afterwards 15 starts, four of them beside two busy loops on two cores, gave 3,600 surveys after the
+first "ready", and all were ready.
 
 The first version gave every node an HTTP port. Local sockets replaced it: machines that share a
 host no longer collide, scorers need no port and so can be resharded freely, and most nodes no
@@ -65,11 +67,11 @@ were not. Seconds from launch, in three restarts each, with 100 receivers fed fr
 | before, 4 cores | 4.3-5.7 | 9.8-11.0 | 13.7-17.5 | 16.9-18.6 |
 | after, 4 cores | 2.0-2.8 | 3.5-3.7 | 6.4-6.5 | 9.4-9.8 |
 
-Three waits stood in a row. Loading 21 nodes takes about 27 s of CPU, and storage got only its share.
-Then elections ran on JetStream's slow timers, because the keepers that hurry them were waiting for
-the registry, which needed an election. Only then did nodes load their compiled code. Now a node
-loads everything before it connects, keepers hurry from their first moment, and only one node a core
-loads at a time, standbys last. `start` skips that queue, so that it returns at once.
+Three waits stood in a row. Loading 21 nodes takes about 27 s of CPU, and storage got only its
+share. Then elections ran on JetStream's slow timers, because the keepers that hurry them were
+waiting for the registry, which needed an election. Only then did nodes load their compiled code.
+Now a node loads everything before it connects, keepers hurry from their first moment, and only one
+node a core loads at a time, standbys last. `start` skips that queue, so that it returns at once.
 
 Forking nodes from one loaded process would save most of the 27 s. I did not build it: it needs
 either one more process or a fork of the threaded supervisor. Loading standbys at a low priority
