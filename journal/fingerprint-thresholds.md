@@ -86,3 +86,12 @@ hearers are not against the old place, where it used to need three that clearly 
 
 A jump's first message was also wasted, because it is judged before it can be decoded. It is now compared once the second
 has come, and two that clearly favour the old place convict, as they do with clocks.
+
+## On seeds that were not tuned to
+
+Four more seeds of each harsh world gave much the same: no clean message 200 km out, 0.14% at 100 km, 95.5% of honest
+messages clean, and 92% of 200 km spoofs with no jump alerted. The mountain world fell to 87.6% clean.
+
+Jamming without clocks did not carry over. It reached 97% in 10 s on four tuning seeds, but on the reporting seeds went
+only from 88 to 92%. Of 59 late aircraft in a recount, 16 were within 50 km of the false airport, which only the idea that
+we did not build could catch. Another 20 had under five messages with two witnesses in those 10 s.
