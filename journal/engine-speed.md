@@ -35,7 +35,7 @@ That left `score` at about 610,000 receptions a second at peak, no faster than t
 wrote here that no hot spot was left. That was wrong. The profile named only whole functions, and a
 cost that every function shares does not show in one.
 
-## The second round: from 600,000 to a million
+## The second round: from 600,000 to 900,000
 
 The better profile came from compiling with line tables but with inlining left on, and passing
 `perf`'s addresses through `addr2line -i`. Each step below was checked against the verdicts of the
@@ -106,6 +106,35 @@ with no transposing, gave 450,000, which is no gain.
 We did not stop fitting rivals for tracks that clocks confirm, which would save about 6%. That fit
 is what keeps a track clean when its clocks fail. Nor did we take fewer samples for the clocks, since
 quarantine within 2 s needs them.
+
+## Where it stands
+
+`benchmarks/score.py` on a new seed (2718), on one core of an otherwise idle virtual machine (AMD
+EPYC), start-up included. The two commits ran in turn, three times each, and every run is given.
+
+| case | 561fe3c | f4f2ec4 |
+| --- | --- | --- |
+| peak, 42 million receptions, thousands a second | 521, 651, 601 | 853, 955, 906 |
+| 400 receivers, 17 million | 582, 632, 651 | 880, 797, 944 |
+| the same for an hour, 71 million | not run | 913, 930, 975 |
+| the same with 6 other frames a position, 4 million | 283, 371, 366 | 408, 473, 478 |
+| 20 s of that, seconds | 2.5, 2.8, 2.5 | 2.0, 2.2, 1.8 |
+| the same from CSV | 16.1, 12.2, 11.8 | 10.0, 9.0, 7.9 |
+| the same with nothing compiled | 63.7, 60.1, 53.9 | 40.6, 38.9, 36.9 |
+| 20 receivers for 30 minutes, seconds | 6.9, 8.0, 6.6 | 5.2, 5.2, 4.6 |
+
+Memory is flat: 422-428 MB for 15 minutes of 400 receivers, and 428-431 for an hour. Peak takes
+785-810 MB.
+
+That is half as fast again, and **the million is still missed**, by 5-15% at peak. One run in the
+table of steps did pass it, at 1,027,000, and we expected an idle machine to add a tenth. It added
+nothing: its runs differ by as much as the busy one's. Ordering and the fingerprint also changed
+after that run, and we did not measure what they cost.
+
+Of the hour's time, visits take 30%, learning 23%, grouping 9%, writing 9%, reading 7% and intake
+5%. Python's own work for each tick, spread through those and between them, is about 13%. Next we
+would hand lessons over once a second, not every tick, and unroll each tally once for both
+teachers, not three times. With other frames, decoding Parquet alone takes a third of the budget.
 
 ## Compiling
 
