@@ -73,8 +73,8 @@ the files in one manifest, and each shelf then fetches what it lacks, as it alre
 Nothing that reads the archive changed. The author writes again any share that does not come back, under
 other file names, so a helper can be slow, full or dead without harm.
 
-The last row is bound by the four cores, which three machines would not share. What the design does not
-spread is the disk: every archiver still receives and keeps everything, 26 MB/s at growth.
+Every archiver still receives and keeps everything, 26 MB/s at growth. We expected three machines to do
+better than four shared cores. Under the full load [they did worse](cluster-bottlenecks.md), and fell behind.
 
 ## Retention
 

@@ -80,12 +80,75 @@ two or three old ones, and now reads only those. At peak, going from 3 to 4 paus
 
 ## A wrong answer that only size showed
 
-That first large run alerted 39 honest aircraft. A few connections had delivered their first minute of frames XX The old messages paired with fresh ones, decoded a zone
+That first large run alerted 39 honest aircraft. A few connections had delivered their first minute of frames in one burst. The old messages paired with fresh ones, decoded a zone
 away, and passed for a jump. The engine now takes no evidence from messages that arrive in such a hurry.
 
-## Still open
+## Memory: every node stayed the size of its worst moment
 
-Memory grew from 6.5 to 8.4 GiB in 40 minutes at peak. It was level for the first quarter of an hour, and rose in steps
-once the shared machine began to stall. The scorers grew most, from about 2.1 to 2.8 GiB. The engine's pools never
-shrink after a backlog, which would explain it, but we have not ruled out a slow leak. That needs an hour on an idle
-machine.
+Memory grew from 6.5 to 8.4 GiB in 40 minutes at peak, in steps, on a machine that kept stalling. We blamed the engine's
+pools, which never shrank. But ten quiet minutes at half of peak, read process by process, showed most of the waste
+elsewhere. An active scorer took 120 MiB more than its standby, which runs the same engine: the copies made for a
+checkpoint were freed, and glibc kept them, in a heap for each thread. Arrow kept its own heap, and Go let storage's
+grow to twice what it held.
+
+| MiB for one node, at half of peak | before | after |
+| --- | --- | --- |
+| active scorer | 330 to 380 | 180 to 270 |
+| the archive's author | 320 to 485 | 110 to 230 |
+| storage | 330 to 600 | 180 to 290 |
+| the whole cluster | 4,700 | 3,300 |
+
+Nodes now have one heap, which Arrow uses too, and trim it every 3 s. Storage collects at 40% growth. Processor time did
+not change: 2.21 cores before, and 2.14 and 2.24 after. The changes were measured together, not one by one.
+
+One thing did look like a leak: the keepers gained 3 MiB every ten minutes. Raising the collector's threshold had made
+full collections so rare that cyclic garbage piled up. With the heap frozen they are cheap, so a node makes one a minute.
+
+The engine's pools now shrink too. An hour at peak went from 4.47 to 4.59 GiB. The dispatcher and the gateways gained
+about 10 MiB each, which we put down to the recent alerts that they keep, up to 5,000 for each operator. A 60 s backlog
+touches 7.3 GiB and gives it all back, where it had reached 9.4. Half of that rise is in the gateways, whose ring counts
+ticks' bytes but not their JSON.
+
+## Five messages in a million with no verdict
+
+The benchmark times one aircraft in eight, so it gave too few cases. Running every message of peak through the offline
+pipeline gave 1, 3, 0, 38 and 0 of 2.3 million, by seed, and we printed each one's neighbours with their copies. We had
+expected slow feeds. Those that we read were all of two aircraft sharing an address.
+
+- A message within 0.8 s of the last is taken to have nothing before it, which is false of two transmitters. One was
+  given its place, waited for a second witness, and shut out the other's earlier message meanwhile.
+- The test of order by place decoded a message against whichever track was newest, the other aircraft's.
+
+With both mended, those seeds and three fresh ones lose none of 16 million. The cluster still lost 6 of 1.5 million, for
+the reasons in [the performance page](../docs/performance.md). Two of those were written in time, but read 0.8 s later,
+probably because ingest takes only 32 KiB from a connection in a sweep. The benchmark excuses a message by when it was
+written, and so is stricter than the promise.
+
+## Processor time has no peak left
+
+At half of peak, no function of a gateway, scorer, ingest node or dispatcher takes over 0.08 cores, and the largest are
+the sockets' reads, the engine and JSON. Twenty clients resuming spend their time on JSON and on the tables behind it,
+in proportion to the verdicts sent. So we changed none of them. Four cores now hold 321,000 receptions a second, where
+the baseline held 212,000 in one run of two. That gain is the engine's ([engine-speed.md](engine-speed.md)), and perhaps
+the smaller heaps'.
+
+## Still open: growth for longer than two minutes
+
+The earlier runs at growth lasted under two minutes, and hid two faults.
+
+The archive falls behind. One author could not keep up even alone, so [three now share each
+segment](archive-layout.md), which takes 21 s for 30 on four idle cores. On real machines that are also carrying the load
+it was not enough:
+
+| machines | files copied at once | the first three segments: writing | copying |
+| --- | --- | --- | --- |
+| 10 | 1 | 53 s | 69 s |
+| 12 | 4 | 74 s | 50 s |
+
+In the second run those segments held about a minute of traffic. We did not keep the four files at once, since it did not
+cure this and the two runs differ in more than that. Archivers run at low priority, and these machines spend much of
+their time on tunnels. In both runs a stand-in also took the slow author for dead and began a rival segment, which takes
+helpers away when they are most needed. That is the first thing to mend.
+
+And in both runs verdicts fell over 10 s behind in the second minute, then recovered. That is when the first large
+segment is written and when the learner's cells are largest, but we have no profile that blames either.
