@@ -119,7 +119,7 @@ expected slow feeds. Those that we read were all of two aircraft sharing an addr
   given its place, waited for a second witness, and shut out the other's earlier message meanwhile.
 - The test of order by place decoded a message against whichever track was newest, the other aircraft's.
 
-With both mended, those seeds and three fresh ones lose none of 16 million. The cluster still lost 6 of 1.5 million, for
+With both mended, those three seeds and three fresh ones lose none of 16 million. The cluster lost 6 of 1.5 million, for
 the reasons in [the performance page](../docs/performance.md). Two of those were written in time, but read 0.8 s later,
 probably because ingest takes only 32 KiB from a connection in a sweep. The benchmark excuses a message by when it was
 written, and so is stricter than the promise.
