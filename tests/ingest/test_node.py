@@ -150,6 +150,18 @@ async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_reco
     assert_chained(rig)
 
 
+async def test_a_feeder_that_names_itself_as_the_others_are_sent_away_loses_nothing():
+    async with Rig() as rig:
+        (early, _staying), (reader, writer) = await rig.connect("r0"), await rig.connect()
+        rig.world.isolate("a")
+        await closed(early)
+        writer.write(hello(uuid_of("r1")))
+        await closed(reader)
+        writer.write(messages(range(10)))  # already on its way
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(1) == list(range(10)))
+
+
 async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothing(tmp_path):
     async with Rig() as rig:
         folder = rig.nodes[0].data_dir

@@ -53,15 +53,15 @@ class Door:
         try:
             while await knocked.wait():
                 knocked.clear()
-                if not self._accept_waiting(listener):
+                if not self._accept_waiting(listener, MOST_HANDSHAKES // 8):
                     await asyncio.sleep(0.1)
         finally:
             loop.remove_reader(listener.fileno())
-            self._accept_waiting(listener)  # closing would discard what these have sent
+            self._accept_waiting(listener, MOST_HANDSHAKES)  # closing discards what these have sent
             listener.close()
 
-    def _accept_waiting(self, listener: socket.socket) -> bool:
-        for _ in range(MOST_HANDSHAKES // 8):
+    def _accept_waiting(self, listener: socket.socket, most: int) -> bool:
+        for _ in range(most):
             try:
                 connection, address = listener.accept()
             except BlockingIOError:

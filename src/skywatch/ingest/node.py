@@ -72,7 +72,7 @@ class _Ingest:
         self._door = Door(
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
-        self._open = False
+        self._open = self._parting = False
         node.registry.on_change(lambda _change: self._close_revoked())
         FEEDERS.set_function(lambda: len(self._feeders))
 
@@ -119,11 +119,13 @@ class _Ingest:
         await self._send_feeders_away()
 
     async def _send_feeders_away(self) -> None:
+        self._parting = True
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FAREWELL_S):
                 await asyncio.sleep(_POLL_S)  # for handshakes under way
                 self._feeders.send_away()
                 await _until(lambda: not self._feeders)
+        self._parting = False
         self._sweep()
         self._feeders.close()
 
@@ -144,7 +146,10 @@ class _Ingest:
     def _admit(self, connection: socket.socket, receiver: int, received: bytes) -> None:
         self._cutter.intake.reconnected(receiver)
         self._feeders.add(connection, receiver, received)
-        if not self._open and self._problem():
+        if self._parting:  # closing would discard what it sends before it notices
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_WR)
+        elif not self._open and self._problem():
             self._sweep()
             self._feeders.close(lambda each: each == receiver)
 
