@@ -72,10 +72,36 @@ cleared nothing. The cure took [a faster instrument](ordering-backlogs.md). This
     python -m tests.faults local --out run/faults --seed 4 --each 5 \
         crash-keeper crash-storage crash-supervisor freeze-machine old-replica
 
+## A second look, from the interface
+
+The promises were listed afresh from the interface, before reading the rig. Four had no check from outside: the `lost`
+event, a sign of life every second, an alert's promptness, and that each archiver holds everything. A dispatcher that was
+minutes late would have passed. The new features got faults too, and partitions came onto one machine, in network
+namespaces. That found:
+
+| seen | cause | cure |
+| --- | --- | --- |
+| After `machines balance`, the added machine crashed and never came back. | A running server went on reporting the replicas that it had started with, though they had moved away. The gate waited for those to catch up. It shows only on a server that was restarted with data, which a test of a fresh cluster never has. | The gate ignores lanes that a server no longer holds. |
+| An interrupted `machines remove` refused to run again. | It asked for healthy machines, and its own first step had unsettled them. | The second run waits. |
+| After an outage, a verdict 27 s old stood for 10 s more before `lost`. | Silence was counted from the tick that took the message. | It is counted from the copy's `server_time`. |
+| 243 messages with no verdict, after two storage nodes bounced. | An outage of 2.5 s did not count as one, so the log that came back second was passed over. | [A hole of 2 s counts](pacing-ticks.md#after-an-outage). |
+| After a power cut on all three machines, one lane had no leader for good, and `export` failed. | JetStream rewrites part of a file after a purge, without a sync, on every replica at once. | [A purge stops 5 MiB short](old-and-damaged-disks.md#a-trim-and-then-a-power-cut). |
+
+The last is the one loss in storage, and I had written above that there were none. No fault on one machine could show it,
+since a killed process leaves the page cache behind. The earlier runs on real machines passed their power cuts: it wedges
+only a lane that is idle, just after a trim. One pass of a fault that has a window says little, so the cure was checked
+with five cuts in one run. Raft's own log is compacted by the same code, which we cannot steer. Its next append syncs the
+last file, and we have not seen a loss there.
+
+One planted bug, a late share left in its segment, was missed, and we replaced it with shares that overlap. The fault had
+frozen one archiver drawn at random, which may have been the author both times. It now harms each in turn.
+
 ## The rig's own mistakes
 
 - Feeder processes stopped a second apart, so the truth lacked the last second: 32,001 verdicts
   seemed to be for messages never sent.
+- The first check of `lost` asked for one after a total outage, through which clients saw `delayed`. It also took an
+  aircraft's last message by arrival, but a thawed node gives its whole backlog one time.
 - It asked that clients be told of an outage that had killed every gateway.
 - One limit of 200 MiB covered floods and stalled clients alike. A flood rightly fills a gateway's
   ring, which has its own limit, so they are now two faults.
