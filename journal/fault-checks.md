@@ -93,6 +93,12 @@ only a lane that is idle, just after a trim. One pass of a fault that has a wind
 with five cuts in one run. Raft's own log is compacted by the same code, which we cannot steer. Its next append syncs the
 last file, and we have not seen a loss there.
 
+At peak, machines of 4 cores missed what earlier ones of 6 had held; the figures are in the
+[guarantees](../docs/guarantees.md#at-peak-on-separate-machines). We did not trace each miss. In the two that we looked
+at, feeders had herded onto one node, 2,551 and 3,999 of 4,000. Sending some back once the cluster is whole is the next
+thing to try. A thawed ingest node is also passed over while it reads its backlog, which the rehearsal cannot show, since
+reading takes no time on a fake clock.
+
 One planted bug, a late share left in its segment, was missed, and we replaced it with shares that overlap. The fault had
 frozen one archiver drawn at random, which may have been the author both times. It now harms each in turn.
 
