@@ -150,5 +150,32 @@ cure this and the two runs differ in more than that. Archivers run at low priori
 their time on tunnels. In both runs a stand-in also took the slow author for dead and began a rival segment, which takes
 helpers away when they are most needed. That is the first thing to mend.
 
-And in both runs verdicts fell over 10 s behind in the second minute, then recovered. That is when the first large
-segment is written and when the learner's cells are largest, but we have no profile that blames either.
+And in both runs verdicts fell over 10 s behind in the second minute, then recovered. We suspected the first large
+segment, the rival, the learner's cells, the calibrator and the load's own machines. So we made three runs of 150 s on
+twelve fresh machines, and read every process's time and every node's metrics each 2 s. The source differed only in how
+ingest closes its port. **The stall did not come back:** the p99 was 1.5 to 1.7 s
+([the runs](../docs/performance.md#growth)). From 40 s on, no active scorer was seen over 1.0 s behind, and no client
+was told of a lag over 1.5 s.
+
+| suspect | what we saw |
+| --- | --- |
+| archivers | With them paused, the p99 of each 10 s from 40 to 100 s was 1.5 to 1.7 s. With them running, it was 1.6 to 1.8 s. |
+| rivals | Woken together at 100 s, all three began a segment of the whole backlog, and took 4.5 cores. The p99 was 1.4 to 2.0 s. |
+| four files at once | The best of the three runs. |
+| cells | Their log grew by 0.06 MB/s, in one sample of 15 s in the first minute. |
+| calibrators | Each took 0.5 to 1.2 cores, and verdicts kept up. |
+| the load | Six machines made it, each under half busy, and it was never over 0.06 s late. |
+
+So none of these was enough on these machines, which does not clear them on slower ones. We have no such recording of
+the runs that stalled. Two things here had little room, and are now the suspects:
+
+- Each machine's tunnel took 0.6 to 0.9 cores, while the busiest machine used 7 of its 8.
+- Sending is uneven. With the archivers paused, one machine sent 140 to 165 MB/s and the others under 60. In the third
+  run, the three that sent most were the three replicas of the calibration log. It grew by 2 MB/s, and each of 24
+  scorers reads all of it. We did not count bytes by log, and the replicas fall on other machines at each new start.
+
+Our guess is that a slow machine which also drew that traffic fell behind, and held up the shards that read its logs.
+The test would be to cap the bandwidth of a calibration replica, then of another machine.
+
+The archive's fault did come back. Unchanged, the author took 45 s to write about 40 s of traffic, and was still waiting
+for the copies 52 s later. A stand-in had begun a rival segment by then, as one did in the run with four files at once.
