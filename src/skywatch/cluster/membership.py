@@ -30,9 +30,8 @@ async def remove_machine(config: Config, name: str, say: Say) -> None:
                 lambda now: edits.rearrange(now, lambda old: plan.relieved(old, name))
             )
         await moving.vacate(store.links, name, say)
-        while problems := await _problems(
-            config, name, list(Role)
-        ):  # a new archiver copies meanwhile
+        # A new archiver copies meanwhile.
+        while problems := await _problems(config, name, list(Role)):
             say(f"Waiting for {problems[0]}")
             await asyncio.sleep(_LOOK_S)
         await moving.vacate(store.links, name, say)  # any log that was created since

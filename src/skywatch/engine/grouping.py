@@ -57,7 +57,7 @@ def group(
         if known:
             feed = feeds[reception.receiver]
             delay_s, spread_s, share = feed.delay_s, feed.spread_s, feed.share
-        if reception.flags & (BACKLOG | CLOCKED) == BACKLOG:
+        if _is_undated(reception):
             delay_s, spread_s = 0.0, UNKNOWN_AGE_S  # so that `sent` is the latest it can be
         sent = reception.server_time - reception.lag_s - delay_s
         aircraft = sky.aircraft[slots[row]]
@@ -74,6 +74,11 @@ def group(
         if not message.placed:
             _date(message, reception, sent, spread_s)
     return len(receptions)
+
+
+@inner
+def _is_undated(reception: Record) -> bool:
+    return bool(reception.flags & (BACKLOG | CLOCKED) == BACKLOG)
 
 
 @inner
@@ -193,8 +198,7 @@ def _has_moved_on(aircraft: Record, messages: Array, reception: Record, sent: fl
     if sent < aircraft.last_time + _SAME_S and reception.receiver != aircraft.last_stamp.receiver:
         return True  # from an ingest node that was passed over, and is back
     if _is_repeating(aircraft, body):
-        undated = reception.flags & (BACKLOG | CLOCKED) == BACKLOG
-        return bool(undated and reception.receiver != aircraft.last_stamp.receiver)
+        return bool(_is_undated(reception) and reception.receiver != aircraft.last_stamp.receiver)
     moved, index = _is_new_place(aircraft, body), aircraft.newest
     while index != NONE and not moved:  # the messages after it may still be waiting their turn
         moved, index = _is_new_place(aircraft, messages[index].body), messages[index].older

@@ -9,10 +9,7 @@ import math
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.precedence import is_before, is_before_last, is_shared, placed_s
-from skywatch.engine.state import NONE, UNKNOWN_AGE_S
-
-SETTLE_S = 2.3
-"""By this long after it was sent, a message has all the copies that count as evidence."""
+from skywatch.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
 
 _NO_ROOM_S = 0.78
 _GAP_WAIT_S = 1.95  # the missing message is at least 0.4 s older, so it has had 2.35 s

@@ -14,12 +14,11 @@ import math
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.position.tracks import is_established, lead_s
-from skywatch.engine.state import UNKNOWN_AGE_S
+from skywatch.engine.state import SETTLE_S, UNKNOWN_AGE_S
 from skywatch.intake.records import BACKLOG
 
 _ROUGH_S = 0.12  # two spreads that add up to more than this may have swapped their messages
 _VERY_ROUGH_S = 0.5
-_LATEST_S = 2.3  # the most that a live feed is late by
 _STILL_GOING_S = 2.0  # an aircraft judged this lately is being heard live
 _WAITING_S = 5.0  # the same, allowing for later messages that are waiting after a gap
 _TWIN_S = 0.25  # a message this close to the last is another aircraft's, with the same address
@@ -62,14 +61,14 @@ def is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: b
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
     doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
-    if by_place and (rough or doubted) and apart_s > -_LATEST_S and not is_shared(tracks):
+    if by_place and (rough or doubted) and apart_s > -SETTLE_S and not is_shared(tracks):
         by_place_s = placed_s(tracks, message, spread_s)
         if doubted and by_place_s < -(_SAME_PLACE_S if rough else _LATENCY_S):
             return True
         if rough and _SAME_PLACE_S < by_place_s < _NEAR_S:
             return False
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
-    return bool(apart_s < -max(_TWIN_S, min(2.0 * aircraft.last_spread_s, _LATEST_S) * surer))
+    return bool(apart_s < -max(_TWIN_S, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))
 
 
 @inner
@@ -106,7 +105,7 @@ def _passed_on_first(copies: Array, message: Record, other: Record) -> int:
         for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
             if own.receiver == others.receiver:
                 by_clock_s = others.reading_s - own.reading_s
-                if abs(by_clock_s) < _LATEST_S:
+                if abs(by_clock_s) < SETTLE_S:
                     votes += 1 if by_clock_s > 0.0 else -1
                 elif own.flags & others.flags & BACKLOG:  # a queue keeps its order
                     votes += 1 if own.id < others.id else -1

@@ -27,6 +27,8 @@ MAX_COPIES: Final = 1024
 REMEMBERED: Final = 128
 """The latest judged messages of one aircraft, whose late copies are still recognised."""
 
+SETTLE_S: Final = 2.3
+"""By this long after it was sent, a message has all the copies that count as evidence."""
 UNKNOWN_AGE_S: Final = 5.0
 """The `spread_s` of a message from a backlog that no clock dates."""
 

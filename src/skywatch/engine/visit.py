@@ -13,7 +13,7 @@ from skywatch.engine import incidents, ordering, pools
 from skywatch.engine.context import BLOCK, Output, Tick, Work
 from skywatch.engine.judging import judge
 from skywatch.engine.settling import settle
-from skywatch.engine.state import GONE, NONE, Sky, bit_of
+from skywatch.engine.state import GONE, NONE, SETTLE_S, Sky, bit_of
 from skywatch.engine.warming import warm_visits
 
 LOST_S = 10.0
@@ -66,7 +66,7 @@ def _settles_first(messages: Array, open_: Array, place: int, waiting: int) -> b
     if place == NONE or not messages[open_[place]].judged:
         return False
     apart_s = messages[waiting].claim.time - messages[open_[place]].claim.time
-    return bool(apart_s > ordering.SETTLE_S)
+    return bool(apart_s > SETTLE_S)
 
 
 @inner

@@ -24,7 +24,7 @@ from skywatch.ingest.holding import Holding
 from skywatch.ingest.recorder import Recorder
 from skywatch.ingest.relays import Relays
 from skywatch.ingest.slices import publish_slices
-from skywatch.ingest.sweep import Feeders
+from skywatch.ingest.sweep import Feeders, half_close
 from skywatch.intake.records import TICK_S, Batch
 from skywatch.log import Writer
 
@@ -147,8 +147,7 @@ class _Ingest:
         self._cutter.intake.reconnected(receiver)
         self._feeders.add(connection, receiver, received)
         if self._parting:  # closing would discard what it sends before it notices
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_WR)
+            half_close(connection)
         elif not self._open and self._problem():
             self._sweep()
             self._feeders.close(lambda each: each == receiver)

@@ -92,8 +92,7 @@ class Feeders:
     def send_away(self) -> None:
         """Tell every feeder that we are closing, and go on reading what each has already sent."""
         for connection, _ in self._open.values():
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_WR)
+            half_close(connection)
 
     def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
         for file, (_, stream) in list(self._open.items()):
@@ -105,6 +104,11 @@ class Feeders:
         self._by_receiver[stream.receiver].remove(file)
         self._poller.unregister(file)
         connection.close()
+
+
+def half_close(connection: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_WR)
 
 
 def parse_chunks(chunks: list[Chunk], server_time: float) -> Array:

@@ -7,7 +7,7 @@ import math
 from typing import Any
 
 from skywatch.base.jit import Array
-from skywatch.engine.ordering import SETTLE_S
+from skywatch.engine.state import SETTLE_S
 from skywatch.learning.cells import CellLearner
 from skywatch.learning.clocks import ClockCalibrator
 from skywatch.learning.radios import RadioCalibrator

@@ -180,9 +180,7 @@ def _margin_over(rivals: Record, ring: int) -> float:
 
 
 @inner
-def ruled_out_km(
-    rivals: Record,
-) -> float:
+def ruled_out_km(rivals: Record) -> float:
     """The ring that a claim with margin enough has beaten, or infinity.
 
     No single hearer can make it clean: the rest must favour it too.
