@@ -73,8 +73,11 @@ class Bus(ABC):
     ) -> AbstractAsyncContextManager[Inbox]:
         """In a subject, `*` stands for one word between dots, and a final `>` for any number."""
 
-    async def request(self, subject: str, data: bytes, timeout_s: float) -> bytes:
-        """The first answer. Raises TimeoutError if there is none."""
+    async def request(self, subject: str, data: bytes, timeout_s: float, at: str = "") -> bytes:
+        """The first answer. Raises TimeoutError if there is none.
+
+        Name the answerer's machine as `at` to keep a bulky answer off the routes between servers.
+        """
         reply = f"reply.{secrets.token_hex(8)}"
         async with asyncio.timeout(timeout_s), self.subscribe(reply) as inbox:
             await self.publish(subject, data, reply=reply)

@@ -211,6 +211,14 @@ class NatsBus(Bus):
         for link in self._links.usable()[: 1 + redundant]:
             await link.publish(subject, data, reply)
 
+    async def request(self, subject: str, data: bytes, timeout_s: float, at: str = "") -> bytes:
+        async with asyncio.timeout(timeout_s):
+            if (link := self._links.all.get(at)) and link.responsive:
+                replies = await link.ask(subject, data, 2 * timeout_s)
+                if replies and not _status(replies[0]):
+                    return replies[0].data
+            return await super().request(subject, data, timeout_s)
+
     @asynccontextmanager
     async def subscribe(self, subject: str, *, redundant: bool = False) -> AsyncIterator[Inbox]:
         inbox = Inbox()
