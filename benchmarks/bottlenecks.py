@@ -12,7 +12,8 @@ import multiprocessing
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
@@ -20,13 +21,15 @@ from pathlib import Path
 import numpy as np
 import structlog
 import uvloop
+from msgspec import structs
 
 from skywatch.archive import node as archiving
 from skywatch.archive.catalogue import Catalogue
 from skywatch.base.jit import Array
 from skywatch.cluster import logs
-from skywatch.cluster.config import Config, Layout, Machine, Role
+from skywatch.cluster.config import LOOPBACK, Config, Layout, Machine, NodeSpec, Role, Tls
 from skywatch.cluster.node import Node
+from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.registry import Change, Receiver, Registry
 from skywatch.delivery.regions import Regions
@@ -109,45 +112,66 @@ async def fill(store: Store, simulation: Simulation, layout: Layout) -> None:
     print(f"calibrating a second: median {usual:.2f} s, at worst {worst:.2f} s")
 
 
-def archiver(access: Access, config: Config, name: str, ids: list[str], ready: Barrier) -> None:
+def tls_servers(folder: Path) -> Servers:
+    tls = Tls(*(folder / name for name in ("ca.pem", "cert.pem", "key.pem")))
+    Authority.create("benchmark").enrol(Machine("any", LOOPBACK, 0), tls)
+    return Servers(folder, tls=tls)
+
+
+def layout_for(receivers: int) -> Layout:
+    """Of twelve machines, with each archiver beside one of the three storage nodes."""
+    layout = plan([Machine(f"m{n}", f"m{n}", 7400) for n in range(12)], receivers)
+    for spec in layout.with_role(Role.ARCHIVER):
+        layout.nodes[layout.nodes.index(spec)] = structs.replace(spec, machine=spec.name[-1])
+    return layout
+
+
+def archiver(
+    access: Access, config: Config, spec: NodeSpec, ids: list[str], ready: Barrier, segment_s: float
+) -> None:
     async def run() -> None:
-        registry, spec = Registry(), config.layout.node(name)
+        registry = Registry()
         registry.apply(Change(receivers={n: Receiver(i, 0, 0, 0, None) for n, i in enumerate(ids)}))
-        async with Store.connect(access, name[-1]) as store:
+        async with Store.connect(access, spec.machine) as store:
             node = Node(config, spec, store, registry, structlog.get_logger(), time.time)
             catalogue = await Catalogue.open(store)
             await asyncio.to_thread(ready.wait)
             await archiving.Archiver(node, catalogue).run()
 
     archiving.warm()
-    archiving.SEGMENT_S = _LEAD_S
+    archiving.SEGMENT_S = segment_s
     gc.freeze()  # as a node does
     uvloop.run(run())
 
 
-async def archive(store: Store, access: Access, config: Config, ids: list[str]) -> None:
-    spawn, catalogue = multiprocessing.get_context("spawn"), await Catalogue.open(store)
-    names, ready = [spec.name for spec in config.layout.with_role(Role.ARCHIVER)], spawn.Barrier(4)
-    for name in names:
-        spawn.Process(target=archiver, args=(access, config, name, ids, ready), daemon=True).start()
+@asynccontextmanager
+async def archivers(
+    access: Access, config: Config, ids: list[str], segment_s: float
+) -> AsyncIterator[None]:
+    spawn = multiprocessing.get_context("spawn")
+    ready = spawn.Barrier(4)
+    for spec in config.layout.with_role(Role.ARCHIVER):
+        arguments = access, config, spec, ids, ready, segment_s
+        spawn.Process(target=archiver, args=arguments, daemon=True).start()
     await asyncio.to_thread(ready.wait)
-    began = time.perf_counter() + _LEAD_S
-    await anext(catalogue.follow(1))
-    print(f"archiving {ARCHIVED_S} s onto two shelves: {time.perf_counter() - began:.1f} s")
+    yield
     for process in multiprocessing.active_children():
         process.kill()
 
 
 async def main(servers: Servers, name: str = "growth", seconds: str = "60") -> None:
     simulation = Simulation(replace(SCENARIOS[name], duration_s=int(seconds)))
-    layout = plan([Machine(f"m{n}", f"m{n}", 7400) for n in range(12)], len(simulation.ids))
+    config = Config(folder=servers.folder, layout=layout_for(len(simulation.ids)), password="")
     await servers.healthy()
     async with Store.connect(servers.access, "a") as store:
-        await fill(store, simulation, layout)
-        config = Config(folder=servers.folder, layout=layout, password="")
-        await archive(store, servers.access, config, simulation.ids)
+        await fill(store, simulation, config.layout)
+        catalogue = await Catalogue.open(store)
+        async with archivers(servers.access, config, simulation.ids, _LEAD_S):
+            began = time.perf_counter() + _LEAD_S
+            await anext(catalogue.follow(1))
+            print(f"archiving {ARCHIVED_S} s onto two shelves: {time.perf_counter() - began:.1f} s")
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as folder, Servers(Path(folder)) as started:
+    with tempfile.TemporaryDirectory() as folder, tls_servers(Path(folder)) as started:
         uvloop.run(main(started, *sys.argv[1:]))

@@ -29,7 +29,7 @@ class History:
         archivers = config.layout.with_role(Role.ARCHIVER)
         folders = (config.data_dir(node) for node in archivers if node in config.local_nodes)
         shelves = [Shelf(folder) for folder in folders if folder]
-        sources = Sources(store.bus, shelves, [node.name for node in archivers])
+        sources = Sources(store.bus, shelves, archivers)
         self._store, self._archive = store, Archive(store, sources)
         self._pasts: dict[str, Past] = {}
 

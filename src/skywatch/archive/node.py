@@ -13,7 +13,7 @@ from typing import Final
 import numpy as np
 from prometheus_client import Summary
 
-from skywatch.archive import sources
+from skywatch.archive import donors, sources
 from skywatch.archive.builder import Builder
 from skywatch.archive.catalogue import Catalogue, Segment
 from skywatch.archive.frames import frame_column
@@ -43,7 +43,6 @@ def warm() -> None:
 
 async def run(node: Node) -> None:
     os.nice(5)  # its work comes in bursts, and must not hold up verdicts
-    warm()
     await Archiver(node, await Catalogue.open(node.store)).run()
 
 
@@ -58,7 +57,7 @@ class Archiver:
     async def run(self) -> None:
         node, mirror = self._node, self._mirror
         listed = await self._catalogue.count()
-        serving = sources.serve(node.store.bus, node.name, self._shelf)
+        serving = donors.serve(node.store.bus, node.name, self._shelf)
         async with asyncio.TaskGroup() as group:
             group.create_task(help_authors(node, self._shelf, mirror))
             for job in (serving, mirror.run(), self._copy_for_others(), self._write()):

@@ -67,7 +67,8 @@ class Shelf:
     def stage(self, name: str, contents: dict[str, bytes]) -> None:
         for file, data in contents.items():
             write_private(self._incoming(name) / file, data)
-        _sync(self._incoming(name).parent, self._root)
+        if MANIFEST in contents:  # nothing counts on the files before that
+            _sync(self._incoming(name).parent, self._root)
 
     def promote(self, name: str) -> None:
         """Move a staged segment into place, over any damaged or thicker copy."""

@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import Final, TypeAlias
 
-import msgspec
 import pyarrow as pa
 
+from skywatch.archive.donors import MOST_CHUNKS, Donor
 from skywatch.archive.parts import (
     File,
     Manifest,
@@ -19,11 +19,10 @@ from skywatch.archive.parts import (
 )
 from skywatch.archive.shelf import MANIFEST, Shelf
 from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.cluster.config import NodeSpec
 from skywatch.log import Bus
 
-_CHUNK_BYTES: Final = 1 << 20  # small enough not to hold up a commit on the same connection
-_ASK_S: Final = 2.0
-_CHUNK_S: Final = 10.0
+_FILES_AT_ONCE: Final = MOST_CHUNKS + 4  # some are being checked and synced
 
 Read: TypeAlias = Callable[[str], Awaitable[bytes]]
 """A file of one segment on one shelf, by name. Empty if it cannot be had."""
@@ -34,27 +33,17 @@ class Unavailable(SkywatchError):
         super().__init__(f"no archiver within reach has a sound copy of segment {name}")
 
 
-class _Request(msgspec.Struct, frozen=True):
-    segment: str
-    file: str
-    offset: int
-
-
-async def serve(bus: Bus, archiver: str, shelf: Shelf) -> None:
-    async with bus.subscribe(_subject(archiver)) as inbox:
-        async for message in inbox:
-            request = msgspec.msgpack.decode(message.data, type=_Request)
-            place = request.segment, request.file, request.offset
-            await bus.publish(
-                message.reply, await asyncio.to_thread(shelf.read, *place, _CHUNK_BYTES)
-            )
-
-
 class Sources:
-    def __init__(self, bus: Bus, shelves: Sequence[Shelf], archivers: Sequence[str]) -> None:
-        self._bus = bus
+    def __init__(
+        self,
+        bus: Bus,
+        shelves: Sequence[Shelf],
+        archivers: Sequence[NodeSpec],
+        patience_s: float = 1.0,
+    ) -> None:
         self._shelves = shelves
-        self._archivers = list(archivers)
+        self._donors = [Donor(bus, spec, patience_s) for spec in archivers]
+        self._copies = asyncio.Semaphore(_FILES_AT_ONCE)
 
     async def manifest(self, name: str) -> Manifest:
         for read in self._readers(name):
@@ -74,37 +63,29 @@ class Sources:
     async def tables(self, name: str, part: Part) -> Tables:
         return {table: await self.table(name, file) for table, file in part.files.items()}
 
-    async def stage(self, name: str, shelf: Shelf) -> None:
-        """Copy a segment, each file from any shelf that has it sound."""
+    async def stage(self, name: str, shelf: Shelf) -> int:
+        """Copy a segment, each file from any shelf that has it sound. Returns its size."""
         for read in self._readers(name):  # one shelf's copy may be thinned, and another's not
             with contextlib.suppress(FormatError, Unavailable):
                 manifest = await read(MANIFEST)
-                for file in decode_manifest(manifest).files:
-                    if not await asyncio.to_thread(shelf.has_staged, name, file):
-                        contents = {file.name: await self.file(name, file)}
-                        await asyncio.to_thread(shelf.stage, name, contents)
-                return await asyncio.to_thread(shelf.stage, name, {MANIFEST: manifest})
+                files = decode_manifest(manifest).files
+                copies = (self._copy(name, file, shelf) for file in files)
+                # None may still be writing once this has failed.
+                for error in filter(None, await asyncio.gather(*copies, return_exceptions=True)):
+                    raise error
+                await asyncio.to_thread(shelf.stage, name, {MANIFEST: manifest})
+                return sum(file.size for file in files)
         raise Unavailable(name)
 
-    def _readers(self, name: str) -> list[Read]:
-        near: list[Read] = [partial(_read_shelf, each, name) for each in self._shelves]
-        return near + [partial(self._download, each, name) for each in self._archivers]
+    async def _copy(self, name: str, file: File, shelf: Shelf) -> None:
+        async with self._copies:
+            if not await asyncio.to_thread(shelf.has_staged, name, file):
+                await asyncio.to_thread(shelf.stage, name, {file.name: await self.file(name, file)})
 
-    async def _download(self, archiver: str, name: str, file: str) -> bytes:
-        chunks: list[bytes] = []
-        try:
-            while not chunks or len(chunks[-1]) == _CHUNK_BYTES:
-                request = msgspec.msgpack.encode(_Request(name, file, len(chunks) * _CHUNK_BYTES))
-                wait_s = _CHUNK_S if chunks else _ASK_S
-                chunks.append(await self._bus.request(_subject(archiver), request, wait_s))
-        except TimeoutError:
-            self._archivers.sort(key=archiver.__eq__)  # ask the others first from now on
-        return b"".join(chunks)
+    def _readers(self, name: str) -> Iterator[Read]:
+        yield from (partial(_read_shelf, shelf, name) for shelf in self._shelves)
+        yield from (partial(donor.read, name) for donor in sorted(self._donors, key=Donor.rank))
 
 
 async def _read_shelf(shelf: Shelf, name: str, file: str) -> bytes:
     return await asyncio.to_thread(shelf.read, name, file)
-
-
-def _subject(archiver: str) -> str:
-    return f"archive.read.{archiver}"

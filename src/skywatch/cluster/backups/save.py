@@ -57,7 +57,7 @@ async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> bool:
 
 async def _copy_archive(config: Config, store: Store, segments: int, folder: Path) -> None:
     shelf, catalogue = Shelf(folder / ARCHIVE_FOLDER), await Catalogue.open(store)
-    archivers = [node.name for node in config.layout.with_role(Role.ARCHIVER)]
+    archivers = config.layout.with_role(Role.ARCHIVER)
     sources = Sources(store.bus, [], archivers)
     for number in range(1, segments + 1):
         name = (await catalogue.get(number)).name
