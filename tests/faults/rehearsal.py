@@ -46,9 +46,14 @@ class Mishap(NamedTuple):
     lasts_s: float = 15.0
     frozen: tuple[int, ...] = ()
     cut_off: tuple[int, ...] = ()  # their entries are committed afterwards
+    slow_s: float = 0.0  # afterwards node 0 commits nothing for this long, but is heard from
     stalled: Callable[[int], bool] = lambda row: False  # these receivers' bytes wait
     moves: Callable[[int], tuple[float, int] | None] = lambda row: None  # when, and to which node
     joins: Callable[[int], float | None] = lambda row: None  # it sends nothing until then
+
+
+def _leaving_at(since_s):
+    return lambda row: (since_s, 1) if row % 3 == 0 else None
 
 
 MISHAPS = {
@@ -59,10 +64,12 @@ MISHAPS = {
     "long-freeze": Mishap(90.0, frozen=(0,)),
     "join-frozen": Mishap(frozen=(0,), moves=lambda row: (row % 14, 0) if row % 3 == 1 else None),
     "start-frozen": Mishap(frozen=(0,), joins=lambda row: 8 if row % 3 == 0 else None),
-    "move": Mishap(moves=lambda row: (0, 1) if row % 3 == 0 else None),
+    "move": Mishap(moves=_leaving_at(0.0)),
     "stall": Mishap(stalled=lambda row: row % 4 == 0),
     "long-stall": Mishap(90.0, stalled=lambda row: row % 4 == 0),
-    "cut-off": Mishap(cut_off=(0,), moves=lambda row: (2, 1) if row % 3 == 0 else None),
+    "cut-off": Mishap(cut_off=(0,), moves=_leaving_at(0.6)),
+    "slow-commit": Mishap(0.0, slow_s=4.0, moves=_leaving_at(2.0)),
+    "slow-thaw": Mishap(frozen=(0,), slow_s=4.0, moves=_leaving_at(17.0)),
 }
 
 
@@ -70,7 +77,7 @@ class _Node:
     def __init__(self, index):
         self.feeders, self.cutter = Feeders(), Cutter(START)
         self.unsent = defaultdict(bytearray)
-        self.entries, self.recorded = [], []
+        self.entries, self.recorded, self.newest = [], [], 0.0
         self._sockets, self._next_id = {}, index << 40
 
     def read(self, now, stalled):
@@ -82,6 +89,7 @@ class _Node:
         receptions = numbered(batch.receptions, self._next_id)
         self._next_id += len(receptions)
         self.recorded.append(receptions)
+        self.newest = through if len(receptions) else self.newest
         begins = receptions["server_time"].min(initial=through)
         self.entries.append(
             Cut(len(self.recorded), begins, through, Batch(receptions, batch.beats))
@@ -145,6 +153,9 @@ def rehearse(scenario, mishap):
         for index, node in enumerate(nodes):
             if index not in harm.frozen:
                 node.read(now, harm.stalled)
+            if index == 0 and 0 <= since_s - mishap.lasts_s < mishap.slow_s:
+                shard.pacer.expect(index, node.newest, now)
+                continue
             while node.entries and index not in harm.cut_off:
                 shard.pacer.offer(index, node.entries.pop(0))
         shard.catch_up(now + 0.02)

@@ -30,6 +30,7 @@ async def until(condition, timeout_s=60):
 
 class Rig:
     def __init__(self, nodes=1, folder=None, **options):
+        ingest.warm()
         self.world, self.registry = World(0), Registry()
         rows = {i: Receiver(f"r{i}", 60, 25, 0, uuid_digest(uuid_of(f"r{i}"))) for i in range(8)}
         self.registry.apply(Change(receivers=rows))

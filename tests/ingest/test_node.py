@@ -8,7 +8,8 @@ import pytest
 import structlog.testing
 
 from skywatch.cluster.registry import Change, Receiver
-from skywatch.ingest import door
+from skywatch.ingest import door, peers, recorder
+from skywatch.ingest import node as ingest
 from skywatch.ingest.enquiry import ask_about
 from skywatch.ingest.entry import decode_batch
 from skywatch.ingest.sweep import CONNECTIONS_PER_RECEIVER
@@ -148,6 +149,52 @@ async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_reco
         again.write(messages([60]))
         await until(lambda: rig.serials(0) == list(range(61)))
     assert_chained(rig)
+
+
+async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_waiting(monkeypatch):
+    monkeypatch.setattr(recorder, "STALLED_TICKS", 10_000)
+    async with Rig() as rig:
+        reader, _writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+
+
+async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node_recovers(
+    monkeypatch,
+):
+    monkeypatch.setattr(ingest, "FAREWELL_S", 60.0)
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems(), timeout_s=50)
+        writer.write(messages(range(10)))
+        await until(lambda: rig.serials(0) == list(range(10)))
+        writer.close()
+
+
+async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):
+    monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
+    monkeypatch.setattr(peers, "SETTLED_TICKS", 5)
+    monkeypatch.setattr(peers, "MOVES_A_TICK", 1)
+
+    async def feed(receiver):
+        reader, writer = await rig.connect(f"r{receiver}")
+        await closed(reader)
+        writer.write(messages([1]))  # already on its way
+        writer.close()
+        kept.append((await rig.connect(f"r{receiver}", index=1))[1])
+        await until(lambda: rig.serials(receiver) == [1])
+
+    async with Rig(nodes=2) as rig:
+        kept, feeding = [], [asyncio.create_task(feed(receiver)) for receiver in range(8)]
+        await until(lambda: sum(task.done() for task in feeding) >= 3)
+        assert rig.nodes[1].facts["feeders"] >= 2
+        assert not any(task.exception() for task in feeding if task.done())
+        for task in feeding:
+            task.cancel()
 
 
 async def test_a_feeder_that_names_itself_as_the_others_are_sent_away_loses_nothing():

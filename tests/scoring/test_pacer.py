@@ -8,8 +8,11 @@ from skywatch.scoring.pacer import GATHERING_S, PATIENCE_S, STRIDE_S, Cut, Pacer
 from skywatch.scoring.tick import Consumed
 
 
-def run(*logs, until_s=30.0):
-    """Each log is a list of (arrival, through). Returns (clock, step) for every tick."""
+def run(*logs, until_s=30.0, says=lambda clock: None):
+    """Each log is a list of (arrival, through). Returns (clock, step) for every tick.
+
+    `says` gives the time of the newest reception that the last log's node tells of, if any.
+    """
     pacer = Pacer(0.0, dict.fromkeys(range(len(logs)), Consumed()))
     offered, ticks = [0] * len(logs), []
     for clock in (step / 100 for step in range(round(until_s * 100))):
@@ -20,6 +23,8 @@ def run(*logs, until_s=30.0):
                     break
                 offered[ingest] += 1
                 pacer.offer(ingest, Cut(offered[ingest], through, through, empty_batch()))
+        if newest := says(clock):
+            pacer.expect(len(logs) - 1, newest, clock)
         if step := pacer.step(clock):
             ticks.append((clock, step))
     return ticks
@@ -54,6 +59,40 @@ def test_a_stalled_log_is_passed_over_once_then_taken_and_waited_for_again():
     assert taken(ticks) == 400
     assert max(clock - step.now for clock, step in ticks if 6.3 < clock < 12) < 0.05
     assert min(lags_s(ticks, since_s=16)) > 0.25
+
+
+def stalled(since_s, until_s):
+    return log(lambda through: until_s if since_s < through < until_s else through, last=300)
+
+
+def test_a_slow_log_is_waited_for_while_its_node_tells_of_receptions():
+    ticks = run(
+        log(last=300), stalled(5, 11), says=lambda clock: 5.3 < clock < 11 and min(clock, 7)
+    )
+    assert all(read.through == step.now for _, step in ticks for read in step.consumed.values())
+
+
+def test_a_thawed_node_is_waited_for_until_its_backlog_is_recorded():
+    ticks = run(log(last=300), stalled(2, 16), says=lambda clock: 12 < clock < 16 and clock)
+    assert max(clock - step.now for clock, step in ticks if 3.3 < clock < 12) < 0.05
+    assert not [step for clock, step in ticks if 12.05 < clock < 16]
+    assert max(lags_s(ticks, since_s=16.5)) < 0.05
+
+
+def test_a_node_that_talks_but_never_records_costs_one_wait():
+    ticks = run(log(last=300), log(last=50), says=lambda clock: clock > 5.3 and clock)
+    assert max(lags_s(ticks, since_s=5 + 1.25 * GATHERING_S + 0.5)) < 0.05
+
+
+def test_a_node_that_falls_silent_while_it_is_late_is_passed_over():
+    ticks = run(log(), log(last=50), says=lambda clock: 5.3 < clock < 7 and clock)
+    assert max(lags_s(ticks, since_s=7 + PATIENCE_S + 0.2)) < 0.05
+
+
+def test_receptions_that_were_overtaken_long_ago_are_not_waited_for():
+    ticks = run(log(last=300), stalled(2, 16), says=lambda clock: 12 < clock < 16 and 2.6)
+    assert max(lags_s(ticks, since_s=3.3)) < 0.05
+    assert len([step for clock, step in ticks if 12 < clock < 16]) > 35
 
 
 def test_no_log_is_passed_over_in_a_backlog_that_is_read_at_different_speeds():

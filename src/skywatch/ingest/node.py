@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Final
 
 import msgspec
-from prometheus_client import Gauge
+from prometheus_client import Counter, Gauge
 
 from skywatch.cluster.config import Port
 from skywatch.cluster.logs import reception_log
@@ -21,21 +21,25 @@ from skywatch.ingest.door import HANDSHAKE_S, MOST_HANDSHAKES, Door
 from skywatch.ingest.enquiry import SUBJECT, ReceiverState
 from skywatch.ingest.entry import Header, decode_header, encode_entry, first_id_of
 from skywatch.ingest.holding import Holding
-from skywatch.ingest.recorder import Recorder
+from skywatch.ingest.peers import Peers
+from skywatch.ingest.pulse import Pulse, decode_pulse, publish_pulse, subscribe_to_pulses
+from skywatch.ingest.recorder import STALLED_TICKS, Recorder
 from skywatch.ingest.relays import Relays
 from skywatch.ingest.slices import publish_slices
-from skywatch.ingest.sweep import Feeders, half_close
+from skywatch.ingest.sweep import Feeders
 from skywatch.intake.records import TICK_S, Batch
-from skywatch.log import Writer
+from skywatch.log import Inbox, Writer
 
 FAREWELL_S: Final = 3.0
 """How long feeders that were sent away have to finish sending and hang up."""
 LAST_COMMIT_S: Final = 5.0
 
+_LATE_S = 2.5 * TICK_S
 _TIMER_S = 0.004  # more than a timer is usually off by
 _POLL_S = 0.05
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
+SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to a node that has fewer")
 
 
 def warm() -> None:
@@ -45,21 +49,21 @@ def warm() -> None:
 
 
 async def run(node: Node) -> None:
-    warm()
     log = await node.store.log(reception_log(node.spec.index))
     writer = await log.take_over()
     if writer.last:
         last = decode_header((await log.get(writer.last)).data)
     else:
         last = Header(0.0, 0.0, first_id_of(node.spec.index), 0)
-    await _Ingest(node, writer, last).run()
+    async with subscribe_to_pulses(node.store.bus, only_late=False) as pulses:
+        await _Ingest(node, writer, last).run(pulses)
 
 
 class _Ingest:
     def __init__(self, node: Node, writer: Writer, last: Header) -> None:
         self._node = node
         self._writer = writer
-        self._feeders = Feeders()
+        self._feeders, self._peers = Feeders(), Peers()
         holding = Holding(node.data_dir)
         held = holding.after(last.through)
         latest = held[-1] if held else last
@@ -76,10 +80,10 @@ class _Ingest:
         node.registry.on_change(lambda _change: self._close_revoked())
         FEEDERS.set_function(lambda: len(self._feeders))
 
-    async def run(self) -> None:
+    async def run(self, pulses: Inbox) -> None:
         async with asyncio.TaskGroup() as group:
             recording = self._recorder.run(), self._recorder.hold_while_slow()
-            jobs = self._read(), *recording, self._answer_enquiries()
+            jobs = self._read(pulses), *recording, self._answer_enquiries()
             work = [group.create_task(job) for job in jobs]
             self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
             try:
@@ -93,11 +97,22 @@ class _Ingest:
     def _problem(self) -> str | None:
         if (ahead_s := self._cutter.through - self._node.now()) > 1.0:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
+        if self._is_cut_off():
+            return "cannot record: it is cut off from the other machines"
         return self._recorder.problem()
+
+    def _is_cut_off(self) -> bool:
+        """Known well before a slow commit would show it, so that less is heard by this node alone.
+
+        A node that has just thawed looks the same, but its log is older.
+        """
+        alone = self._peers.unheard and not self._node.store.bus.connected
+        was_recording = self._recorded_within((STALLED_TICKS + 5) * TICK_S)
+        return alone and was_recording and self._recorder.is_slow
 
     async def _take_feeders(self) -> None:
         """From when the node can record until it cannot."""
-        await _until(lambda: not self._problem() and self._recorded_within(1.0))
+        await _until(self._can_record)
         tls = self._node.config.public_tls
         relaying = await asyncio.start_server(
             self._relays.serve,
@@ -116,18 +131,23 @@ class _Ingest:
             relaying.close()
             self._relays.close()
         self._node.log.error("refusing feeders", reason=self._problem())
-        await self._send_feeders_away()
+        await self._send_feeders_away(unless=self._can_record)
 
-    async def _send_feeders_away(self) -> None:
+    def _can_record(self) -> bool:
+        return not self._problem() and self._recorded_within(1.0)
+
+    async def _send_feeders_away(self, unless: Callable[[], bool] = lambda: False) -> None:
+        """Those that stay are dropped in the end, `unless` by then there is no need."""
         self._parting = True
+        self._feeders.send_away(self._feeders.receivers)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FAREWELL_S):
                 await asyncio.sleep(_POLL_S)  # for handshakes under way
-                self._feeders.send_away()
-                await _until(lambda: not self._feeders)
+                await _until(lambda: not self._feeders or unless())
         self._parting = False
-        self._sweep()
-        self._feeders.close()
+        if not unless():
+            self._sweep()
+            self._feeders.close()
 
     async def _drain(self) -> None:
         await self._send_feeders_away()
@@ -147,7 +167,7 @@ class _Ingest:
         self._cutter.intake.reconnected(receiver)
         self._feeders.add(connection, receiver, received)
         if self._parting:  # closing would discard what it sends before it notices
-            half_close(connection)
+            self._feeders.send_away([receiver])
         elif not self._open and self._problem():
             self._sweep()
             self._feeders.close(lambda each: each == receiver)
@@ -162,7 +182,7 @@ class _Ingest:
         family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
         return socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
 
-    async def _read(self) -> None:
+    async def _read(self, pulses: Inbox) -> None:
         """Sweep just early enough to end before the tick, since what comes after it must wait."""
         now, sweep_s = self._node.now, 0.0
         while True:
@@ -174,7 +194,23 @@ class _Ingest:
             await asyncio.sleep(min(max(due - now() + _TIMER_S / 2, 0), TICK_S))
             if cut := self._cutter.cut(now()):
                 self._recorder.add(cut)
-                self._node.facts["feeders"] = len(self._feeders)
+                await self._keep_in_touch(pulses)
+
+    async def _keep_in_touch(self, pulses: Inbox) -> None:
+        index, recorder, receivers = self._node.spec.index, self._recorder, self._receivers()
+        self._node.facts["feeders"] = len(self._feeders)
+        heard = (decode_pulse(message.data) for message in pulses.drain())
+        self._peers.tick(pulse for pulse in heard if pulse.ingest != index)
+        if self._open and (spare := self._peers.to_send_on(receivers)):
+            self._feeders.send_away(spare)
+            self._relays.close(spare.__contains__)
+            SENT_ON.inc(len(spare))
+        pulse = Pulse(index, len(receivers) if self._open else None, recorder.newest)
+        late = recorder.newest - recorder.recorded.through > _LATE_S
+        await publish_pulse(self._node.store.bus, pulse, late=late)
+
+    def _receivers(self) -> set[int]:
+        return self._feeders.receivers | self._relays.receivers
 
     def _sweep(self) -> None:
         chunks = self._feeders.sweep()
@@ -193,7 +229,7 @@ class _Ingest:
         async with bus.subscribe(f"{SUBJECT}.*") as inbox:
             async for message in inbox:
                 receiver = int(message.subject.rpartition(".")[2])
-                if self._feeders.has(receiver) or self._relays.has(receiver):
+                if receiver in self._receivers():
                     merged = self._cutter.intake.is_merged(receiver, self._node.now())
                     state = ReceiverState(self._node.name, merged)
                     await bus.publish(message.reply, msgspec.json.encode(state))

@@ -18,7 +18,7 @@ STALLED_TICKS: Final = 20
 MOST_WAITING: Final = 2_000_000
 """Receptions (80 MB). Beyond this, the log is too slow for the load."""
 
-_HOLD_TICKS = 4  # longer than a switch of lanes
+_SLOW_TICKS = 4  # longer than a switch of lanes
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
@@ -29,6 +29,7 @@ class Recorder:
         self, commit: Callable[[Header, Batch], Awaitable[None]], last: Header, holding: Holding
     ) -> None:
         self.recorded = last
+        self.newest = 0.0  # the last tick that had a reception
         self._commit, self._holding = commit, holding
         self._unheld: deque[Cut] = deque()  # neither committed nor on this node's disk
         self._cuts: deque[Cut] = deque()
@@ -37,14 +38,20 @@ class Recorder:
         self._changed = asyncio.Event()
 
     def add(self, cut: Cut, *, held: bool = False) -> None:
-        if len(cut.batch.receptions) and not held:
-            self._unheld.append(cut)
+        if len(cut.batch.receptions):
+            self.newest = cut.through
+            if not held:
+                self._unheld.append(cut)
         if self._cuts and not any(map(len, self._cuts[-1].batch)):
             self._cuts.pop()  # it was only a watermark, and this is a later one
         self._cuts.append(cut)
         self._waiting += len(cut.batch.receptions)
         self._ticks_waited += 1
         self._changed.set()
+
+    @property
+    def is_slow(self) -> bool:
+        return self._ticks_waited > _SLOW_TICKS
 
     def problem(self) -> str | None:
         if self._ticks_waited > STALLED_TICKS:
@@ -71,7 +78,7 @@ class Recorder:
         holding = True  # an earlier run may have left files
         while True:
             await asyncio.sleep(TICK_S)
-            if self._unheld and self._ticks_waited > _HOLD_TICKS:
+            if self._unheld and self.is_slow:
                 cuts, holding = list(self._unheld), True
                 self._unheld.clear()
                 await asyncio.to_thread(self._holding.hold, cuts)

@@ -8,7 +8,7 @@ import contextlib
 import select
 import socket
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Final
 
@@ -52,8 +52,9 @@ class Feeders:
     def __len__(self) -> int:
         return len(self._open)
 
-    def has(self, receiver: int) -> bool:
-        return bool(self._by_receiver.get(receiver))
+    @property
+    def receivers(self) -> set[int]:
+        return {receiver for receiver, files in self._by_receiver.items() if files}
 
     def add(self, connection: socket.socket, receiver: int, received: bytes) -> None:
         """Take over a non-blocking socket, and the bytes that came along with its UUID."""
@@ -89,10 +90,12 @@ class Feeders:
             chunks.append((stream, early.pop(stream) + data if stream in early else data))
         return chunks + list(early.items())
 
-    def send_away(self) -> None:
-        """Tell every feeder that we are closing, and go on reading what each has already sent."""
-        for connection, _ in self._open.values():
-            half_close(connection)
+    def send_away(self, receivers: Iterable[int]) -> None:
+        """Tell their feeders to go elsewhere, and go on reading until each hangs up."""
+        for receiver in receivers:
+            for file in self._by_receiver[receiver]:
+                with contextlib.suppress(OSError):
+                    self._open[file][0].shutdown(socket.SHUT_WR)
 
     def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
         for file, (_, stream) in list(self._open.items()):
@@ -104,11 +107,6 @@ class Feeders:
         self._by_receiver[stream.receiver].remove(file)
         self._poller.unregister(file)
         connection.close()
-
-
-def half_close(connection: socket.socket) -> None:
-    with contextlib.suppress(OSError):
-        connection.shutdown(socket.SHUT_WR)
 
 
 def parse_chunks(chunks: list[Chunk], server_time: float) -> Array:

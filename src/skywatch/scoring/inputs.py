@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 
 from skywatch.base.records import join
 from skywatch.ingest.entry import decode_batch, decode_header
+from skywatch.ingest.pulse import decode_pulse, subscribe_to_pulses
 from skywatch.ingest.slices import follow_slices
 from skywatch.intake.records import Batch, empty_batch
 from skywatch.log import Store
@@ -23,6 +24,8 @@ class Inputs:
         self._arrived = asyncio.Event()
         self._taken = asyncio.Event()
         self._followers = [self._start(ingest) for ingest in progress.consumed]
+        self._late: dict[int, float] = {}  # what nodes have said since the last step
+        self._followers.append(asyncio.create_task(self._listen()))
 
     def include(self, ingests: Iterable[int]) -> None:
         """Follow these logs too. One that is new to the shard is read from its first entry."""
@@ -36,7 +39,7 @@ class Inputs:
 
     async def step(self, clock: Callable[[], float]) -> Step:
         """Wait until the next tick is due. Nothing is taken if this is cancelled."""
-        while (step := self._pacer.step(clock())) is None:
+        while (step := self._try_step(clock())) is None:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(POLL_S):
                     await self._arrival()
@@ -54,6 +57,17 @@ class Inputs:
         self._pacer.now = now
         self._taken.set()
         return cuts
+
+    def _try_step(self, clock: float) -> Step | None:
+        while self._late:
+            self._pacer.expect(*self._late.popitem(), clock)
+        return self._pacer.step(clock)
+
+    async def _listen(self) -> None:
+        async with subscribe_to_pulses(self._store.bus, only_late=True) as pulses:
+            async for message in pulses:
+                pulse = decode_pulse(message.data)
+                self._late[pulse.ingest] = pulse.newest
 
     async def _arrival(self) -> None:
         for follower in self._followers:

@@ -3,9 +3,13 @@
 The watermark is the time that every live log has reached. A log that has held the shard back by
 `PATIENCE_S` is passed over: it is not waited for again until it has caught up by itself, and its
 entries are taken as they come. No entry is ever skipped.
+
+Passing a log over can cost a message its verdict. So if the log's node says that fresh receptions
+are on their way, it is slow and not dead, and is given `GATHERING_S`.
 """
 
 import bisect
+import math
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -49,6 +53,8 @@ class _Log:
     taken: Consumed
     waiting: deque[Cut] = field(default_factory=deque)
     owed_s: float = 0.0  # time spent waiting for it, less the input that it then gave
+    newest: float = 0.0  # the last tick in which its node read a reception, if it was then late
+    heard: float = -math.inf  # when the node said so
 
     @property
     def reached(self) -> float:
@@ -64,6 +70,15 @@ class _Log:
         ends = [self.taken.through, *(cut.through for cut in self.waiting)]
         ends = [end for end in ends if end > now] or [now]
         return ends[max(bisect.bisect_right(ends, limit) - 1, 0)]
+
+    def is_coming(self, now: float, clock: float) -> bool:
+        """Whether its node is alive, and holds receptions that waiting would save."""
+        return clock - self.heard < PATIENCE_S and self.newest > max(self.reached, now - PATIENCE_S)
+
+    def is_live(self, now: float, clock: float) -> bool:
+        if self.reached > now or (self.reached == now and self.owed_s < PATIENCE_S):
+            return True
+        return self.is_coming(now, clock) and self.owed_s < GATHERING_S
 
     def is_flowing(self, clock: float) -> bool:
         return len(self.waiting) >= READ_AHEAD or self.reached > clock - OUTAGE_S
@@ -101,6 +116,11 @@ class Pacer:
         if span_s > HOLE_S:
             self._hole_ends = max(self._hole_ends, cut.through)
         log.waiting.append(cut)
+
+    def expect(self, ingest: int, newest: float, clock: float) -> None:
+        """A node says that it has read receptions up to `newest`, and is still recording them."""
+        if log := self._logs.get(ingest):
+            log.newest, log.heard = newest, clock
 
     def step(self, clock: float) -> Step | None:
         """Take the next tick's input, unless it is not all here yet."""
@@ -144,17 +164,15 @@ class Pacer:
         self._tried = clock
         logs = self._logs.values()
         others_ready = any(log.reached > self.now for log in logs)
-        self._awaited = [log for log in logs if others_ready and log.reached == self.now]
+        self._awaited = []
         for log in logs:
-            if log.reached < self.now:
+            if log.reached < self.now and not log.is_coming(self.now, clock):
                 log.owed_s = 0.0
+            elif log.reached <= self.now and others_ready:
+                self._awaited.append(log)
 
     def _watermark(self, clock: float) -> float:
-        live = [
-            log
-            for log in self._logs.values()
-            if log.reached > self.now or (log.reached == self.now and log.owed_s < PATIENCE_S)
-        ]
+        live = [log for log in self._logs.values() if log.is_live(self.now, clock)]
         if not live:
             return self.now
         limit = max(self.now, min(log.resumes for log in live)) + STRIDE_S

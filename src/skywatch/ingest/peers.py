@@ -1,0 +1,57 @@
+"""An ingest node's view of the others: whether it is alone, and which feeders to send on to them.
+
+Feeders move when a node fails, and never back, so a few faults would leave them all on one node.
+Time is counted in the ticks that this node has lived through, so its own freeze blames nobody.
+"""
+
+from collections.abc import Collection, Iterable
+from itertools import islice
+from typing import Final
+
+from skywatch.ingest.pulse import Pulse
+
+ALONE_TICKS: Final = 5
+SPARE_FEEDERS: Final = 250
+"""Above an even share. A move costs a feeder a reconnection, and this many cost a node little."""
+MOVES_A_TICK: Final = 10
+SETTLED_TICKS: Final = 50
+"""With the same nodes taking feeders, before any feeder is moved."""
+
+_GONE_TICKS = 20
+
+
+class Peers:
+    def __init__(self) -> None:
+        self._tick = self._changed = 0
+        self._heard: dict[int, tuple[int, Pulse]] = {}
+        self._feeders: dict[int, int] = {}  # of the others that take feeders
+        self._asked: set[int] = set()
+
+    @property
+    def unheard(self) -> bool:
+        return all(self._tick - tick >= ALONE_TICKS for tick, _ in self._heard.values())
+
+    def tick(self, pulses: Iterable[Pulse]) -> None:
+        """Take what the others have said since the last tick."""
+        self._tick += 1
+        self._heard |= {pulse.ingest: (self._tick, pulse) for pulse in pulses}
+        feeders = {
+            ingest: pulse.feeders
+            for ingest, (tick, pulse) in self._heard.items()
+            if self._tick - tick < _GONE_TICKS and pulse.feeders is not None
+        }
+        if feeders.keys() != self._feeders.keys():
+            self._changed = self._tick
+            self._asked.clear()
+        self._feeders = feeders
+
+    def to_send_on(self, receivers: Collection[int]) -> set[int]:
+        """Of this node's. Each is asked once, since it may know no other address."""
+        share = (len(receivers) + sum(self._feeders.values())) // (len(self._feeders) + 1)
+        excess = len(receivers) - share - SPARE_FEEDERS
+        if excess <= 0 or self._tick - self._changed < SETTLED_TICKS:
+            return set()
+        unasked = (receiver for receiver in receivers if receiver not in self._asked)
+        chosen = set(islice(unasked, min(excess, MOVES_A_TICK)))
+        self._asked |= chosen
+        return chosen
