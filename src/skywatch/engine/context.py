@@ -42,6 +42,8 @@ class Tick(NamedTuple):
     spans: Array
     crowd: Crowd
     scratch: Scratch
+    doubt_since: float  # a stalled log may hold messages that were sent between these times
+    doubt_until: float
 
 
 class Work(NamedTuple):
