@@ -122,18 +122,12 @@ class _Shard:
     def catch_up(self, clock):
         while step := self.pacer.step(clock):
             batch = joined(cut.batch for cut in step.cuts)
-            outcome, lessons = self._engine.tick(batch, self._model, step.now, clock, _doubt(step))
+            outcome, lessons = self._engine.tick(batch, self._model, step.now, clock)
             self.outcomes.append(outcome)
             for teacher in self._teachers:
                 teacher.observe(lessons, self._engine.listening.spans, self._model)
                 if step.now >= teacher.due:
                     self._model = self._model.with_parts(**teacher.publish(step.now))
-
-
-def _doubt(step):
-    """For 30 s, wait for what a log that is passed over may have heard as it stopped."""
-    stopped = min(read.through for read in step.consumed.values())
-    return (stopped, stopped + 0.7) if 0.05 < step.now - stopped < 30 else (0.0, 0.0)
 
 
 def rehearse(scenario, mishap):

@@ -42,8 +42,6 @@ class Tick(NamedTuple):
     spans: Array
     crowd: Crowd
     scratch: Scratch
-    doubt_since: float  # a stalled log may hold messages that were sent between these times
-    doubt_until: float
 
 
 class Work(NamedTuple):

@@ -43,12 +43,7 @@ class Engine:
         self._out = new_output(0, 0, 0)
 
     def tick(
-        self,
-        batch: Batch,
-        model: Model,
-        now: float,
-        issued: float,
-        doubt: tuple[float, float] = (0.0, 0.0),
+        self, batch: Batch, model: Model, now: float, issued: float
     ) -> tuple[Outcome, Lessons]:
         """Take in a batch and judge what is ready.
 
@@ -60,7 +55,7 @@ class Engine:
         self._make_room()
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
-            self.listening.spans, self._crowd, self._scratch, *doubt,
+            self.listening.spans, self._crowd, self._scratch,
         )  # fmt: skip
         sky = self._roster.sky
         if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):

@@ -8,7 +8,6 @@ and need not wait. Only a message after a gap waits for the slowest feeds.
 import math
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.engine.context import Tick
 from skywatch.engine.precedence import is_before, is_before_last, is_shared, placed_s
 from skywatch.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
 
@@ -64,13 +63,11 @@ def fix_time(
 
 
 @inner
-def ready_at(aircraft: Record, message: Record, tick: Tick) -> float:
+def ready_at(aircraft: Record, message: Record) -> float:
     sent: float = message.claim.time
     if aircraft.open > _CROWDED:
         return 0.0
     if sent - aircraft.last_time + message.spread_s + aircraft.last_spread_s > _NO_ROOM_S:
-        if sent > tick.doubt_since and aircraft.last_time < tick.doubt_until:
-            return tick.now + _BURST_S
         return max(sent + _GAP_WAIT_S, float(message.arrived) + _BURST_S)
     return 0.0
 
