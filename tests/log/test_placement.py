@@ -46,15 +46,15 @@ class Keeper:
 
 @pytest.fixture
 def first_move_s(monkeypatch):
-    """Both lanes are led by `a`. Whenever `b` is current, one should move there."""
+    """Both lanes are led by `a`. One should move to `b`, which is current."""
 
-    def run(copy, current=lambda: True, complaints=()):
+    def run(copy, complaints=()):
         moves = []
 
         async def call(_links, endpoint, _request=None, via=""):
             if "STEPDOWN" in endpoint:
                 moves.append(now())
-            return {"cluster": {"leader": "a", "replicas": [{"name": "b", "current": current()}]}}
+            return {"cluster": {"leader": "a", "replicas": [{"name": "b", "current": True}]}}
 
         async def scenario(_world):
             links = SimpleNamespace(
@@ -85,12 +85,8 @@ def test_a_damaged_replica_never_leads(first_move_s):
     assert first_move_s(lambda: HEAD, complaints=damage) is None
 
 
-def test_a_replica_that_serves_no_reads_leads_after_half_a_minute(first_move_s):
-    assert 30 < first_move_s(lambda: None) < 33
-
-
-def test_an_earlier_spell_without_reads_does_not_shorten_that_wait(first_move_s):
-    assert 230 < first_move_s(lambda: None, current=lambda: not 5 < now() < 200) < 234
+def test_a_replica_that_serves_no_reads_never_leads(first_move_s):
+    assert first_move_s(lambda: None) is None
 
 
 def test_a_writer_is_not_placed_while_its_move_waits_for_a_replica(monkeypatch):

@@ -18,7 +18,6 @@ from skywatch.log.writer import Writer
 _SECOND_LOOK_S: Final = 0.15
 _ASKS: Final = 20
 _REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
-_MUTE_S: Final = 30.0  # a current replica that serves no reads for this long is made to lead anyway
 _BEHIND_RECORDS: Final = 10  # a replica of a busy lane is always a record or two behind
 _SILENT_NS: Final = 2_500_000_000  # a replica answers a heartbeat every second
 
@@ -96,7 +95,6 @@ class Placer:
         self._links = links
         self._bus = bus
         self._moved_at: dict[Lane, float] = {}
-        self._mute: dict[tuple[Lane, str], tuple[float, float]] = {}  # first and last seen so
 
     async def improve(self, writers: list[Writer], machine: str) -> None:
         """Move at most one leader for each, so that its other lane keeps working."""
@@ -132,8 +130,7 @@ class Placer:
     async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
         """A replica counts as current while it still copies records, but would refuse to lead.
 
-        One whose copy was interrupted may serve no reads again until it has led. One that is
-        damaged would pass its gaps on to any replica that is being mended.
+        One that is damaged would pass its gaps on to any replica that is being mended.
         """
         if not {source, target} <= {name for name, link in self._links.all.items() if link.steady}:
             return False
@@ -141,12 +138,4 @@ class Placer:
             return False
         head = await lane.fetch(source, None, 1)
         await asyncio.sleep(_SECOND_LOOK_S)
-        copy = await lane.fetch(target, head[0][0], 1) if head else []
-        now = asyncio.get_running_loop().time()
-        since, seen = self._mute.pop((lane, target), (now, now))
-        if now > seen + _MUTE_S:  # that was an earlier spell
-            since = now
-        if copy is None and now < since + _MUTE_S:
-            self._mute[lane, target] = since, now
-            return False
-        return copy != []
+        return bool(head and await lane.fetch(target, head[0][0], 1))

@@ -1,11 +1,12 @@
 """Looks after one machine's storage server, and finds damage.
 
-While it runs, JetStream recovers neither from damage nor from a disk that was full. So the cure for
-both is a restart, in which the gate mends.
+While it runs, JetStream recovers neither from damage, nor from a disk that was full, nor from a
+start that left a replica stuck. So the cure for all is a restart, in which the gate mends.
 """
 
 import asyncio
 import random
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -32,6 +33,7 @@ _URGENT_BYTES: Final = 256 << 20  # checked at full speed after a start, before 
 _SCRUB_BYTES_PER_S: Final = 10 << 20
 _SCRUB_EVERY_S: Final = 24 * 3600
 _LOOK_S: Final = 1.0
+_MUTE_S: Final = 15.0  # a replica that is current serves reads within 2 s
 
 _log = structlog.get_logger()
 
@@ -50,6 +52,7 @@ class _Keeper:
         self._disk = disk
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
         self._complaints = ""  # from the server's own health check
+        self._mute_since: dict[str, float] = {}  # by lane, of replicas that are current
 
     async def answer(self) -> None:
         async with self._store.bus.subscribe(f"{KEEPER_SUBJECT}.{self._machine}") as requests:
@@ -86,7 +89,8 @@ class _Keeper:
             if self._disk.is_full:
                 _log.error("the disk is full", folder=str(self._disk.folder))
             elif (failed_before and self._has_failed_a_write()) or await self._can_mend():
-                _log.warning("restarting storage to mend it", damaged=self._disk.damaged())
+                damaged, stuck = self._disk.damaged(), self._stuck()
+                _log.warning("restarting storage to mend it", damaged=damaged, stuck=stuck)
                 (self._disk.folder / RESTART_FILE).touch()
                 with suppress(psutil.NoSuchProcess):
                     server.terminate()
@@ -106,7 +110,7 @@ class _Keeper:
             problems.append("the disk is full")
         if self._has_failed_a_write():
             problems.append("a write has failed")
-        if "catching up" in self._complaints:  # its leader cannot tell, as its Raft log is current
+        if self._is_copying():
             problems.append("copying a replica")
         if self._checked != self._server():
             problems.append("checking the replicas")
@@ -124,9 +128,20 @@ class _Keeper:
         """After which the server makes no more until it is restarted."""
         return "write error" in self._complaints or "JetStream not enabled" in self._complaints
 
+    def _is_copying(self) -> bool:
+        """Which its leader cannot tell, as its Raft log is current."""
+        return "catching up" in self._complaints
+
+    def _stuck(self) -> list[str]:
+        """A replica that starts with a copy to finish, and finds no leader for 5 s, stays in
+        recovery for good. It votes, but serves no reads, and its Raft log grows without end.
+        """
+        now = time.monotonic()
+        return [lane for lane, since in self._mute_since.items() if now > since + _MUTE_S]
+
     async def _can_mend(self) -> bool:
         links, damaged = self._store.links, self._disk.damaged()
-        if not damaged or not all(link.linked for link in links.all.values()):
+        if not (damaged or self._stuck()) or not all(link.linked for link in links.all.values()):
             return False
         # The restart must not cost any lane its majority.
         groups = await lane_groups(links)
@@ -138,10 +153,10 @@ class _Keeper:
                 # Two damaged replicas take turns, by name.
                 if whole and self._machine == min(set(group.members).difference(whole)):
                     return True
-        return False
+        return bool(self._stuck())
 
     async def _check_all(self, server: psutil.Process) -> None:
-        read_bytes = 0
+        read_bytes, self._mute_since = 0, {}
 
         async def pace(size: int) -> None:
             nonlocal read_bytes
@@ -162,11 +177,14 @@ class _Keeper:
 
     async def _check(self, name: str, group: Group | None, pace: Pace | None = None) -> bool:
         """False if it is too early to tell: a replica that is catching up is not damaged."""
+        mute_since = self._mute_since.pop(name, time.monotonic())
         if group is None or self._machine in group.behind:
             return False
         if self._machine not in (group.leader, *group.current) or name in self._disk.damaged():
             return True
         whole = await is_whole(NatsLane(self._store.links, name), self._machine, pace)
+        if whole is None and pace and not self._is_copying():
+            self._mute_since[name] = mute_since
         if whole is False:
             later = await group_of(self._store.links, name)
             copying = name in await self._ask_complaints()
