@@ -6,7 +6,8 @@ import random
 import pytest
 
 from skywatch.log.server.admission import Admission, Report
-from skywatch.log.server.disk import META, Position
+from skywatch.log.server.disk import META
+from skywatch.log.server.files import Position
 
 GROUPS = ["one", "two", "three"]
 SEEDS = range(2000)

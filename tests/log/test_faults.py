@@ -1,5 +1,6 @@
 """Real servers that are killed, frozen, and given empty, old or damaged disks."""
 
+import asyncio
 import os
 import resource
 import shutil
@@ -75,8 +76,8 @@ async def test_everything_killed_at_once_recovers_by_itself(tls_servers):
         await flow.check()
 
 
-async def test_a_power_cut_after_a_trim_loses_nothing_that_was_kept(servers):
-    """A purge may replace a file of records, and JetStream does not sync the new one."""
+async def test_a_power_cut_just_after_a_trim_stops_no_lane(servers):
+    """The trim deletes every file that the last snapshot synced. Those that stay were never synced."""
 
     def files():
         blocks = servers.folder.glob("?/jetstream/skywatch/streams/*/msgs/*.blk")
@@ -85,20 +86,49 @@ async def test_a_power_cut_after_a_trim_loses_nothing_that_was_kept(servers):
     async with traffic(servers) as flow:
         await flow.write(1)
         await until(lambda: not flow.store.problem())  # so that the rest goes to one lane
-        await flow.write(114, size=200_000)
+        await flow.write(50, size=200_000)  # Raft takes a snapshot after 8 MiB
         await servers.healthy()
+        synced = {block for block in files() if block.stat().st_size > 200_000}
+        for _ in range(80):  # as it counts them, compressed
+            flow.written.append(bytes(200_000))
+            await flow.writer.append(flow.written[-1])
+        await flow.advance(0)
         before = files()
-        await flow.log.trim(113)
-        await until(lambda: len(before.keys() - files().keys()) >= 3)
-        for machine in "abc":
-            servers.stop(machine)  # so that no Raft log can restore them
+        await flow.log.trim(130)
+        await until(lambda: not synced & files().keys())
+        servers.kill(*"abc")
         for block, inode in files().items():
-            if inode != before.get(block, inode):
+            if block.stat().st_size > 200_000:
+                assert inode == before[block], "a rewritten file is synced"
                 os.truncate(block, 0)
+                os.truncate(block.with_name("index.db"), 0)
         servers.start(*"abc")
         await flow.write(1)
-        assert [entry.data async for entry in flow.log.read(113, 116)] == flow.written[112:]
+        assert [entry.data async for entry in flow.log.read(130, 132)] == flow.written[129:]
         await servers.healthy()
+
+
+async def test_a_replica_that_started_without_a_leader_to_copy_from_is_brought_back(servers):
+    async with traffic(servers) as flow:
+        await flow.write(5)
+        await servers.healthy()
+        for machine in "abc":
+            servers.stop(machine)
+            (servers.folder / f"{machine}.log").unlink()
+        for block in servers.data_dir("a").glob("jetstream/skywatch/streams/*/msgs/*"):
+            block.unlink()  # as if it had only just begun to copy them
+        for machine in "ab":
+            trust(servers.data_dir(machine))
+        servers.start("a", "b")
+        await until(lambda: servers.said("a", "Route connection created"))
+        await asyncio.sleep(0.5)  # its groups start once there is a route, and elect after 4 s
+        servers.kill("b")
+        await until(lambda: servers.said("a", "Draining and replaying snapshot"))
+        async with background(supervise(servers, "a")):
+            servers.start("b", "c")
+            await until(lambda: servers.said("a", "metadata leader"))
+            await servers.healthy()
+            await flow.check()
 
 
 async def test_a_dead_leader_is_replaced_on_the_keepers_request(servers, monkeypatch):

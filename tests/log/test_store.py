@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from skywatch.base.errors import SkywatchError
 from skywatch.log import Fenced, Store, Trimmed
 from skywatch.log.access import SYSTEM
 from skywatch.log.jetstream.connection import connection
@@ -79,13 +78,12 @@ async def test_the_gate_reads_a_disk_as_its_server_does(servers):
     assert disk.inspect() == [META, "x_a", "x_b"]
 
 
-def test_an_old_server_on_the_path_is_refused(tmp_path, monkeypatch):
-    program = tmp_path / "nats-server"
+@pytest.mark.parametrize(
+    ("version", "used"), [("2.10.27", False), ("2.15.0", False), ("2.15.1", True), ("3.0.0", True)]
+)
+def test_a_server_on_the_path_is_used_unless_it_is_too_old(tmp_path, monkeypatch, version, used):
     monkeypatch.setenv("PATH", str(tmp_path))
-    assert find_server() != str(program)
-    program.write_text("#!/bin/sh\necho nats-server: v2.10.27")
+    bundled, program = find_server(), tmp_path / "nats-server"
+    program.write_text(f"#!/bin/sh\necho nats-server: v{version}")
     program.chmod(0o755)
-    with pytest.raises(SkywatchError, match=r"too old \(nats-server: v2.10.27\)"):
-        find_server()
-    program.write_text("#!/bin/sh\necho nats-server: v2.15.0")
-    assert find_server() == str(program)
+    assert find_server() == (str(program) if used else bundled)

@@ -5,7 +5,6 @@ connection reads that server's replica and no other.
 """
 
 import asyncio
-import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Any, Final
@@ -27,8 +26,6 @@ _ACK_S: Final = 1.0
 _READ_S: Final = 3.0
 _API_S: Final = 1.0
 _MEMORY_S: Final = 10.0  # for detours, and between reports of the same damage
-_SPARE_BYTES: Final = 5 << 20
-_SMALLEST_RECORD_BYTES: Final = 64  # on disk
 _WRONG_SEQUENCE: Final = (10071, 10164)
 _BEYOND_ALL: Final = 1 << 62
 _NO_RESPONDERS: Final = "503"
@@ -119,23 +116,7 @@ class NatsLane(Lane):
         return True
 
     async def purge(self, before: int) -> bool:
-        if (kept := await self._spare_from(before)) <= 1:  # which would mean to drop all
-            return True
-        return succeeded(await call(self._links, f"STREAM.PURGE.{self.name}", {"seq": kept}, 10))
-
-    async def _spare_from(self, position: int) -> int:
-        """A position at least `_SPARE_BYTES` before this one.
-
-        If a purge leaves less than half of a file of 8 MiB, every replica rewrites the rest without
-        syncing it. A power cut then loses that, so it must hold only records that nobody needs.
-        """
-        lacking = _SPARE_BYTES
-        for count in (8, 32, 128, 512):
-            if lacking > 0 and position > count and (replicas := self.replicas()):
-                found = await self.fetch(replicas[0], position - count, count) or []
-                lacking -= sum(len(raw) for place, raw in found if place < position)
-                position -= count
-        return position - math.ceil(max(lacking, 0) / _SMALLEST_RECORD_BYTES)
+        return succeeded(await call(self._links, f"STREAM.PURGE.{self.name}", {"seq": before}, 10))
 
     def replicas(self) -> list[str]:
         self._forget()

@@ -10,7 +10,8 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from skywatch.log.jetstream.lanes import REPLICAS
-from skywatch.log.server.disk import META, Position, Positions
+from skywatch.log.server.disk import META, Positions
+from skywatch.log.server.files import Position
 
 
 class Report(NamedTuple):

@@ -20,7 +20,8 @@ from skywatch.log.jetstream.placement import group_of, hand_over
 from skywatch.log.jetstream.system import lanes_held, raft_states
 from skywatch.log.lane import backoff
 from skywatch.log.server.admission import Admission, Report
-from skywatch.log.server.disk import META, Disk, Position, Positions
+from skywatch.log.server.disk import META, Disk, Positions
+from skywatch.log.server.files import Position
 from skywatch.log.server.scrub import other_holders, whole_elsewhere
 from skywatch.log.store import Store
 
@@ -60,6 +61,7 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
     )
     try:
         running_peers = await _wait(access, machine, disk, mine)
+        disk.finish_purges()
         if META in damaged:  # once admitted, the others are known to hold all that it did
             disk.set_aside(META)
             damaged.remove(META)
