@@ -77,7 +77,7 @@ async def test_everything_killed_at_once_recovers_by_itself(tls_servers):
 
 
 async def test_a_power_cut_just_after_a_trim_stops_no_lane(servers):
-    """The trim deletes every file that the last snapshot synced. Those that stay were never synced."""
+    """The trim deletes every file that the last snapshot synced, and the rest never were."""
 
     def files():
         blocks = servers.folder.glob("?/jetstream/skywatch/streams/*/msgs/*.blk")
