@@ -10,7 +10,9 @@ from skywatch.log.access import SYSTEM
 from skywatch.log.jetstream.connection import connection
 from skywatch.log.jetstream.system import lanes_held, raft_states
 from skywatch.log.server.disk import META, Disk
+from skywatch.log.server.gate import pass_gate
 from skywatch.log.server.storage import find_server
+from tests.log.servers import Servers
 from tests.log.traffic import background, traffic
 
 
@@ -76,6 +78,18 @@ async def test_the_gate_reads_a_disk_as_its_server_does(servers):
         data[random.Random(0).randrange(len(data))] ^= 1
         snapshot.write_bytes(data)
     assert disk.inspect() == [META, "x_a", "x_b"]
+
+
+async def test_the_last_to_reach_the_gate_does_not_leave_the_others_behind(tmp_path):
+    servers = Servers(tmp_path)  # none is started, so a gate that has closed answers nobody
+
+    async def arrive(machine, after_s):
+        await asyncio.sleep(after_s)
+        servers.data_dir(machine).mkdir()
+        await pass_gate(servers.access, machine, Disk(servers.data_dir(machine)))
+
+    async with asyncio.timeout(20):
+        await asyncio.gather(arrive("a", 0), arrive("b", 0.1), arrive("c", 1))
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,6 @@ from skywatch.log.jetstream.lanes import REPLICAS, NatsLane
 from skywatch.log.jetstream.links import Links
 from skywatch.log.jetstream.placement import group_of, hand_over
 from skywatch.log.jetstream.system import lanes_held, raft_states
-from skywatch.log.lane import backoff
 from skywatch.log.server.admission import Admission, Report
 from skywatch.log.server.disk import META, Disk, Positions
 from skywatch.log.server.files import Position
@@ -30,7 +29,7 @@ AT_START: Final = "at-start"  # the server's metadata: what its disk held when i
 _GREETING: Final = b"GATE/1 "
 _TRUST_FILE: Final = "trusted"
 _ASK_S: Final = 3.0
-_LOOK_S: Final = (0.05, 0.5)
+_LOOK_S: Final = 0.15
 _ELECTION_S: Final = 20.0
 
 _log = structlog.get_logger()
@@ -74,7 +73,7 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
 
 async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> int:
     """Returns how many of the other servers are running."""
-    admission, said, pauses = Admission(machine), None, backoff(*_LOOK_S)
+    admission, said = Admission(machine), None
     peers = [server for server in access.servers if server.machine != machine]
     while not (disk.folder / _TRUST_FILE).exists():
         answers = await asyncio.gather(*(_report_of(access, peer) for peer in peers))
@@ -83,11 +82,14 @@ async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> int:
         if disk.is_full:
             obstacle = f"free space in {disk.folder}"
         if obstacle is None:
+            if any(report and not report.running for report in answers):
+                # They need this report too, and would get no other until the server has started.
+                await asyncio.sleep(2 * _LOOK_S)
             return sum(1 for report in answers if report and report.running)
         if obstacle != said:
             _log.info(f"storage is waiting for {obstacle}")
             said = obstacle
-        await asyncio.sleep(next(pauses))
+        await asyncio.sleep(_LOOK_S)
     _log.warning("storage joins on the administrator's word")
     (disk.folder / _TRUST_FILE).unlink()
     return 0
@@ -130,14 +132,14 @@ async def _mend(links: Links, name: str, machine: str, disk: Disk) -> None:
         async with asyncio.timeout(_ELECTION_S) as limit:
             await lane.mark()  # committed without this server, so both others hold all before it
             while len(await other_holders(lane, machine)) < REPLICAS - 1:
-                await asyncio.sleep(_LOOK_S[1])
+                await asyncio.sleep(_LOOK_S)
             limit.reschedule(None)
             whole = await whole_elsewhere(lane, machine)
             limit.reschedule(asyncio.get_running_loop().time() + _ELECTION_S)
             # The new replica is copied from whichever leads.
             while whole and not ((group := await group_of(links, name)) and group.leader in whole):
                 await hand_over(links, name, whole[0])
-                await asyncio.sleep(_LOOK_S[1])
+                await asyncio.sleep(_LOOK_S)
             proven = bool(whole)
     if proven:
         kept = disk.set_aside(name)
