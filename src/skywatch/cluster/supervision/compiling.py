@@ -9,6 +9,7 @@ from pathlib import Path
 
 import structlog
 
+from skywatch.base.private import write_private
 from skywatch.cluster.roles import COMPILED
 from skywatch.cluster.supervision.processes import run_module
 
@@ -33,7 +34,7 @@ async def compile_roles(folder: Path) -> None:
 
     await asyncio.gather(*map(compile_role, COMPILED))
     with contextlib.suppress(OSError):  # a full disk
-        marker.write_bytes(stamp)
+        write_private(marker, stamp)  # durably, as it is most needed after a power cut
 
 
 def _stamp() -> bytes:
