@@ -23,6 +23,7 @@ from tests.support.cluster import (
 )
 
 pytestmark = pytest.mark.cluster
+LOWEST_PRIORITY = 19
 
 
 @pytest.fixture(scope="module")
@@ -73,6 +74,12 @@ def test_status_lists_every_process(cluster):
     assert len(set(folders)) == len(folders)
     assert all(each.is_dir() and each.is_relative_to(cluster.folder) for each in folders)
     assert "Ready" in cluster.run("status").stdout
+
+
+def test_background_work_gives_way_to_the_verdicts_path(cluster):
+    niceness = {node["role"]: psutil.Process(node["pid"]).nice() for node in cluster.nodes()}
+    live = max(niceness[role] for role in (Role.STORAGE, Role.INGEST, Role.SCORER, Role.GATEWAY))
+    assert live < min(niceness[Role.LEARNER], niceness[Role.ARCHIVER]) or live == LOWEST_PRIORITY
 
 
 def test_a_frozen_node_or_supervisor_is_not_ready_but_is_listed(cluster):

@@ -21,8 +21,17 @@ _MODULES: Final = {
     Role.GATEWAY: "gateway.node",
     Role.ARCHIVER: "archive.node",
 }
-COMPILED: Final = (Role.SCORER, Role.CALIBRATOR, Role.LEARNER, Role.INGEST, Role.ARCHIVER)
+COMPILED: Final = (
+    Role.SCORER,
+    Role.CALIBRATOR,
+    Role.LEARNER,
+    Role.INGEST,
+    Role.ARCHIVER,
+    Role.GATEWAY,
+)
 """The roles whose modules have a `warm`, the slowest to compile first."""
+NICENESS: Final = {Role.CALIBRATOR: 3, Role.KEEPER: 3, Role.LEARNER: 10, Role.ARCHIVER: 10}
+"""No verdict waits for these, so they give way when a machine is short of cores."""
 
 
 def module_of(role: Role) -> ModuleType:

@@ -20,7 +20,7 @@ from skywatch.cluster.clock import Clock
 from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
-from skywatch.cluster.roles import COMPILED, module_of
+from skywatch.cluster.roles import COMPILED, NICENESS, module_of
 from skywatch.log import Store
 from skywatch.log.server import storage
 from skywatch.log.server.elections import hurry_elections
@@ -111,7 +111,9 @@ def main(folder: str, name: str) -> int:
     configure_logging(node=name)
     try:
         config = load_config(Path(folder))
-        uvloop.run(_main(config, config.layout.node(name)))
+        spec = config.layout.node(name)
+        os.nice(NICENESS.get(spec.role, 0))
+        uvloop.run(_main(config, spec))
     except asyncio.CancelledError:
         _log.info("stopped")
     except Exception:

@@ -15,8 +15,11 @@ from skywatch.gateway.gateway import Gateway
 from skywatch.gateway.marks import Marks
 
 
+def warm() -> None:
+    verdict_table()
+
+
 async def run(node: Node) -> None:
-    verdict_table()  # loads compiled code, which would hold up the first client
     async with asyncio.TaskGroup() as group:
         gateway = await open_gateway(node, group)
         runner = web.AppRunner(
