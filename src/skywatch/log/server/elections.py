@@ -26,7 +26,7 @@ _CALM_LOOK_S: Final = 1.0
 _GONE_PROBES: Final = 10  # before a leader's server is given up
 _ANSWER_S: Final = 0.3
 _LEADER: Final = "LEADER"
-_CAMPAIGN_S: Final = (1.2, 20.0)  # longer each time, or a slow disk's campaigns would never end
+_CAMPAIGN_S: Final = (1.4, 20.0)  # longer each time, or a slow disk's campaigns would never end
 _VOTE_REQUEST: Final = struct.Struct("<Q16x8s")  # term, the candidate's empty log, and its id
 
 
@@ -35,24 +35,37 @@ async def hurry_elections(links: Links, machine: str) -> None:
         with suppress(*BROKEN):
             async with connection(links.access, links.access.server(machine), SYSTEM) as client:
                 await _watch(client, links, machine)
-        await asyncio.sleep(_CALM_LOOK_S)
+        await asyncio.sleep(_LOOK_S)
+
+
+class _Vacancy:
+    """A group with no leader. Each has its own pauses, since a server opens them one by one."""
+
+    def __init__(self) -> None:
+        self._term: int | None = None
+        self._campaigns = backoff(*_CAMPAIGN_S)
+        self._campaign_ends = 0.0
+
+    def is_stuck(self, term: int, now: float) -> bool:
+        """A term that has moved since the last look shows an election under way."""
+        stuck, self._term = term == self._term and now >= self._campaign_ends, term
+        if stuck:
+            self._campaign_ends = now + next(self._campaigns)
+        return stuck
 
 
 async def _watch(client: Client, links: Links, machine: str) -> None:
-    before: dict[str, int] = {}
-    campaigns = backoff(*_CAMPAIGN_S)
+    clock = asyncio.get_running_loop().time
+    vacancies: dict[str, _Vacancy] = {}
     while True:
-        vacant = await _vacancies(client, links, machine)
-        # A term that has moved since the last look shows an election under way.
-        stuck = {group: term for group, term in vacant.items() if before.get(group) == term}
-        for group, term in stuck.items():
-            request = _VOTE_REQUEST.pack(term + 1, b"nobody00")
-            await client.publish(f"$NRG.V.{group}", request, reply="nobody")
-        before = {} if stuck else vacant
-        calm = not vacant and all(link.steady for link in links.all.values())
-        if not vacant:
-            campaigns = backoff(*_CAMPAIGN_S)
-        await asyncio.sleep(next(campaigns) if stuck else _CALM_LOOK_S if calm else _LOOK_S)
+        terms = await _vacancies(client, links, machine)
+        vacancies = {group: vacancies.get(group) or _Vacancy() for group in terms}
+        for group, term in terms.items():
+            if vacancies[group].is_stuck(term, clock()):
+                request = _VOTE_REQUEST.pack(term + 1, b"nobody00")
+                await client.publish(f"$NRG.V.{group}", request, reply="nobody")
+        calm = not terms and all(link.steady for link in links.all.values())
+        await asyncio.sleep(_CALM_LOOK_S if calm else _LOOK_S)
 
 
 async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, int]:
