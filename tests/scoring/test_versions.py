@@ -35,6 +35,22 @@ async def test_any_version_reads_back_bit_for_bit_in_any_order(seed):
         assert read == written[index]
 
 
+async def test_versions_that_were_read_ahead_need_no_more_reads(monkeypatch):
+    log = await (store := World(0).store()).log("model")
+    writer, written = await log.take_over(), [NO_VERSION]
+    for arrays in changing_arrays(0, 14):
+        version, entry = next_version(written[-1], arrays, 5, made=0.0)
+        written.append(version)
+        await writer.append(entry)
+    versions = Versions(store, "model")
+    await versions.read_ahead(3, 14)
+    await versions.at(3)
+    monkeypatch.setattr(log, "read", None)
+    for number in (4, 4, 5, 9, 14):
+        clocks = (await versions.at(number)).arrays["clocks"]
+        assert bytes(clocks.view("u1")) == bytes(written[number].arrays["clocks"].view("u1"))
+
+
 def test_an_entry_holds_little_more_than_what_changed():
     noise = np.random.default_rng(0).random(10_000)
     first, whole = next_version(NO_VERSION, {"a": noise, "b": noise}, 60, made=1.0)

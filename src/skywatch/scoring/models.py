@@ -37,6 +37,9 @@ class Models:
         self._cells = Versions(history, CELLS)
         self._last: Saved | None = None
 
+    async def read_ahead(self, after: int, last: int) -> None:
+        await self._calibrations.read_ahead(after, last)
+
     async def at(self, calibration: int) -> Model:
         if self._last is None or self._last.calibration != calibration:
             await self._adopt(await self._calibrations.at(calibration))

@@ -135,10 +135,7 @@ class Scorer:
         """Returns when a writer has started from a state that was not ours."""
         replica = self._replica
         if replica is None or replica.spoiled:
-            self._hold(None)
-            self._bookmark = (await self._newest()).checkpoint
-            replica = await Replica.load(self._node.store, self._shard, self._bookmark)
-            self._hold(replica)
+            replica = await self._load()
         async with aclosing(self._log.follow(replica.number + 1)) as entries:
             async for entry in entries:
                 tick = decode_tick(entry.data)
@@ -148,6 +145,16 @@ class Scorer:
                     replica.spoiled = True
                     return
                 await replica.verify(tick)
+
+    async def _load(self) -> Replica:
+        self._hold(None)
+        newest = await self._newest()
+        self._bookmark = newest.checkpoint
+        replica = await Replica.load(self._node.store, self._shard, self._bookmark)
+        self._hold(replica)
+        await replica.models.read_ahead(replica.progress.calibration, newest.calibration)
+        self._node.log.info("loaded a checkpoint", after_entry=replica.number)
+        return replica
 
     async def _newest(self) -> Progress:
         entry = await self._log.get(max(await self._log.last_hint(), 1))

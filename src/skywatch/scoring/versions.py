@@ -6,6 +6,7 @@ stayed the same becomes long runs of zeros. Now and then an entry is whole, for 
 
 import asyncio
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 import msgspec
@@ -14,9 +15,11 @@ import zstandard
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.log import Trimmed
 from skywatch.scoring.history import History
 
 FORMAT: Final = "version/1"
+_MOST_AHEAD: Final = 60
 
 
 class Stamp(msgspec.Struct, frozen=True, array_like=True):
@@ -52,9 +55,20 @@ class Versions:
     def __init__(self, history: History, name: str) -> None:
         self._history, self._name = history, name
         self._last = NO_VERSION
+        self._ahead: dict[int, bytes] = {}
+
+    async def read_ahead(self, after: int, last: int) -> None:
+        """Fetch entries that `at` is about to need in turn. Each read costs several round trips."""
+        log = await self._history.log(self._name)
+        with suppress(Trimmed):
+            entries = log.read(after + 1, min(last, after + _MOST_AHEAD))
+            self._ahead = {entry.number: entry.data async for entry in entries}
 
     async def at(self, number: int) -> Version:
         version = self._last
+        while version.number < number and (data := self._ahead.pop(version.number + 1, None)):
+            version = await asyncio.to_thread(decode_version, version, version.number + 1, data)
+            self._last = version
         if number in (0, version.number):
             return version if number else NO_VERSION
         log = await self._history.log(self._name)
