@@ -14,7 +14,7 @@ from skywatch.cluster.registry import Operator
 from skywatch.delivery.dispatch import Dispatcher
 from skywatch.delivery.regions import Regions
 from skywatch.engine.outcome import LOST, VERDICT, Outcome, Verdict
-from skywatch.gateway.encoding import Audience
+from skywatch.gateway.encoding import Audience, encode_verdicts
 from skywatch.gateway.pages import Page
 from skywatch.scoring.tick import Bookmark, Progress, Tick, decode_tick, encode_tick
 
@@ -56,8 +56,8 @@ def dispatch(entry: bytes) -> None:
 def serve(audiences: list[Audience], entry: bytes) -> None:
     for gateway in range(GATEWAYS):
         page, connected = Page(1, decode_tick(entry)), audiences[gateway::GATEWAYS]
+        page.encoded = encode_verdicts(*page.wanted(set(connected)))
         for audience in connected:
-            Page.encode([page], audience, connected)
             page.share(audience)
 
 

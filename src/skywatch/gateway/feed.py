@@ -9,7 +9,7 @@ from skywatch.cluster.logs import shard_log
 from skywatch.delivery.shards import Position, read_generation
 from skywatch.gateway.blocks import Blocks
 from skywatch.gateway.encoding import Audience
-from skywatch.gateway.pages import Page
+from skywatch.gateway.pages import Encoder, Page
 from skywatch.log import Store
 from skywatch.scoring.tick import Tick
 
@@ -66,6 +66,8 @@ class Feed:
     def __init__(self, store: Store, now: Callable[[], float]) -> None:
         self.store, self.now = store, now
         self.blocks = Blocks(store)
+        self.encoder = Encoder()
+        self.backlog_encoder = Encoder()  # its own, so that clients far behind delay no others
         self.audiences: Counter[Audience] = Counter()  # of the streams that are open
         self.generation = 0
         self.rings: list[Ring] = []

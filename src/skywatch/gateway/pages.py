@@ -1,12 +1,17 @@
 """A tick as a gateway holds it, and each operator's share of it."""
 
+import asyncio
 from collections.abc import Collection, Iterable
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import msgspec
 
 from skywatch.gateway.encoding import Audience, Wanted, encode_together
 from skywatch.scoring.tick import Tick
+
+TURN_VERDICTS: Final = 8000
+"""About 30 ms of encoding. A tick is never split, so the last one may take a turn past this."""
+_CALL_VERDICTS: Final = 300  # what a call costs before its first verdict
 
 
 class Share(NamedTuple):
@@ -26,28 +31,50 @@ class Page:
         self.is_seal = bool(tick.progress.successors)
         self.through = tick.progress.complete_through
         self.size = tick.outcome.verdicts.nbytes + tick.outcome.receptions.nbytes
-        self._verdicts: dict[Audience, bytes] = {}
+        self.encoded: dict[Audience, bytes] = {}
 
-    @staticmethod
-    def encode(pages: Iterable["Page"], audience: Audience, others: Collection[Audience]) -> None:
-        """Encode the pages that this audience lacks, and for the others too while at it."""
-        lacking = [page for page in pages if audience not in page._verdicts]
-        wanted = [page._wanted({audience, *others}) for page in lacking]
-        for page, encoded in zip(lacking, encode_together(wanted), strict=True):
-            page._verdicts |= encoded
-
-    def _wanted(self, audiences: set[Audience]) -> Wanted:
-        recipients, new = self.tick.routes.verdicts, audiences.difference(self._verdicts)
+    def wanted(self, audiences: set[Audience]) -> Wanted:
+        recipients, new = self.tick.routes.verdicts, audiences.difference(self.encoded)
         return self.tick.outcome, {each: recipients.of(each.operator) for each in new}
 
     def share(self, audience: Audience, since: float = 0.0) -> Share:
+        """The page must have been encoded for this audience."""
         outcome, routes = self.tick.outcome, self.tick.routes
         if outcome.issued < since:
             return Share(self.number, self.through, b"", b"")
-        if audience not in self._verdicts:
-            Page.encode([self], audience, ())
         lost = b""
         if audience.operator in routes.lost.operators:
             aircraft = outcome.lost["aircraft"][routes.lost.of(audience.operator)].tolist()
             lost = msgspec.json.encode([f"{address:06x}" for address in aircraft])
-        return Share(self.number, self.through, self._verdicts[audience], lost)
+        return Share(self.number, self.through, self.encoded[audience], lost)
+
+
+class Encoder:
+    """Encodes only so much in one turn of the event loop, for all its callers together.
+
+    After a stall, seconds of work come at once, and every stream must still give signs of life.
+    """
+
+    def __init__(self) -> None:
+        self._spent = 0
+
+    def encode(
+        self, pages: Iterable[Page], audience: Audience, others: Collection[Audience] = ()
+    ) -> None:
+        """The first of the pages that this audience lacks, and for the others too while at it."""
+        wanted: dict[Page, Wanted] = {}
+        for page in pages:
+            if self._spent >= TURN_VERDICTS:
+                break
+            if audience not in page.encoded:
+                _, rows = wanted[page] = page.wanted({audience, *others})
+                self._spend(sum(map(len, rows.values())))
+        if wanted:
+            self._spend(_CALL_VERDICTS)
+            for page, encoded in zip(wanted, encode_together([*wanted.values()]), strict=True):
+                page.encoded |= encoded
+
+    def _spend(self, verdicts: int) -> None:
+        if verdicts and not self._spent:
+            asyncio.get_running_loop().call_soon(setattr, self, "_spent", 0)
+        self._spent += verdicts

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Iterator
+from itertools import chain, zip_longest
 
 import msgspec
 
@@ -19,7 +20,7 @@ POLL_S = 0.1
 _BUSY_POLL_S = 0.002
 _EVENT_BYTES = 128 << 10
 """An event ends, and so does a shard's turn, with the tick that takes it past this."""
-_TURN_TICKS = 16  # encoding is for all operators at once, so even a small share takes time
+_TURN_TICKS = 16
 _READ_AHEAD_TICKS = 8
 
 
@@ -51,9 +52,9 @@ class _Backlog:
         """Only the client's own shares are kept, however slowly it takes them."""
         pages = await stream.feed.blocks.after(log, after)
         successors = pages.pop().tick.progress.successors if pages[-1].is_seal else 0
-        for start in range(0, len(pages), _TURN_TICKS):
-            Page.encode(pages[start : start + _TURN_TICKS], stream.audience, ())
-            await asyncio.sleep(0)  # live clients get their turns meanwhile
+        while any(stream.audience not in page.encoded for page in pages):
+            stream.feed.backlog_encoder.encode(pages, stream.audience)
+            await asyncio.sleep(0)
         return [page.share(stream.audience, stream.since) for page in pages], successors
 
 
@@ -99,7 +100,7 @@ class VerdictStream:
 
     def _events(self) -> Iterator[bytes]:
         place, parts = self.place, list[bytes]()
-        Page.encode(self._upcoming(), self.audience, self.feed.audiences)
+        self.feed.encoder.encode(self._upcoming(), self.audience, self.feed.audiences)
         for shard in range(len(self._through)):
             room = _EVENT_BYTES
             for share in self._shares(shard):
@@ -120,9 +121,10 @@ class VerdictStream:
         yield self._flush(parts)
 
     def _upcoming(self) -> Iterator[Page]:
-        for shard, number in enumerate(self.place.position.numbers):
-            if ring := self.ring(shard, number):
-                yield from ring.after(number)[: _TURN_TICKS + 1]
+        """Of each shard in turn, so that none is left behind when not all can be encoded."""
+        numbers = enumerate(self.place.position.numbers)
+        runs = (ring.after(n)[: _TURN_TICKS + 1] for s, n in numbers if (ring := self.ring(s, n)))
+        return filter(None, chain.from_iterable(zip_longest(*runs)))
 
     def _flush(self, parts: list[bytes]) -> bytes:
         if not parts:
@@ -145,6 +147,9 @@ class VerdictStream:
         number = self.place.position.numbers[shard]
         if ring := self.ring(shard, number):
             for page in ring.after(number):
+                if self.audience not in page.encoded:
+                    self.pause_s = _BUSY_POLL_S
+                    return
                 yield page.share(self.audience, self.since)
         else:
             self._backlogs[shard] = _Backlog(self, shard)
