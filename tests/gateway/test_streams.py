@@ -1,5 +1,6 @@
 import asyncio
 import json
+import socket
 import time
 
 import numpy as np
@@ -206,3 +207,11 @@ async def test_a_client_that_reads_nothing_is_dropped_and_holds_up_nobody(rig, m
         assert aircraft(await brisk.next("verdicts")) == [1]
     assert open_now["east"] == 1
     idle.close()
+
+
+async def test_a_stream_does_not_back_off_after_lost_packets(rig):
+    gateway = await rig.gateway()
+    await (await Stream.open(gateway, "verdicts")).next("status")
+    (handler,) = gateway.server.runner.server.connections
+    option = socket.IPPROTO_TCP, streams._TCP_THIN_LINEAR_TIMEOUTS
+    assert handler.transport.get_extra_info("socket").getsockopt(*option) == 1

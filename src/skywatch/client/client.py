@@ -16,7 +16,7 @@ from skywatch.base.private import write_private
 from skywatch.client.events import Event, read_events
 
 SILENCE_S = 1.5
-"""A gateway speaks twice a second, so one that is silent this long is frozen or unreachable."""
+"""A gateway speaks four times a second, so one silent for this long is frozen or unreachable."""
 RETRY_S = 0.2
 REQUEST_S = 15.0
 _RECOVERED_STATUSES = 20

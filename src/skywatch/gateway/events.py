@@ -5,7 +5,8 @@ import re
 from skywatch.cluster.config import Layout
 from skywatch.delivery.shards import Position
 
-HEARTBEAT_S = 0.5
+HEARTBEAT_S = 0.25
+"""A second is promised. The rest is for lost packets, which TCP takes 0.2 s each to resend."""
 _ID = re.compile(r"(\w+)\.(\d{1,6})((?:\.\d{1,15}v?)+)", re.ASCII)
 _CLUSTER_CHARACTERS = 4
 

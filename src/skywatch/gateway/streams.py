@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import socket
 from collections.abc import AsyncIterator
 from typing import Annotated
 from urllib.parse import quote
@@ -25,6 +26,7 @@ MAX_STREAMS = 256
 MAX_BLOCKED_S = 60.0
 """A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
 _CHECK_S = 0.5
+_TCP_THIN_LINEAR_TIMEOUTS = 16
 _SKEW_S = 0.5  # more than two machines' cluster times differ
 
 _STREAMS = Gauge("skywatch_streams", "Streams that are open", ["path"])
@@ -69,6 +71,7 @@ async def _sending(request: web.Request, operator: Operator) -> AsyncIterator[_S
         raise web.HTTPTooManyRequests(text=f"this operator has {MAX_STREAMS} streams open here")
     streams[operator.id] += 1
     try:
+        _resend_promptly(request)
         with _STREAMS.labels(request.path).track_inprogress():
             sender = _Sender(request, operator)
             await sender.response.prepare(request)
@@ -76,6 +79,13 @@ async def _sending(request: web.Request, operator: Operator) -> AsyncIterator[_S
                 yield sender
     finally:
         streams[operator.id] -= 1
+
+
+def _resend_promptly(request: web.Request) -> None:
+    """TCP doubles its wait with each loss in a row, so three would silence a stream for 1.4 s."""
+    if request.transport and (connection := request.transport.get_extra_info("socket")):
+        with contextlib.suppress(OSError):  # closed already, or a sandbox's kernel
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
 
 
 @routes.get("/v1/verdicts", allow_head=False)
