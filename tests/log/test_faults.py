@@ -15,8 +15,8 @@ from skywatch.log.jetstream.connection import connection
 from skywatch.log.jetstream.health import lane_groups
 from skywatch.log.jetstream.system import raft_states
 from skywatch.log.server import elections
-from skywatch.log.server.disk import SET_ASIDE
-from skywatch.log.server.gate import trust
+from skywatch.log.server.disk import SET_ASIDE, Disk
+from skywatch.log.server.gate import pass_gate, trust
 from tests.log.servers import Servers
 from tests.log.traffic import background, supervise, traffic, until
 
@@ -171,6 +171,31 @@ async def test_an_old_disk_and_a_stale_one_cannot_outvote_the_third(servers):
             servers.start("a")
             await flow.write(5)
             await servers.healthy()
+        await flow.check()
+
+
+async def test_a_damaged_raft_log_and_a_stale_one_cannot_outvote_the_third(servers):
+    async with traffic(servers) as flow:
+        await flow.write(5)
+        await until(lambda: not flow.store.problem())
+        servers.kill("c")
+        await flow.write(100)
+        servers.kill("a", "b")
+        logs = servers.data_dir("b").glob("jetstream/system/_js_/S-*/msgs/*.blk")
+        damaged = max(logs, key=lambda path: path.stat().st_size)
+        flip(damaged, damaged.stat().st_size // 2)
+        whole, cut = (Disk(servers.data_dir(m)).positions()[damaged.parts[-3]] for m in "ab")
+        assert cut.entries < whole.entries - 20  # the server will drop all after the damage
+
+        for machine in "bc":
+            (servers.folder / f"{machine}.log").unlink()
+        servers.start("b", "c")
+        await pass_gate(servers.access, "a", Disk(servers.data_dir("a")))  # and is slow to start
+        ends = "to catch up first", "new stream leader"
+        await until(lambda: any(servers.said(machine, end) for machine in "bc" for end in ends))
+        servers.start("a")
+        await flow.write(5)
+        await servers.healthy()
         await flow.check()
 
 

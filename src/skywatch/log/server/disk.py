@@ -7,6 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
+import structlog
+
 from skywatch.base.errors import FormatError
 from skywatch.log.access import ACCOUNT, SYSTEM
 from skywatch.log.records import decode
@@ -20,6 +22,8 @@ _CHECKED_BLOCKS: Final = 8  # of 8 MB, at each lane's end; the keeper checks the
 
 
 Positions = dict[str, Position]  # by Raft group
+
+_log = structlog.get_logger()
 
 
 class Disk:
@@ -76,6 +80,7 @@ class Disk:
             store = self._lanes / lane
             emptied = not any(any(files.messages(block)) for block in reversed(files.blocks(store)))
             if emptied and store.exists() and (purged := files.purged(self._groups / group)):
+                _log.info("finishing an interrupted purge", lane=lane)
                 files.write_tombstone(store, purged)
 
     def set_aside(self, lane: str) -> Path:

@@ -6,13 +6,12 @@ A lane's records and a Raft group's log are each a *store*: a folder of blocks o
 import json
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from skywatch.base.private import write_private
-from skywatch.log.server.highway import highway_hash
 
 _MESSAGE: Final = struct.Struct("<IQQH")  # length, sequence, time, subject length
 _HASHED_FIELDS: Final = slice(4, 20)  # sequence and time
@@ -37,25 +36,15 @@ def blocks(store: Path) -> list[Path]:
 
 def messages(block: Path) -> Iterator[tuple[int, bytes]]:
     """Each live message's sequence and payload, up to any torn write."""
-    data, start = block.read_bytes(), 0
-    while start + _MESSAGE.size <= len(data):
-        length, sequence, _, subject = _MESSAGE.unpack_from(data, start)
-        body, end = start + _MESSAGE.size + subject, start + (length & ~_HAS_HEADERS)
-        if length & _HAS_HEADERS:
-            body += 4 + int.from_bytes(data[body : body + 4], "little")
-        if not body + _HASH_BYTES <= end <= len(data):
-            return
-        if sequence and not sequence & (_ERASED | _TOMBSTONE):
-            yield sequence, data[body : end - _HASH_BYTES]
-        start = end
+    return _live(_stored(block))
 
 
 def write_tombstone(store: Path, sequence: int) -> None:
     """Tell a store with no messages where it had got to, as a purge of all of them would have."""
     number = max((int(block.stem) for block in blocks(store)), default=0) + 1
     header = _MESSAGE.pack(_MESSAGE.size + _HASH_BYTES, sequence | _TOMBSTONE, time.time_ns(), 0)
-    seal = _seal(f"{store.name}-{number}", header[_HASHED_FIELDS])
-    write_private(store / "msgs" / f"{number}.blk", header + seal)
+    block = store / "msgs" / f"{number}.blk"
+    write_private(block, header + _message_seal(block, header))
 
 
 def snapshots_check(group: Path) -> bool:
@@ -74,7 +63,43 @@ def purged(group: Path) -> int:
     return max((int(purge["request"]["seq"]) - 1 for purge in purges), default=0)
 
 
+def _stored(block: Path) -> Iterator[bytes]:
+    data, start = block.read_bytes(), 0
+    while start + _MESSAGE.size <= len(data):
+        end = start + (_MESSAGE.unpack_from(data, start)[0] & ~_HAS_HEADERS)
+        if not start + _MESSAGE.size + _HASH_BYTES <= end <= len(data):
+            return
+        yield data[start:end]
+        start = end
+
+
+def _sound(block: Path) -> Iterator[bytes]:
+    """Of a Raft log, whose messages have no subject or headers, up to any that is damaged."""
+    for stored in _stored(block):
+        if _message_seal(block, stored[:-_HASH_BYTES]) != stored[-_HASH_BYTES:]:
+            return
+        yield stored
+
+
+def _live(stored: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
+    for message in stored:
+        length, sequence, _, subject = _MESSAGE.unpack_from(message)
+        body = _MESSAGE.size + subject
+        if length & _HAS_HEADERS:
+            body += 4 + int.from_bytes(message[body : body + 4], "little")
+        if sequence and not sequence & (_ERASED | _TOMBSTONE):
+            yield sequence, message[body:-_HASH_BYTES]
+
+
+def _message_seal(block: Path, message: bytes) -> bytes:
+    name = f"{block.parents[1].name}-{block.stem}"
+    return _seal(name, message[_HASHED_FIELDS] + message[_MESSAGE.size :])
+
+
 def _seal(name: str, data: bytes) -> bytes:
+    # Not at the top: every node imports this file, and Numba takes long to load.
+    from skywatch.log.server.highway import highway_hash
+
     return highway_hash(sha256(name.encode()).digest(), data)
 
 
@@ -88,11 +113,11 @@ def _snapshot_position(group: Path) -> Position:
 
 
 def _raft_entries(group: Path) -> Iterator[tuple[Position, bytes]]:
-    """Those that follow the snapshot with no gap. The server will discard any others."""
+    """Those that follow the snapshot with no gap or damage. The server will discard any others."""
     last = _snapshot_position(group).entries
     for block in blocks(group):
-        for index, entry in messages(block):
-            if index == last + 1 and len(entry) >= _RAFT_ENTRY.size:
+        for index, entry in _live(_sound(block)):
+            if index == last + 1:
                 last = index
                 yield Position(_RAFT_ENTRY.unpack_from(entry)[0], index), entry
 
