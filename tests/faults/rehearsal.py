@@ -85,14 +85,14 @@ class _Node:
             if data and not stalled(row):
                 self._write(row, data)
         self.cutter.add(now - _SWEEP_S, self.feeders.sweep(), self.feeders.behind)
-        through, batch, _ = self.cutter.cut(now + 0.001)
+        through, batch, _, thawing = self.cutter.cut(now + 0.001)
         receptions = numbered(batch.receptions, self._next_id)
         self._next_id += len(receptions)
         self.recorded.append(receptions)
         self.newest = through if len(receptions) else self.newest
         begins = receptions["server_time"].min(initial=through)
         self.entries.append(
-            Cut(len(self.recorded), begins, through, Batch(receptions, batch.beats))
+            Cut(len(self.recorded), begins, through, Batch(receptions, batch.beats), thawing)
         )
 
     def close(self):

@@ -79,6 +79,18 @@ def test_a_thawed_node_is_waited_for_until_its_backlog_is_recorded():
     assert max(lags_s(ticks, since_s=16.5)) < 0.05
 
 
+def test_a_thawed_backlog_goes_into_one_tick_however_slowly_it_is_recorded():
+    pacer = Pacer(15.0, {0: Consumed(1, 15.0), 1: Consumed(1, 0.0)})
+    for number in range(2, 22):
+        through, clock = 15 + number / 10, 15 + number / 5
+        pacer.expect(1, clock, clock)
+        pacer.offer(0, Cut(number, through, through, empty_batch()))
+        pacer.offer(1, Cut(number, through, through, empty_batch(), thawing=number < 21))
+        step = pacer.step(clock)
+        assert (step is None) == (number < 21)
+    assert step.consumed[1].number == 20 and step.now <= 15 + STRIDE_S
+
+
 def test_a_node_that_talks_but_never_records_costs_one_wait():
     ticks = run(log(last=300), log(last=50), says=lambda clock: clock > 5.3 and clock)
     assert max(lags_s(ticks, since_s=5 + 1.25 * GATHERING_S + 0.5)) < 0.05

@@ -26,6 +26,7 @@ class Cut(NamedTuple):
     through: float
     batch: Batch
     relayed: bytes
+    thawing: bool = False
 
 
 class _Sweep(NamedTuple):
@@ -78,7 +79,7 @@ class Cutter:
         del self._sweeps[: len(due)]
         self.through, self._relayed = through, due[-1].relayed if due else self._relayed
         batch = self.intake.take(join([sweep.frames for sweep in due], FRAME), through)
-        if due and due[0].time <= self._thawing_until:
+        if thawing := bool(due) and due[0].time <= self._thawing_until:
             batch = self._after_thaw(batch)
         if spooled := [frames for sweep in due for frames in sweep.spooled]:
             old = self._spool_intake.take(join(spooled), through).receptions
@@ -86,7 +87,7 @@ class Cutter:
             receptions = join([old, batch.receptions])
             order = np.argsort(receptions["server_time"], kind="stable")
             batch = Batch(receptions.take(order), batch.beats)
-        return Cut(through, batch, self._relayed)
+        return Cut(through, batch, self._relayed, thawing)
 
     def _watch_for_thaw(self, now: float, behind: bool) -> None:
         if now - self._swept > LIVE_S:

@@ -29,6 +29,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     first_id: int  # ids count up from this, by receiver and then in the order sent
     count: int
     relayed: bytes = b""  # how much of each `skywatch feed` spool the log holds; see relays.py
+    thawing: bool = False  # the node was frozen, and its next entry may hold receptions as old
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):

@@ -93,7 +93,8 @@ class Recorder:
             cuts.append(self._cuts.popleft())
             count += len(cuts[-1].batch.receptions)
         first_id = self.recorded.first_id + self.recorded.count
-        header = Header(self.recorded.through, cuts[-1].through, first_id, count, cuts[-1].relayed)
+        since, last, thawing = self.recorded.through, cuts[-1], any(cut.thawing for cut in cuts)
+        header = Header(since, last.through, first_id, count, last.relayed, thawing)
         receptions = numbered(join([cut.batch.receptions for cut in cuts]), first_id)
         beats = join([cut.batch.beats for cut in cuts])
         return header, Batch(receptions, beats)

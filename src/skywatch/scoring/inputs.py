@@ -92,9 +92,10 @@ class Inputs:
 
 
 def read_cut(number: int, payload: bytes, shard: Shard) -> Cut:
-    through = decode_header(payload).through
+    header = decode_header(payload)
     batch = decode_batch(payload, shard.index, shard.count)
-    return Cut(number, float(batch.receptions["server_time"].min(initial=through)), through, batch)
+    begins = float(batch.receptions["server_time"].min(initial=header.through))
+    return Cut(number, begins, header.through, batch, header.thawing)
 
 
 def joined(batches: Iterable[Batch]) -> Batch:

@@ -40,6 +40,7 @@ class Cut(NamedTuple):
     begins: float  # its first reception's time; `through` if it has none
     through: float
     batch: Batch
+    thawing: bool = False  # the next may hold receptions as old as these
 
 
 class Step(NamedTuple):
@@ -55,6 +56,7 @@ class _Log:
     owed_s: float = 0.0  # time spent waiting for it, less the input that it then gave
     newest: float = 0.0  # the last tick in which its node read a reception, if it was then late
     heard: float = -math.inf  # when the node said so
+    thawing: bool = False  # it was passed over, and only a part of its backlog has come
 
     @property
     def reached(self) -> float:
@@ -71,9 +73,12 @@ class _Log:
         ends = [end for end in ends if end > now] or [now]
         return ends[max(bisect.bisect_right(ends, limit) - 1, 0)]
 
+    def is_heard(self, clock: float) -> bool:
+        return clock - self.heard < PATIENCE_S
+
     def is_coming(self, now: float, clock: float) -> bool:
-        """Whether its node is alive, and holds receptions that waiting would save."""
-        return clock - self.heard < PATIENCE_S and self.newest > max(self.reached, now - PATIENCE_S)
+        """Whether its node holds receptions that waiting would save."""
+        return self.is_heard(clock) and self.newest > max(self.reached, now - PATIENCE_S)
 
     def is_live(self, now: float, clock: float) -> bool:
         if self.reached > now or (self.reached == now and self.owed_s < PATIENCE_S):
@@ -115,7 +120,9 @@ class Pacer:
         log.owed_s = max(0.0, log.owed_s - span_s)
         if span_s > HOLE_S:
             self._hole_ends = max(self._hole_ends, cut.through)
-        log.waiting.append(cut)
+        # A backlog goes into one tick, or waiting messages would overtake its later parts.
+        log.thawing = cut.thawing and (log.thawing or log.reached < self.now)
+        log.waiting.append(cut._replace(begins=self.now) if log.thawing else cut)
 
     def expect(self, ingest: int, newest: float, clock: float) -> None:
         """A node says that it has read receptions up to `newest`, and is still recording them."""
@@ -173,7 +180,7 @@ class Pacer:
 
     def _watermark(self, clock: float) -> float:
         live = [log for log in self._logs.values() if log.is_live(self.now, clock)]
-        if not live:
+        if not live or any(log.thawing and log.is_heard(clock) for log in live):
             return self.now
         limit = max(self.now, min(log.resumes for log in live)) + STRIDE_S
         now = min(log.boundary(self.now, limit) for log in live)
