@@ -18,7 +18,7 @@ from skywatch.log.server.files import Position
 ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
 META: Final = "_meta_"  # the Raft group of all servers, which says what lanes there are
 SET_ASIDE: Final = "set-aside"
-_CHECKED_BLOCKS: Final = 8  # of 8 MB, at each lane's end; the keeper checks the rest while running
+_CHECKED_BLOCKS: Final = 2  # of 8 MB, at each lane's end; the keeper checks the rest while running
 
 
 Positions = dict[str, Position]  # by Raft group

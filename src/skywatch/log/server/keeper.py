@@ -6,7 +6,7 @@ start that left a replica stuck. So the cure for all is a restart, in which the 
 
 import asyncio
 import random
-import time
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -23,7 +23,7 @@ from skywatch.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
 from skywatch.log.jetstream.placement import Group, group_of
 from skywatch.log.jetstream.system import ask_server
 from skywatch.log.server.disk import Disk
-from skywatch.log.server.scrub import Pace, is_whole, whole_elsewhere
+from skywatch.log.server.scrub import Pace, is_damaged, is_whole, whole_elsewhere
 from skywatch.log.server.storage import PID_FILE
 from skywatch.log.store import Store
 
@@ -33,7 +33,7 @@ _URGENT_BYTES: Final = 256 << 20  # checked at full speed after a start, before 
 _SCRUB_BYTES_PER_S: Final = 10 << 20
 _SCRUB_EVERY_S: Final = 24 * 3600
 _LOOK_S: Final = 1.0
-_MUTE_S: Final = 15.0  # a replica that is current serves reads within 2 s
+_MUTE_LOOKS: Final = 40  # 10 s or more; a replica that is current serves reads within 2 s
 
 _log = structlog.get_logger()
 
@@ -52,7 +52,7 @@ class _Keeper:
         self._disk = disk
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
         self._complaints = ""  # from the server's own health check
-        self._mute_since: dict[str, float] = {}  # by lane, of replicas that are current
+        self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
 
     async def answer(self) -> None:
         async with self._store.bus.subscribe(f"{KEEPER_SUBJECT}.{self._machine}") as requests:
@@ -136,8 +136,7 @@ class _Keeper:
         """A replica that starts with a copy to finish, and finds no leader for 5 s, stays in
         recovery for good. It votes, but serves no reads, and its Raft log grows without end.
         """
-        now = time.monotonic()
-        return [lane for lane, since in self._mute_since.items() if now > since + _MUTE_S]
+        return [lane for lane, looks in self._mute_looks.items() if looks >= _MUTE_LOOKS]
 
     async def _can_mend(self) -> bool:
         links, damaged = self._store.links, self._disk.damaged()
@@ -156,7 +155,8 @@ class _Keeper:
         return bool(self._stuck())
 
     async def _check_all(self, server: psutil.Process) -> None:
-        read_bytes, self._mute_since = 0, {}
+        read_bytes = 0
+        self._mute_looks.clear()
 
         async def pace(size: int) -> None:
             nonlocal read_bytes
@@ -177,18 +177,17 @@ class _Keeper:
 
     async def _check(self, name: str, group: Group | None, pace: Pace | None = None) -> bool:
         """False if it is too early to tell: a replica that is catching up is not damaged."""
-        mute_since = self._mute_since.pop(name, time.monotonic())
+        mute_looks = self._mute_looks.pop(name, 0)
         if group is None or self._machine in group.behind:
             return False
         if self._machine not in (group.leader, *group.current) or name in self._disk.damaged():
             return True
-        whole = await is_whole(NatsLane(self._store.links, name), self._machine, pace)
+        lane = NatsLane(self._store.links, name)
+        whole = await is_whole(lane, self._machine, pace)
         if whole is None and pace and not self._is_copying():
-            self._mute_since[name] = mute_since
+            self._mute_looks[name] = mute_looks + 1
         if whole is False:
-            later = await group_of(self._store.links, name)
-            copying = name in await self._ask_complaints()
-            if copying or later is None or self._machine in later.behind:
+            if not await is_damaged(lane, self._machine, pace):
                 return False
             _log.error("a replica is damaged", lane=name)
             self._disk.note_damage(name)

@@ -13,12 +13,14 @@ _PAUSE_S: Final = 0.5
 Pace = Callable[[int], Awaitable[None]]
 
 
-async def is_whole(lane: Lane, replica: str, pace: Pace | None = None) -> bool | None:
+async def is_whole(
+    lane: Lane, replica: str, pace: Pace | None = None, end: int | None = None
+) -> bool | None:
     """Whether it holds every untrimmed record that the lane has now; None if it does not answer.
 
-    `pace` is given the bytes read.
+    `pace` is given the bytes read. Records after position `end` do not count.
     """
-    end, position, failures = (await lane.tail()).position, 0, 0
+    end, position, failures = end or (await lane.tail()).position, 0, 0
     while position < end:
         start = position
         found = await lane.read(replica, position + 1, _BATCH_RECORDS)
@@ -37,6 +39,18 @@ async def is_whole(lane: Lane, replica: str, pace: Pace | None = None) -> bool |
         elif pace:
             await pace(sum(len(placed.record.data) for placed in found))
     return True
+
+
+async def is_damaged(lane: Lane, replica: str, pace: Pace | None = None) -> bool:
+    """Whether it lacks a record although it has a later one, and so is not merely behind."""
+    try:
+        async with asyncio.timeout(_PATIENCE * _PAUSE_S):
+            end = (await lane.mark()).position
+            while not await lane.fetch(replica, end, 1):
+                await asyncio.sleep(_PAUSE_S)
+    except TimeoutError:
+        return False
+    return await is_whole(lane, replica, pace, end) is False
 
 
 async def other_holders(lane: Lane, machine: str) -> list[str]:
