@@ -122,7 +122,8 @@ class _Shard:
     def catch_up(self, clock):
         while step := self.pacer.step(clock):
             batch = joined(cut.batch for cut in step.cuts)
-            outcome, lessons = self._engine.tick(batch, self._model, step.now, clock)
+            times = step.now, clock, step.stalled_at
+            outcome, lessons = self._engine.tick(batch, self._model, *times)
             self.outcomes.append(outcome)
             for teacher in self._teachers:
                 teacher.observe(lessons, self._engine.listening.spans, self._model)
@@ -157,7 +158,7 @@ def rehearse(scenario, mishap):
                 shard.pacer.expect(index, node.newest, now)
                 continue
             while node.entries and index not in harm.cut_off:
-                shard.pacer.offer(index, node.entries.pop(0))
+                shard.pacer.offer(index, node.entries.pop(0), now)
         shard.catch_up(now + 0.02)
     for node in nodes:
         node.close()

@@ -11,7 +11,8 @@ WORLD = replace(WORLDS["medium"], receivers=90, aircraft=240, jamming=None, othe
 
 @pytest.mark.parametrize(("clocks", "most_wrong"), [("real", 0.0002), ("useless", 0.002)])
 @pytest.mark.parametrize(
-    "mishap", ["freeze-all", "join-frozen", "long-freeze", "stall", "slow-commit", "slow-thaw"]
+    "mishap",
+    ["freeze-all", "join-frozen", "long-freeze", "stall", "cut-off", "slow-commit", "slow-thaw"],
 )
 def test_a_backlog_takes_its_place_or_no_seq(mishap, clocks, most_wrong):
     db = rehearse(replace(WORLD, clocks=clocks), MISHAPS[mishap])

@@ -233,11 +233,11 @@ def test_the_checks_catch_a_deposed_writer_that_keeps_its_tick(monkeypatch):
         await asyncio.sleep(15)
         tick = Engine.tick
 
-        def freeze_inside_a_tick(engine, batch, model, at, issued):
+        def freeze_inside_a_tick(engine, batch, model, at, issued, stalled_at):
             if issued == START + now() and len(batch.receptions):
                 monkeypatch.setattr(Engine, "tick", tick)
                 cluster.nodes["scorer-0a"].freeze()
-            return tick(engine, batch, model, at, issued)
+            return tick(engine, batch, model, at, issued, stalled_at)
 
         monkeypatch.setattr(Engine, "tick", freeze_inside_a_tick)
         await asyncio.sleep(5)

@@ -1,9 +1,11 @@
+import math
 import random
 from itertools import pairwise
 
+import numpy as np
 import pytest
 
-from skywatch.intake.records import empty_batch
+from skywatch.intake.records import RECEPTION, empty_batch
 from skywatch.scoring.pacer import GATHERING_S, PATIENCE_S, STRIDE_S, Cut, Pacer
 from skywatch.scoring.tick import Consumed
 
@@ -22,7 +24,7 @@ def run(*logs, until_s=30.0, says=lambda clock: None):
                 if arrival > clock:
                     break
                 offered[ingest] += 1
-                pacer.offer(ingest, Cut(offered[ingest], through, through, empty_batch()))
+                pacer.offer(ingest, Cut(offered[ingest], through, through, empty_batch()), clock)
         if newest := says(clock):
             pacer.expect(len(logs) - 1, newest, clock)
         if step := pacer.step(clock):
@@ -84,11 +86,30 @@ def test_a_thawed_backlog_goes_into_one_tick_however_slowly_it_is_recorded():
     for number in range(2, 22):
         through, clock = 15 + number / 10, 15 + number / 5
         pacer.expect(1, clock, clock)
-        pacer.offer(0, Cut(number, through, through, empty_batch()))
-        pacer.offer(1, Cut(number, through, through, empty_batch(), thawing=number < 21))
+        pacer.offer(0, Cut(number, through, through, empty_batch()), clock)
+        pacer.offer(1, Cut(number, through, through, empty_batch(), thawing=number < 21), clock)
         step = pacer.step(clock)
         assert (step is None) == (number < 21)
     assert step.consumed[1].number == 20 and step.now <= 15 + STRIDE_S
+
+
+def standing_by(last_batch):
+    """Log 1 and the shard's writer stop at 5 s, and log 0 goes on for 1.2 s more."""
+    pacer = Pacer(4.9, dict.fromkeys(range(2), Consumed(49, 4.9)))
+    pacer.offer(1, Cut(50, 5.0, 5.0, last_batch), 5.0)
+    for number in range(50, 63):
+        pacer.offer(0, Cut(number, number / 10, number / 10, empty_batch()), number / 10)
+    return [*iter(lambda: pacer.step(6.2), None)]
+
+
+def test_a_standby_that_takes_over_does_not_wait_again_for_a_log_that_it_saw_stall():
+    assert standing_by(empty_batch())[-1].now == 6.2
+
+
+def test_the_engine_is_told_where_a_log_broke_off_unless_its_feeders_had_left():
+    busy = empty_batch()._replace(receptions=np.zeros(1, RECEPTION))
+    assert [step.stalled_at for step in standing_by(busy)] == [-math.inf, 5.0, 5.0]
+    assert {step.stalled_at for step in standing_by(empty_batch())} == {-math.inf}
 
 
 def test_a_node_that_talks_but_never_records_costs_one_wait():

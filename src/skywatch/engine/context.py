@@ -42,6 +42,7 @@ class Tick(NamedTuple):
     spans: Array
     crowd: Crowd
     scratch: Scratch
+    stalled_at: float
 
 
 class Work(NamedTuple):

@@ -1,5 +1,6 @@
 """The engine. It has no sockets, disks or clocks: the cluster, `score` and `replay` all run it."""
 
+import math
 from collections.abc import Iterable
 from typing import Self
 
@@ -43,11 +44,12 @@ class Engine:
         self._out = new_output(0, 0, 0)
 
     def tick(
-        self, batch: Batch, model: Model, now: float, issued: float
+        self, batch: Batch, model: Model, now: float, issued: float, stalled_at: float = -math.inf
     ) -> tuple[Outcome, Lessons]:
         """Take in a batch and judge what is ready.
 
         All input up to `now` has been given, but for stalled feeds. `issued` is the wall clock.
+        If a whole ingest node has stalled, `stalled_at` is where its input ends.
         """
         self._use(model)
         self.listening.update(batch.beats, len(model.clocks))
@@ -55,7 +57,7 @@ class Engine:
         self._make_room()
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
-            self.listening.spans, self._crowd, self._scratch,
+            self.listening.spans, self._crowd, self._scratch, float(stalled_at),
         )  # fmt: skip
         sky = self._roster.sky
         if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):
@@ -106,10 +108,8 @@ class Engine:
 
     def _group(self, receptions: Array, now: float) -> None:
         roster, feeds, cursors, done = self._roster, self._feeds, self._work.cursors, 0
-        slots = roster.slots_for(receptions)
-        while (done := group(roster.sky, receptions, slots, done, feeds, cursors, now)) < len(
-            slots
-        ):
+        slots, count = roster.slots_for(receptions), len(receptions)
+        while (done := group(roster.sky, receptions, slots, done, feeds, cursors, now)) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
 
     def _make_room(self) -> None:

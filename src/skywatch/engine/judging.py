@@ -31,7 +31,7 @@ def judge(
         tracking.place(aircraft, tracks, sky.messages, index, work.blank_track)
         _note_gross_jump(aircraft, tracks, message, work)
     if not message.corroborated:
-        wait_until = ordering.gives_up_at(aircraft, tracks, message)
+        wait_until = ordering.gives_up_at(aircraft, tracks, message, tick.stalled_at)
         if tick.now < wait_until:
             return wait_until
     old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value

@@ -45,7 +45,9 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
         waiting = ordering.next_in_order(aircraft, tracks, messages, sky.copies, work.open, count)
         place = ordering.next_to_settle(messages, work.open, count)
-        judge_at = math.inf if waiting == NONE else ordering.ready_at(aircraft, messages[waiting])
+        judge_at = math.inf
+        if waiting != NONE:
+            judge_at = ordering.ready_at(aircraft, messages[waiting], tick.stalled_at)
         settle_at = math.inf if place == NONE else ordering.settles_at(messages[work.open[place]])
         if judge_at <= tick.now and not _settles_first(messages, work.open, place, waiting):
             judge_at = judge(sky, slot, waiting, count, tick, work, out)

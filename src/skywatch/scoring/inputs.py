@@ -84,7 +84,8 @@ class Inputs:
     async def _follow(self, ingest: int, after: int) -> None:
         shard = self._shard
         async for entry in follow_slices(self._store, ingest, after + 1, shard.index, shard.count):
-            self._pacer.offer(ingest, read_cut(entry.number, entry.data, shard))
+            cut = read_cut(entry.number, entry.data, shard)
+            self._pacer.offer(ingest, cut, asyncio.get_running_loop().time())
             self._arrived.set()
             while not self._pacer.has_room(ingest):
                 self._taken.clear()

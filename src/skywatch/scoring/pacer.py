@@ -47,6 +47,7 @@ class Step(NamedTuple):
     now: float
     consumed: dict[int, Consumed]
     cuts: list[Cut]  # by ingest node, then by number
+    stalled_at: float  # where a log that is being passed over broke off, or else -inf
 
 
 @dataclass
@@ -54,6 +55,8 @@ class _Log:
     taken: Consumed
     waiting: deque[Cut] = field(default_factory=deque)
     owed_s: float = 0.0  # time spent waiting for it, less the input that it then gave
+    silent_s: float = 0.0  # while others gave entries; a standby that takes over knows only this
+    busy: bool = False  # its last entry had receptions, as that of a node that shut down has not
     newest: float = 0.0  # the last tick in which its node read a reception, if it was then late
     heard: float = -math.inf  # when the node said so
     thawing: bool = False  # it was passed over, and only a part of its backlog has come
@@ -81,7 +84,8 @@ class _Log:
         return self.is_heard(clock) and self.newest > max(self.reached, now - PATIENCE_S)
 
     def is_live(self, now: float, clock: float) -> bool:
-        if self.reached > now or (self.reached == now and self.owed_s < PATIENCE_S):
+        patient = max(self.owed_s, self.silent_s) < PATIENCE_S
+        if self.reached > now or (self.reached == now and patient):
             return True
         return self.is_coming(now, clock) and self.owed_s < GATHERING_S
 
@@ -102,7 +106,7 @@ class Pacer:
         self.now = now
         self._logs = {ingest: _Log(taken) for ingest, taken in consumed.items()}
         self._awaited: list[_Log] = []
-        self._tried = self._had_input = self._gather_until = self._hole_ends = 0.0
+        self._tried = self._offered = self._had_input = self._gather_until = self._hole_ends = 0.0
 
     def add_log(self, ingest: int) -> None:
         self._logs[ingest] = _Log(Consumed())
@@ -114,8 +118,11 @@ class Pacer:
     def has_room(self, ingest: int) -> bool:
         return len(self._logs[ingest].waiting) < READ_AHEAD
 
-    def offer(self, ingest: int, cut: Cut) -> None:
-        log = self._logs[ingest]
+    def offer(self, ingest: int, cut: Cut, uptime_s: float) -> None:
+        for other in filter(self.has_room, self._logs):
+            self._logs[other].silent_s += min(uptime_s - self._offered, 2 * POLL_S)
+        log, self._offered = self._logs[ingest], uptime_s
+        log.silent_s, log.busy = 0.0, len(cut.batch.receptions) > 0
         span_s = cut.through - log.reached
         log.owed_s = max(0.0, log.owed_s - span_s)
         if span_s > HOLE_S:
@@ -142,7 +149,8 @@ class Pacer:
             while log.waiting and log.resumes <= now:
                 cuts.append(log.take())
         self.now = now
-        return Step(now, self.consumed, cuts)
+        broken_off = (log.reached for log in self._logs.values() if log.busy and log.reached < now)
+        return Step(now, self.consumed, cuts, max(broken_off, default=-math.inf))
 
     def retake(self, ingest: int, last: int, cuts: list[Cut]) -> bool:
         """Add a log's entries up to `last` to `cuts`. False if some are not here yet."""

@@ -83,7 +83,9 @@ class Replica:
         self.spoiled = True
         calibration, _, model = self.models.current
         issued = max(clock(), step.now, self.progress.issued)
-        progress = Progress(step.now, issued, step.consumed, calibration, bookmark())
+        progress = Progress(
+            step.now, issued, step.consumed, calibration, bookmark(), stalled_at=step.stalled_at
+        )
 
         def work(regions: Regions) -> tuple[Tick, Lessons, bytes]:
             outcome, lessons = self._run(step.cuts, model, progress)
@@ -100,7 +102,8 @@ class Replica:
         self._owed = empty_batch()
         if self._keep is not everyone:
             receptions = receptions.compress(self._keep(receptions["head"] & 0xFFFFFF))
-        return self.engine.tick(Batch(receptions, beats), model, progress.now, progress.issued)
+        batch = Batch(receptions, beats)
+        return self.engine.tick(batch, model, progress.now, progress.issued, progress.stalled_at)
 
     def _reach(self, progress: Progress) -> None:
         self.number, self.progress, self.spoiled = self.number + 1, progress, False

@@ -5,6 +5,7 @@ old generation ends with a seal. A reader finishes all of those logs before it s
 generation's from their first entries, and so sees every aircraft's verdicts in order.
 """
 
+import math
 from typing import Final
 
 import msgspec
@@ -43,6 +44,7 @@ class Progress(msgspec.Struct, frozen=True):
     calibration: int  # the entry of the calibration log that holds the model used
     checkpoint: Bookmark  # the newest one saved
     successors: int = 0  # on a seal, which decides nothing: the next generation's shards
+    stalled_at: float = -math.inf  # where a log that is being passed over broke off
 
     @property
     def passed_over(self) -> list[int]:
