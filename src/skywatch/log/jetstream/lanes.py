@@ -25,6 +25,7 @@ DAMAGE_SUBJECT: Final = "damage"
 _ACK_S: Final = 1.0
 _READ_S: Final = 3.0
 _API_S: Final = 1.0
+_LOOK_S: Final = 0.1
 _MEMORY_S: Final = 10.0  # for detours, and between reports of the same damage
 _WRONG_SEQUENCE: Final = (10071, 10164)
 _BEYOND_ALL: Final = 1 << 62
@@ -75,7 +76,26 @@ class NatsLane(Lane):
         self._reports: dict[str, asyncio.Task[object]] = {}
 
     async def create(self) -> None:
-        """Return once the stream exists."""
+        """Return once the stream exists.
+
+        Creating needs the cluster's own leader, and goes unanswered for seconds without one. A node
+        that restarts must not wait for that.
+        """
+        if not await self._exists():
+            await first_answer((way() for way in (self._make, self._appear)), stagger_s=0)
+
+    async def _exists(self) -> bool:
+        for replica in self.replicas():
+            if await self.fetch(replica, _BEYOND_ALL, 1) is not None:
+                return True
+        return False
+
+    async def _appear(self) -> bool:
+        while not await self._exists():
+            await asyncio.sleep(_LOOK_S)
+        return True
+
+    async def _make(self) -> bool:
         config = {
             "name": self.name,
             "subjects": [f"lane.{self.name}"],
@@ -85,14 +105,10 @@ class NatsLane(Lane):
             "deny_delete": True,
             "republish": {"src": f"lane.{self.name}", "dest": self._bell, "headers_only": True},
         }
-        for pause_s in backoff(0.05, 0.5):
-            # Creating needs the cluster's own leader; a node must be able to restart without it.
-            for replica in self.replicas():
-                if await self.fetch(replica, _BEYOND_ALL, 1) is not None:
-                    return
-            if succeeded(await call(self._links, f"STREAM.CREATE.{self.name}", config, _READ_S)):
-                return
-            await asyncio.sleep(pause_s)
+        pauses = backoff(0.05, 0.5)
+        while not succeeded(await call(self._links, f"STREAM.CREATE.{self.name}", config, _READ_S)):
+            await asyncio.sleep(next(pauses))
+        return True
 
     async def append(self, after: int, raw: bytes) -> bool:
         self._forget()
