@@ -141,6 +141,23 @@ async def test_an_outage_of_all_storage_causes_no_takeover(world):
 
 
 @on_many_seeds
+async def test_the_preferred_node_is_first_after_everything_has_stopped(world):
+    pair = await Pair.settled(world)
+    for node in (pair.preferred, pair.standby):
+        node.kill()
+    world.stopped.update("abc")
+    await asyncio.sleep(3)
+    world.stopped.discard("a")
+    world.stopped.discard("b")
+    for stream in world.streams.values():
+        stream.leader = "c"  # so that each waits for an election
+    for node in (pair.preferred, pair.standby):
+        node.revive()
+    await asyncio.sleep(20)
+    assert pair.turns == "a" and pair.longest_pause_s(now() - 5) < 0.4
+
+
+@on_many_seeds
 async def test_a_writer_that_cannot_write_is_relieved(world):
     pair = await Pair.settled(world)
     for lane in (await pair.preferred.store.log("x")).writer.lanes:

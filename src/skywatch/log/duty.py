@@ -20,6 +20,7 @@ SECURE_BEATS: Final = 300  # a turn this long shows that the node is fit
 LONGEST_PENALTY: Final = 16
 STALLED_S: Final = 3.0  # a writer that cannot write says so, and counts as silent
 RECOVERY_S: Final = 1.5  # its time to resume once the lanes work, as it may not be at fault
+HEAD_START_S: Final = 1.0
 
 _BEAT: Final = struct.Struct("<QB?")
 
@@ -95,6 +96,8 @@ class Duty:
         await self._log.last()
         if self._rival_stalled:
             await asyncio.sleep(RECOVERY_S)
+        elif not self._epoch:  # an election may have used up the preferred node's head start
+            await asyncio.sleep(HEAD_START_S * self._rank)
         return await self._log.take_over()
 
     def _listen(self, inbox: Inbox) -> None:
