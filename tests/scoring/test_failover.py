@@ -163,6 +163,30 @@ def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
     assert not any(tick.progress.passed_over for tick in cluster.ticks()[100:])
 
 
+def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
+    load, lags_s = Replica.load, []
+
+    async def scenario(world):
+        async def noting_the_lag(store, shard, bookmark):
+            if shard.index == 0:
+                lags_s.append(START + now() - cluster.ticks()[-1].progress.now)
+            return await load(store, shard, bookmark)
+
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        scorers = [node for name, node in cluster.nodes.items() if name.startswith("scorer")]
+        for node in scorers:
+            node.kill()
+        await asyncio.sleep(10)
+        monkeypatch.setattr(Replica, "load", noting_the_lag)
+        for node in scorers:
+            node.revive()
+        await cluster.settle(after_s=30)
+
+    simulate(scenario, 3)
+    assert [lag_s > 2 for lag_s in lags_s] == [True, False]
+
+
 @pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])
 def test_changing_the_number_of_shards_keeps_order_and_incidents(counts, calm):
     async def scenario(world):

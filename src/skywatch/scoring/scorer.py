@@ -7,7 +7,7 @@
 """
 
 import asyncio
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Final
 
 import numpy as np
@@ -32,7 +32,9 @@ from skywatch.scoring.tick import Bookmark, Progress, decode_progress, decode_ti
 CHECKPOINT_EVERY_S: Final = 20.0
 """Of input. It bounds the work of a restart and of a replay."""
 KEEPING_UP_S: Final = 1.5
+GIVE_WAY_S: Final = 15.0
 _POLL_S: Final = 0.01
+_LOOK_S: Final = 0.25
 
 _VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed")
 _DIVERGENCES = Counter("skywatch_divergences", "Times that committed ticks could not be run again")
@@ -57,6 +59,7 @@ class Scorer:
         self._node, self._shard, self._log = node, shard, log
         self._replica: Replica | None = None
         self._adrift: Diverged | FormatError | None = None
+        self._on_duty = False
         self._bookmark = Bookmark(0, 0)
         self._regions, self._regions_version = Regions([]), -1
 
@@ -78,10 +81,11 @@ class Scorer:
         await asyncio.Event().wait()
 
     async def _stand_by_then_lead(self, duty: Duty) -> None:
-        self._node.facts["duty"] = "standby"
+        self._node.facts["duty"], self._on_duty = "standby", False
         async with asyncio.TaskGroup() as tasks:
             following = tasks.create_task(self._follow())
             async with duty.turn() as writer:
+                self._on_duty = True
                 while writer.last and not self._adrift and not self._stands_at(writer.last):
                     await asyncio.sleep(_POLL_S)
                 following.cancel()
@@ -95,8 +99,10 @@ class Scorer:
         return replica is not None and replica.number == number and not replica.spoiled
 
     def _keeping_up(self) -> bool:
-        replica = self._replica
-        return replica is not None and self._node.now() - replica.progress.now < KEEPING_UP_S
+        return self._replica is not None and self._is_recent(self._replica.progress)
+
+    def _is_recent(self, progress: Progress) -> bool:
+        return self._node.now() - progress.now < KEEPING_UP_S
 
     def _problem(self) -> str | None:
         if isinstance(self._adrift, FormatError):
@@ -148,6 +154,7 @@ class Scorer:
 
     async def _load(self) -> Replica:
         self._hold(None)
+        await self._give_way()
         newest = await self._newest()
         self._bookmark = newest.checkpoint
         replica = await Replica.load(self._node.store, self._shard, self._bookmark)
@@ -155,6 +162,13 @@ class Scorer:
         await replica.models.read_ahead(replica.progress.calibration, newest.calibration)
         self._node.log.info("loaded a checkpoint", after_entry=replica.number)
         return replica
+
+    async def _give_way(self) -> None:
+        """While the shard is behind, only its writer loads it: after an outage, cores are short."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(GIVE_WAY_S):
+                while not self._on_duty and not self._is_recent(await self._newest()):
+                    await asyncio.sleep(_LOOK_S)
 
     async def _newest(self) -> Progress:
         entry = await self._log.get(max(await self._log.last_hint(), 1))
