@@ -56,7 +56,8 @@ def dispatch(entry: bytes) -> None:
 def serve(audiences: list[Audience], entry: bytes) -> None:
     for gateway in range(GATEWAYS):
         page, connected = Page(1, decode_tick(entry)), audiences[gateway::GATEWAYS]
-        page.encoded = encode_verdicts(*page.wanted(set(connected)))
+        rows = {each: page.tick.routes.verdicts.of(each.operator) for each in connected}
+        page.encoded = encode_verdicts(page.tick.outcome, rows)
         for audience in connected:
             page.share(audience)
 

@@ -6,11 +6,12 @@ from typing import Final, NamedTuple
 
 import msgspec
 
+from skywatch.base.jit import Array
 from skywatch.gateway.encoding import Audience, Wanted, encode_together
 from skywatch.scoring.tick import Tick
 
 TURN_VERDICTS: Final = 8000
-"""About 30 ms of encoding. A tick is never split, so the last one may take a turn past this."""
+"""About 30 ms of encoding. An operator's share of a tick is never split, and may go past this."""
 _CALL_VERDICTS: Final = 300  # what a call costs before its first verdict
 
 
@@ -32,10 +33,6 @@ class Page:
         self.through = tick.progress.complete_through
         self.size = tick.outcome.verdicts.nbytes + tick.outcome.receptions.nbytes
         self.encoded: dict[Audience, bytes] = {}
-
-    def wanted(self, audiences: set[Audience]) -> Wanted:
-        recipients, new = self.tick.routes.verdicts, audiences.difference(self.encoded)
-        return self.tick.outcome, {each: recipients.of(each.operator) for each in new}
 
     def share(self, audience: Audience, since: float = 0.0) -> Share:
         """The page must have been encoded for this audience."""
@@ -67,12 +64,19 @@ class Encoder:
             if self._spent >= TURN_VERDICTS:
                 break
             if audience not in page.encoded:
-                _, rows = wanted[page] = page.wanted({audience, *others})
-                self._spend(sum(map(len, rows.values())))
+                wanted[page] = page.tick.outcome, self._afford(page, [audience, *others])
         if wanted:
             self._spend(_CALL_VERDICTS)
             for page, encoded in zip(wanted, encode_together([*wanted.values()]), strict=True):
                 page.encoded |= encoded
+
+    def _afford(self, page: Page, audiences: list[Audience]) -> dict[Audience, Array]:
+        rows: dict[Audience, Array] = {}
+        for each in audiences:
+            if self._spent < TURN_VERDICTS and each not in page.encoded and each not in rows:
+                rows[each] = page.tick.routes.verdicts.of(each.operator)
+                self._spend(len(rows[each]))
+        return rows
 
     def _spend(self, verdicts: int) -> None:
         if verdicts and not self._spent:
