@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
 from skywatch.delivery.alerts import Alert
 
@@ -39,12 +41,11 @@ def _components(alerts: list[Alert], moved: Collection[str]) -> list[int]:
     lat, lon = np.radians([(alert.heard_lat, alert.heard_lon) for alert in alerts]).T
     up = np.c_[np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
     firsts: dict[str, int] = {}
-    labels = np.array(
+    events = np.array(
         [firsts.setdefault(a.area_event or a.incident, row) for row, a in enumerate(alerts)]
     )
-    for row, alert in enumerate(alerts):
-        if alert.incident in moved:
-            linked = np.zeros(len(alerts), bool)
-            linked[labels[(up * up[row]).sum(axis=1) >= _LINK_COSINE]] = True
-            labels[linked[labels]] = labels[row]
-    return list(labels.tolist())
+    movers = [row for row, alert in enumerate(alerts) if alert.incident in moved]
+    near = [events[(up * up[row]).sum(axis=1) >= _LINK_COSINE] for row in movers]
+    ends = np.repeat(events[movers], [*map(len, near)]), np.concatenate(near)
+    links = coo_array((np.ones(len(ends[0]), bool), ends), shape=(len(alerts), len(alerts)))
+    return list(connected_components(links, directed=False)[1][events].tolist())
