@@ -154,7 +154,8 @@ class Scorer:
 
     async def _load(self) -> Replica:
         self._hold(None)
-        await self._give_way()
+        if self._node.spec != self._node.group[0]:
+            await self._give_way()
         newest = await self._newest()
         self._bookmark = newest.checkpoint
         replica = await Replica.load(self._node.store, self._shard, self._bookmark)
@@ -164,7 +165,7 @@ class Scorer:
         return replica
 
     async def _give_way(self) -> None:
-        """While the shard is behind, only its writer loads it: after an outage, cores are short."""
+        """Let the writer catch up first, since after an outage the machines are short of cores."""
         with suppress(TimeoutError):
             async with asyncio.timeout(GIVE_WAY_S):
                 while not self._on_duty and not self._is_recent(await self._newest()):
