@@ -15,6 +15,8 @@ from skywatch.log.lane import READ_STAGGER_S, Lane, Placed, backoff
 from skywatch.log.records import Record
 
 _BATCH_RECORDS: Final = 256  # the lane also limits a batch's bytes
+_RANGE_BATCH_BYTES: Final = 1 << 20
+_RANGE_BYTES_PER_S: Final = 1e6  # a replica is not passed over while it may be this fast
 _POLL_S: Final = (0.25, 2.0)  # in case an announcement was lost; the longer, the idler the lane
 
 
@@ -96,19 +98,33 @@ class Reader:
 
     async def _pump(self, lane: Lane) -> None:
         """Keep one lane's batch filled."""
-        position, limit = await self._seek(lane), 1
+        position, limit, stagger_s = await self._seek(lane), 1, READ_STAGGER_S
         idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
         while True:
-            if run := await self._fetch(lane, position, limit):
-                position, limit = run[-1].position, min(4 * limit, _BATCH_RECORDS)
+            if run := await self._fetch(lane, position, limit, stagger_s):
+                position, latest = run[-1]
+                limit, stagger_s = self._next_batch(min(4 * limit, _BATCH_RECORDS), latest)
                 idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
                 await self._hand_over(lane, run)
-                if run[-1].record.number < self._number - _BATCH_RECORDS and lane.known > position:
+                if latest.number < self._number - _BATCH_RECORDS and lane.known > position:
                     position = max(position, await self._seek(lane))  # an earlier one was cut short
             elif lane.known > position:
                 await asyncio.sleep(next(stuck))
                 position = max(position, await self._seek(lane))
             await lane.wait_beyond(position, next(idle))
+
+    def _next_batch(self, limit: int, latest: Record) -> tuple[int, float]:
+        """How many records to ask for, and how long to wait before asking another replica too.
+
+        Ranges of many logs are read side by side. If their batches are slow because they fill the
+        network, asking again makes that worse.
+        """
+        if self._last is None:
+            return limit, READ_STAGGER_S
+        size = max(len(latest.data), 1)
+        left = (self._last - latest.number + 1) * latest.parts - latest.part - 1
+        limit = max(min(limit, left, _RANGE_BATCH_BYTES // size), 1)
+        return limit, max(READ_STAGGER_S, limit * size / _RANGE_BYTES_PER_S)
 
     async def _seek(self, lane: Lane) -> int:
         tail = await lane.tail()
@@ -124,7 +140,9 @@ class Reader:
             self._news.set()
             await emptied.wait()
 
-    async def _fetch(self, lane: Lane, position: int, limit: int) -> list[Placed] | None:
+    async def _fetch(
+        self, lane: Lane, position: int, limit: int, stagger_s: float
+    ) -> list[Placed] | None:
         """Records that follow `position` with nothing of use missing, from whichever replica."""
         gapped = []
 
@@ -140,7 +158,7 @@ class Reader:
                 gapped.append(replica)
             return run or None
 
-        run = await first_answer(map(ask, lane.replicas()), READ_STAGGER_S)
+        run = await first_answer(map(ask, lane.replicas()), stagger_s)
         if run and run[0].position == position + 1:
             for replica in gapped:
                 lane.report_damage(replica)
