@@ -101,10 +101,10 @@ def entries(simulation: Simulation, layout: Layout, calibrating_s: list[float]) 
 
 async def fill(store: Store, simulation: Simulation, layout: Layout) -> None:
     calibrating_s: list[float] = []
-    writers = {}
+    writers, end = {}, simulation.start + simulation.scenario.duration_s
     for now, name, entry in entries(simulation, layout, calibrating_s):
         await asyncio.sleep(0)
-        if now > simulation.start + simulation.scenario.duration_s - ARCHIVED_S:
+        if end - ARCHIVED_S < now <= end:  # only stragglers come later
             if name not in writers:
                 writers[name] = await (await store.log(name)).take_over()
             await writers[name].append(entry)

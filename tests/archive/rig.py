@@ -1,6 +1,7 @@
 """Three archivers with real files, in virtual time, behind a made-up pipeline."""
 
 import asyncio
+import shutil
 
 import numpy as np
 import structlog
@@ -79,6 +80,11 @@ class Rig:
 
     def shelf(self, machine):
         return self.config.folder / "data" / f"archiver-{machine}"
+
+    def empty_the_disk(self, machine):
+        self.archivers[machine].kill()
+        shutil.rmtree(self.shelf(machine))
+        self.archivers[machine].revive()
 
     def files(self, machine):
         root = self.shelf(machine) / "segments"

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skywatch.archive import builder, export, sharing, writing
+from skywatch.archive import export, sharing
 from skywatch.archive.sources import Unavailable
 from skywatch.cluster.registry import Change, Settings
 from skywatch.gateway.evidence import AFTER_S, read_evidence
@@ -18,26 +18,9 @@ from skywatch.log import Trimmed
 from skywatch.replay import tape
 from skywatch.scoring.tick import decode_progress, decode_tick
 from skywatch.scoring.versions import decode_stamp
-from tests.archive.rig import RECEPTION_LOGS, STEP_S, Rig
+from tests.archive.rig import RECEPTION_LOGS, STEP_S
 from tests.ingest.made_up import AIRCRAFT
 from tests.intake.streams import START
-from tests.log.fake import simulate
-
-
-@pytest.fixture
-def run(tmp_path, monkeypatch):
-    monkeypatch.setattr(writing, "_PART_RECEPTIONS", 400)
-    monkeypatch.setattr(writing, "_PART_ROWS_PER_RECEIVER", 0)
-    monkeypatch.setattr(builder, "_PART_VERDICTS", 100)
-    monkeypatch.setattr(builder, "MOST_ENTRIES", 25)
-
-    def run(story, seed=0):
-        async def scenario(world):
-            await story(Rig(world, tmp_path))
-
-        simulate(scenario, seed)
-
-    return run
 
 
 def written(rig):
@@ -49,7 +32,7 @@ def written(rig):
 @pytest.mark.parametrize("shared", [False, True])
 def test_every_entry_can_be_read_back_after_random_faults(run, seed, shared, monkeypatch):
     if shared:
-        monkeypatch.setattr(sharing, "RECEIVERS_PER_WRITER", 1)
+        monkeypatch.setattr(sharing, "SHARED_FROM_RECEIVERS", 1)
 
     async def story(rig):
         await rig.world.torment(list(rig.archivers.values()), 200)
@@ -84,7 +67,7 @@ def test_archivers_share_the_writing_and_each_ends_with_every_row_once(run, trou
         if trouble == "dead":
             rig.archivers["b"].revive()
         await asyncio.sleep(120)
-        assert writers == ({*"bc"} if trouble in (None, "dead") else {*"abc"})
+        assert writers == {*"abc"}
         await rig.assert_nothing_is_lost(rig.history())
         for machine in "abc":
             query = f"select id from '{rig.shelf(machine)}/segments/*/*/receptions-*.parquet'"
@@ -92,7 +75,7 @@ def test_archivers_share_the_writing_and_each_ends_with_every_row_once(run, trou
             assert np.array_equal(np.sort(ids), np.sort(written(rig)["id"]))
             assert not list(rig.shelf(machine).glob("incoming/*/receptions-*"))
 
-    monkeypatch.setattr(sharing, "RECEIVERS_PER_WRITER", 1)
+    monkeypatch.setattr(sharing, "SHARED_FROM_RECEIVERS", 1)
     monkeypatch.setattr(sharing, "write_share", troubled)
     run(story)
 
@@ -289,7 +272,8 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         await asyncio.sleep(70)
         await rig.assert_nothing_is_lost(rig.history())
         rig.registry.apply(Change(settings=Settings(retention_days=2)))
-        await asyncio.sleep(30)
+        rig.empty_the_disk("a")  # which is read first below, and refills while the others thin
+        await asyncio.sleep(50)
 
         history, ticks = rig.history(), rig.world.entries("shard-0-0")
         checkpoints = await history.ledger("checkpoints-0-0")

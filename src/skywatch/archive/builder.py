@@ -55,16 +55,15 @@ class Builder:
         shards = [Shard(generation, index, count) for index in range(count)]
         anchor = number % ANCHOR_EVERY == 0
         lasts = [await self._last(shard.log) for shard in shards]  # first, so their input is in
-        with closing(Crew(self._node, self._shelf)) as crew:
-            share = await crew.share_out(self.name, await self._claim_receptions())
-            async with Writing(self._node, self._shelf, share) as self._writing:
-                await self._writing.add_receptions()
+        ranges = await self._claim_receptions()
+        with closing(Crew(self._node, self._shelf, self.name, ranges)) as crew:
+            async with Writing(self._node, self._shelf, crew.rest) as self._writing:
                 for name in (logs.CALIBRATION, logs.CELLS):
                     await self._add_whole(self._rows(name, await self._last(name)))
                 reached = [
                     await self._add_shard(*each, anchor) for each in zip(shards, lasts, strict=True)
                 ]
-            manifest = encode_manifest(Manifest(self._writing.parts + await crew.gather()))
+            manifest = encode_manifest(Manifest(await crew.finish() + self._writing.parts))
         await asyncio.to_thread(self._shelf.stage, self.name, {MANIFEST: manifest})
         needed = await needed_by(self._node.store, self._layout, shards, reached)
         return Segment(

@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
-from collections import deque
+from collections import defaultdict, deque
 from datetime import timedelta
 from typing import Final
 from weakref import WeakValueDictionary
 
+import msgspec
+
 from skywatch.archive import retention
 from skywatch.archive.catalogue import Catalogue, Segment
+from skywatch.archive.parts import File
 from skywatch.archive.shelf import Shelf, number_of
 from skywatch.archive.sources import Sources, Unavailable
+from skywatch.archive.writing import WRITTEN_SUBJECT, Written
 from skywatch.cluster.node import Node
 
 SCRUB_BYTES_PER_S: Final = 32e6
@@ -46,7 +50,13 @@ class Mirror:
     async def run(self) -> None:
         refills = (self._refill() for _ in range(_REFILLS_AT_ONCE))
         async with asyncio.TaskGroup() as group:
-            for job in (self._follow(), *refills, self._scrub(), self._expire()):
+            for job in (
+                self._follow(),
+                self._copy_early(),
+                *refills,
+                self._scrub(),
+                self._expire(),
+            ):
                 group.create_task(job)
 
     async def stage(self, name: str) -> None:
@@ -80,6 +90,21 @@ class Mirror:
     async def _stage(self, name: str) -> None:
         if not await asyncio.to_thread(self._shelf.manifest, name, listed=False):
             await self._for_new.stage(name, self._shelf)
+
+    async def _copy_early(self) -> None:
+        """Copy parts while the rest are being written. `stage` makes up for any that fail."""
+        async with self._node.store.bus.subscribe(WRITTEN_SUBJECT) as inbox:
+            async for first in inbox:
+                wanted = defaultdict[str, list[File]](list)
+                for message in (first, *inbox.drain()):
+                    written = msgspec.msgpack.decode(message.data, type=Written)
+                    if written.writer != self._node.name:
+                        wanted[written.segment] += written.part.files.values()
+                for name, files in wanted.items():
+                    async with self._lock(name):
+                        if number_of(name) > self.seen:
+                            with contextlib.suppress(Unavailable, OSError):
+                                await self._for_new.stage_files(name, files, self._shelf)
 
     async def _follow(self) -> None:
         async for segment in self._catalogue.follow(1):

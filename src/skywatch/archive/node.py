@@ -1,7 +1,7 @@
 """The archiver role. Three archivers each keep the whole archive, and one of them writes it.
 
 The author stages a segment, waits until another archiver has synced a copy, lists it in the
-catalogue, and only then trims the logs. If the catalogue stops growing, another becomes the author.
+catalogue, and only then trims the logs. If nobody is heard to write, another becomes the author.
 Two authors at once only waste work, since the catalogue takes one segment for each number.
 """
 
@@ -10,6 +10,7 @@ import contextlib
 import os
 from typing import Final
 
+import msgspec
 import numpy as np
 from prometheus_client import Summary
 
@@ -21,6 +22,7 @@ from skywatch.archive.mirror import Mirror
 from skywatch.archive.needs import trim
 from skywatch.archive.sharing import help_authors
 from skywatch.archive.shelf import Shelf, number_of
+from skywatch.archive.writing import WRITTEN_SUBJECT, Written
 from skywatch.cluster.node import Node
 from skywatch.intake.records import RECEPTION
 from skywatch.log import Conflict, Trimmed
@@ -53,6 +55,7 @@ class Archiver:
         self._mirror = Mirror(node, self._shelf, catalogue)
         self._trouble: str | None = None
         self._grew = node.now()  # when the catalogue was last seen to grow
+        self._heard = 0, 0.0  # the number of the segment that last gained a part, and when
 
     async def run(self) -> None:
         node, mirror = self._node, self._mirror
@@ -60,7 +63,13 @@ class Archiver:
         serving = donors.serve(node.store.bus, node.name, self._shelf)
         async with asyncio.TaskGroup() as group:
             group.create_task(help_authors(node, self._shelf, mirror))
-            for job in (serving, mirror.run(), self._copy_for_others(), self._write()):
+            for job in (
+                serving,
+                mirror.run(),
+                self._copy_for_others(),
+                self._listen(),
+                self._write(),
+            ):
                 group.create_task(job)
             node.ready(
                 lambda: (
@@ -87,7 +96,7 @@ class Archiver:
                 "duty": "active" if wait_s == SEGMENT_S else "standby",
                 "segments": count,
             }
-            if not behind and node.now() < self._grew + wait_s:
+            if not behind and node.now() < self._waits_from(newest) + wait_s:
                 await asyncio.sleep(_POLL_S)
                 continue
             builder, self._grew = Builder(node, self._shelf, newest), node.now()
@@ -96,6 +105,19 @@ class Archiver:
                 await trim(node.store, node.newest_layout, self._catalogue, newest)
             else:
                 behind = False
+
+    async def _listen(self) -> None:
+        async with self._node.store.bus.subscribe(WRITTEN_SUBJECT) as inbox:
+            async for message in inbox:
+                written = msgspec.msgpack.decode(message.data, type=Written)
+                self._heard = number_of(written.segment), self._node.now()
+
+    def _waits_from(self, newest: Segment) -> float:
+        """A slow author is left to finish, but not one that begins again and again."""
+        number, when = self._heard
+        return self._grew + (
+            min(max(when - self._grew, 0), LATE_S) if number > newest.number else 0
+        )
 
     def _wait_s(self, newest: Segment) -> float:
         names = [spec.name for spec in self._node.group]

@@ -1,11 +1,13 @@
-"""In a large network the archivers share a segment's receptions, each writing a stretch of time.
+"""In a large network the archivers share a segment's receptions, in stretches of time.
 
-Stretches keep a message's copies together, which a split by log would not. Help is only ever a
-saving: the author writes whatever share does not come back.
+Stretches keep a message's copies together, which a split by log would not. Whoever is free takes
+the next, so a slow machine takes fewer. Help is only ever a saving: the author writes whatever
+share does not come back.
 """
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Mapping
 from typing import Final
 
@@ -19,57 +21,60 @@ from skywatch.archive.writing import Share, write_share
 from skywatch.cluster.node import Node
 from skywatch.log import Trimmed
 
-RECEIVERS_PER_WRITER: Final = 12_500
+SHARED_FROM_RECEIVERS: Final = 12_500
 
+_SHARES, _THREADS = 9, 3
 _ROLL_CALL_S: Final = 1.0
 _GRACE_S: Final = 15.0  # for a helper, once the author has finished
 _LONGEST_S: Final = 3600.0
 
 
 class Crew:
-    """The archivers that write one segment. The first share is the author's."""
+    """The archivers that write one segment. The others begin at once."""
 
-    def __init__(self, node: Node, shelf: Shelf) -> None:
+    def __init__(
+        self, node: Node, shelf: Shelf, segment: str, ranges: Mapping[str, tuple[int, int]]
+    ) -> None:
         self._node, self._shelf = node, shelf
-        self._asked: list[tuple[Share, asyncio.Task[bytes]]] = []
-
-    async def share_out(self, segment: str, ranges: Mapping[str, tuple[int, int]]) -> Share:
-        """Set to work those that are needed and free. Returns the author's share."""
-        node = self._node
-        wanted = len(node.registry.receivers) // RECEIVERS_PER_WRITER
-        others = [spec.name for spec in node.group if wanted and spec.name != node.name]
-        free = await asyncio.gather(*map(self._is_free, others))
-        helpers = [name for name, answered in zip(others, free, strict=True) if answered][:wanted]
-        count = 1 + len(helpers)
-        own, *shares = (
-            Share(segment, place, 2 * count, _stretch(ranges, place, count), 1 + min(wanted, 2))
+        shared = len(node.registry.receivers) >= SHARED_FROM_RECEIVERS
+        count, threads = (_SHARES, _THREADS) if shared else (1, 1)
+        self.rest = Share(segment, 2 * count, 2 * count + 1, {}, threads)  # for the other logs
+        self._shares = [
+            replace(self.rest, place=place, ranges=_stretch(ranges, place, count))
             for place in range(count)
-        )
-        for helper, share in zip(helpers, shares, strict=True):
-            asking = node.store.bus.request(
-                _subject(helper), msgspec.msgpack.encode(share), _LONGEST_S
-            )
-            self._asked.append((share, asyncio.create_task(asking)))
-        return own
+        ]
+        self._waiting = deque(self._shares)
+        self._parts: dict[int, list[Part]] = {}  # by place
+        helpers = [spec.name for spec in node.group if shared and spec.name != node.name]
+        self._helping = [asyncio.create_task(self._employ(helper)) for helper in helpers]
 
-    async def gather(self) -> list[Part]:
-        """The parts of the other shares, in order."""
-        parts = []
-        for share, asking in self._asked:
-            answer = b""
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_GRACE_S):
-                    answer = await asking
-            if answer:
-                parts += msgspec.msgpack.decode(answer, type=list[Part])
-            else:  # under other names, since the helper may yet be writing
-                again = replace(share, place=share.place + share.places // 2)
-                parts += await write_share(self._node, self._shelf, again)
-        return parts
+    async def finish(self) -> list[Part]:
+        """Write the shares that are left. Returns the parts of all, in order."""
+        while self._waiting:
+            share = self._waiting.popleft()
+            self._parts[share.place] = await write_share(self._node, self._shelf, share)
+        if len(self._parts) < len(self._shares):
+            await asyncio.wait(self._helping, timeout=_GRACE_S)
+        self.close()
+        for share in self._shares:
+            if share.place not in self._parts:  # under other names: the helper may yet be writing
+                again = replace(share, place=share.place + len(self._shares))
+                self._parts[share.place] = await write_share(self._node, self._shelf, again)
+        return [part for share in self._shares for part in self._parts[share.place]]
 
     def close(self) -> None:
-        for _, asking in self._asked:
-            asking.cancel()
+        for helping in self._helping:
+            helping.cancel()
+
+    async def _employ(self, helper: str) -> None:
+        while self._waiting:
+            if await self._is_free(helper) and self._waiting:
+                share = self._waiting.popleft()
+                request = msgspec.msgpack.encode(share)
+                answer = await self._node.store.bus.request(_subject(helper), request, _LONGEST_S)
+                if not answer:
+                    return
+                self._parts[share.place] = msgspec.msgpack.decode(answer, type=list[Part])
 
     async def _is_free(self, helper: str) -> bool:
         with contextlib.suppress(TimeoutError):

@@ -69,13 +69,16 @@ class Sources:
             with contextlib.suppress(FormatError, Unavailable):
                 manifest = await read(MANIFEST)
                 files = decode_manifest(manifest).files
-                copies = (self._copy(name, file, shelf) for file in files)
-                # None may still be writing once this has failed.
-                for error in filter(None, await asyncio.gather(*copies, return_exceptions=True)):
-                    raise error
+                await self.stage_files(name, files, shelf)
                 await asyncio.to_thread(shelf.stage, name, {MANIFEST: manifest})
                 return sum(file.size for file in files)
         raise Unavailable(name)
+
+    async def stage_files(self, name: str, files: list[File], shelf: Shelf) -> None:
+        """None is still being written when this raises."""
+        copies = (self._copy(name, file, shelf) for file in files)
+        for error in filter(None, await asyncio.gather(*copies, return_exceptions=True)):
+            raise error
 
     async def _copy(self, name: str, file: File, shelf: Shelf) -> None:
         async with self._copies:

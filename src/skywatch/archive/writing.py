@@ -13,6 +13,8 @@ from skywatch.archive.shelf import Shelf
 from skywatch.cluster.node import Node
 from skywatch.ingest.entry import decode_header
 
+WRITTEN_SUBJECT: Final = "archive.written"
+
 _PART_RECEPTIONS: Final = 500_000
 _PART_ROWS_PER_RECEIVER: Final = 20  # each receiver's run of rows costs time and bytes
 _T = TypeVar("_T")
@@ -26,6 +28,14 @@ class Share(msgspec.Struct, frozen=True):
     places: int  # its files are numbered `place`, then on in steps of this
     ranges: dict[str, tuple[int, int]]  # by log: the first entry and the last
     threads: int
+
+
+class Written(msgspec.Struct, frozen=True):
+    """Tells the other archivers that a segment is under way, and what they can copy already."""
+
+    writer: str
+    segment: str
+    part: Part
 
 
 class Writing:
@@ -57,15 +67,21 @@ class Writing:
 
     async def add(self, kind: Kind, tables: Callable[[], Tables]) -> None:
         """Start writing a part, as soon as a thread is free."""
+        node, segment = self._node, self._share.segment
 
-        def write(index: int) -> Part:
+        def encode(index: int) -> Part:
             part, contents = encode_part(kind, index, tables())
-            self._shelf.stage(self._share.segment, contents)
+            self._shelf.stage(segment, contents)
             return part
+
+        async def write(index: int) -> Part:
+            written = Written(node.name, segment, await asyncio.to_thread(encode, index))
+            await node.store.bus.publish(WRITTEN_SUBJECT, msgspec.msgpack.encode(written))
+            return written.part
 
         await self._threads.acquire()
         index = self._share.place + self._share.places * len(self._tasks)
-        self._tasks.append(asyncio.create_task(asyncio.to_thread(write, index)))
+        self._tasks.append(asyncio.create_task(write(index)))
         self._tasks[-1].add_done_callback(lambda _: self._threads.release())
 
 

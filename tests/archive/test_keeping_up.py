@@ -1,0 +1,162 @@
+"""Archivers that are slow, or have much to copy, neither hold each other up nor repeat work."""
+
+import asyncio
+import re
+from collections import Counter
+from statistics import median
+
+import pytest
+
+from skywatch.archive import builder, sharing, writing
+from skywatch.archive.node import LATE_S
+from tests.log.fake import FakeBus
+
+
+class Downloads:
+    """Watches, and slows, what one archiver asks of the others' shelves."""
+
+    def __init__(self, monkeypatch, machine):
+        self.delay_s = lambda request: 0
+        self.donors, self.at_once, self._asked = Counter(), [], 0
+        request = FakeBus.request
+
+        async def watched(bus, subject, data, timeout_s, at=""):
+            if bus.store.machine != machine or not subject.startswith("archive.read"):
+                return await request(bus, subject, data, timeout_s)
+            self.donors[at] += 1
+            self._asked += 1
+            self.at_once.append(self._asked)
+            try:
+                async with asyncio.timeout(timeout_s):
+                    await asyncio.sleep(self.delay_s(data))
+                    return await request(bus, subject, data, timeout_s)
+            finally:
+                self._asked -= 1
+
+        monkeypatch.setattr(FakeBus, "request", watched)
+
+
+def slow_parts(monkeypatch, seconds_by_machine):
+    add = writing.Writing.add
+
+    async def slow(self, *part):
+        await asyncio.sleep(seconds_by_machine.get(self._node.machine, 0))
+        await add(self, *part)
+
+    monkeypatch.setattr(writing.Writing, "add", slow)
+
+
+def shelved(rig, machine):
+    return {int(path.name[:8]) for path in rig.shelf(machine).glob("segments/*/*")}
+
+
+@pytest.mark.parametrize("congested", [False, True])
+def test_a_refill_asks_both_donors_for_much_at_once_unless_answers_are_slow(
+    run, monkeypatch, congested
+):
+    async def story(rig):
+        await asyncio.sleep(190)
+        rig.pipeline.kill()
+        rig.skipped_s = 100
+        await asyncio.sleep(2)
+        downloads = Downloads(monkeypatch, "c")
+        downloads.delay_s = lambda _: 0.3 if congested else 0.05
+        rig.empty_the_disk("c")
+        await asyncio.sleep(20)
+        assert min(downloads.donors[m] for m in "ab") > downloads.donors.total() / 4
+        assert median(downloads.at_once) <= 2 if congested else median(downloads.at_once) > 6
+
+    run(story)
+
+
+def test_status_says_how_much_is_left_until_nothing_is(run, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(310)
+        Downloads(monkeypatch, "c").delay_s = lambda _: 0.5
+        rig.empty_the_disk("c")
+        old, estimates = shelved(rig, "a"), []
+        await asyncio.sleep(1)
+        while problems := rig.nodes["c"].problems():
+            said = r"lacks \d+ .* about [\d.]+ GB to copy, in about 0:00:(\d+)"
+            if found := re.fullmatch(said, problems[0]):
+                estimates.append(rig.now() + int(found[1]))
+            await asyncio.sleep(1)
+        assert shelved(rig, "c") >= old
+        assert abs(estimates[-1] - rig.now()) < 10
+
+    run(story)
+
+
+def test_new_segments_go_ahead_of_a_refill_that_is_stuck(run, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(160)
+        rig.skipped_s = 3 * 86_400
+        rig.archivers["b"].kill()
+        old = [b"/%08d-" % number for number in shelved(rig, "a")]
+        downloads = Downloads(monkeypatch, "c")
+        downloads.delay_s = lambda request: 9 * any(name in request for name in old)
+        rig.empty_the_disk("c")
+        before = await rig.first("receptions-0")
+        await asyncio.sleep(100)
+        assert await rig.first("receptions-0") > before
+        assert shelved(rig, "c") == {n for n in shelved(rig, "a") if n > len(old)} != set()
+        assert f"lacks {len(old)} " in rig.nodes["c"].problems()[0]
+
+    run(story)
+
+
+def test_a_slow_author_has_no_rival_and_its_parts_are_copied_as_it_goes(run, monkeypatch):
+    authors, build = [], builder.Builder.build
+
+    async def counted(self):
+        authors.append(self._node.machine)
+        return await build(self)
+
+    async def story(rig):
+        await asyncio.sleep(130)
+        assert not (await rig.newest()).number
+        for machine in "bc":
+            assert list(rig.shelf(machine).glob("incoming/*/*.parquet"))
+        await asyncio.sleep(120)
+        assert (await rig.newest()).number == 1
+        assert set(authors) == {"a"}
+
+    slow_parts(monkeypatch, {"a": 30})
+    monkeypatch.setattr(builder.Builder, "build", counted)
+    run(story)
+
+
+def test_an_author_that_writes_parts_but_never_a_segment_is_replaced(run, monkeypatch):
+    finish = sharing.Crew.finish
+
+    async def full_disk(self):
+        if self._node.machine == "a":
+            raise OSError("no space left")
+        return await finish(self)
+
+    async def story(rig):
+        await asyncio.sleep(LATE_S + 100)
+        assert (await rig.newest()).author == "archiver-b"
+
+    monkeypatch.setattr(sharing.Crew, "finish", full_disk)
+    run(story)
+
+
+def test_a_slow_helper_takes_fewer_shares_and_none_is_written_twice(run, monkeypatch):
+    shares, write_share = [], sharing.write_share
+
+    async def slow(node, shelf, share):
+        shares.append((node.machine, share.ranges))
+        await asyncio.sleep(9 if node.machine == "b" else 2)
+        return await write_share(node, shelf, share)
+
+    async def story(rig):
+        await asyncio.sleep(55)
+        assert (await rig.newest()).number == 1
+        taken = Counter(machine for machine, _ in shares)
+        assert 0 < taken["b"] < min(taken["a"], taken["c"])
+        assert len({repr(ranges) for _, ranges in shares}) == len(shares)
+
+    monkeypatch.setattr(sharing, "SHARED_FROM_RECEIVERS", 1)
+    monkeypatch.setattr(sharing, "write_share", slow)
+    run(story)
