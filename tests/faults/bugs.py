@@ -48,8 +48,8 @@ BUGS = {
         "no silence (inferred)",
         "crash-every-scorer",
         "scoring/pacer.py",
-        "return Step(now, self.consumed, cuts)",
-        "return Step(now, self.consumed, cuts if clock - now < 5 else [])",
+        "return Step(now, self.consumed, cuts,",
+        "return Step(now, self.consumed, cuts if clock - now < 5 else [],",
     ),
     "revisions are not numbered": Bug(
         "one seq a message (inferred)",
