@@ -59,7 +59,7 @@ their run.
 ## Two misses that took longer
 
 An ingest node that is cut off from its peers leaves some messages without a `seq`. That is a
-[choice](ordering-backlogs.md#a-node-that-is-cut-off), so the check stays, and fails on such a
+[choice](stalled-ingest.md#a-node-that-is-cut-off), so the check stays, and fails on such a
 partition. It is worse when feeders herd. They move to the next address and never back, so after two
 partitions all 4,000 were on one node, and cutting that one off cost 71,091 messages, not 3,655.
 

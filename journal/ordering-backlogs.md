@@ -79,21 +79,5 @@ placed on the wrong aircraft's track. Neither happens now while both tracks are 
 - **Dating an unclocked backlog by counting frames** since the silence began. Not built: the pace is known to about 7%,
   which is 6 s in 90, and place already does better for anything that moves.
 
-## A node that is cut off
-
-An ingest node that loses its peers reads for 2 s more before it sends its feeders away. It records that after the heal,
-when later messages have long been judged. A message that only it heard then gets no `seq`, though its `server_time` is
-too early for the interface's exception. The same world, with one node of three cut off for 15 s:
-
-| design | no verdict | over 5 s late |
-| --- | --- | --- |
-| scorers wait for the node | 1 | 15,533, and without limit if it is dead |
-| **pass it over after 1 s; feeders leave after 2 s** | 148 | 0 |
-| pass it over after 0.3 s | 148 | 0 |
-| feeders leave after 1 s; after 0.5 s | 70; 31 | 0 |
-| stamp held receptions when they are committed | the same 148, but excused | 0 |
-
-No design has both columns at zero: a scorer cannot know what an unreachable node has heard. Sending feeders away sooner
-helps in proportion, but a commit can take over a second on a healthy, busy cluster, and each false alarm costs every
-plain Beast feeder its reconnection. The last row was not built. It gives operators nothing, and makes `server_time`
-untrue. A node that is frozen for as long leaves 817 messages without a `seq`, all within the exception.
+A node that is cut off poses [another problem](stalled-ingest.md#a-node-that-is-cut-off): its backlog is small, but was read
+before it was overtaken.

@@ -16,7 +16,7 @@ The rule in use is a debt. A log owes the time that the shard spent waiting for 
 pays it off with the input that it delivers. At 1 s of debt it is passed over until it catches up by itself. A steady
 0.7 s of lateness owes 0.7 s for ever, and is waited for. A backlog read at any speed above real time owes nothing. A
 trickle is passed over after about a second of lag. Waiting is counted in steps of at most 0.2 s, so a scorer that wakes
-from a freeze blames nobody for its own absence.
+from a freeze blames nobody for its own absence. A node that says it is [still recording](stalled-ingest.md#a-thaw) may owe 8 s.
 
 Two faults turned up in the first version:
 

@@ -1,0 +1,103 @@
+# An ingest node that is slow, frozen or cut off
+
+## The problem
+
+On small worlds every fault kept "no silence". At peak, on machines of four cores, a freeze left 14,701 messages with no
+verdict and a partition up to 13,335. We had three guesses and no way to try them, since each run needed real machines.
+
+So we ran the peak world on one machine, in three network namespaces with four cores each. A run of five faults takes six
+minutes, and it missed by more than the real machines had. The schedule was a cut, a freeze, a crash, a freeze and a cut,
+each aimed at the machine with the most feeders. Counts are of messages that break the interface's rule, in 6 to 10 million:
+
+| version | in the freezes | in the cuts | feeders on the busiest node |
+| --- | --- | --- | --- |
+| e740dd0 | 170,712 | 69,170 | 3,679 of 3,679 |
+| a pulse, and feeders spread (f387760) | 539 | 2,982 | 1,473 |
+| and a backlog in one tick (838bd6b), in four freezes | 376 | | 1,477 |
+| and a deadline (0068966), with a third cut | 1 | 74 | 1,575 |
+
+The first two rows share a seed, and the others do not. The last leaves out one aircraft that the rig miscounted, because
+its address was among those kept for floods.
+
+## A thaw
+
+The log gave the cause away. A thawed node read 15 s of backlog at once, which passed its limit of two million waiting
+receptions, so it sent its feeders away. They carried on at another node, and their new messages were judged while the
+old ones were still being committed. That also put every feeder on one node, which made the next fault worse.
+
+Scorers could not tell this node from a dead one, and passed both over after 1 s. Now a node that is late says so on the
+bus, with the time of its newest reception. Scorers wait up to 8 s for one that says it, unless that reception was
+overtaken long ago, as after a partition. On the fake clock, over three seeds:
+
+| mishap | breaches, passing over | waiting | no verdict at all, passing over | waiting | p99 wait, passing over | waiting |
+| --- | --- | --- | --- | --- | --- | --- |
+| one commit takes 4 s | 10 to 20 | 0 to 1 | 92 to 132 | 1 to 2 | 2.1 s | 3.9 s |
+| a freeze, then that | 106 to 220 | 1 | 831 to 1,145 | 593 to 812 | 2.1 to 5.0 s | 5.9 to 9.2 s |
+
+Everyone pays in time, and is told so. A dead node says nothing, so it costs no more than before.
+
+Waiting made a new way to lose. The shard resumed entry by entry, and messages that had been waiting after a gap came due
+between two parts of the backlog. That was nearly all of the 539. An entry now says whether its node is still thawing, and the
+shard takes the whole backlog in one tick. This is only for a log that was passed over. If all were frozen there is nothing
+to overtake them, and one tick of every aircraft's 15 s would be a burst for the gateways.
+
+## Herding
+
+A feeder that loses its node tries the next address. After two faults, or one power cut, a single node had them all. It
+then ran a second late, and its failure touched every message.
+
+| option | why not |
+| --- | --- |
+| Refuse connections beyond a share. | Any `feed` address must take any feeder, and some know only one. |
+| Close the spare connections. | What a feeder writes before it notices is lost, with no crash to excuse it. |
+| Move only those that came during a fault. | They go to the next address, which may not be the empty node, so a second hop is needed. |
+| **End our side, and read until it hangs up.** | |
+
+A move still costs the feeder a reconnection, and its new node has to learn its delay. So a node keeps 250 more than its
+share, which means that a small cluster never moves anyone. After a cut, the busiest node went from about 2,450 to 1,470
+within 28 s of the heal.
+
+## A node that is cut off
+
+It goes on reading until it notices. It records that after the heal, when later messages have long been judged. A message
+that only it heard gets no `seq`. The interface allows that if a later message was judged within 2 s of its `server_time`.
+One node of three cut off for 15 s, on the fake clock, in about 105,000 messages:
+
+| design | no verdict | of which breaches | over 5 s late |
+| --- | --- | --- | --- |
+| scorers wait for the node | 1 | 1 | 15,533, and without limit if it is dead |
+| pass it over after 1 s, or 0.3 s; feeders leave after 2 s | 148 | 148 | 0 |
+| stamp what it held when that is committed | 148 | 0 | 0 |
+| feeders leave after 0.6 s | 43 to 52 | 39 to 52 | 0 |
+| and only aircraft with a gap at that moment wait for it (639e1cc) | 1 to 2 | 1 | 1,711 to 2,058 |
+| **or those aircraft are judged by a deadline** | 43 to 52 | 1 to 5 | 0 |
+
+No design has the first and last columns at zero: a scorer cannot know what an unreachable node has heard.
+
+Stamping later was not built. It gives operators nothing, and makes `server_time` untrue.
+
+We had kept feeders for 2 s because a healthy commit can take over one. But a slow commit and a cut look different: in a
+cut the other nodes' pulses stop too. That takes 0.5 s to see. A false alarm is now cheaper as well, since a feeder that
+ignores being sent away is dropped only if the node still cannot record.
+
+Holding back only some aircraft looked like the answer, and it does save every verdict. But a dead machine looks the same
+as one that is cut off. Any death then left a tenth of all aircraft with no fresh verdict until the machine came back, and
+p99 went from 2.1 s to 13 s. Of those late verdicts 770 were `clean` or `suspect`. Of the 44 that it saved, 43 had two
+copies or fewer. An operator would not make that trade, so we removed it.
+
+What was left had a pattern: nearly all were overtaken 2.43 s after they were read. That is the next message, 0.5 s later,
+plus the 1.95 s for which a message waits after a gap. It was waiting for the very message that could not come. So the
+tick now says where a log broke off, and an aircraft with no verdict since then waits only until 1.65 s after that. This
+saves no verdict. It bounds how long an operator goes without news of an aircraft that the cluster has heard, which is
+what the interface asks. It cost at most two more messages in a run, from slow feeds. A freeze had the same breach, for the one
+entry that may be in flight. What remains is an aircraft that nobody else hears for 2 s.
+
+The deadline would have been missed on any shard whose writer died too. Its standby took over after 1 s, and only then
+began its own 1 s of patience. It now counts the silence that it saw while standing by. The longest pause in a shard's
+verdicts when a machine stops went from 2.1 to 2.3 s down to 1.0 to 1.3 s.
+
+## One false incident
+
+One of these runs opened an incident on an honest aircraft in the middle of a freeze. It looked like the fault's doing, and
+was not. The simulator had given that aircraft 570 m of navigation error, the arrival times measured 570 m, and the incident
+closed 40 s later. That is the detector's own tail: one in about 4,500 flight-hours here.
