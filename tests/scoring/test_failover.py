@@ -142,6 +142,42 @@ def test_a_stalled_ingest_log_costs_one_pause_and_no_reception():
     assert max(t.issued - t.now for t in ticks if 18 < t.issued - START < 30) < 0.25
 
 
+def test_a_slow_ingest_node_is_waited_for_and_costs_no_verdict(calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        cluster.slow_until_s[1] = 20
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 2)
+    assert not any(tick.progress.passed_over for tick in cluster.all_ticks()[100:300])
+    assert first_verdicts(cluster) == first_verdicts(calm)
+
+
+def test_losing_a_writer_and_an_ingest_node_together_costs_one_pause_and_replays():
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(15)
+        for away_s in (3, 4, 5):
+            lost = cluster.nodes[cluster.active("scorer-0")], cluster.nodes["ingest-1"]
+            for node in lost:
+                node.freeze()
+            await asyncio.sleep(away_s)
+            for node in lost:
+                node.revive()
+            await asyncio.sleep(6)
+        await cluster.settle()
+        await check_replay(cluster, len(cluster.verdicts()))
+        return cluster
+
+    cluster = simulate(scenario, 2)
+    check_promises(cluster)
+    assert not cluster.warnings
+    assert longest_pause_s(cluster.ticks(), 5) < 1.5
+    assert any(tick.progress.stalled_at > 0 for tick in cluster.ticks())
+
+
 def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
     async def scenario(world):
         cluster = Cluster(world)

@@ -1,6 +1,7 @@
 """The production scorers and teachers on simulated storage, fed by a small simulated sky."""
 
 import asyncio
+import contextlib
 import functools
 import random
 from pathlib import Path
@@ -16,6 +17,7 @@ from skywatch.cluster.planning import plan
 from skywatch.cluster.registry import Change, Operator, Receiver, Registry
 from skywatch.engine.tables import verdict_table
 from skywatch.ingest.entry import Header, encode_entry, first_id_of, numbered
+from skywatch.ingest.pulse import Pulse, publish_pulse
 from skywatch.intake.intake import Intake
 from skywatch.intake.records import TICK_S
 from skywatch.log import Fenced
@@ -78,6 +80,7 @@ class Cluster:
     def __init__(self, world, shards=2, known=SKY.receivers):
         random.seed(world.random.random())
         self.world, self.nodes, self.views, self.warnings = world, {}, {}, []
+        self.slow_until_s = dict.fromkeys(range(INGESTS), 0.0)  # it commits nothing until then
         machines = [Machine(name, name, 7400) for name in MACHINES]
         self.layout = plan.plan(machines, SKY.receivers, shards)
         self.registry = Registry()
@@ -124,7 +127,7 @@ class Cluster:
 
     async def _run(self, layout, spec, store):
         if spec.role is Role.INGEST:
-            return await _record(store, spec.index)
+            return await _record(store, spec.index, self.slow_until_s)
         config = Config(folder=Path("/nonexistent"), layout=layout, password="")
         log = SimpleNamespace(
             info=lambda *_, **__: None, warning=lambda _, **why: self.warnings.append(why)
@@ -135,15 +138,22 @@ class Cluster:
         return await ROLES[spec.role].run(view)
 
 
-async def _record(store, ingest):
+async def _record(store, ingest, slow_until_s):
     """An ingest node whose feeders resend, so that it writes every entry, however late."""
     log = await store.log(reception_log(ingest))
-    while True:
-        try:
-            writer = await log.take_over()
-            for number, entry in enumerate(entries(ingest)[writer.last :], writer.last + 1):
-                await asyncio.sleep(number * TICK_S - now())
-                await writer.append(entry)
-            await asyncio.Event().wait()
-        except Fenced:
-            continue
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_tell_when_late(store.bus, ingest, log))
+        while True:
+            with contextlib.suppress(Fenced):
+                writer = await log.take_over()
+                for number, entry in enumerate(entries(ingest)[writer.last :], writer.last + 1):
+                    await asyncio.sleep(max(number * TICK_S, slow_until_s[ingest]) - now())
+                    await writer.append(entry)
+                await asyncio.Event().wait()
+
+
+async def _tell_when_late(bus, ingest, log):
+    while now() < SKY.duration_s:
+        if log.writer and log.writer.last * TICK_S < now() - 0.3:
+            await publish_pulse(bus, Pulse(ingest, 1, START + now()), late=True)
+        await asyncio.sleep(TICK_S)
