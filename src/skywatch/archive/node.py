@@ -7,7 +7,6 @@ Two authors at once only waste work, since the catalogue takes one segment for e
 
 import asyncio
 import contextlib
-import os
 from typing import Final
 
 import msgspec
@@ -44,7 +43,6 @@ def warm() -> None:
 
 
 async def run(node: Node) -> None:
-    os.nice(5)  # its work comes in bursts, and must not hold up verdicts
     await Archiver(node, await Catalogue.open(node.store)).run()
 
 
