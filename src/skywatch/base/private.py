@@ -1,6 +1,7 @@
 """Files that hold secrets, or that must never be seen half written."""
 
 import os
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -16,8 +17,20 @@ def write_private(path: Path, content: bytes) -> None:
             Path(file.name).replace(path)
         finally:
             Path(file.name).unlink(missing_ok=True)  # on a full disk, half a file is left
-    folder = os.open(path.parent, os.O_RDONLY)
+    sync(path.parent)
+
+
+def copy_folder(source: Path, target: Path) -> None:
+    """Returns once the copy would survive a loss of power."""
+    shutil.copytree(source, target, dirs_exist_ok=True)
+    for path in (*target.rglob("*"), target, target.parent):
+        sync(path)
+
+
+def sync(path: Path) -> None:
+    """A file's content, or a folder's names."""
+    descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(folder)
+        os.fsync(descriptor)
     finally:
-        os.close(folder)
+        os.close(descriptor)

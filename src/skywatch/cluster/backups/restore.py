@@ -5,6 +5,7 @@ it first starts, the registry last: no node anywhere runs before the registry ha
 """
 
 import asyncio
+import os
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -13,6 +14,7 @@ from typing import Final
 import structlog
 
 from skywatch.base.packing import pack, unpack
+from skywatch.base.private import copy_folder
 from skywatch.cluster import logs
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.cluster.config import Config, Layout, Machine, Role
@@ -59,8 +61,13 @@ async def load_if_waiting(config: Config, store: Store) -> None:
 def _place_archive(config: Config, archive: Path) -> None:
     target = config.data_dir(config.layout.with_role(Role.ARCHIVER)[0])
     assert target
-    if archive.exists():
-        shutil.copytree(archive, target, copy_function=shutil.move, dirs_exist_ok=True)
+    if not archive.exists():
+        return
+    target.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if archive.stat().st_dev == target.stat().st_dev:  # there may be no room for a second copy
+        shutil.copytree(archive, target, copy_function=os.replace, dirs_exist_ok=True)
+    else:
+        copy_folder(archive, target)
 
 
 async def _load_log(store: Store, saved: SavedLogs, name: str) -> None:

@@ -8,7 +8,7 @@ from typing import Final
 
 from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
-from skywatch.base.private import write_private
+from skywatch.base.private import copy_folder, sync, write_private
 from skywatch.cluster.config import CONFIG_FILE, LOOPBACK, Config, Layout, Machine, load_config
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
@@ -73,10 +73,11 @@ def copy_model(model: Path, folder: Path) -> None:
     """Keep a copy, so that a restart does not depend on the original."""
     draft, target = folder / "model.new", folder / "model"
     shutil.rmtree(draft, ignore_errors=True)
-    shutil.copytree(model, draft)
+    copy_folder(model, draft)
     draft.chmod(0o700)  # it holds where the receivers are
     shutil.rmtree(target, ignore_errors=True)
     draft.rename(target)
+    sync(folder)
 
 
 def require_empty(folder: Path) -> None:

@@ -1,0 +1,46 @@
+"""Files that a start counts on must have been synced."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from skywatch.cluster.planning.folders import copy_model
+from skywatch.cluster.roles import COMPILED
+from skywatch.cluster.supervision import compiling
+
+
+@pytest.fixture
+def cut_power(tmp_path, monkeypatch):
+    """Empties every file that was not synced."""
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+
+    def cut():
+        for path in filter(Path.is_file, tmp_path.rglob("*")):
+            if path.stat().st_ino not in synced:
+                path.write_bytes(b"")
+
+    return cut
+
+
+async def test_the_compile_step_is_not_repeated(tmp_path, monkeypatch, cut_power):
+    compiled = []
+
+    async def run_module(arguments, _log_file):
+        compiled.append(arguments[-1])
+
+    monkeypatch.setattr(compiling, "run_module", run_module)
+    (tmp_path / "run").mkdir()
+    await compiling.compile_roles(tmp_path)
+    cut_power()
+    await compiling.compile_roles(tmp_path)
+    assert compiled == list(COMPILED)
+
+
+def test_a_copied_model_is_whole(tmp_path, cut_power):
+    (tmp_path / "given").mkdir()
+    (tmp_path / "given" / "model.zst").write_bytes(b"cells")
+    copy_model(tmp_path / "given", tmp_path / "cluster")
+    cut_power()
+    assert (tmp_path / "cluster" / "model" / "model.zst").read_bytes() == b"cells"
