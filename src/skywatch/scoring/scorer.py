@@ -29,7 +29,7 @@ from skywatch.scoring.lessons import Sender
 from skywatch.scoring.replica import Diverged, Replica
 from skywatch.scoring.tick import Bookmark, Progress, decode_progress, decode_tick
 
-CHECKPOINT_EVERY_S: Final = 20.0
+CHECKPOINT_EVERY_S: Final = 10.0
 """Of input. It bounds the work of a restart and of a replay."""
 KEEPING_UP_S: Final = 1.5
 GIVE_WAY_S: Final = 15.0
