@@ -200,12 +200,13 @@ def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
 
 
 def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
-    load, lags_s = Replica.load, []
+    load, lags_s, ticks = Replica.load, [], []
 
     async def scenario(world):
         async def noting_the_lag(store, shard, bookmark):
             if shard.index == 0:
                 lags_s.append(START + now() - cluster.ticks()[-1].progress.now)
+                ticks.append(bookmark.tick)
             return await load(store, shard, bookmark)
 
         cluster = Cluster(world)
@@ -213,7 +214,7 @@ def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
         scorers = [node for name, node in cluster.nodes.items() if name.startswith("scorer")]
         for node in scorers:
             node.kill()
-        await asyncio.sleep(10)
+        await asyncio.sleep(12)
         monkeypatch.setattr(Replica, "load", noting_the_lag)
         for node in scorers:
             node.revive()
@@ -221,6 +222,7 @@ def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
 
     simulate(scenario, 3)
     assert [lag_s > 2 for lag_s in lags_s] == [True, False]
+    assert ticks[0] < ticks[1]
 
 
 @pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])

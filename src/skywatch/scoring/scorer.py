@@ -7,7 +7,7 @@
 """
 
 import asyncio
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from typing import Final
 
 import numpy as np
@@ -165,11 +165,18 @@ class Scorer:
         return replica
 
     async def _give_way(self) -> None:
-        """Let the writer catch up first, since after an outage the machines are short of cores."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(GIVE_WAY_S):
-                while not self._on_duty and not self._is_recent(await self._newest()):
-                    await asyncio.sleep(_LOOK_S)
+        """Let the writer catch up first, since after an outage the machines are short of cores.
+
+        From far behind it saves a checkpoint on its way, which leaves less to run again.
+        """
+        newest = await self._newest()
+        far_behind = self._node.now() - newest.now > CHECKPOINT_EVERY_S
+        outdated = newest.checkpoint if far_behind else None
+        for _ in range(round(GIVE_WAY_S / _LOOK_S)):
+            if self._on_duty or (self._is_recent(newest) and newest.checkpoint != outdated):
+                return
+            await asyncio.sleep(_LOOK_S)
+            newest = await self._newest()
 
     async def _newest(self) -> Progress:
         entry = await self._log.get(max(await self._log.last_hint(), 1))
