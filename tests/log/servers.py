@@ -62,17 +62,21 @@ class Servers:
     def data_dir(self, machine):
         return self.folder / machine
 
+    def wrapper(self, _machine):
+        return []
+
     def start(self, *machines):
         for machine in machines:
             with (self.folder / f"{machine}.log").open("ab") as output:
                 process = subprocess.Popen(
-                    [sys.executable, "-c", _SERVE],
+                    [*self.wrapper(machine), sys.executable, "-c", _SERVE],
                     stdin=subprocess.PIPE,
                     stdout=output,
                     stderr=output,
                 )
             with process.stdin:
-                pickle.dump((self.access, machine, self.data_dir(machine)), process.stdin)
+                access = self.access._replace(listen=self.access.server(machine).host)
+                pickle.dump((access, machine, self.data_dir(machine)), process.stdin)
             self.processes[machine] = process
 
     def kill(self, *machines):

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from skywatch.log.jetstream import placement
+from skywatch.log.jetstream.keepers import COPYING
 from skywatch.log.jetstream.placement import Placer
 from tests.log.fake import now, simulate
 
@@ -83,6 +84,10 @@ def test_a_replica_that_lacks_it_never_leads(first_move_s):
 def test_a_damaged_replica_never_leads(first_move_s):
     damage = [f"the replica of {lane} is damaged" for lane in "xy"]
     assert first_move_s(lambda: HEAD, complaints=damage) is None
+
+
+def test_a_server_that_is_copying_any_lane_leads_none(first_move_s):
+    assert first_move_s(lambda: HEAD, complaints=[COPYING]) is None
 
 
 def test_a_replica_that_serves_no_reads_never_leads(first_move_s):

@@ -8,6 +8,7 @@ import msgspec
 from skywatch.log.bus import Bus
 
 KEEPER_SUBJECT: Final = "keeper"
+COPYING: Final = "copying a replica"
 _ANSWER_S: Final = 0.5
 
 

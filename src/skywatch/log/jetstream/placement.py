@@ -9,7 +9,7 @@ from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
 from skywatch.log.bus import Bus
-from skywatch.log.jetstream.keepers import ask_keeper
+from skywatch.log.jetstream.keepers import COPYING, ask_keeper
 from skywatch.log.jetstream.lanes import call
 from skywatch.log.jetstream.links import Links
 from skywatch.log.lane import Lane
@@ -130,11 +130,13 @@ class Placer:
     async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
         """A replica counts as current while it still copies records, but would refuse to lead.
 
-        One that is damaged would pass its gaps on to any replica that is being mended.
+        One that is damaged would pass its gaps on to any replica that is being mended. And a
+        server that copies other lanes has its link and its disk full.
         """
         if not {source, target} <= {name for name, link in self._links.all.items() if link.steady}:
             return False
-        if any(lane.name in problem for problem in await ask_keeper(self._bus, target)):
+        problems = await ask_keeper(self._bus, target)
+        if COPYING in problems or any(lane.name in problem for problem in problems):
             return False
         head = await lane.fetch(source, None, 1)
         await asyncio.sleep(_SECOND_LOOK_S)

@@ -18,7 +18,7 @@ import structlog
 from skywatch.log.access import SYSTEM
 from skywatch.log.jetstream.connection import BROKEN, connection
 from skywatch.log.jetstream.health import lane_groups
-from skywatch.log.jetstream.keepers import KEEPER_SUBJECT
+from skywatch.log.jetstream.keepers import COPYING, KEEPER_SUBJECT
 from skywatch.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
 from skywatch.log.jetstream.placement import Group, group_of
 from skywatch.log.jetstream.system import ask_server
@@ -111,7 +111,7 @@ class _Keeper:
         if self._has_failed_a_write():
             problems.append("a write has failed")
         if self._is_copying():
-            problems.append("copying a replica")
+            problems.append(COPYING)
         if self._checked != self._server():
             problems.append("checking the replicas")
         return problems

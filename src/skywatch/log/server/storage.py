@@ -21,6 +21,9 @@ from skywatch.log.server.gate import AT_START, AtStart, pass_gate
 OLDEST_VERSION: Final = (2, 15, 1)  # earlier ones can lose acknowledged data in a power cut
 PID_FILE: Final = "server.pid"
 _PROGRAM: Final = "nats-server"
+# A copy shares its route with Raft. The default, 64 MiB, queues for seconds on a busy link, and
+# copies then time out and start again. With 1 MiB, they time out waiting for their turn.
+_COPY_WINDOW_BYTES: Final = 4 << 20
 _DIRECT_GETS: Final = "$JS.API.DIRECT.GET.>"
 
 _log = structlog.get_logger()
@@ -95,6 +98,7 @@ def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
             "store_dir": str(disk.folder),
             "sync_interval": "always",
             "max_file_store": 1 << 60,  # the default is fixed by the free space at start
+            "max_outstanding_catchup": _COPY_WINDOW_BYTES,
         },
         "cluster": cluster,
     }
