@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import time
 
 import pytest
 
@@ -14,7 +13,7 @@ from skywatch.log.server.disk import META, Disk
 from skywatch.log.server.gate import pass_gate
 from skywatch.log.server.storage import find_server
 from tests.log.servers import Servers
-from tests.log.traffic import background, traffic, until
+from tests.log.traffic import background, traffic
 
 
 @pytest.mark.cluster
@@ -58,16 +57,6 @@ async def test_the_bus_gets_round_a_frozen_local_server(servers):
             servers.freeze("a")
             assert await ask(b"after") == b"after"
             assert one.bus.connected
-
-
-@pytest.mark.cluster
-async def test_a_process_that_was_frozen_avoids_its_own_server_for_a_moment(servers):
-    async with Store.connect(servers.access, "a") as store:
-        links = store.links
-        await until(lambda: all(link.steady for link in links.all.values()))
-        time.sleep(3.5)
-        await until(lambda: links.usable()[0] is not links.all["a"], 10)
-        await until(lambda: links.usable()[0] is links.all["a"])
 
 
 @pytest.mark.cluster

@@ -24,7 +24,6 @@ _SILENT_PROBES: Final = 4
 _PROBATION_PROBES: Final = 30  # a server that is back needs a moment for its routes and replicas
 _DEAD_PROBES: Final = 50  # the connection is dropped and made anew
 _RECONNECT_S: Final = 0.25
-_FROZEN_S: Final = 3.0  # after about this long, the other servers have dropped a frozen one
 
 Handler = Callable[[Msg], Awaitable[None]]
 _log = structlog.get_logger()
@@ -76,7 +75,7 @@ class Link:
         self.unheard += 1
         self.unlinked += 1
         if self.unlinked == _SILENT_PROBES:
-            self.put_on_probation()
+            self._probation = _PROBATION_PROBES
         elif self.linked and self._probation:
             self._probation -= 1
         if self.client and not self.client.is_connected:
@@ -84,9 +83,6 @@ class Link:
         if not self.responsive:
             for replies in self._waiting.values():
                 replies.put_nowait(None)
-
-    def put_on_probation(self) -> None:
-        self._probation = _PROBATION_PROBES
 
     async def publish(
         self, subject: str, data: bytes, reply: str = "", headers: dict[str, str] | None = None
@@ -170,8 +166,6 @@ class Links:
 
     async def run(self) -> None:
         maintained: set[Link] = set()
-        clock = asyncio.get_running_loop().time
-        awake_at = clock()
         async with asyncio.TaskGroup() as tasks:
             while True:
                 for link in self.all.values():
@@ -181,10 +175,6 @@ class Links:
                         tasks.create_task(link.maintain(self.access, self._probes, hearer))
                 await self._probe()
                 await asyncio.sleep(PROBE_S)
-                if clock() > awake_at + _FROZEN_S:
-                    # If the machine was frozen, its server answers probes but loses writes.
-                    next(iter(self.all.values())).put_on_probation()
-                awake_at = clock()
                 for link in self.all.values():
                     link.age()
                 await self._resubscribe()
