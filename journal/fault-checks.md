@@ -85,13 +85,11 @@ namespaces. That found:
 | An interrupted `machines remove` refused to run again. | It asked for healthy machines, and its own first step had unsettled them. | The second run waits. |
 | After an outage, a verdict 27 s old stood for 10 s more before `lost`. | Silence was counted from the tick that took the message. | It is counted from the copy's `server_time`. |
 | 243 messages with no verdict, after two storage nodes bounced. | An outage of 2.5 s did not count as one, so the log that came back second was passed over. | [A hole of 2 s counts](pacing-ticks.md#after-an-outage). |
-| After a power cut on all three machines, one lane had no leader for good, and `export` failed. | JetStream rewrites part of a file after a purge, without a sync, on every replica at once. | [A purge stops 5 MiB short](old-and-damaged-disks.md#a-trim-and-then-a-power-cut). |
+| After a power cut on all three machines, one lane had no leader for good, and `export` failed. | A purge deletes the synced files, and those that it keeps may never have been synced. | [The gate finishes the purge](power-cuts.md). |
 
-The last is the one loss in storage, and I had written above that there were none. No fault on one machine could show it,
-since a killed process leaves the page cache behind. The earlier runs on real machines passed their power cuts: it wedges
-only a lane that is idle, just after a trim. One pass of a fault that has a window says little, so the cure was checked
-with five cuts in one run. Raft's own log is compacted by the same code, which we cannot steer. Its next append syncs the
-last file, and we have not seen a loss there.
+The last is in storage, where I had written above that nothing went wrong. Killing processes could not show it, since the
+page cache survives. The earlier runs on real machines passed their power cuts: it wedges only a lane that is idle, just
+after a trim. Our first cure passed five cuts in one run, and was [for another bug](power-cuts.md).
 
 At peak, machines of 4 cores missed what earlier ones of 6 had held; the figures are in the
 [guarantees](../docs/guarantees.md#at-peak-on-separate-machines). We did not trace each miss. In the two that we looked

@@ -97,15 +97,4 @@ space was freed, and nothing acknowledged was lost.
 
 ## A trim, and then a power cut
 
-On three real machines at peak, a power cut 18 s after a trim left one lane with no records on two
-of them, and so with no leader for good. When a purge keeps less than half of a file of over 2 MB,
-JetStream writes the rest to a new file and renames it, with no sync, although it is told to sync
-always. All replicas do that at the same moment, so having three is no help, and up to 4 MB of
-acknowledged records could go. Killing processes had never shown it, since the page cache survives.
-
-Syncing the files ourselves would only shorten the window. Files of 2 MB are never rewritten, but
-JetStream makes them only for streams that are small or encrypted. So a purge now stops at least 5
-MiB short of the trim: whatever is rewritten holds only trimmed records, and is never the last file.
-The distance is measured by reading back up to 680 records, and any more are counted at their
-smallest size, so a lane of small records keeps more than it needs to. A test empties every file
-that a purge has replaced; without the margin it never finishes.
+That has [a page of its own](power-cuts.md).
