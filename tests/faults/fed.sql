@@ -1,4 +1,4 @@
--- What feeders sent. `faults`, `crashes`, `outages` and `regions` are made by tables.py.
+-- What feeders sent. tables.py makes `faults`, `crashes`, `outages`, `flooded` and `regions`.
 -- `bytes` is a hash of a frame, which stands in for it to save memory.
 
 create macro excused(t) as exists (
@@ -34,6 +34,9 @@ from (
 )
 group by copy;
 
+-- A simulated aircraft may have one of a flood's addresses. It then shares it with another flight.
 create table transmitted as
 select hash(frame::blob) as bytes, printf('%06x', aircraft) as aircraft, flight, time, episode, error_km
-from 'messages.parquet';
+from 'messages.parquet'
+union all by name
+select aircraft, -1 as flight from flooded;

@@ -14,7 +14,7 @@ from skywatch.intake.frames import frame_bytes
 from skywatch.intake.records import FRAME
 from skywatch.simulator import beast, live
 from skywatch.simulator.simulation import Simulation
-from tests.faults.record import FLOOD, FLOOD_ADDRESS
+from tests.faults.record import FLOOD, FLOOD_ADDRESSES
 from tests.support.cluster import uuid_of
 
 
@@ -91,7 +91,7 @@ def _binary(rows):
 def flood(address, seconds):
     """Send positions and noise down one connection as fast as the server takes them."""
     rng, frames = np.random.default_rng(0), np.zeros(20_000, FRAME)
-    heads = 0x8D << 24 | FLOOD_ADDRESS + rng.integers(256, size=len(frames), dtype=np.uint32)
+    heads = 0x8D << 24 | rng.choice(np.uint32(FLOOD_ADDRESSES), len(frames))
     bodies = np.uint64(0x58 << 48) | rng.integers(1 << 48, size=len(frames), dtype=np.uint64)
     frames["data"], frames["length"], frames["signal"] = frame_bytes(heads, bodies), 14, 100
     data = beast.encode(frames)[0].tobytes() + rng.bytes(50_000)

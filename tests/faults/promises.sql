@@ -101,7 +101,7 @@ told as (
         select client, aircraft, turn, received, bytes from received where revision = 0
         union all select client, aircraft, turn, received, null from lost
     )
-    where aircraft < getvariable('flood_address')
+    where aircraft not in (from flooded)
 )
 select since as time, client, aircraft, 'not told' as what
 from told join silences using (aircraft, bytes)
@@ -146,7 +146,7 @@ where verdict = 'clean' and (error_km >= 100 or not coalesce(resolution_km <= 10
 -- promise: no false incident
 -- Only an aircraft that has been spoofed has an incident.
 select issued as time, incident from incidents left join episodes using (aircraft)
-where aircraft < getvariable('flood_address') and (onset is null or issued < onset);
+where aircraft not in (from flooded) and (onset is null or issued < onset);
 
 -- promise: one incident an episode
 -- Never two, and one for every gross spoof of which 20 messages were each heard by 6 in good time.
@@ -175,13 +175,13 @@ with clients as (select distinct client, split_part(client, '.', 1) as operator 
 select a.received as time, c.client, 'not alert ' || a.seq as what
 from alerts a join clients c using (operator)
 anti join alerts b on b.client = c.client and b.content = a.content
-where a.aircraft < getvariable('flood_address')
+where a.aircraft not in (from flooded)
 union all
 select min(received), client, 'not ' || incident from received anti join alerts using (client, incident)
 where incident is not null group by client, incident
 union all
 select a.received, client, 'no verdict ' || verdict_id from alerts a anti join verdicts v on v.id = verdict_id
-where a.aircraft < getvariable('flood_address');
+where a.aircraft not in (from flooded);
 
 -- promise: replays exactly
 -- `replay` agrees with itself, and with what operators were sent.

@@ -4,7 +4,7 @@ create table received as
 select client, event * 100000 + place as turn, received, v.id, v.aircraft, v.seq, v.revision, v.verdict,
     v.resolution_km, v.issued, v.lat, v.lon, v.incident, v.receptions,
     hash(unhex(v.frame)) as bytes, hash(v) as content
-from verdict_events where v.aircraft < getvariable('flood_address');
+from verdict_events where v.aircraft not in (from flooded);
 
 create table verdicts as
 select distinct on (id) * exclude (client, turn, received) from received;

@@ -21,9 +21,8 @@
 import msgspec
 
 FLOOD = "flood"
-"""The receiver that overloads the cluster. Nothing is promised about what it sends."""
-FLOOD_ADDRESS = 0xFFFF00
-"""Its aircraft have this address and the next 255."""
+"""The fault, and its receiver, that overload the cluster. Nothing is promised about its frames."""
+FLOOD_ADDRESSES = range(0xFFFF00, 0x1000000)
 
 
 class Fault(msgspec.Struct):

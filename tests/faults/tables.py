@@ -7,7 +7,7 @@ import duckdb
 import msgspec
 from shapely.geometry import shape
 
-from tests.faults.record import FLOOD, FLOOD_ADDRESS, Replay, read_faults
+from tests.faults.record import FLOOD, FLOOD_ADDRESSES, Replay, read_faults
 
 _VERDICT = """struct(
     id text, aircraft text, seq bigint, revision int, verdict text, resolution_km double,
@@ -53,7 +53,7 @@ def _connect(folder):
     db = duckdb.connect(config={"temp_directory": str(folder / "spill")})
     db.execute("set file_search_path = ?", [str(folder)])
     db.execute("set preserve_insertion_order = false; set enable_progress_bar = false")
-    db.execute(f"set variable flood = '{FLOOD}'; set variable flood_address = '{FLOOD_ADDRESS:x}'")
+    db.execute(f"set variable flood = '{FLOOD}'")
     db.execute(f"""
         create view verdict_events as
         select client, event, received, unnest(data) as v, generate_subscripts(data, 1) as place
@@ -79,6 +79,8 @@ def _add_faults(db, faults):
     _table(db, "crashes (address text, time double, repaired double)", crashes)
     outages = [(*f.outage, f.mute) for f in faults if f.outage]
     _table(db, "outages (began double, ended double, mute bool)", outages)
+    flooded = FLOOD_ADDRESSES if any(f.name == FLOOD for f in faults) else ()
+    _table(db, "flooded (aircraft text)", [(f"{address:06x}",) for address in flooded])
 
 
 def _add_regions(db, folder):
