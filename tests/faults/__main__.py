@@ -15,12 +15,16 @@ import click
 from tests.faults import rehearsal, rig
 from tests.faults.bugs import BUGS, plant
 from tests.faults.catalogue import FAULTS
+from tests.faults.habits import Feeding
 from tests.faults.membership import FLEET_FAULTS
 from tests.faults.promises import check
 
 FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
 out_option = click.option("--out", type=FOLDER, required=True, help="Gets the record.")
 cluster_option = click.option("--dir", "cluster", type=FOLDER, required=True, help="Any machine's.")
+feeders_option = click.option(
+    "--feeders", type=click.Choice(Feeding, case_sensitive=False), default=Feeding.PROMPT
+)
 seed_option = click.option("--seed", default=0)
 jobs_option = click.option("--jobs", default=1, help="Clusters at a time. Each needs two cores.")
 
@@ -38,31 +42,35 @@ def main():
 @click.argument("faults", nargs=-1, type=click.Choice(list(rig.ALL_FAULTS)), metavar="[FAULT]...")
 @out_option
 @world_option("medium")
+@feeders_option
 @seed_option
 @jobs_option
 @click.option("--each", default=6, help="Faults for each cluster.")
-def local(faults, out, world, seed, jobs, each):
-    """Run the named faults, or all but the partitions. Keeps the records of runs that fail."""
+def local(faults, out, world, feeders, seed, jobs, each):
+    """Run the named faults, or all but partitions and upgrades. Keeps the records of failures."""
     faults = faults or [*random.Random(seed).sample(list(FAULTS), len(FAULTS)), *FLEET_FAULTS]
     shared = [name for name in faults if name not in FLEET_FAULTS]
     batches = [shared[first : first + each] for first in range(0, len(shared), each)]
     batches += [[name] for name in faults if name in FLEET_FAULTS]
     with ProcessPoolExecutor(jobs) as pool:
-        runs = [pool.submit(_run, out, world, seed + i, batch) for i, batch in enumerate(batches)]
+        runs = [
+            pool.submit(_run, out, world, feeders, seed + i, batch)
+            for i, batch in enumerate(batches)
+        ]
     sys.exit(not all(run.result() for run in runs))
 
 
-def _run(out, world, seed, faults):
+def _run(out, world, feeders, seed, faults):
     folder = out / f"seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
     try:
-        rig.run_locally(folder, replace(rig.WORLDS[world], seed=seed), faults)
+        rig.run_locally(folder, replace(rig.WORLDS[world], seed=seed), faults, feeding=feeders)
         report = check(folder)
         passed = not report.breaches
     except Exception:
         report, passed = traceback.format_exc(), False
-    again = f"local --world {world} --seed {seed} --each {len(faults)} {' '.join(faults)}"
-    click.echo(f"{'passed' if passed else 'FAILED'}: {again}\n{report}\n")
+    again = f"local --world {world} --feeders {feeders} --seed {seed} --each {len(faults)}"
+    click.echo(f"{'passed' if passed else 'FAILED'}: {again} {' '.join(faults)}\n{report}\n")
     if passed:
         shutil.rmtree(folder)
     return passed
@@ -117,13 +125,14 @@ def inputs(out, world):
 @out_option
 @cluster_option
 @world_option("peak")
+@feeders_option
 @seed_option
 @click.option("--seconds", default=600)
-def load(out, cluster, world, seed, seconds):
+def load(out, cluster, world, feeders, seed, seconds):
     """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl."""
     scenario = replace(rig.WORLDS[world], seed=seed)
     rig.write_inputs(out, scenario)
-    with rig.load(out, scenario, cluster):
+    with rig.load(out, scenario, cluster, feeders):
         click.echo(f"feeding from {time.time():.0f}")
         time.sleep(seconds)
 

@@ -54,6 +54,12 @@ def machine(n):
     return n.machines()[0]
 
 
+def crowded_machine(n):
+    """The one with the most feeders."""
+    ingests = (n.nodes[name] for name in n.named(role="ingest"))
+    return n.named(machine=max(ingests, key=lambda node: node["facts"]["feeders"])["machine"])
+
+
 def machine_of(role):
     return lambda n: n.named(machine=n.nodes[n.one(role)]["machine"])
 
@@ -199,6 +205,15 @@ def freeze_then_crash(choose, n):
     n.start(*names)
 
 
+def harm_while_spreading(harm, n):
+    """The feeders herd onto one ingest node, and a node is harmed while they are being sent on."""
+    crowded, *others = n.rng.sample(n.named(role="ingest"), 3)
+    crash(lambda _: others, n)
+    n.settle()
+    time.sleep(n.rng.uniform(4, 7))
+    harm(lambda _: [n.rng.choice([crowded, *others])], n)
+
+
 def overlap(n):
     """A second fault strikes while the cluster is dealing with the first."""
     first = machine(n)
@@ -271,10 +286,13 @@ FAULTS = {
     "crash-ingest-machine": partial(crash, machine_of("ingest")),
     "freeze-machine": partial(freeze, machine_of("scorer")),
     "freeze-ingest-machine": partial(freeze, machine_of("ingest")),
+    "freeze-crowded-machine": partial(freeze, crowded_machine),
+    "long-freeze-machine": partial(freeze, crowded_machine, seconds=75),
     "freeze-everything": partial(freeze, everything),
     "bounce-machine": partial(bounce, machine),
     "stutter-machine": partial(stutter, machine),
     "stutter-scorer": partial(stutter, one("scorer")),
+    "stutter-ingest": partial(stutter, one("ingest")),
     "stutter-dispatcher": partial(stutter, one("dispatcher")),
     "freeze-then-crash-machine": partial(freeze_then_crash, machine),
     "crash-two-replicas": partial(crash_majority, two_replicas),
@@ -298,6 +316,8 @@ FAULTS = {
     "freeze-sharing-archiver": partial(harm_a_sharing_archiver, freeze_past_a_grace),
     "old-majority": partial(forgetful_majority, lambda n, name: n.put_back_copy(name)),
     "empty-majority": partial(forgetful_majority, lambda n, name: n.empty_disk(name)),
+    "crash-while-spreading": partial(harm_while_spreading, crash),
+    "freeze-while-spreading": partial(harm_while_spreading, freeze),
     "overlap": overlap,
     "one-after-another": one_after_another,
     "stalled-clients": stalled_clients,

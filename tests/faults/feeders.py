@@ -4,6 +4,8 @@ import contextlib
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -14,17 +16,19 @@ from skywatch.intake.frames import frame_bytes
 from skywatch.intake.records import FRAME
 from skywatch.simulator import beast, live
 from skywatch.simulator.simulation import Simulation
+from tests.faults.habits import HabitualLinks
 from tests.faults.record import FLOOD, FLOOD_ADDRESSES
 from tests.support.cluster import uuid_of
 
 
-def run_feeders(part, folder, scenario, addresses, together, start, stop):
+def run_feeders(part, folder, scenario, feeding, addresses, together, start, stop):
     """One process's share. `start` and `stop` are shared times; `start` is set at the barrier."""
     simulation = Simulation(scenario, part=part)
     live.warm()
     together.wait()
     together.wait()
     with contextlib.ExitStack() as stack:
+        stack.enter_context(mock.patch.object(live, "Links", partial(HabitualLinks, feeding)))
         sent = stack.enter_context(_table_file(folder / f"sent-{part[0]}.parquet"))
         messages = stack.enter_context(_table_file(folder / "messages.parquet"))
         writing = stack.enter_context(ThreadPoolExecutor(1))

@@ -20,7 +20,7 @@ class Fleet:
         with contextlib.ExitStack() as stack:
             fleet, names = cls(folder, stack), ("m1", "m2", "m3")
             inputs = "--receivers", receivers, "--operators", operators
-            skywatch("init", *map(fleet._address, names), "--out", folder, *inputs)
+            fleet._init(*map(fleet._address, names), "--out", folder, *inputs)
             for name in names:
                 fleet._serve(name)
             fleet.wait_ready()
@@ -42,6 +42,9 @@ class Fleet:
 
     def destroy(self, machine):
         self.forget(machine).stop(signal.SIGKILL)
+
+    def _init(self, *arguments):
+        skywatch("init", *arguments)
 
     def _address(self, machine):
         return f"{machine}={self._host(machine)}:{self._port}"

@@ -68,7 +68,8 @@ class Nemesis:
         wait_until(lambda: all(map(is_gone, pids)))
 
     def freeze(self, *names):
-        self.fault.hushed |= not {*names}.isdisjoint(self.named(role="gateway"))
+        gateways = {*names}.intersection(self.named(role="gateway"))
+        self.fault.hushed += [self._address("api", name) for name in gateways]
         self._frozen |= dict.fromkeys(names, time.time())
         self._signal(signal.SIGSTOP, names)
 
@@ -154,4 +155,7 @@ class Nemesis:
         for name in names:
             stopped = self._frozen.pop(name, time.time())
             if self.nodes[name]["role"] == "ingest":
-                self.fault.crashed.append((self.status["feed"][int(name.split("-")[1])], stopped))
+                self.fault.crashed.append((self._address("feed", name), stopped))
+
+    def _address(self, kind, name):
+        return self.status[kind][self.named(role=self.nodes[name]["role"]).index(name)]

@@ -112,7 +112,10 @@ select received, client, aircraft, 'told twice' from told where bytes is null an
 -- promise: streams stay alive (speed)
 -- An open stream gives a status or a comment every second, whatever has failed behind its gateway.
 select received - pause_s as time, client, url, pause_s from pauses
-where not exists (from faults where hushed and received between began and ended + 5);
+where not exists (
+    select 1 from faults, unnest(hushed) as gateways (base)
+    where starts_with(url, base || '/') and received between began and ended + 5
+);
 
 -- promise: delay is shown
 -- No status says that all is on time while a verdict is over 5 s late.

@@ -34,7 +34,7 @@ class Fault(msgspec.Struct):
     crashed: list[tuple[str, float]] = []  # feed addresses, and when each stopped for good
     outage: tuple[float, float] | None = None  # while there was no majority
     mute: bool = False  # no gateway was left to tell of the outage
-    hushed: bool = False  # a gateway was frozen, or cut off from its clients
+    hushed: list[str] = []  # URLs of gateways that were frozen, or cut off from their clients
     harmless: bool = False  # it excuses no lateness
     called_ready: bool = False  # `status` exited 0 while a node was down
     recovered: bool = True  # `status` exited 0 afterwards, with no help

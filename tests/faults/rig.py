@@ -28,15 +28,17 @@ from skywatch.simulator.simulation import Simulation
 from tests.faults.catalogue import FAULTS
 from tests.faults.feeders import run_feeders
 from tests.faults.fleet import Fleet
+from tests.faults.habits import Feeding
 from tests.faults.membership import FLEET_FAULTS
 from tests.faults.nemesis import Nemesis
 from tests.faults.network import NETWORK_FAULTS, RoutedFleet
 from tests.faults.operators import Habit, Listener, run_operators
 from tests.faults.record import FLOOD, Replay, append
 from tests.faults.tables import verdicts_after_faults
+from tests.faults.upgrades import UPGRADES, ReleasedCluster, ReleasedFleet
 from tests.support.cluster import SKYWATCH, Cluster, skywatch, uuid_of
 
-ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS
+ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS | UPGRADES
 QUIET_S = 15
 """For the clocks to be learned, before the first spoof or fault."""
 CALM_S = 28
@@ -72,6 +74,13 @@ WORLDS = {
         attacks_per_minute=40,
         jamming=Jamming(aircraft=100, after_s=2, lasts_s=120),
     ),
+    "crowded": replace(  # with enough feeders for an ingest node to send some on
+        _SPOOFS,
+        receivers=1400,
+        aircraft=1400,
+        attacks_per_minute=40,
+        jamming=Jamming(aircraft=100, after_s=2, lasts_s=120),
+    ),
     "peak": replace(
         SCENARIOS["peak"],
         duration_s=7200,
@@ -101,12 +110,14 @@ def write_inputs(folder, scenario):
     return folder / "receivers.csv", folder / "operators.geojson"
 
 
-def run_locally(folder, scenario, faults, calm_s=CALM_S, other_processor=True):
+def run_locally(
+    folder, scenario, faults, calm_s=CALM_S, other_processor=True, feeding=Feeding.PROMPT
+):
     """Start a cluster, put it through the named faults in turn, and leave the record."""
     inputs = write_inputs(folder, scenario)
     with _cluster_for(faults, folder / "cluster", *inputs) as cluster:
         nemesis = Nemesis(cluster, folder, random.Random(scenario.seed))
-        with load(folder, scenario, cluster.folder), _weighing(folder, cluster):
+        with load(folder, scenario, cluster.folder, feeding), _weighing(folder, cluster):
             time.sleep(QUIET_S)
             for name in faults:
                 fault = nemesis.inflict(name, ALL_FAULTS[name])
@@ -118,6 +129,10 @@ def run_locally(folder, scenario, faults, calm_s=CALM_S, other_processor=True):
 
 
 def _cluster_for(faults, *paths):
+    if "upgrade-machine" in faults:
+        return ReleasedFleet.up(*paths)
+    if "upgrade-up" in faults:
+        return ReleasedCluster.up(*paths, "--no-restart")
     if NETWORK_FAULTS.keys() & faults:
         return RoutedFleet.up(*paths)
     if FLEET_FAULTS.keys() & faults:
@@ -126,7 +141,7 @@ def _cluster_for(faults, *paths):
 
 
 @contextlib.contextmanager
-def load(folder, scenario, cluster_folder):
+def load(folder, scenario, cluster_folder, feeding):
     """The sky runs from the start of the block to its end."""
     status = json.loads(skywatch("status", "--json", "--dir", cluster_folder, check=False).stdout)
     authority = next(cluster_folder.glob("tls/ca.pem"), None)
@@ -134,14 +149,14 @@ def load(folder, scenario, cluster_folder):
     parts, spawn = math.ceil(scenario.receivers / _RECEIVERS_PER_PROCESS), _spawning()
     together = spawn.Barrier(2 * parts + 1, timeout=600)
     began, stop, finish = (spawn.Value("d") for _ in range(3))
-    feeding = folder, scenario, status["feed"], together, began, stop
+    sending = folder, scenario, feeding, status["feed"], together, began, stop
     listening = folder, status["api"], authority, together, finish
     with contextlib.ExitStack() as stack:
         for i in range(parts):
             stack.enter_context(_process(run_operators, listeners[i::parts], *listening))
         stack.callback(lambda: setattr(finish, "value", time.time() + 3))
         for i in range(parts):
-            stack.enter_context(_process(run_feeders, (i, parts), *feeding))
+            stack.enter_context(_process(run_feeders, (i, parts), *sending))
         stack.callback(lambda: setattr(stop, "value", time.time() + 2))
         together.wait()
         began.value = math.ceil(time.time()) + 2 + 2 * parts

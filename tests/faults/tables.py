@@ -69,7 +69,7 @@ def _add_faults(db, faults):
     _table(
         db,
         "faults (name text, began double, ended double, harmless bool, called_ready bool, "
-        "recovered bool, hushed bool)",
+        "recovered bool, hushed text[])",
         [
             (f.name, f.began, f.ended, f.harmless, f.called_ready, f.recovered, f.hushed)
             for f in faults

@@ -1,0 +1,46 @@
+"""Feeders that are less attentive than the simulator's, as real ones are."""
+
+import random
+import selectors
+import time
+from enum import StrEnum
+
+from skywatch.simulator.links import Links
+
+
+class Feeding(StrEnum):
+    PROMPT = "prompt"  # the simulator's: it notices a close at once, and dials the next address
+    DEAF = "deaf"  # never reads, so it learns of a close only when a write fails
+    SLOW = "slow"  # waits 1 to 5 s before it dials again
+    LOYAL = "loyal"  # knows only the first address
+    MIXED = "mixed"  # a quarter of each
+
+    def of(self, receiver):
+        return [*Feeding][receiver % 4] if self is Feeding.MIXED else self
+
+
+class HabitualLinks(Links):
+    def __init__(self, feeding, uuids, addresses):
+        super().__init__(uuids, addresses)
+        self._feeding, self._rng = feeding, random.Random(0)
+
+    def _dial(self, link):
+        if self._feeding.of(link.receiver) is Feeding.LOYAL:
+            link.turn = 0
+        super()._dial(link)
+
+    def _opened(self, link):
+        super()._opened(link)
+        if link.sock and self._feeding.of(link.receiver) is Feeding.DEAF:
+            self._selector.unregister(link.sock)
+
+    def _fail(self, link):
+        was_connected = link.number >= 0
+        super()._fail(link)
+        if was_connected and self._feeding.of(link.receiver) is Feeding.SLOW:
+            link.due = time.time() + self._rng.uniform(1, 5)
+
+    def _close(self, link):
+        if link.sock and link.sock not in self._selector.get_map():
+            self._selector.register(link.sock, selectors.EVENT_READ)  # which `Links` undoes
+        super()._close(link)
