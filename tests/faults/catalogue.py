@@ -214,6 +214,15 @@ def harm_while_spreading(harm, n):
     harm(lambda _: [n.rng.choice([crowded, *others])], n)
 
 
+def crash_scorer_in_a_stall(n):
+    """Its standby has to repeat the ticks that passed a log over, and carry on from them."""
+    scorer = n.one("scorer")
+    n.freeze(ingest := n.one("ingest"))
+    time.sleep(n.rng.uniform(1, 5))
+    crash(lambda _: [scorer], n)
+    n.thaw(ingest)
+
+
 def overlap(n):
     """A second fault strikes while the cluster is dealing with the first."""
     first = machine(n)
@@ -318,6 +327,7 @@ FAULTS = {
     "empty-majority": partial(forgetful_majority, lambda n, name: n.empty_disk(name)),
     "crash-while-spreading": partial(harm_while_spreading, crash),
     "freeze-while-spreading": partial(harm_while_spreading, freeze),
+    "crash-scorer-in-a-stall": crash_scorer_in_a_stall,
     "overlap": overlap,
     "one-after-another": one_after_another,
     "stalled-clients": stalled_clients,
