@@ -207,11 +207,11 @@ def freeze_then_crash(choose, n):
 
 def harm_while_spreading(harm, n):
     """The feeders herd onto one ingest node, and a node is harmed while they are being sent on."""
-    crowded, *others = n.rng.sample(n.named(role="ingest"), 3)
-    crash(lambda _: others, n)
+    ingests = n.named(role="ingest")
+    crash(lambda _: n.rng.sample(ingests, len(ingests) - 1), n)
     n.settle()
     time.sleep(n.rng.uniform(4, 7))
-    harm(lambda _: [n.rng.choice([crowded, *others])], n)
+    harm(one("ingest"), n)
 
 
 def crash_scorer_in_a_stall(n):
