@@ -96,6 +96,11 @@ The deadline would have been missed on any shard whose writer died too. Its stan
 began its own 1 s of patience. It now counts the silence that it saw while standing by. The longest pause in a shard's
 verdicts when a machine stops went from 2.1 to 2.3 s down to 1.0 to 1.3 s.
 
+## What it costs with no fault
+
+`bench peak` on eight cores, old and new in turn on three seeds, with the other changes up to 6eab490: 3.16, 3.30 and
+3.51 cores before, and 3.36, 3.36 and 3.32 after. The p99 was 2.14 to 2.15 s in all six, and no verdict was missing.
+
 ## One false incident
 
 One of these runs opened an incident on an honest aircraft in the middle of a freeze. It looked like the fault's doing, and
