@@ -7,8 +7,7 @@ from statistics import median
 
 import pytest
 
-from skywatch.archive import builder, sharing, writing
-from skywatch.archive.node import LATE_S
+from skywatch.archive import builder, node, sharing, writing
 from tests.log.fake import FakeBus
 
 
@@ -126,6 +125,15 @@ def test_a_slow_author_has_no_rival_and_its_parts_are_copied_as_it_goes(run, mon
     run(story)
 
 
+def test_slow_trimming_does_not_hold_up_the_next_segment(run, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(100)
+        assert (await rig.newest()).number == 3
+
+    monkeypatch.setattr(node, "trim", lambda *_: asyncio.sleep(60))
+    run(story)
+
+
 def test_an_author_that_writes_parts_but_never_a_segment_is_replaced(run, monkeypatch):
     finish = sharing.Crew.finish
 
@@ -135,7 +143,7 @@ def test_an_author_that_writes_parts_but_never_a_segment_is_replaced(run, monkey
         return await finish(self)
 
     async def story(rig):
-        await asyncio.sleep(LATE_S + 100)
+        await asyncio.sleep(node.LATE_S + 100)
         assert (await rig.newest()).author == "archiver-b"
 
     monkeypatch.setattr(sharing.Crew, "finish", full_disk)
@@ -145,17 +153,17 @@ def test_an_author_that_writes_parts_but_never_a_segment_is_replaced(run, monkey
 def test_a_slow_helper_takes_fewer_shares_and_none_is_written_twice(run, monkeypatch):
     shares, write_share = [], sharing.write_share
 
-    async def slow(node, shelf, share):
-        shares.append((node.machine, share.ranges))
-        await asyncio.sleep(9 if node.machine == "b" else 2)
-        return await write_share(node, shelf, share)
+    async def slow(writer, shelf, share):
+        shares.append((writer.machine, share.place))
+        await asyncio.sleep(9 if writer.machine == "b" else 2)
+        return await write_share(writer, shelf, share)
 
     async def story(rig):
         await asyncio.sleep(55)
         assert (await rig.newest()).number == 1
         taken = Counter(machine for machine, _ in shares)
         assert 0 < taken["b"] < min(taken["a"], taken["c"])
-        assert len({repr(ranges) for _, ranges in shares}) == len(shares)
+        assert sorted(place for _, place in shares) == [*range(len(shares))]
 
     monkeypatch.setattr(sharing, "SHARED_FROM_RECEIVERS", 1)
     monkeypatch.setattr(sharing, "write_share", slow)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
-from contextlib import closing
+from contextlib import aclosing
 from functools import partial
 from typing import Final
 
@@ -54,18 +54,19 @@ class Builder:
         count = self._layout.shard_counts[generation]
         shards = [Shard(generation, index, count) for index in range(count)]
         anchor = number % ANCHOR_EVERY == 0
-        lasts = [await self._last(shard.log) for shard in shards]  # first, so their input is in
+        # First, so that their input is in.
+        lasts = await asyncio.gather(*(self._last(shard.log) for shard in shards))
         ranges = await self._claim_receptions()
-        with closing(Crew(self._node, self._shelf, self.name, ranges)) as crew:
+        async with aclosing(Crew(self._node, self._shelf, self.name, ranges)) as crew:
             async with Writing(self._node, self._shelf, crew.rest) as self._writing:
                 for name in (logs.CALIBRATION, logs.CELLS):
                     await self._add_whole(self._rows(name, await self._last(name)))
                 reached = [
                     await self._add_shard(*each, anchor) for each in zip(shards, lasts, strict=True)
                 ]
+            needed = await needed_by(self._node.store, self._layout, shards, reached)
             manifest = encode_manifest(Manifest(await crew.finish() + self._writing.parts))
         await asyncio.to_thread(self._shelf.stage, self.name, {MANIFEST: manifest})
-        needed = await needed_by(self._node.store, self._layout, shards, reached)
         return Segment(
             number,
             self.name,
@@ -89,9 +90,9 @@ class Builder:
 
     async def _claim_receptions(self) -> dict[str, tuple[int, int]]:
         ranges = {}
-        for ingest in self._layout.with_role(Role.INGEST):
-            name = logs.reception_log(ingest.index)
-            if (last := await self._last(name)) > (end := self._ends.get(name, 0)):
+        names = [logs.reception_log(node.index) for node in self._layout.with_role(Role.INGEST)]
+        for name, last in zip(names, await asyncio.gather(*map(self._last, names)), strict=True):
+            if last > (end := self._ends.get(name, 0)):
                 ranges[name], self._ends[name] = (end + 1, last), last
         return ranges
 

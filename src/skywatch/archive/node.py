@@ -53,6 +53,7 @@ class Archiver:
         self._mirror = Mirror(node, self._shelf, catalogue)
         self._trouble: str | None = None
         self._grew = node.now()  # when the catalogue was last seen to grow
+        self._newest_own, self._published = Segment(), asyncio.Event()
         self._heard = 0, 0.0  # the number of the segment that last gained a part, and when
 
     async def run(self) -> None:
@@ -61,13 +62,8 @@ class Archiver:
         serving = donors.serve(node.store.bus, node.name, self._shelf)
         async with asyncio.TaskGroup() as group:
             group.create_task(help_authors(node, self._shelf, mirror))
-            for job in (
-                serving,
-                mirror.run(),
-                self._copy_for_others(),
-                self._listen(),
-                self._write(),
-            ):
+            jobs = self._copy_for_others(), self._listen(), self._write(), self._trim()
+            for job in (serving, mirror.run(), *jobs):
                 group.create_task(job)
             node.ready(
                 lambda: (
@@ -100,9 +96,17 @@ class Archiver:
             builder, self._grew = Builder(node, self._shelf, newest), node.now()
             if segment := await self._publish(builder):
                 newest, behind, self._trouble = segment, builder.behind, None
-                await trim(node.store, node.newest_layout, self._catalogue, newest)
+                self._newest_own = segment
+                self._published.set()
             else:
                 behind = False
+
+    async def _trim(self) -> None:
+        """Apart from the writing, since with many logs it takes most of a segment's time."""
+        node, catalogue = self._node, self._catalogue
+        while await self._published.wait():
+            self._published.clear()
+            await trim(node.store, node.newest_layout, catalogue, self._newest_own)
 
     async def _listen(self) -> None:
         async with self._node.store.bus.subscribe(WRITTEN_SUBJECT) as inbox:

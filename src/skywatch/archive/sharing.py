@@ -7,6 +7,7 @@ share does not come back.
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Mapping
 from typing import Final
@@ -19,18 +20,19 @@ from skywatch.archive.parts import Part
 from skywatch.archive.shelf import Shelf
 from skywatch.archive.writing import Share, write_share
 from skywatch.cluster.node import Node
-from skywatch.log import Trimmed
+from skywatch.log import Inbox, Trimmed
 
 SHARED_FROM_RECEIVERS: Final = 12_500
 
-_SHARES, _THREADS = 9, 3
+_SHARES, _THREADS = 12, 2
+_AT_ONCE: Final = 2  # shares on one archiver, so that it encodes one while it seeks the other
 _ROLL_CALL_S: Final = 1.0
 _GRACE_S: Final = 15.0  # for a helper, once the author has finished
 _LONGEST_S: Final = 3600.0
 
 
 class Crew:
-    """The archivers that write one segment. The others begin at once."""
+    """The archivers that write one segment. Close it before discarding the segment."""
 
     def __init__(
         self, node: Node, shelf: Shelf, segment: str, ranges: Mapping[str, tuple[int, int]]
@@ -46,25 +48,33 @@ class Crew:
         self._waiting = deque(self._shares)
         self._parts: dict[int, list[Part]] = {}  # by place
         helpers = [spec.name for spec in node.group if shared and spec.name != node.name]
-        self._helping = [asyncio.create_task(self._employ(helper)) for helper in helpers]
+        self._helping = [asyncio.create_task(self._employ(name)) for name in helpers * _AT_ONCE]
+        self._meanwhile = asyncio.create_task(self._work()) if shared else None
 
     async def finish(self) -> list[Part]:
         """Write the shares that are left. Returns the parts of all, in order."""
-        while self._waiting:
-            share = self._waiting.popleft()
-            self._parts[share.place] = await write_share(self._node, self._shelf, share)
+        await self._work()
+        if self._meanwhile:
+            await self._meanwhile
         if len(self._parts) < len(self._shares):
             await asyncio.wait(self._helping, timeout=_GRACE_S)
-        self.close()
+        await self.aclose()
         for share in self._shares:
             if share.place not in self._parts:  # under other names: the helper may yet be writing
                 again = replace(share, place=share.place + len(self._shares))
                 self._parts[share.place] = await write_share(self._node, self._shelf, again)
         return [part for share in self._shares for part in self._parts[share.place]]
 
-    def close(self) -> None:
-        for helping in self._helping:
-            helping.cancel()
+    async def aclose(self) -> None:
+        tasks = [*self._helping, *filter(None, [self._meanwhile])]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _work(self) -> None:
+        while self._waiting:
+            share = self._waiting.popleft()
+            self._parts[share.place] = await write_share(self._node, self._shelf, share)
 
     async def _employ(self, helper: str) -> None:
         while self._waiting:
@@ -83,10 +93,14 @@ class Crew:
 
 
 async def help_authors(node: Node, shelf: Shelf, mirror: Mirror) -> None:
-    async with node.store.bus.subscribe(_subject(node.name)) as inbox:
+    async def answer_each(inbox: Inbox) -> None:
         async for message in inbox:
             answer = await _help(node, shelf, mirror, message.data) if message.data else b"free"
             await node.store.bus.publish(message.reply, answer)
+
+    async with node.store.bus.subscribe(_subject(node.name)) as inbox, asyncio.TaskGroup() as group:
+        for _ in range(_AT_ONCE):
+            group.create_task(answer_each(inbox))
 
 
 async def _help(node: Node, shelf: Shelf, mirror: Mirror, request: bytes) -> bytes:
@@ -102,8 +116,10 @@ async def _help(node: Node, shelf: Shelf, mirror: Mirror, request: bytes) -> byt
 def _stretch(
     ranges: Mapping[str, tuple[int, int]], place: int, count: int
 ) -> dict[str, tuple[int, int]]:
+    """Later ones are shorter, so that the archivers finish together."""
+
     def edge(first: int, last: int, place: int) -> int:
-        return first + (last + 1 - first) * place // count
+        return last + 1 - round((last + 1 - first) * math.pow(1 - place / count, 1.5))
 
     return {log: (edge(*ends, place), edge(*ends, place + 1) - 1) for log, ends in ranges.items()}
 
