@@ -92,6 +92,10 @@ saves no verdict. It bounds how long an operator goes without news of an aircraf
 what the interface asks. It cost at most two more messages in a run, from slow feeds. A freeze had the same breach, for the one
 entry that may be in flight. What remains is an aircraft that nobody else hears for 2 s.
 
+The new field broke rolling upgrades. We had seen that an old archiver would drop it, and thought a line in the changelog
+enough. The outside check then showed an old standby getting other verdicts, and 655 second `seq`s when it had to take
+over. Scorers now write the field only once every machine has said that it runs a release that knows it.
+
 The deadline would have been missed on any shard whose writer died too. Its standby took over after 1 s, and only then
 began its own 1 s of patience. It now counts the silence that it saw while standing by. The longest pause in a shard's
 verdicts when a machine stops went from 2.1 to 2.3 s down to 1.0 to 1.3 s.

@@ -178,6 +178,21 @@ def test_losing_a_writer_and_an_ingest_node_together_costs_one_pause_and_replays
     assert any(tick.progress.stalled_at > 0 for tick in cluster.ticks())
 
 
+def test_a_stall_is_not_written_down_while_a_machine_may_run_the_older_release():
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        cluster.nodes["keeper-2"].kill()
+        for _ in range(2):
+            await asyncio.sleep(10)
+            cluster.nodes["ingest-1"].freeze()
+            await asyncio.sleep(3)
+            for name in ("ingest-1", "keeper-2"):
+                cluster.nodes[name].revive()
+        return {tick.progress.stalled_at - START for tick in cluster.ticks()}
+
+    assert [round(since_s) for since_s in simulate(scenario, 2) if since_s > 0] == [23]
+
+
 def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
     async def scenario(world):
         cluster = Cluster(world)

@@ -15,6 +15,7 @@ from skywatch.cluster.logs import reception_log, shard_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.planning import plan
 from skywatch.cluster.registry import Change, Operator, Receiver, Registry
+from skywatch.cluster.revision import tell_revision
 from skywatch.engine.tables import verdict_table
 from skywatch.ingest.entry import Header, encode_entry, first_id_of, numbered
 from skywatch.ingest.pulse import Pulse, publish_pulse
@@ -86,7 +87,7 @@ class Cluster:
         self.registry = Registry()
         operator = Operator("world", {"type": "Polygon", "coordinates": WORLD})
         self.registry.apply(Change(dict(enumerate(receivers()[:known])), [operator]))
-        self.start(Role.INGEST, *ROLES)
+        self.start(Role.KEEPER, Role.INGEST, *ROLES)
 
     def start(self, *roles):
         for spec in self.layout.nodes:
@@ -126,6 +127,8 @@ class Cluster:
         raise AssertionError(problems)
 
     async def _run(self, layout, spec, store):
+        if spec.role is Role.KEEPER:
+            return await tell_revision(store.bus, spec.machine)
         if spec.role is Role.INGEST:
             return await _record(store, spec.index, self.slow_until_s)
         config = Config(folder=Path("/nonexistent"), layout=layout, password="")

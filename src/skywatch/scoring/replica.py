@@ -8,6 +8,8 @@ import asyncio
 from collections.abc import Callable
 from typing import Self
 
+from msgspec.structs import replace
+
 from skywatch.base.errors import SkywatchError
 from skywatch.delivery.regions import Regions
 from skywatch.engine.engine import Engine
@@ -77,15 +79,17 @@ class Replica:
         clock: Callable[[], float],
         regions: Callable[[], Regions],
         bookmark: Callable[[], Bookmark],
+        *,
+        upgraded: bool,
     ) -> tuple[Tick, Lessons]:
-        """Wait until a tick is due, run it and commit it."""
+        """Wait until a tick is due, run it and commit it. `upgraded`: every machine is."""
         step = await self.inputs.step(clock)
         self.spoiled = True
         calibration, _, model = self.models.current
         issued = max(clock(), step.now, self.progress.issued)
-        progress = Progress(
-            step.now, issued, step.consumed, calibration, bookmark(), stalled_at=step.stalled_at
-        )
+        progress = Progress(step.now, issued, step.consumed, calibration, bookmark())
+        if upgraded:
+            progress = replace(progress, stalled_at=step.stalled_at)
 
         def work(regions: Regions) -> tuple[Tick, Lessons, bytes]:
             outcome, lessons = self._run(step.cuts, model, progress)

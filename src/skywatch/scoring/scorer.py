@@ -16,6 +16,7 @@ from prometheus_client import Counter, Gauge
 from skywatch.base.errors import FormatError
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
+from skywatch.cluster.revision import until_all_have_revision
 from skywatch.delivery.regions import Regions
 from skywatch.engine.engine import Engine
 from skywatch.intake.records import BEAT, RECEPTION, Batch
@@ -62,6 +63,7 @@ class Scorer:
         self._on_duty = False
         self._bookmark = Bookmark(0, 0)
         self._regions, self._regions_version = Regions([]), -1
+        self._upgrade = asyncio.create_task(until_all_have_revision(node))
 
     async def run(self) -> None:
         node = self._node
@@ -77,6 +79,7 @@ class Scorer:
         except* _Sealed:
             node.facts["duty"] = "retired"
         finally:
+            self._upgrade.cancel()
             self._hold(None)
         await asyncio.Event().wait()
 
@@ -199,7 +202,11 @@ class Scorer:
                 replica.inputs.include(ingest.index for ingest in ingests)
                 began = replica.progress.now
                 tick, lessons = await replica.decide(
-                    writer, node.now, self._current_regions, lambda: self._bookmark
+                    writer,
+                    node.now,
+                    self._current_regions,
+                    lambda: self._bookmark,
+                    upgraded=self._upgrade.done(),
                 )
                 _VERDICTS.inc(len(tick.outcome.verdicts))
                 sites = len(replica.models.current.model.clocks)
