@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import random
 import shutil
+import socket
 from itertools import pairwise
 
 import pytest
@@ -173,6 +174,22 @@ async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node
         writer.write(messages(range(10)))
         await until(lambda: rig.serials(0) == list(range(10)))
         writer.close()
+
+
+async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_recorded():
+    async with Rig() as rig:
+        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"])) as feeder:
+            feeder.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            feeder.sendall(hello(uuid_of("r0")))
+            await until(lambda: rig.nodes[0].facts.get("feeders"))
+            stopping, written = asyncio.create_task(rig.stop()), []
+            with pytest.raises(ConnectionError):
+                for serial in range(100_000):
+                    feeder.sendall(messages([serial]))
+                    written.append(serial)
+                    await asyncio.sleep(0.01)
+        await stopping
+    assert rig.serials(0) == written
 
 
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):

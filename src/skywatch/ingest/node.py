@@ -146,7 +146,6 @@ class _Ingest:
                 await _until(lambda: not self._feeders or unless())
         self._parting = False
         if not unless():
-            self._sweep()
             self._feeders.close()
 
     async def _drain(self) -> None:
@@ -169,7 +168,6 @@ class _Ingest:
         if self._parting:  # closing would discard what it sends before it notices
             self._feeders.send_away([receiver])
         elif not self._open and self._problem():
-            self._sweep()
             self._feeders.close(lambda each: each == receiver)
 
     def _close_revoked(self) -> None:

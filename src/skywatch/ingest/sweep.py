@@ -7,6 +7,7 @@ buffers hold the bytes instead, and TCP slows any feeder that sends more than a 
 import contextlib
 import select
 import socket
+import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -47,7 +48,7 @@ class Feeders:
         self._poller = select.epoll()
         self._open: dict[int, tuple[socket.socket, Stream]] = {}
         self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
-        self._early: dict[Stream, bytes] = {}
+        self._early: dict[Stream, bytes] = {}  # read between sweeps
 
     def __len__(self) -> int:
         return len(self._open)
@@ -98,8 +99,10 @@ class Feeders:
                     self._open[file][0].shutdown(socket.SHUT_WR)
 
     def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
-        for file, (_, stream) in list(self._open.items()):
+        """The next sweep gives what they had sent."""
+        for file, (connection, stream) in list(self._open.items()):
             if which(stream.receiver):
+                self._early[stream] = self._early.get(stream, b"") + _last_read(connection)
                 self._close(file)
 
     def _close(self, file: int) -> None:
@@ -107,6 +110,14 @@ class Feeders:
         self._by_receiver[stream.receiver].remove(file)
         self._poller.unregister(file)
         connection.close()
+
+
+def _last_read(connection: socket.socket) -> bytes:
+    """Closing will then reset it. Otherwise the feeder's next write would succeed, and be lost."""
+    with contextlib.suppress(OSError):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        return connection.recv(connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF))
+    return b""
 
 
 def parse_chunks(chunks: list[Chunk], server_time: float) -> Array:
