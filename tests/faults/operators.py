@@ -172,8 +172,13 @@ class _Client:
 
 
 async def _server_sent(content):
-    unfinished = b""
+    """An event may be megabytes long, so its chunks are joined only once it has ended."""
+    chunks = [b""]
     async for chunk in content.iter_any():
-        *events, unfinished = (unfinished + chunk).split(b"\n\n")
+        chunks.append(chunk)
+        if b"\n\n" not in chunks[-2][-1:] + chunk:
+            continue
+        *events, unfinished = b"".join(chunks).split(b"\n\n")
+        chunks = [unfinished]
         for event in events:
             yield dict(line.split(b": ", 1) for line in event.split(b"\n"))
