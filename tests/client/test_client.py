@@ -71,7 +71,7 @@ async def test_a_stall_of_the_whole_cluster_does_not_set_it_circling(rig):
             (event,) = await take(events, 1)
             stays[-1] += event.kind == "status" and event.data["stalled"]
             stays += [0] * (event.kind == "disconnected")
-    assert stays == [2, 4, 0]
+    assert stays == [3, 7, 0]
 
 
 def drop(gateway):

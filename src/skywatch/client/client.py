@@ -19,7 +19,7 @@ SILENCE_S = 1.5
 """A gateway speaks four times a second, so one silent for this long is frozen or unreachable."""
 RETRY_S = 0.2
 REQUEST_S = 15.0
-_RECOVERED_STATUSES = 20
+_FIRST_PATIENCE, _RECOVERED_STATUSES = 2, 40
 
 
 class RefusedError(SkywatchError):
@@ -35,14 +35,14 @@ class _Stalls:
 
     def __init__(self) -> None:
         self._stalled = self._healthy = 0
-        self._patience = 1
+        self._patience = _FIRST_PATIENCE
 
     def should_leave(self, stalled: bool) -> bool:
-        """Call this for each status, of which there are two a second."""
+        """Call this for each status, of which there are four a second."""
         self._stalled = self._stalled + 1 if stalled else 0
         self._healthy = 0 if stalled else self._healthy + 1
         if self._healthy >= _RECOVERED_STATUSES:
-            self._patience = 1
+            self._patience = _FIRST_PATIENCE
         if self._stalled <= self._patience:
             return False
         self._stalled, self._patience = 0, min(3 * self._patience, _RECOVERED_STATUSES)

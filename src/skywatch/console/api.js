@@ -49,7 +49,7 @@ export class Api {
     try {
       const response = await this.#fetch("verdicts", { signal: abort.signal });
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-      for (let read; stalls < 4 && !(read = await reader.read()).done;) {
+      for (let read; stalls < 8 && !(read = await reader.read()).done;) {
         clearTimeout(silence);
         silence = setTimeout(() => abort.abort(), SILENCE_MS);
         const blocks = (rest + read.value).split("\n\n");
