@@ -39,7 +39,8 @@ Everyone pays in time, and is told so. A dead node says nothing, so it costs no 
 Waiting made a new way to lose. The shard resumed entry by entry, and messages that had been waiting after a gap came due
 between two parts of the backlog. That was nearly all of the 539. An entry now says whether its node is still thawing, and the
 shard takes the whole backlog in one tick. This is only for a log that was passed over. If all were frozen there is nothing
-to overtake them, and one tick of every aircraft's 15 s would be a burst for the gateways.
+to overtake them, and one tick of every aircraft's 15 s would be a burst for the gateways. It also stops at
+400,000 receptions: a freeze of 75 s had reached an operator as one event of 11 MB, and no `status` could pass it.
 
 ## Herding
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skywatch.intake.records import RECEPTION, empty_batch
-from skywatch.scoring.pacer import GATHERING_S, PATIENCE_S, STRIDE_S, Cut, Pacer
+from skywatch.scoring.pacer import BACKLOG_RECEPTIONS, GATHERING_S, PATIENCE_S, STRIDE_S, Cut, Pacer
 from skywatch.scoring.tick import Consumed
 
 
@@ -91,6 +91,20 @@ def test_a_thawed_backlog_goes_into_one_tick_however_slowly_it_is_recorded():
         step = pacer.step(clock)
         assert (step is None) == (number < 21)
     assert step.consumed[1].number == 20 and step.now <= 15 + STRIDE_S
+
+
+def test_a_very_long_backlog_is_not_all_kept_for_one_tick():
+    pacer = Pacer(15.0, {0: Consumed(1, 15.0), 1: Consumed(1, 0.0)})
+    third = empty_batch()._replace(receptions=np.zeros(BACKLOG_RECEPTIONS // 3 + 1, RECEPTION))
+    sizes = []
+    for number in range(2, 22):
+        through = 15 + number / 10
+        pacer.expect(1, through, through)
+        pacer.offer(0, Cut(number, through, through, empty_batch()), through)
+        pacer.offer(1, Cut(number, through, through, third, thawing=True), through)
+        if step := pacer.step(through):
+            sizes.append(sum(len(cut.batch.receptions) > 0 for cut in step.cuts))
+    assert sizes == [4] + [1] * 16
 
 
 def standing_by(last_batch):

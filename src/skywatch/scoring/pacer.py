@@ -29,6 +29,8 @@ STRIDE_S: Final = 1.0
 """The most input that one tick advances over, when there is a backlog."""
 READ_AHEAD: Final = 30
 """Entries of one log that may wait here, and so the most that one tick takes from it."""
+BACKLOG_RECEPTIONS: Final = 400_000
+"""Gathered for one tick at most, since an operator gets a tick's verdicts as one event."""
 POLL_S: Final = 0.1
 """`step` should be tried this often. A longer pause was ours, and no log is blamed for it."""
 
@@ -64,6 +66,10 @@ class _Log:
     @property
     def reached(self) -> float:
         return self.waiting[-1].through if self.waiting else self.taken.through
+
+    @property
+    def receptions(self) -> int:
+        return sum(len(cut.batch.receptions) for cut in self.waiting)
 
     @property
     def resumes(self) -> float:
@@ -128,7 +134,8 @@ class Pacer:
         if span_s > HOLE_S:
             self._hole_ends = max(self._hole_ends, cut.through)
         # A backlog goes into one tick, or waiting messages would overtake its later parts.
-        log.thawing = cut.thawing and (log.thawing or log.reached < self.now)
+        gathering = cut.thawing and (log.thawing or log.reached < self.now)
+        log.thawing = gathering and log.receptions < BACKLOG_RECEPTIONS
         log.waiting.append(cut._replace(begins=self.now) if log.thawing else cut)
 
     def expect(self, ingest: int, newest: float, clock: float) -> None:
