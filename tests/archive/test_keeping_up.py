@@ -8,6 +8,7 @@ from statistics import median
 import pytest
 
 from skywatch.archive import builder, node, sharing, writing
+from skywatch.archive.sources import Unavailable
 from tests.log.fake import FakeBus
 
 
@@ -125,6 +126,21 @@ def test_a_slow_author_has_no_rival_and_its_parts_are_copied_as_it_goes(run, mon
     run(story)
 
 
+def test_an_author_has_no_rival_while_it_seeks_its_first_part(run, monkeypatch):
+    claim = builder.Builder._claim_receptions
+
+    async def slow(self):
+        await asyncio.sleep(60 if self._node.machine == "a" else 0)
+        return await claim(self)
+
+    async def story(rig):
+        await asyncio.sleep(100)
+        assert (await rig.newest()).author == "archiver-a"
+
+    monkeypatch.setattr(builder.Builder, "_claim_receptions", slow)
+    run(story)
+
+
 def test_slow_trimming_does_not_hold_up_the_next_segment(run, monkeypatch):
     async def story(rig):
         await asyncio.sleep(100)
@@ -134,19 +150,22 @@ def test_slow_trimming_does_not_hold_up_the_next_segment(run, monkeypatch):
     run(story)
 
 
-def test_an_author_that_writes_parts_but_never_a_segment_is_replaced(run, monkeypatch):
+@pytest.mark.parametrize(
+    ("error", "within_s"), [(OSError("no space left"), 120), (Unavailable("a share"), 400)]
+)
+def test_an_author_that_never_finishes_is_replaced(run, monkeypatch, error, within_s):
     finish = sharing.Crew.finish
 
-    async def full_disk(self):
+    async def failing(self):
         if self._node.machine == "a":
-            raise OSError("no space left")
+            raise error
         return await finish(self)
 
     async def story(rig):
-        await asyncio.sleep(node.LATE_S + 100)
+        await asyncio.sleep(within_s)
         assert (await rig.newest()).author == "archiver-b"
 
-    monkeypatch.setattr(sharing.Crew, "finish", full_disk)
+    monkeypatch.setattr(sharing.Crew, "finish", failing)
     run(story)
 
 

@@ -19,7 +19,7 @@ from skywatch.archive.parts import (
 )
 from skywatch.archive.sharing import Crew
 from skywatch.archive.shelf import MANIFEST, Shelf, new_name
-from skywatch.archive.writing import Writing, groups, read_rows
+from skywatch.archive.writing import Writing, announce, groups, read_rows
 from skywatch.cluster import logs
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
@@ -50,6 +50,7 @@ class Builder:
 
         Raises Trimmed if another archiver has got there first.
         """
+        await announce(self._node, self.name, [])  # at once, or another might begin meanwhile
         generation, number = self._before.generation, self._before.number + 1
         count = self._layout.shard_counts[generation]
         shards = [Shard(generation, index, count) for index in range(count)]

@@ -99,7 +99,7 @@ class Mirror:
                 for message in (first, *inbox.drain()):
                     written = msgspec.msgpack.decode(message.data, type=Written)
                     if written.writer != self._node.name:
-                        wanted[written.segment] += written.part.files.values()
+                        wanted[written.segment] += written.files
                 for name, files in wanted.items():
                     async with self._lock(name):
                         if number_of(name) > self.seen:

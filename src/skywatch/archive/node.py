@@ -54,7 +54,7 @@ class Archiver:
         self._trouble: str | None = None
         self._grew = node.now()  # when the catalogue was last seen to grow
         self._newest_own, self._published = Segment(), asyncio.Event()
-        self._heard = 0, 0.0  # the number of the segment that last gained a part, and when
+        self._heard = 0, 0.0  # the number of the segment last announced, and when
 
     async def run(self) -> None:
         node, mirror = self._node, self._mirror
@@ -124,7 +124,9 @@ class Archiver:
     def _wait_s(self, newest: Segment) -> float:
         names = [spec.name for spec in self._node.group]
         author = names.index(newest.author) if newest.author in names else 0
-        return SEGMENT_S + STAND_IN_S * ((names.index(self._node.name) - author) % len(names))
+        place = (names.index(self._node.name) - author) % len(names)
+        # One that could not write lets the first in line go before it.
+        return SEGMENT_S + STAND_IN_S * max(place, 1.5 if self._trouble else 0)
 
     async def _publish(self, builder: Builder) -> Segment | None:
         try:

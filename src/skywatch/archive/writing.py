@@ -8,7 +8,7 @@ from typing import Final, Self, TypeVar
 import msgspec
 
 from skywatch.archive import receptions
-from skywatch.archive.parts import Kind, Part, Row, Tables, encode_part
+from skywatch.archive.parts import File, Kind, Part, Row, Tables, encode_part
 from skywatch.archive.shelf import Shelf
 from skywatch.cluster.node import Node
 from skywatch.ingest.entry import decode_header
@@ -35,7 +35,12 @@ class Written(msgspec.Struct, frozen=True):
 
     writer: str
     segment: str
-    part: Part
+    files: list[File]
+
+
+async def announce(node: Node, segment: str, files: list[File]) -> None:
+    written = msgspec.msgpack.encode(Written(node.name, segment, files))
+    await node.store.bus.publish(WRITTEN_SUBJECT, written)
 
 
 class Writing:
@@ -75,9 +80,9 @@ class Writing:
             return part
 
         async def write(index: int) -> Part:
-            written = Written(node.name, segment, await asyncio.to_thread(encode, index))
-            await node.store.bus.publish(WRITTEN_SUBJECT, msgspec.msgpack.encode(written))
-            return written.part
+            part = await asyncio.to_thread(encode, index)
+            await announce(node, segment, list(part.files.values()))
+            return part
 
         await self._threads.acquire()
         index = self._share.place + self._share.places * len(self._tasks)

@@ -1,0 +1,79 @@
+"""How fast an empty archiver refills over TLS, and what that costs the logs' commits meanwhile.
+
+python -m benchmarks.archive_refill [SEGMENTS]
+"""
+
+import asyncio
+import hashlib
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from benchmarks.bottlenecks import archivers, layout_for, tls_servers
+from skywatch.archive.catalogue import Catalogue, Segment
+from skywatch.archive.parts import File, Manifest, Part, encode_manifest
+from skywatch.archive.shelf import MANIFEST, Shelf, new_name
+from skywatch.cluster.config import Config
+from skywatch.log import Store
+from tests.log.servers import Servers
+
+PEAK_FILES = [4_800_000, 80_000, 3_000] * 12 + [2_400_000, 60_000] * 18 + [5_000_000] * 3
+"""The sizes of one segment's files."""
+
+
+async def list_segments(store: Store, donors: list[Path], count: int) -> None:
+    contents = {f"file-{n}": os.urandom(size) for n, size in enumerate(PEAK_FILES)}
+    files = {n: File(n, len(d), hashlib.sha256(d).hexdigest()) for n, d in contents.items()}
+    contents[MANIFEST] = encode_manifest(Manifest([Part("whole", {}, files)]))
+    catalogue = await Catalogue.open(store)
+    for number in range(1, count + 1):
+        await catalogue.add(Segment(number, name := new_name(number, 0)))
+        for shelf in map(Shelf, donors):
+            shelf.stage(name, contents)
+            shelf.promote(name)
+
+
+async def commit(store: Store, waits_s: list[float]) -> None:
+    """As an ingest node does at peak."""
+    writer = await (await store.log("commits")).take_over()
+    while True:
+        began = time.perf_counter()
+        await writer.append(bytes(130_000))
+        waits_s.append(time.perf_counter() - began)
+        await asyncio.sleep(0.02)
+
+
+def report(when: str, waits_s: list[float]) -> None:
+    usual, slow, worst = 1000 * np.percentile(waits_s, [50, 99, 100])
+    print(f"commits {when}: p50 {usual:.1f} ms, p99 {slow:.1f} ms, longest {worst:.1f} ms")
+
+
+async def main(servers: Servers, segments: str = "30") -> None:
+    config = Config(folder=servers.folder, layout=layout_for(0), password="")
+    *donors, empty = (servers.folder / "data" / f"archiver-{machine}" for machine in "abc")
+    count, waits_s = int(segments), list[float]()
+    await servers.healthy()
+    async with Store.connect(servers.access, "a") as store, asyncio.TaskGroup() as group:
+        await list_segments(store, donors, count)
+        committing = group.create_task(commit(store, waits_s))
+        await asyncio.sleep(5)
+        report("before", waits_s)
+        async with archivers(servers.access, config, [], segment_s=3600):
+            began = time.perf_counter()
+            waits_s.clear()
+            while len(list(empty.glob("segments/*/*"))) < count:
+                await asyncio.sleep(0.1)
+            each_s = (time.perf_counter() - began) / count
+        committing.cancel()
+    report("meanwhile", waits_s)
+    print(f"refilling: {each_s:.2f} s a segment, {sum(PEAK_FILES) / each_s / 1e6:.0f} MB/s")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder, tls_servers(Path(folder)) as started:
+        uvloop.run(main(started, *sys.argv[1:]))
