@@ -49,4 +49,9 @@ bounds that. On the simulator's jamming scenario (seed 5):
 | real | 282 | 5 | 8 | 1 |
 | useless | 272 | 3 | 11 | 1 |
 
+The groups were found for a while by a loop of our own, since SciPy's `connected_components` seemed
+to cost more than the answer. Measured, it takes 0.25-0.33 ms against 0.04 for 10 open incidents,
+0.6-0.7 against 0.35 for 400, and 9 against 7 when 300 open at once. It runs only on a tick that
+changes an incident, and adds 0.03 s of imports to `score`. We went back to the library.
+
 Chaining has a cost: unrelated spoofs that are near one another at the same time share an event.

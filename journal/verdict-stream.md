@@ -39,6 +39,48 @@ A dead ingest node keeps `delayed` true until it returns, though other verdicts 
 after a minute would read better, but a frozen node looks the same and does deliver its receptions
 late. So the flag stays strict, and the console words the two cases differently.
 
+## A sign of life every second
+
+At peak, streams paused for 1.1 to 2.8 s after a slow disk with a power loss, and under 10% packet loss. We
+suspected log writes to the slow disk, and the garbage collector. Neither showed in a gateway. A thread that sampled
+the event loop's stack whenever it had not turned for 0.3 s found nine such stalls in one recovery, of up
+to 1.15 s, and all were mostly in encoding verdicts.
+
+A turn was limited to 16 ticks a shard. But a scorer that works through a backlog makes ticks ten times as
+large, and each is encoded for every operator connected. The limit is now 8,000 verdicts in one turn of the
+loop, for all clients together. Our first version never split a tick, and still stalled for 0.6 s, so the
+unit is one operator's share of a tick. Clients that read from the logs have a second allowance, or they
+would spend the first before any live client woke. In one repeat of the fault, none of the clients of a
+running gateway saw a pause.
+
+The pauses under packet loss are TCP's. A bare server, with none of our code, sent to 25 clients of each
+kind for 30 s, once, through the same 10% loss. These are its pauses of over 1 s, for a quiet stream and
+for one of 200 kB/s:
+
+| a heartbeat every | TCP as it comes | with `TCP_THIN_LINEAR_TIMEOUTS` |
+| --- | --- | --- |
+| 0.5 s | 1 and 5 | 2 and 3 |
+| 0.25 s | 1 and 2 | 0 and 0 |
+
+The counts are small, but they agree with the arithmetic: a resend waits 0.2 s and then doubles, unless that
+option is set. We took both. The cluster then had 4 pauses in about 2 minutes of loss, where it had had 4 in
+25 s. Two were of 1.04 s or less, one of 1.6 s, and one ran into the client's limit of 3 s. No server can rule them out.
+We nearly missed a side effect: the client and the console measure their patience with a stalled gateway in
+statuses, so their counts had to double.
+
+## Clients herd too
+
+After an outage, clients take the first gateway that answers, and stay. One gateway with all 43 streams needs
+half a core of a slow virtual machine, and half of that is encoding. If the machine has none to spare, that gateway
+alone runs 1 to 2 s behind, and truly says `delayed`. This is probably the `delayed` that once came and went for 70 s.
+
+We guessed that the gateway's reading of the logs, which takes several turns of the loop for each fetch, was
+starved by long turns of client work. Two cures for that were switched on in turn, beside three busy loops: polling
+less often when the loop is late, and serving only eight clients in a turn. The lag grew under both, as without them,
+from 0.8 s to 10 s in 40 s, while the other two gateways stayed under 1 s at the median. It is plain lack of CPU.
+Spreading the clients would cure it, but a gateway can only hang up, and cannot choose where a client goes next. We
+left it.
+
 ## JSON: the clever encoder lost
 
 We expected Python objects to be too slow for 36,000 verdicts a second, and first built the JSON by
