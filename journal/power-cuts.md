@@ -14,7 +14,8 @@ test that emptied every rewritten file passed, and so did five real cuts. One wo
 own log is compacted by the same code.
 
 To settle that, we traced the server that we ship, under writes, snapshots and trims. **It syncs
-every rewrite.** The source that we had read was from before 2.15.0. The test had made a state that
+every rewrite.** The source that we had read was from before 2.15.0, and 2.15.1's
+was not to hand, so what follows rests on the trace and on experiments. The test had made a state that
 our server never leaves, and the five cuts were luck.
 
 | file | 2.15.1, from `strace` | after a cut |
@@ -58,14 +59,18 @@ that we now write one of JetStream's files, and not only read them. The margin i
 without writing anything back. It cuts one, two or three servers, a third of the time twice in a
 row, under writes that bring a snapshot about every second, with trims close behind.
 
-| | seed 1 | seed 2 |
-| --- | --- | --- |
-| with the margin | **no leader for good at the 37th cut** | 25 cuts passed |
-| with the gate finishing purges | 40 cuts passed; it finished 70 purges | 25 cuts passed |
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| with the margin | **no leader for good at the 37th cut** | 25 cuts passed | |
+| with the gate finishing purges | 40 cuts passed; 70 purges finished | 25 cuts passed | 50 cuts passed; 68 finished |
 
 Sixty cuts in a row passed on the broken code, which is how little our five had shown. The test in
 `test_faults.py` makes the state on purpose. It too passed without the cure at first, because we had
 left `index.db` whole, and the server took its last sequence from there.
+
+On three real machines at peak, six cuts of all three, one with a disk emptied too, lost nothing that
+had been recorded, of 108 million receptions. The gate finished at least one purge. The cuts were
+only 64 to 88 s apart, and after the last four, verdicts were late for more than the 20 s allowed.
 
 ## Two more that this found
 
