@@ -94,7 +94,7 @@ inside the server's compression.
 `write_private` syncs the file and its folder, and the archive's segments go through it. The gate's
 notes and its moves to `set-aside` are not synced, and need not be: a lost note is found again by
 the next scrub, and a replica left half moved has no say. Three copies of whole folders, of a model
-and of a backup, were not synced before something counted on them.
+and of a backup, were not synced before something counted on them. They are now.
 
 ## Starting again
 
