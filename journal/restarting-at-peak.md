@@ -50,12 +50,16 @@ Not built: letting whichever scorer is ready first take the duty, which would hi
 
 ## Where it stands
 
-On commit b31c1ab, which also spreads feeders, the last `delayed` at any gateway came this long after the start:
+On commit b31c1ab, which also spreads feeders, the last `delayed` at any of the fault rig's clients came this long after the start:
 
 | power loss on | seconds |
 | --- | --- |
-| all three, for about 5 s | 15.3, 12.0, 14.0, 13.5, 11.7, 12.4, 13.1, 12.9 |
-| one, for about 12 s | 7.4, 7.8 |
+| all three, for 6 to 7 s | 15.4, 12.4, 14.0, 13.6, 11.7, 12.6, 15.5, 13.0 |
+| one, for 13 s | 7.5, 7.8 |
+
+No stream of a running gateway paused, and no late verdict went unshown. Replay was not checked. "On time" failed once,
+before any fault: about 9 s after the feeders first connected, all gateways lagged by up to 1.6 s, for 2 s. We did not
+trace that, and have not ruled out the closer checkpoints.
 
 That was the best series. Two earlier ones, on nearly the same code, are in the row on the scrub. With the scrub's pause, one
 machine's return once left a single gateway `delayed` on and off until 31.5 s. The cuts leave the programs in the page cache,
