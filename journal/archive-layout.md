@@ -74,7 +74,8 @@ Nothing that reads the archive changed. The author writes again any share that d
 other file names, so a helper can be slow, full or dead without harm.
 
 Every archiver still receives and keeps everything, 26 MB/s at growth. We expected three machines to do
-better than four shared cores. Under the full load [they did worse](cluster-bottlenecks.md), and fell behind.
+better than four shared cores. Under the full load [they did worse](cluster-bottlenecks.md), and fell behind,
+until [the reading and copying were mended](archive-speed.md).
 
 ## Retention
 

@@ -148,13 +148,13 @@ it was not enough:
 In the second run those segments held about a minute of traffic. We did not keep the four files at once, since it did not
 cure this and the two runs differ in more than that. Archivers run at low priority, and these machines spend much of
 their time on tunnels. In both runs a stand-in also took the slow author for dead and began a rival segment, which takes
-helpers away when they are most needed. That is the first thing to mend.
+helpers away when they are most needed. [Both have since been mended](archive-speed.md).
 
 And in both runs verdicts fell over 10 s behind in the second minute, then recovered. We suspected the first large
 segment, the rival, the learner's cells, the calibrator and the load's own machines. So we made three runs of 150 s on
 twelve fresh machines, and read every process's time and every node's metrics each 2 s. The source differed only in how
-ingest closes its port. **The stall did not come back:** the p99 was 1.5 to 1.7 s
-([the runs](../docs/performance.md#growth)). From 40 s on, no active scorer was seen over 1.0 s behind, and no client
+ingest closes its port. **The stall did not come back:** the p99 was 1.5 to 1.7 s.
+From 40 s on, no active scorer was seen over 1.0 s behind, and no client
 was told of a lag over 1.5 s.
 
 | suspect | what we saw |
