@@ -12,12 +12,11 @@ from skywatch.base.records import join
 from skywatch.ingest.sweep import Chunk, Stream, parse_chunks
 from skywatch.intake.intake import Intake
 from skywatch.intake.lag import LIVE_S
-from skywatch.intake.records import BACKLOG, CLOCKED, FRAME, HEARSAY, TICK_S, Batch
+from skywatch.intake.records import BACKLOG, FRAME, HEARSAY, TICK_S, Batch
 from skywatch.relay.wire import Piece
 
 _STAMPS_PER_S = 1024.0  # server times are whole steps of this size, which store well
 _SHORTEST_THAW_S, _LONGEST_THAW_S = 0.25, 5.0
-_UNPROVEN_S = 1.0  # until a new stream has surely sent a prompt frame, to measure lags from
 _OLDEST_S = 1e7
 
 FRAMES = Counter("skywatch_frames", "Frames of every kind read from feeders")
@@ -80,7 +79,6 @@ class Cutter:
         del self._sweeps[: len(due)]
         self.through, self._relayed = through, due[-1].relayed if due else self._relayed
         batch = self.intake.take(join([sweep.frames for sweep in due], FRAME), through)
-        self._doubt_new_streams(batch.receptions)
         if thawing := bool(due) and due[0].time <= self._thawing_until:
             batch = self._after_thaw(batch)
         if spooled := [frames for sweep in due for frames in sweep.spooled]:
@@ -90,11 +88,6 @@ class Cutter:
             order = np.argsort(receptions["server_time"], kind="stable")
             batch = Batch(receptions.take(order), batch.beats)
         return Cut(through, batch, self._relayed, thawing)
-
-    def _doubt_new_streams(self, receptions: Array) -> None:
-        """A lag that is too short, from a receiver that scorers trust, would split a message."""
-        age_s = receptions["server_time"] - self.intake.first_heard(receptions["receiver"])
-        _undate(receptions, (age_s < _UNPROVEN_S) & (receptions["flags"] & CLOCKED > 0))
 
     def _watch_for_thaw(self, now: float, behind: bool) -> None:
         if now - self._swept > LIVE_S:
@@ -107,14 +100,10 @@ class Cutter:
         """After this node was frozen, what it reads may be old even if no clock shows that."""
         receptions = batch.receptions
         receptions["flags"][receptions["server_time"] >= self._thawed] |= BACKLOG
-        # A new stream's newest frames may be unread.
-        _undate(receptions, self.intake.are_new(receptions["receiver"], self._thawed))
+        unproven = self.intake.are_new(receptions["receiver"], self._thawed)
+        receptions["flags"][unproven] &= HEARSAY | BACKLOG  # its newest frames may be unread
         self.intake.interrupted()
         return Batch(batch.receptions, batch.beats[:0])
-
-
-def _undate(receptions: Array, which: Array) -> None:
-    receptions["flags"][which] = receptions["flags"][which] & HEARSAY | BACKLOG
 
 
 def _spooled(receiver: int, piece: Piece, time: float) -> Array:

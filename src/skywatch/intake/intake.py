@@ -58,9 +58,6 @@ class Intake:
         """Which of these receivers' clocks were first tied to the server's after this time."""
         return np.asarray(self._tracks["adopted"][receivers] >= since)
 
-    def first_heard(self, receivers: Array) -> Array:
-        return np.asarray(self._paces["began"][receivers])
-
     def is_merged(self, receiver: int, now: float) -> bool:
         """Whether the receiver's stream holds several radios."""
         self._make_room(receiver + 1)

@@ -21,7 +21,6 @@ PACE = np.dtype(
         ("through", "f8"),
         ("told_through", "f8"),
         ("told_at", "f8"),
-        ("began", "f8"),  # server time of the first frame
         ("arrived", "f8"),  # server time of the last frame
         ("burst_s", "f4"),  # seconds' worth of frames beyond twice the pace before a silence
         ("gap_s", "f4"),  # the mean time between frames
@@ -45,7 +44,7 @@ def note_arrival(pace: Record, time: float) -> None:
     pace.arrived = time
     pace.frames = min(pace.frames + 1, 200)
     if pace.frames == 1:
-        pace.began, pace.gap_s = time, _LONGEST_BREAK_S / _BREAK_GAPS
+        pace.gap_s = _LONGEST_BREAK_S / _BREAK_GAPS
     elif not in_burst(pace):
         pace.gap_s += (min(gap, _LONGEST_BREAK_S) - pace.gap_s) / pace.frames
 
