@@ -58,6 +58,23 @@ A move still costs the feeder a reconnection, and its new node has to learn its 
 share, which means that a small cluster never moves anyone. After a cut, the busiest node went from about 2,450 to 1,470
 within 28 s of the heal.
 
+## The first second after a move
+
+The outside check had 350 feeders dial a node that had just started, and 52 messages took a second `seq` within a second.
+The node had no floor for their clocks, so it took a late first write for a prompt one. Scorers knew those receivers as
+punctual, and so took the copy for a repeat from an aircraft that updates its position once a second. Second `seq`s in
+four rehearsals of a move, and the worst effect on silence in sixteen others:
+
+| a connection's first second is | second `seq`s | cost |
+| --- | --- | --- |
+| like any other | 12 | |
+| undated | 3 | up to 4 more silent messages in a run |
+| undated, if clocked (d0b8fc6) | not run | up to 49 more, with useless clocks |
+| hearsay (for 0.25 s only) | 6 | 1 to 8% more `insufficient_coverage` for 3 s |
+| **flagged young, and trusted like an unlearned feed** | 3 | none silent; the mean wait rises 0.05 s for 3 s |
+
+We tried the first three because they needed no new flag. None of them says what is true of such a copy.
+
 ## A node that is cut off
 
 It goes on reading until it notices. It records that after the heal, when later messages have long been judged. A message

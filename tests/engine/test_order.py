@@ -5,7 +5,7 @@ from itertools import product
 import numpy as np
 import pytest
 
-from skywatch.intake.records import BACKLOG, HEARSAY
+from skywatch.intake.records import BACKLOG, HEARSAY, YOUNG
 from tests.engine.stage import EVERYONE, HEAD, T0, Stage, bodies, cruise, first, kinds
 
 
@@ -57,6 +57,18 @@ def test_identical_bytes_sent_twice_are_two_messages(clocked):
         hearers = [receiver for receiver in EVERYONE if (receiver + t) % 3]
         stage.send(t / 2, cruise(0), cruise(0), hearers, odd=t // 3 % 2, clocked=clocked)
     assert bodies(stage.run()) == stage.frames
+
+
+@pytest.mark.parametrize(("flags", "messages"), [(0, 2), (YOUNG, 1)])
+def test_a_new_connections_late_copy_is_not_taken_for_a_repeat(flags, messages):
+    stage = Stage().fly(0, 10, by=range(7))
+    for t in (10, 10.5):  # so that the aircraft is known to repeat itself
+        stage.send(t, cruise(10), cruise(t), by=range(7), odd=0)
+    stage.fly(11, 12.1, by=range(7))
+    frame = stage.frames[-1]
+    stage.hear(T0 + 12.35, int(frame, 16), 7, flags=flags)
+    first = [v["frame"] for v in stage.fly(12.5, 20, by=range(7)).run() if not v["revision"]]
+    assert sum(frame in each for each in first) == messages
 
 
 def test_copies_from_an_ingest_node_that_was_passed_over_take_no_second_seq():

@@ -65,6 +65,7 @@ MISHAPS = {
     "join-frozen": Mishap(frozen=(0,), moves=lambda row: (row % 14, 0) if row % 3 == 1 else None),
     "start-frozen": Mishap(frozen=(0,), joins=lambda row: 8 if row % 3 == 0 else None),
     "move": Mishap(moves=_leaving_at(0.0)),
+    "move-late": Mishap(0.35, stalled=lambda row: True, moves=_leaving_at(0.0)),
     "stall": Mishap(stalled=lambda row: row % 4 == 0),
     "long-stall": Mishap(90.0, stalled=lambda row: row % 4 == 0),
     "cut-off": Mishap(cut_off=(0,), moves=_leaving_at(0.6)),
@@ -83,7 +84,7 @@ class _Node:
     def read(self, now, stalled):
         for row, data in self.unsent.items():
             if data and not stalled(row):
-                self._write(row, data)
+                self._write(row, data, now)
         self.cutter.add(now - _SWEEP_S, self.feeders.sweep(), self.feeders.behind)
         through, batch, _, thawing = self.cutter.cut(now + 0.001)
         receptions = numbered(batch.receptions, self._next_id)
@@ -100,12 +101,13 @@ class _Node:
         for each in self._sockets.values():
             each.close()
 
-    def _write(self, row, data):
+    def _write(self, row, data, now):
         if row not in self._sockets:
             self._sockets[row], ours = socket.socketpair(
                 type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK
             )
             self.cutter.intake.reconnected(row)
+            self.cutter.mark_young(row, now)
             self.feeders.add(ours, row, bytes(data[:HANDSHAKE_BYTES]))
             del data[:HANDSHAKE_BYTES]
         with contextlib.suppress(BlockingIOError):

@@ -14,6 +14,7 @@ from skywatch.ingest import node as ingest
 from skywatch.ingest.enquiry import ask_about
 from skywatch.ingest.entry import decode_batch
 from skywatch.ingest.sweep import CONNECTIONS_PER_RECEIVER
+from skywatch.intake.records import YOUNG
 from tests.ingest.rig import Rig, until
 from tests.intake.streams import beast, hello, position, real_capture
 from tests.support.cluster import uuid_of
@@ -54,6 +55,18 @@ async def test_every_reception_is_recorded_once_in_order_however_the_bytes_arriv
         await until(lambda: len(rig.serials(1)) >= 300)
     assert rig.serials(1) == list(range(300))
     assert_chained(rig)
+
+
+async def test_only_the_first_second_of_a_connection_is_flagged_young():
+    async with Rig() as rig:
+        _, writer = await rig.connect()
+        writer.write(hello(uuid_of("r0")) + messages([1]))
+        await until(lambda: rig.serials(0) == [1])
+        await until(lambda: rig.headers()[-1].through > rig.receptions()["server_time"][0] + 1.1)
+        writer.write(messages([2]))
+        await until(lambda: rig.serials(0) == [1, 2])
+        writer.close()
+    assert (rig.receptions()["flags"] & YOUNG).tolist() == [YOUNG, 0]
 
 
 async def test_the_real_capture_gives_all_its_positions():

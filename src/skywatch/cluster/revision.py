@@ -12,7 +12,7 @@ from skywatch.cluster.node import Node
 from skywatch.log import Bus
 
 REVISION: Final = 1
-"""Raise it when entries gain such a field. 1 is for a tick's `stalled_at`."""
+"""Raise it when entries gain such a field. 1 is for `stalled_at` and the flag `YOUNG`."""
 
 _ANSWER_S: Final = 1.0
 
@@ -24,7 +24,7 @@ async def tell_revision(bus: Bus, machine: str) -> None:
 
 
 async def until_all_have_revision(node: Node) -> None:
-    upgraded: set[str] = set()
+    upgraded = {node.machine}
     while lacking := {machine.name for machine in node.newest_layout.machines} - upgraded:
         for machine in sorted(lacking):
             with suppress(TimeoutError):

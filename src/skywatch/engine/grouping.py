@@ -28,7 +28,7 @@ from skywatch.engine.state import (
 )
 from skywatch.engine.warming import warm_receptions
 from skywatch.intake.clock import clock_seconds, is_marker
-from skywatch.intake.records import BACKLOG, CLOCKED, HEARSAY
+from skywatch.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
 
 _SETTLED = -2
 _SAME_S = 0.2  # half the least interval between two messages
@@ -57,6 +57,8 @@ def group(
         if known:
             feed = feeds[reception.receiver]
             delay_s, spread_s, share = feed.delay_s, feed.spread_s, feed.share
+        if reception.flags & YOUNG:
+            spread_s = max(spread_s, UNKNOWN_SPREAD_S)
         if _is_undated(reception):
             delay_s, spread_s = 0.0, UNKNOWN_AGE_S  # so that `sent` is the latest it can be
         sent = reception.server_time - reception.lag_s - delay_s

@@ -12,11 +12,12 @@ from skywatch.base.records import join
 from skywatch.ingest.sweep import Chunk, Stream, parse_chunks
 from skywatch.intake.intake import Intake
 from skywatch.intake.lag import LIVE_S
-from skywatch.intake.records import BACKLOG, FRAME, HEARSAY, TICK_S, Batch
+from skywatch.intake.records import BACKLOG, FRAME, HEARSAY, TICK_S, YOUNG, Batch
 from skywatch.relay.wire import Piece
 
 _STAMPS_PER_S = 1024.0  # server times are whole steps of this size, which store well
 _SHORTEST_THAW_S, _LONGEST_THAW_S = 0.25, 5.0
+_YOUNG_S = 1.0
 _OLDEST_S = 1e7
 
 FRAMES = Counter("skywatch_frames", "Frames of every kind read from feeders")
@@ -46,11 +47,16 @@ class Cutter:
         """Carry on from a log's last entry."""
         self.intake = Intake()
         self.through = through
+        self._connected: dict[int, float] = {}  # when, by receiver, while that is recent
         self._relayed = relayed
         self._spool_intake = Intake()  # so that old frames do not disturb a live stream's clock
         self._sweeps: list[_Sweep] = []
         self._swept = math.inf
         self._thawed = self._thawing_until = -math.inf
+
+    def mark_young(self, receiver: int, now: float) -> None:
+        """Flag what it sends in the next second."""
+        self._connected[receiver] = now
 
     def add(
         self,
@@ -79,6 +85,12 @@ class Cutter:
         del self._sweeps[: len(due)]
         self.through, self._relayed = through, due[-1].relayed if due else self._relayed
         batch = self.intake.take(join([sweep.frames for sweep in due], FRAME), through)
+        if self._connected:
+            young = np.isin(batch.receptions["receiver"], list(self._connected))
+            batch.receptions["flags"][young] |= YOUNG
+            self._connected = {
+                row: at for row, at in self._connected.items() if at > now - _YOUNG_S
+            }
         if thawing := bool(due) and due[0].time <= self._thawing_until:
             batch = self._after_thaw(batch)
         if spooled := [frames for sweep in due for frames in sweep.spooled]:

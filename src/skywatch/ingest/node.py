@@ -16,6 +16,7 @@ from prometheus_client import Counter, Gauge
 from skywatch.cluster.config import Port
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
+from skywatch.cluster.revision import until_all_have_revision
 from skywatch.ingest.cutter import Cutter, tick_before
 from skywatch.ingest.door import HANDSHAKE_S, MOST_HANDSHAKES, Door
 from skywatch.ingest.enquiry import SUBJECT, ReceiverState
@@ -85,6 +86,7 @@ class _Ingest:
             recording = self._recorder.run(), self._recorder.hold_while_slow()
             jobs = self._read(pulses), *recording, self._answer_enquiries()
             work = [group.create_task(job) for job in jobs]
+            self._upgrade = group.create_task(until_all_have_revision(self._node))
             self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
             try:
                 while True:
@@ -164,6 +166,8 @@ class _Ingest:
 
     def _admit(self, connection: socket.socket, receiver: int, received: bytes) -> None:
         self._cutter.intake.reconnected(receiver)
+        if self._upgrade.done():
+            self._cutter.mark_young(receiver, self._node.now())
         self._feeders.add(connection, receiver, received)
         if self._parting:  # closing would discard what it sends before it notices
             self._feeders.send_away([receiver])

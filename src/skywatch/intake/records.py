@@ -47,6 +47,8 @@ BACKLOG: Final = 4
 """The copy came in a burst after a stall. Unless it is CLOCKED, its age is unknown."""
 HEARSAY: Final = 8
 """Not this site's own radio: an MLAT or UAT marker, or one of several merged radios."""
+YOUNG: Final = 16
+"""Its connection is new, and may have sent no prompt frame yet, so `lag_s` may be too short."""
 
 BEAT = np.dtype([("since", "f8"), ("through", "f8"), ("receiver", "i4")], align=True)
 """A receiver listened without a break over this span, and its copies from it are all delivered."""
