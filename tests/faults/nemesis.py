@@ -158,4 +158,5 @@ class Nemesis:
                 self.fault.crashed.append((self._address("feed", name), stopped))
 
     def _address(self, kind, name):
-        return self.status[kind][self.named(role=self.nodes[name]["role"]).index(name)]
+        """`status` lists addresses by the nodes' numbers, but nodes by machine."""
+        return self.status[kind][sorted(self.named(role=self.nodes[name]["role"])).index(name)]
