@@ -1,4 +1,13 @@
-from skywatch.ingest.peers import ALONE_TICKS, MOVES_A_TICK, SETTLED_TICKS, SPARE_FEEDERS, Peers
+import pytest
+
+from skywatch.ingest.peers import (
+    ALONE_TICKS,
+    MOVES_A_TICK,
+    RESTING_TICKS,
+    SETTLED_TICKS,
+    SPARE_FEEDERS,
+    Peers,
+)
 from skywatch.ingest.pulse import Pulse
 
 
@@ -53,6 +62,19 @@ def test_feeders_that_know_one_address_are_asked_once():
     crowd = Crowd(2000, 0, loyal=range(1800))
     assert crowd.run(1000) == [1800, 200]
     assert len(crowd.asked) == len(set(crowd.asked))
+
+
+@pytest.mark.parametrize(("other", "moves"), [(100, MOVES_A_TICK), (None, 0)])
+def test_an_overloaded_node_gives_up_its_share_unless_others_are_overloaded_too(other, moves):
+    peers = Peers()
+    for _ in range(SETTLED_TICKS + 1):
+        peers.tick([Pulse(1, 100, 0.0), Pulse(2, other, 0.0)])
+    assert not peers.to_send_on(range(100))
+    assert len(peers.to_send_on(range(100), overloaded=True)) == moves
+    for _ in range(RESTING_TICKS):
+        assert not peers.wants_more
+        peers.tick([])
+    assert peers.wants_more
 
 
 def test_others_are_unheard_only_when_all_have_been_silent_for_a_while():

@@ -35,7 +35,6 @@ FAREWELL_S: Final = 3.0
 """How long feeders that were sent away have to finish sending and hang up."""
 LAST_COMMIT_S: Final = 5.0
 
-_LATE_S = 2.5 * TICK_S
 _TIMER_S = 0.004  # more than a timer is usually off by
 _POLL_S = 0.05
 
@@ -203,13 +202,13 @@ class _Ingest:
         self._node.facts["feeders"] = len(self._feeders)
         heard = (decode_pulse(message.data) for message in pulses.drain())
         self._peers.tick(pulse for pulse in heard if pulse.ingest != index)
-        if self._open and (spare := self._peers.to_send_on(receivers)):
+        if self._open and (spare := self._peers.to_send_on(receivers, recorder.is_overloaded)):
             self._feeders.send_away(spare)
             self._relays.close(spare.__contains__)
             SENT_ON.inc(len(spare))
-        pulse = Pulse(index, len(receivers) if self._open else None, recorder.newest)
-        late = recorder.newest - recorder.recorded.through > _LATE_S
-        await publish_pulse(self._node.store.bus, pulse, late=late)
+        has_room = self._open and self._peers.wants_more
+        pulse = Pulse(index, len(receivers) if has_room else None, recorder.newest)
+        await publish_pulse(self._node.store.bus, pulse, late=recorder.is_worth_waiting_for)
 
     def _receivers(self) -> set[int]:
         return self._feeders.receivers | self._relays.receivers

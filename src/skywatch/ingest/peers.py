@@ -16,13 +16,15 @@ SPARE_FEEDERS: Final = 250
 MOVES_A_TICK: Final = 10
 SETTLED_TICKS: Final = 50
 """With the same nodes taking feeders, before any feeder is moved."""
+RESTING_TICKS: Final = 3000
+"""After an overload, before this node wants feeders back."""
 
 _GONE_TICKS = 20
 
 
 class Peers:
     def __init__(self) -> None:
-        self._tick = self._changed = 0
+        self._tick = self._changed = self._rested = 0
         self._heard: dict[int, tuple[int, Pulse]] = {}
         self._feeders: dict[int, int] = {}  # of the others that take feeders
         self._asked: set[int] = set()
@@ -30,6 +32,10 @@ class Peers:
     @property
     def unheard(self) -> bool:
         return all(self._tick - tick >= ALONE_TICKS for tick, _ in self._heard.values())
+
+    @property
+    def wants_more(self) -> bool:
+        return self._tick >= self._rested
 
     def tick(self, pulses: Iterable[Pulse]) -> None:
         """Take what the others have said since the last tick."""
@@ -45,10 +51,13 @@ class Peers:
             self._asked.clear()
         self._feeders = feeders
 
-    def to_send_on(self, receivers: Collection[int]) -> set[int]:
+    def to_send_on(self, receivers: Collection[int], overloaded: bool = False) -> set[int]:
         """Of this node's. Each is asked once, since it may know no other address."""
+        if overloaded:
+            self._rested = self._tick + RESTING_TICKS
         share = (len(receivers) + sum(self._feeders.values())) // (len(self._feeders) + 1)
-        excess = len(receivers) - share - SPARE_FEEDERS
+        most_have_room = 2 * len(self._feeders) > len(self._heard)
+        excess = len(receivers) - (0 if overloaded and most_have_room else share + SPARE_FEEDERS)
         if excess <= 0 or self._tick - self._changed < SETTLED_TICKS:
             return set()
         unasked = (receiver for receiver in receivers if receiver not in self._asked)

@@ -16,7 +16,7 @@ _SUBJECT: Final = "pulse"
 
 class Pulse(msgspec.Struct, frozen=True, array_like=True):
     ingest: int
-    feeders: int | None  # None while it refuses them
+    feeders: int | None  # None while it wants no more
     newest: float  # the last tick in which it read a reception
 
 

@@ -17,7 +17,12 @@ STALLED_TICKS: Final = 20
 """One commit this slow means no majority. Ticks, not seconds: a frozen node cuts none."""
 MOST_WAITING: Final = 2_000_000
 """Receptions (80 MB). Beyond this, the log is too slow for the load."""
+OVERLOADED_TICKS: Final = 50
+"""Over a second behind for this long, which a thaw's backlog is not."""
+AWAITED_TICKS: Final = 150
+"""Then it no longer asks scorers to wait, since one slow node must not hold up all for good."""
 
+_LATE_S, _BEHIND_S = 2.5 * TICK_S, 1.0
 _SLOW_TICKS = 4  # longer than a switch of lanes
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
 
@@ -34,7 +39,7 @@ class Recorder:
         self._unheld: deque[Cut] = deque()  # neither committed nor on this node's disk
         self._cuts: deque[Cut] = deque()
         self._waiting = 0  # receptions cut and not yet committed
-        self._ticks_waited = 0
+        self._ticks_waited = self._ticks_behind = 0
         self._changed = asyncio.Event()
 
     def add(self, cut: Cut, *, held: bool = False) -> None:
@@ -47,11 +52,21 @@ class Recorder:
         self._cuts.append(cut)
         self._waiting += len(cut.batch.receptions)
         self._ticks_waited += 1
+        behind = self.newest - self.recorded.through > _BEHIND_S
+        self._ticks_behind = self._ticks_behind + 1 if behind else 0
         self._changed.set()
 
     @property
     def is_slow(self) -> bool:
         return self._ticks_waited > _SLOW_TICKS
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self._ticks_behind > OVERLOADED_TICKS
+
+    @property
+    def is_worth_waiting_for(self) -> bool:
+        return self.newest - self.recorded.through > _LATE_S and self._ticks_behind < AWAITED_TICKS
 
     def problem(self) -> str | None:
         if self._ticks_waited > STALLED_TICKS:

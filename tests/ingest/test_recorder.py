@@ -1,0 +1,36 @@
+import numpy as np
+
+from skywatch.ingest.cutter import Cut
+from skywatch.ingest.entry import Header
+from skywatch.ingest.holding import Holding
+from skywatch.ingest.recorder import AWAITED_TICKS, OVERLOADED_TICKS, Recorder
+from skywatch.intake.records import RECEPTION, TICK_S, empty_batch
+
+BUSY = empty_batch()._replace(receptions=np.zeros(1, RECEPTION))
+
+
+def states(folder, lag_ticks, batch=BUSY):
+    """Whether it is overloaded, and worth waiting for, at each tick of a log that lags steadily."""
+    recorder, seen = Recorder(None, Header(0.0, 0.0, 0, 0), Holding(folder)), []
+    for tick in range(1000, 1000 + 2 * AWAITED_TICKS):
+        recorder.recorded = Header(0.0, (tick - lag_ticks) * TICK_S, 0, 0)
+        recorder.add(Cut(tick * TICK_S, batch, b""))
+        seen.append((recorder.is_overloaded, recorder.is_worth_waiting_for))
+    return seen
+
+
+def test_a_node_that_stays_far_behind_is_overloaded_and_then_no_longer_waited_for(tmp_path):
+    seen = states(tmp_path, 30)
+    assert [seen[0], seen[OVERLOADED_TICKS], seen[-1]] == [
+        (False, True),
+        (True, True),
+        (True, False),
+    ]
+
+
+def test_a_node_that_is_a_little_behind_is_always_waited_for(tmp_path):
+    assert set(states(tmp_path, 6)) == {(False, True)}
+
+
+def test_a_node_with_no_receptions_to_record_is_never_waited_for(tmp_path):
+    assert set(states(tmp_path, 30, empty_batch())) == {(False, False)}
