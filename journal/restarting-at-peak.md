@@ -58,8 +58,10 @@ On commit b31c1ab, which also spreads feeders, the last `delayed` at any of the 
 | one, for 13 s | 7.5, 7.8 |
 
 No stream of a running gateway paused, and no late verdict went unshown. Replay was not checked. "On time" failed once,
-before any fault: about 9 s after the feeders first connected, all gateways lagged by up to 1.6 s, for 2 s. We did not
-trace that, and have not ruled out the closer checkpoints.
+before any fault: about 9 s after the feeders first connected, all gateways lagged by up to 1.6 s, for 2 s. We saw the
+same once before the checkpoints were closer. Sampling each role's CPU by the second shows why it can happen: in a cold start's
+eighth second the scorers take 2.6 cores in place of 1.0, and then the calibrator 1.1 in place of 0.2. On eight cores no
+tick was late for it.
 
 That was the best series. Two earlier ones, on nearly the same code, are in the row on the scrub. With the scrub's pause, one
 machine's return once left a single gateway `delayed` on and off until 31.5 s. The cuts leave the programs in the page cache,

@@ -58,6 +58,21 @@ A move still costs the feeder a reconnection, and its new node has to learn its 
 share, which means that a small cluster never moves anyone. After a cut, the busiest node went from about 2,450 to 1,470
 within 28 s of the heal.
 
+## A node that stays slow
+
+Waiting has a failure of its own, which we first missed. A node whose commits each take just under 2 s never sends its
+feeders away, and so holds up everyone for as long as it is slow. We saw the signs of that in a run at growth, and made it
+happen with a sleep in one node's commits, for 48 s, under 1,400 feeders. One run each:
+
+| a node that is over a second behind for 5 s | median wait from 15 s on | p99 |
+| --- | --- | --- |
+| is waited for | 3.1 to 3.2 s | 5.3 to 5.5 s |
+| sends its feeders on | 0.8 to 2.1 s | 3.0 to 4.3 s |
+| **and wants none back for five minutes** | 0.7 to 0.8 s | 2.6 s |
+
+In the second row the other node saw an empty peer, and sent feeders back. For feeders that will not move, the node also
+stops asking to be waited for after 15 s.
+
 ## The first second after a move
 
 The outside check had 350 feeders dial a node that had just started, and 52 messages took a second `seq` within a second.
