@@ -166,7 +166,8 @@ async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_reco
 
 
 async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_waiting(monkeypatch):
-    monkeypatch.setattr(recorder, "STALLED_TICKS", 10_000)
+    for module in (recorder, ingest):
+        monkeypatch.setattr(module, "STALLED_TICKS", 10_000)
     async with Rig() as rig:
         reader, _writer = await rig.connect("r0")
         rig.world.isolate("a")
@@ -221,7 +222,7 @@ async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monke
     async with Rig(nodes=2) as rig:
         kept, feeding = [], [asyncio.create_task(feed(receiver)) for receiver in range(8)]
         await until(lambda: sum(task.done() for task in feeding) >= 3)
-        assert rig.nodes[1].facts["feeders"] >= 2
+        await until(lambda: rig.nodes[1].facts["feeders"] >= 3)
         assert not any(task.exception() for task in feeding if task.done())
         for task in feeding:
             task.cancel()
