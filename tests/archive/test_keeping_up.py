@@ -1,6 +1,7 @@
 """Archivers that are slow, or have much to copy, neither hold each other up nor repeat work."""
 
 import asyncio
+import errno
 import re
 from collections import Counter
 from statistics import median
@@ -8,6 +9,7 @@ from statistics import median
 import pytest
 
 from skywatch.archive import builder, node, sharing, writing
+from skywatch.archive.shelf import Shelf
 from skywatch.archive.sources import Unavailable
 from tests.log.fake import FakeBus
 
@@ -186,4 +188,26 @@ def test_a_slow_helper_takes_fewer_shares_and_none_is_written_twice(run, monkeyp
 
     monkeypatch.setattr(sharing, "SHARED_FROM_RECEIVERS", 1)
     monkeypatch.setattr(sharing, "write_share", slow)
+    run(story)
+
+
+def test_an_author_whose_disk_was_full_is_well_once_it_has_room(run, monkeypatch):
+    stage, free = Shelf.stage, {"bytes": 0}
+
+    def stage_if_there_is_room(shelf, name, contents):
+        if not free["bytes"]:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        stage(shelf, name, contents)
+
+    async def story(rig):
+        await asyncio.sleep(60)
+        assert "No space" in rig.nodes["a"].problems()[0]
+        free["bytes"] = 1 << 30
+        await asyncio.sleep(3)
+        assert not rig.nodes["a"].problems()
+        await asyncio.sleep(10)
+        assert shelved(rig, "a")
+
+    monkeypatch.setattr(Shelf, "stage", stage_if_there_is_room)
+    monkeypatch.setattr(Shelf, "free_bytes", lambda _shelf: free["bytes"])
     run(story)

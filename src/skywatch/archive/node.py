@@ -7,6 +7,7 @@ Two authors at once only waste work, since the catalogue takes one segment for e
 
 import asyncio
 import contextlib
+import errno
 from typing import Final
 
 import msgspec
@@ -34,6 +35,7 @@ LATE_S: Final = 300.0
 _COPY_SUBJECT = "archive.copy"
 _COPY_S = 20.0
 _POLL_S = 1.0
+_ROOM_BYTES = 256 << 20  # more than a failed segment gives back
 
 _SECONDS = Summary("skywatch_archiving_seconds", "Time that the author spent on segments", ["step"])
 
@@ -52,6 +54,7 @@ class Archiver:
         self._shelf = Shelf(node.data_dir)
         self._mirror = Mirror(node, self._shelf, catalogue)
         self._trouble: str | None = None
+        self._was_full = False
         self._grew = node.now()  # when the catalogue was last seen to grow
         self._newest_own, self._published = Segment(), asyncio.Event()
         self._heard = 0, 0.0  # the number of the segment last announced, and when
@@ -85,6 +88,8 @@ class Archiver:
             if (count := await self._catalogue.count()) > newest.number:
                 newest, behind = await self._catalogue.get(count), False
                 self._grew, self._trouble = node.now(), None
+            if self._was_full and await asyncio.to_thread(self._shelf.free_bytes) > _ROOM_BYTES:
+                self._was_full, self._trouble = False, None
             wait_s = self._wait_s(newest)
             node.facts |= {
                 "duty": "active" if wait_s == SEGMENT_S else "standby",
@@ -139,6 +144,7 @@ class Archiver:
             self._node.log.warning("a share was lost with its writer", error=str(error))
         except OSError as error:
             self._trouble = f"cannot write the archive: {error.strerror}"
+            self._was_full = error.errno == errno.ENOSPC
             self._node.log.error(self._trouble)
         except (Conflict, Trimmed) as error:
             self._node.log.info("another archiver wrote the segment first", error=str(error))

@@ -92,6 +92,9 @@ class Shelf:
             if folder != ours:
                 shutil.rmtree(folder, ignore_errors=True)
 
+    def free_bytes(self) -> int:
+        return shutil.disk_usage(self._root).free
+
     def _listed(self, name: str) -> Path:
         return self._root / "segments" / name
 
