@@ -206,6 +206,29 @@ async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_
     assert rig.serials(0) == written
 
 
+async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypatch):
+    monkeypatch.setattr(ingest, "FAREWELL_S", 0.5)
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        writer.write(messages(range(50_000)))
+        writer.close()
+        await rig.stop()
+    assert len(rig.serials(0)) == 50_000
+
+
+async def test_a_closing_port_makes_no_connection_that_it_will_not_read(monkeypatch):
+    monkeypatch.setattr(door, "CLOSING_S", 2.0)
+    async with Rig() as rig:
+        reader, _writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        stopping = asyncio.create_task(rig.stop())
+        await closed(reader)
+        with pytest.raises(ConnectionRefusedError):
+            await rig.connect("r1")
+        await stopping
+
+
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
     monkeypatch.setattr(peers, "SETTLED_TICKS", 5)

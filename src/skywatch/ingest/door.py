@@ -1,8 +1,11 @@
 """Accepts feeders' connections, and lets in those that name a registered receiver."""
 
 import asyncio
+import contextlib
+import ctypes
 import ipaddress
 import socket
+import struct
 from collections.abc import Callable
 from typing import Final
 
@@ -16,10 +19,20 @@ HANDSHAKE_BYTES: Final = 4096
 MOST_HANDSHAKES: Final = 4096
 """A further one closes the oldest, so idle connections cannot keep feeders out."""
 
+CLOSING_S: Final = 0.4
+"""A round trip, in which connections that were begun are made and no others are."""
+
 UNKNOWN_UUID: Final = "unknown or revoked UUID"
 
 _PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
 _LOG_EVERY_S = 10.0
+_SO_ATTACH_FILTER = 26
+_DROP_SYN = (  # in classic BPF: load the TCP flags, and drop the packet if SYN is among them
+    (0x30, 0, 0, 13),
+    (0x45, 0, 1, 0x02),
+    (0x06, 0, 0, 0),
+    (0x06, 0, 0, 0xFFFFFFFF),
+)
 
 REFUSED = Counter("skywatch_feeders_refused", "Feeders' connections refused", ["reason"])
 
@@ -44,6 +57,10 @@ class Door:
         self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
         self._quiet_until: dict[str, float] = {}
 
+    @property
+    def is_greeting(self) -> bool:
+        return bool(self._handshakes)
+
     async def serve(self, listener: socket.socket) -> None:
         """Accept until cancelled, then close the listener, so that connections are refused."""
         listener.setblocking(False)
@@ -57,8 +74,10 @@ class Door:
                     await asyncio.sleep(0.1)
         finally:
             loop.remove_reader(listener.fileno())
-            self._accept_waiting(listener, MOST_HANDSHAKES)  # closing discards what these have sent
-            listener.close()
+            with listener:  # closing discards what any connection not yet accepted has sent
+                _ignore_new_connections(listener)
+                await asyncio.sleep(CLOSING_S)
+                self._accept_waiting(listener, MOST_HANDSHAKES)
 
     def _accept_waiting(self, listener: socket.socket, most: int) -> bool:
         for _ in range(most):
@@ -104,6 +123,13 @@ class Door:
         if now >= self._quiet_until.get(reason, now):
             self._quiet_until[reason] = now + _LOG_EVERY_S
             self._log.warning("refused a feeder", reason=reason, peer=peer)
+
+
+def _ignore_new_connections(listener: socket.socket) -> None:
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *op) for op in _DROP_SYN))
+    program = struct.pack("HP", len(_DROP_SYN), ctypes.addressof(code))
+    with contextlib.suppress(OSError):  # a sandbox's kernel
+        listener.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
 
 
 async def _more(connection: socket.socket, data: bytes) -> bytes:

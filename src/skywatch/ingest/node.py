@@ -5,7 +5,6 @@ port and its connections, so that feeders try another node.
 """
 
 import asyncio
-import contextlib
 import socket
 from collections.abc import Callable
 from typing import Final
@@ -33,6 +32,8 @@ from skywatch.log import Inbox, Writer
 
 FAREWELL_S: Final = 3.0
 """How long feeders that were sent away have to finish sending and hang up."""
+LONGEST_FAREWELL_S: Final = 30.0
+"""If their backlog is still being read, as after a long freeze."""
 LAST_COMMIT_S: Final = 5.0
 
 _TIMER_S = 0.004  # more than a timer is usually off by
@@ -77,6 +78,7 @@ class _Ingest:
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
         self._open = self._parting = False
+        self._serving: asyncio.Task[None] | None = None
         node.registry.on_change(lambda _change: self._close_revoked())
         FEEDERS.set_function(lambda: len(self._feeders))
 
@@ -121,7 +123,7 @@ class _Ingest:
             ssl=tls.server_context() if tls else None,
             ssl_handshake_timeout=HANDSHAKE_S if tls else None,
         )
-        serving = asyncio.create_task(self._door.serve(self._listen("feed")))
+        serving = self._serving = asyncio.create_task(self._door.serve(self._listen("feed")))
         self._open = True
         self._node.log.info("taking feeders")
         try:
@@ -141,10 +143,15 @@ class _Ingest:
         """Those that stay are dropped in the end, `unless` by then there is no need."""
         self._parting = True
         self._feeders.send_away(self._feeders.receivers)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(FAREWELL_S):
-                await asyncio.sleep(_POLL_S)  # for handshakes under way
-                await _until(lambda: not self._feeders or unless())
+        if self._serving:
+            await asyncio.wait([self._serving])
+        began = caught_up = self._node.now()
+        while (self._feeders or self._door.is_greeting) and not unless():
+            now = self._node.now()
+            caught_up = now if self._feeders.behind else caught_up
+            if now > min(caught_up + FAREWELL_S, began + LONGEST_FAREWELL_S):
+                break
+            await asyncio.sleep(_POLL_S)
         self._parting = False
         if not unless():
             self._feeders.close()
