@@ -133,6 +133,21 @@ The deadline would have been missed on any shard whose writer died too. Its stan
 began its own 1 s of patience. It now counts the silence that it saw while standing by. The longest pause in a shard's
 verdicts when a machine stops went from 2.1 to 2.3 s down to 1.0 to 1.3 s.
 
+## Saying goodbye
+
+Plain Beast has no acknowledgements, so whatever a feeder's kernel has taken counts as sent. The outside check, with less
+attentive feeders than our simulator's and on real machines, found three ways to lose that with no crash:
+
+| lost | cause | cure |
+| --- | --- | --- |
+| 1,261 receptions, one write for each feeder that never reads | We had sent our FIN already, so closing put nothing on the wire. The next write succeeded. | Read once more, and reset. |
+| 768, when all three machines were cut apart | Feeders left one node for the next just as that closed its port. 152 connections were made at their end and not yet at ours. Faster detection had made this routine. | A socket filter drops new SYNs for 0.4 s before the port closes. |
+| 18,235 from one hub feeder, after a freeze of 75 s | Its backlog took longer to read than the 3 s of farewell. | The farewell lasts while a backlog is being read. |
+
+A feeder that ignores the FIN and leaves Nagle's algorithm on still loses what its kernel holds at the reset. Asking for a
+prompt acknowledgement first did nothing. Such feeders also stay 3 s on a node that is cut off: 286 of them left 224 messages
+with no verdict. Resetting them sooner would put receptions at risk to save verdicts, so we did not.
+
 ## What it costs with no fault
 
 `bench peak` on eight cores, old and new in turn on three seeds, with the other changes up to 6eab490: 3.16, 3.30 and

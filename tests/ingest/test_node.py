@@ -218,6 +218,11 @@ async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypa
 
 
 async def test_a_closing_port_makes_no_connection_that_it_will_not_read(monkeypatch):
+    try:
+        with socket.socket() as probe:
+            door.ignore_new_connections(probe)
+    except OSError as error:
+        pytest.skip(f"this kernel allows no socket filter: {error}")
     monkeypatch.setattr(door, "CLOSING_S", 2.0)
     async with Rig() as rig:
         reader, _writer = await rig.connect("r0")

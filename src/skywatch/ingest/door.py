@@ -75,7 +75,8 @@ class Door:
         finally:
             loop.remove_reader(listener.fileno())
             with listener:  # closing discards what any connection not yet accepted has sent
-                _ignore_new_connections(listener)
+                with contextlib.suppress(OSError):  # a kernel may forbid it
+                    ignore_new_connections(listener)
                 await asyncio.sleep(CLOSING_S)
                 self._accept_waiting(listener, MOST_HANDSHAKES)
 
@@ -125,11 +126,10 @@ class Door:
             self._log.warning("refused a feeder", reason=reason, peer=peer)
 
 
-def _ignore_new_connections(listener: socket.socket) -> None:
+def ignore_new_connections(listener: socket.socket) -> None:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *op) for op in _DROP_SYN))
     program = struct.pack("HP", len(_DROP_SYN), ctypes.addressof(code))
-    with contextlib.suppress(OSError):  # a sandbox's kernel
-        listener.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+    listener.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
 
 
 async def _more(connection: socket.socket, data: bytes) -> bytes:
