@@ -91,11 +91,10 @@ The last is in storage, where I had written above that nothing went wrong. Killi
 page cache survives. The earlier runs on real machines passed their power cuts: it wedges only a lane that is idle, just
 after a trim. Our first cure passed five cuts in one run, and was [for another bug](power-cuts.md).
 
-At peak, machines of 4 cores missed what earlier ones of 6 had held; the figures are in the
-[guarantees](../docs/guarantees.md#at-peak-on-separate-machines). We did not trace each miss. In the two that we looked
-at, feeders had herded onto one node, 2,551 and 3,999 of 4,000. Sending some back once the cluster is whole is the next
-thing to try. A thawed ingest node is also passed over while it reads its backlog, which the rehearsal cannot show, since
-reading takes no time on a fake clock.
+At peak, machines of 4 cores missed what earlier ones of 6 had held. We did not trace each miss. In the two that we looked
+at, feeders had herded onto one node, 2,551 and 3,999 of 4,000. A thawed ingest node was also passed over while it read
+its backlog, which the rehearsal could not show, since reading takes no time on a fake clock. Both have
+[their own page](stalled-ingest.md).
 
 One planted bug, a late share left in its segment, was missed, and we replaced it with shares that overlap. The fault had
 frozen one archiver drawn at random, which may have been the author both times. It now harms each in turn.
@@ -111,3 +110,46 @@ frozen one archiver drawn at random, which may have been the author both times. 
   ring, which has its own limit, so they are now two faults.
 - With the gate removed, an old disk did not just lose entries. It wedged the cluster, and `export`
   failed, which crashed the checker instead of failing a promise.
+
+## A third look: other feeders, two releases, and the peak twice
+
+The rig had one kind of feeder, which notices a close within milliseconds and knows every address. It ran one release. And
+only the peak world was large enough for feeders to be spread. So it got [feeders with habits](../tests/faults/habits.py),
+[upgrades](../tests/faults/upgrades.py) and a world of 1,400 receivers. The first run of the new feeders found a loss whose
+cause was already in the release.
+
+| seen | cause | cure | afterwards |
+| --- | --- | --- | --- |
+| 1,261 receptions lost in a rolling restart and a cut, one write from each of 503 connections that never read. | The node had already sent its FIN, so closing sent nothing. The feeder's next write succeeded, and only that drew the reset. | Read once more, and close with a reset. | 0, on the same seed |
+| 655 messages with two `seq`s in a half-upgraded cluster, when a scorer died while an ingest node was frozen. | A new field of the tick changed verdicts. The old standby ignored it, went adrift, and took over with no evidence. A plain upgrade did not show it. | The field is used only once every machine has the new release. | 2 |
+| 94 messages with two `seq`s, as 350 feeders with one address came back to a restarted node. | A connection's first write holds frames up to 0.8 s old. With no prompt frame to measure from, they looked like repeats. | A connection's first second is trusted less. | 4 |
+| 768 receptions lost at peak when all three machines were cut apart. | Nodes now give up within 0.6 s, one after another, so feeders pour into the last. 152 connections were complete at the feeder when the port closed, but not yet at the node. | Ignore new SYNs for a moment, then close. | 0 in two splits |
+| 18,235 receptions of one hub feeder lost after a freeze of 75 s. | Its last 36 s were still in its own kernel when the node's 3 s of farewell ended. | The farewell lasts while a backlog is being read. | 0 |
+| `status` failed for 163 and 123 s after two full disks were freed. | An archiver kept its complaint until the next segment was listed. | It is dropped once there is room. | 22 and 25 s |
+
+Three of the six are the same mistake: TCP has taken bytes from the feeder that the node has not seen, and the node closes.
+A fourth case is still open. A machine held to 50 Mbit/s sent its feeders away within a second and lost 1,532 receptions,
+probably because their last bytes took longer than the farewell to get through.
+
+The peak schedule ran twice on the same fifteen servers, before and after the last cures
+([figures](../docs/guarantees.md#at-peak-on-separate-machines)). The second run lost less and was
+much later: after nine total power cuts, verdicts were late for 10 to 27 s, where they had been for 11 to 18. Between the runs
+ingest nodes also learned to shed feeders when they fall behind. But one server used 87% of its cores with no fault, where it
+had used about 60%, so the machines had changed too. We did not run the two versions alternately, and cannot say which it was.
+That is the next thing to measure. In the worst case a thawed node sent all its feeders to that server, which then had 2,846.
+Keeping them through a thaw would avoid that.
+
+"No silence" understates a freeze. At peak, 15 s of it left about 24,000 messages with no verdict, and the interface excuses
+nearly all, since they were read after later ones had been judged.
+
+The rig had three mistakes of its own:
+
+- It dropped all verdicts for the flood's 256 addresses, even with no flood, so a simulated aircraft with one of them was
+  silent. They are now set aside only in a run with a flood, as shared addresses.
+- A frozen gateway excused pauses on every gateway. The first version of the stricter check excused the wrong one, because
+  `status` lists nodes by machine and addresses by number. The five records that it failed passed once that was put right.
+- Its clients searched all of an unfinished event at each chunk. On an event of 11 MB that looked like 1.8 s of silence. With
+  a linear reader one pause of 1.01 s was left, and still failed.
+
+The rehearsal moves a cut-off node's feeders after 0.6 s. On a real cluster, those that read left at 0.6 s, and those that never
+read from 3.6 s. The rehearsal has only the first kind, and its work takes no time, so its zero is a best case.
