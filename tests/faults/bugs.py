@@ -169,8 +169,8 @@ BUGS = {
         "no majority, no pretence",
         "crash-two-replicas",
         "ingest/recorder.py",
-        "if self._ticks_waited > STALLED_TICKS:",
-        "if False:",
+        "if self._ticks_waited > STALLED_TICKS and",
+        "if False and",
     ),
     "status overlooks keepers": Bug(
         "status is true",

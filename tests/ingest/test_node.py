@@ -206,6 +206,19 @@ async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_
     assert rig.serials(0) == written
 
 
+async def test_frames_that_the_network_held_past_the_farewell_are_recorded(monkeypatch):
+    monkeypatch.setattr(ingest, "FAREWELL_S", 0.1)
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        await asyncio.sleep(door.CLOSING_S + 1)
+        writer.write(messages(range(10)))
+        await until(lambda: rig.nodes[0].facts["feeders"] == 0)
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(0) == list(range(10)))
+
+
 async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypatch):
     monkeypatch.setattr(ingest, "FAREWELL_S", 0.5)
     async with Rig() as rig:

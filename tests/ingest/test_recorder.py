@@ -1,9 +1,10 @@
 import numpy as np
+import pytest
 
 from skywatch.ingest.cutter import Cut
 from skywatch.ingest.entry import Header
 from skywatch.ingest.holding import Holding
-from skywatch.ingest.recorder import AWAITED_TICKS, OVERLOADED_TICKS, Recorder
+from skywatch.ingest.recorder import AWAITED_TICKS, OVERLOADED_TICKS, STALLED_TICKS, Recorder
 from skywatch.intake.records import RECEPTION, TICK_S, empty_batch
 
 BUSY = empty_batch()._replace(receptions=np.zeros(1, RECEPTION))
@@ -34,3 +35,13 @@ def test_a_node_that_is_a_little_behind_is_always_waited_for(tmp_path):
 
 def test_a_node_with_no_receptions_to_record_is_never_waited_for(tmp_path):
     assert set(states(tmp_path, 30, empty_batch())) == {(False, False)}
+
+
+@pytest.mark.parametrize(("thawing", "ticks"), [(False, STALLED_TICKS + 1), (True, 51)])
+def test_a_node_that_has_thawed_has_longer_to_commit(tmp_path, thawing, ticks):
+    recorder = Recorder(None, Header(0.0, 0.0, 0, 0), Holding(tmp_path))
+    recorder.add(Cut(0.0, BUSY, b"", thawing))
+    for tick in range(1, ticks):
+        assert not recorder.problem()
+        recorder.add(Cut(tick * TICK_S, BUSY, b""))
+    assert "no majority" in recorder.problem()

@@ -33,7 +33,7 @@ from skywatch.log import Inbox, Writer
 FAREWELL_S: Final = 3.0
 """How long feeders that were sent away have to finish sending and hang up."""
 LONGEST_FAREWELL_S: Final = 30.0
-"""If their backlog is still being read, as after a long freeze."""
+"""For those that are silent, or whose backlog is still being read."""
 LAST_COMMIT_S: Final = 5.0
 
 _TIMER_S = 0.004  # more than a timer is usually off by
@@ -134,30 +134,36 @@ class _Ingest:
             relaying.close()
             self._relays.close()
         self._node.log.error("refusing feeders", reason=self._problem())
-        await self._send_feeders_away(unless=self._can_record)
+        await self._send_feeders_away(stopping=False)
 
     def _can_record(self) -> bool:
         return not self._problem() and self._recorded_within(1.0)
 
-    async def _send_feeders_away(self, unless: Callable[[], bool] = lambda: False) -> None:
-        """Those that stay are dropped in the end, `unless` by then there is no need."""
+    async def _send_feeders_away(self, *, stopping: bool) -> None:
+        """One that is silent may have hung up long ago, behind frames that TCP is resending."""
+        feeders = self._feeders
+
+        def is_over() -> bool:
+            return not (feeders or self._door.is_greeting) or (not stopping and self._can_record())
+
         self._parting = True
-        self._feeders.send_away(self._feeders.receivers)
+        feeders.send_away(feeders.receivers)
         if self._serving:
             await asyncio.wait([self._serving])
-        began = caught_up = self._node.now()
-        while (self._feeders or self._door.is_greeting) and not unless():
-            now = self._node.now()
-            caught_up = now if self._feeders.behind else caught_up
-            if now > min(caught_up + FAREWELL_S, began + LONGEST_FAREWELL_S):
-                break
+        began = caught_up = now = self._node.now()
+        while not is_over() and now < began + LONGEST_FAREWELL_S:
             await asyncio.sleep(_POLL_S)
-        self._parting = False
-        if not unless():
-            self._feeders.close()
+            now = self._node.now()
+            caught_up = now if feeders.behind else caught_up
+            feeders.last_call = now > caught_up + FAREWELL_S
+            if stopping and feeders.last_call:
+                break
+        self._parting = feeders.last_call = False
+        if stopping or not self._can_record():
+            feeders.close()
 
     async def _drain(self) -> None:
-        await self._send_feeders_away()
+        await self._send_feeders_away(stopping=True)
         end = tick_before(self._node.now()) + 1.5 * TICK_S
         try:
             async with asyncio.timeout(LAST_COMMIT_S):

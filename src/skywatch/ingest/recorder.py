@@ -22,6 +22,7 @@ OVERLOADED_TICKS: Final = 50
 AWAITED_TICKS: Final = 150
 """Then it no longer asks scorers to wait, since one slow node must not hold up all for good."""
 
+_THAWED_TICKS = 50  # its return sets off elections, and its first entries are large
 _LATE_S, _BEHIND_S = 2.5 * TICK_S, 1.0
 _SLOW_TICKS = 4  # longer than a switch of lanes
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
@@ -39,7 +40,7 @@ class Recorder:
         self._unheld: deque[Cut] = deque()  # neither committed nor on this node's disk
         self._cuts: deque[Cut] = deque()
         self._waiting = 0  # receptions cut and not yet committed
-        self._ticks_waited = self._ticks_behind = 0
+        self._ticks_waited = self._ticks_behind = self._ticks_excused = 0
         self._changed = asyncio.Event()
 
     def add(self, cut: Cut, *, held: bool = False) -> None:
@@ -52,6 +53,7 @@ class Recorder:
         self._cuts.append(cut)
         self._waiting += len(cut.batch.receptions)
         self._ticks_waited += 1
+        self._ticks_excused = _THAWED_TICKS if cut.thawing else max(self._ticks_excused - 1, 0)
         behind = self.newest - self.recorded.through > _BEHIND_S
         self._ticks_behind = self._ticks_behind + 1 if behind else 0
         self._changed.set()
@@ -69,7 +71,7 @@ class Recorder:
         return self.newest - self.recorded.through > _LATE_S and self._ticks_behind < AWAITED_TICKS
 
     def problem(self) -> str | None:
-        if self._ticks_waited > STALLED_TICKS:
+        if self._ticks_waited > STALLED_TICKS and not self._ticks_excused:
             return "cannot record: no majority of storage nodes takes its writes"
         if self._waiting > MOST_WAITING:
             return "cannot record as fast as feeders send"

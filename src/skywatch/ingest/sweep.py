@@ -45,6 +45,7 @@ class Feeders:
 
     def __init__(self) -> None:
         self.behind = False  # the last sweep left some bytes unread
+        self.last_call = False  # reset each connection as soon as a sweep has emptied it
         self._poller = select.epoll()
         self._open: dict[int, tuple[socket.socket, Stream]] = {}
         self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
@@ -88,6 +89,9 @@ class Feeders:
                 continue
             if len(data) == size:
                 self.behind = True
+            elif self.last_call:
+                data += _last_read(connection)
+                self._close(file)
             chunks.append((stream, early.pop(stream) + data if stream in early else data))
         return chunks + list(early.items())
 
