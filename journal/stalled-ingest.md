@@ -42,6 +42,10 @@ shard takes the whole backlog in one tick. This is only for a log that was passe
 to overtake them, and one tick of every aircraft's 15 s would be a burst for the gateways. It also stops at
 400,000 receptions: a freeze of 75 s had reached an operator as one event of 11 MB, and no `status` could pass it.
 
+On real machines a thawed node still sent its feeders away now and then, because its first commit waited over 2 s for
+elections. Once that put 2,845 feeders on a machine that had been 88% busy before, and verdicts were late for over a minute.
+A node now has 5 s after a thaw.
+
 ## Herding
 
 A feeder that loses its node tries the next address. After two faults, or one power cut, a single node had them all. It
@@ -136,13 +140,17 @@ verdicts when a machine stops went from 2.1 to 2.3 s down to 1.0 to 1.3 s.
 ## Saying goodbye
 
 Plain Beast has no acknowledgements, so whatever a feeder's kernel has taken counts as sent. The outside check, with less
-attentive feeders than our simulator's and on real machines, found three ways to lose that with no crash:
+attentive feeders than our simulator's and on real machines, found four ways to lose that with no crash:
 
 | lost | cause | cure |
 | --- | --- | --- |
 | 1,261 receptions, one write for each feeder that never reads | We had sent our FIN already, so closing put nothing on the wire. The next write succeeded. | Read once more, and reset. |
 | 768, when all three machines were cut apart | Feeders left one node for the next just as that closed its port. 152 connections were made at their end and not yet at ours. Faster detection had made this routine. | A socket filter drops new SYNs for 0.4 s before the port closes. |
 | 18,235 from one hub feeder, after a freeze of 75 s | Its backlog took longer to read than the 3 s of farewell. | The farewell lasts while a backlog is being read. |
+| 1,532, with a machine held to 50 Mbit/s | Feeders had hung up at once, but TCP was still resending their last writes when we reset them. | A silent connection is kept for 30 s, and reset only just after it sends. |
+
+Our first form of the last cure reset a connection at its first short read. The test for the third caught that: a window
+that reopens in steps gives short reads in the middle of a backlog.
 
 A feeder that ignores the FIN and leaves Nagle's algorithm on still loses what its kernel holds at the reset. Asking for a
 prompt acknowledgement first did nothing. Such feeders also stay 3 s on a node that is cut off: 286 of them left 224 messages
