@@ -137,7 +137,12 @@ much later: after nine total power cuts, verdicts were late for 10 to 27 s, wher
 ingest nodes also learned to shed feeders when they fall behind. But one server used 87% of its cores with no fault, where it
 had used about 60%, so the machines had changed too. We did not run the two versions alternately, and cannot say which it was.
 That is the next thing to measure. In the worst case a thawed node sent all its feeders to that server, which then had 2,846.
-Keeping them through a thaw would avoid that.
+A thawed node now keeps them 5 s longer. In four freezes on new machines no feeder moved, and verdicts were late for 7 to 10 s.
+
+The slow link got a cure too: after the farewell, a connection is reset only just after it has delivered something. It did not
+work. Two more trials lost 112,293 receptions. This time feeders heard that they should leave only after 4 and 7 s, and lost
+what they had written up to 7 s before. We did not trace it. On a link that choked, one delivery need not mean
+that nothing more is queued.
 
 "No silence" understates a freeze. At peak, 15 s of it left about 24,000 messages with no verdict, and the interface excuses
 nearly all, since they were read after later ones had been judged.
