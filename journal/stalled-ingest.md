@@ -149,7 +149,12 @@ attentive feeders than our simulator's and on real machines, found four ways to 
 | 18,235 from one hub feeder, after a freeze of 75 s | Its backlog took longer to read than the 3 s of farewell. | The farewell lasts while a backlog is being read. |
 | 1,532, with a machine held to 50 Mbit/s | Feeders had hung up at once, but TCP was still resending their last writes when we reset them. | A silent connection is kept for 30 s, and reset only just after it sends. |
 
-Our first form of the last cure reset a connection at its first short read. The test for the third caught that: a window
+That last cure was not enough. Two more caps on real machines lost 112,293, as feeders went on writing for 4 to 7 s before our
+FIN reached them, and had far more queued than their first delivery. A node now looks at how many have acknowledged the FIN,
+and on a choked link resets nobody for 30 s. In a namespace held to 1 Mbit/s for 25 s, the loss went from 1,573 to none, in
+one run each. At 3 Mbit/s neither lost any.
+
+Our first form of the fourth cure reset a connection at its first short read. The test for the third caught that: a window
 that reopens in steps gives short reads in the middle of a backlog.
 
 A feeder that ignores the FIN and leaves Nagle's algorithm on still loses what its kernel holds at the reset. Asking for a

@@ -9,7 +9,7 @@ import pytest
 import structlog.testing
 
 from skywatch.cluster.registry import Change, Receiver
-from skywatch.ingest import door, peers, recorder
+from skywatch.ingest import door, peers, recorder, sweep
 from skywatch.ingest import node as ingest
 from skywatch.ingest.enquiry import ask_about
 from skywatch.ingest.entry import decode_batch
@@ -215,6 +215,21 @@ async def test_frames_that_the_network_held_past_the_farewell_are_recorded(monke
         await asyncio.sleep(door.CLOSING_S + 1)
         writer.write(messages(range(10)))
         await until(lambda: rig.nodes[0].facts["feeders"] == 0)
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(0) == list(range(10)))
+
+
+async def test_frames_that_trickle_over_a_choked_link_are_all_recorded(monkeypatch):
+    monkeypatch.setattr(ingest, "FAREWELL_S", 0.1)
+    monkeypatch.setattr(sweep, "_state", lambda _connection: sweep._FIN_WAIT1)
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        for serial in range(10):
+            await asyncio.sleep(0.2)
+            writer.write(messages([serial]))
+        writer.close()
         rig.world.cuts.clear()
         await until(lambda: rig.serials(0) == list(range(10)))
 

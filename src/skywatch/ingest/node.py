@@ -33,7 +33,7 @@ from skywatch.log import Inbox, Writer
 FAREWELL_S: Final = 3.0
 """How long feeders that were sent away have to finish sending and hang up."""
 LONGEST_FAREWELL_S: Final = 30.0
-"""For those that are silent, or whose backlog is still being read."""
+"""For those that are silent, whose backlog is still being read, or whose link is choked."""
 LAST_COMMIT_S: Final = 5.0
 
 _TIMER_S = 0.004  # more than a timer is usually off by
@@ -150,12 +150,13 @@ class _Ingest:
         feeders.send_away(feeders.receivers)
         if self._serving:
             await asyncio.wait([self._serving])
+        farewell_s = LONGEST_FAREWELL_S if not stopping and feeders.is_choked() else FAREWELL_S
         began = caught_up = now = self._node.now()
         while not is_over() and now < began + LONGEST_FAREWELL_S:
             await asyncio.sleep(_POLL_S)
             now = self._node.now()
             caught_up = now if feeders.behind else caught_up
-            feeders.last_call = now > caught_up + FAREWELL_S
+            feeders.last_call = now > caught_up + farewell_s
             if stopping and feeders.last_call:
                 break
         self._parting = feeders.last_call = False

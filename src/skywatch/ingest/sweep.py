@@ -27,6 +27,7 @@ CONNECTIONS_PER_RECEIVER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
 _LEAST_READ_BYTES = 8 * 1024
+_FIN_WAIT1 = 4
 
 
 @dataclass(slots=True, eq=False)
@@ -102,6 +103,11 @@ class Feeders:
                 with contextlib.suppress(OSError):
                     self._open[file][0].shutdown(socket.SHUT_WR)
 
+    def is_choked(self) -> bool:
+        """Whether many have yet to acknowledge being sent away. Their frames are queued too."""
+        waiting = sum(_state(connection) == _FIN_WAIT1 for connection, _ in self._open.values())
+        return 10 * waiting > len(self._open)
+
     def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
         """The next sweep gives what they had sent."""
         for file, (connection, stream) in list(self._open.items()):
@@ -114,6 +120,10 @@ class Feeders:
         self._by_receiver[stream.receiver].remove(file)
         self._poller.unregister(file)
         connection.close()
+
+
+def _state(connection: socket.socket) -> int:
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0]
 
 
 def _last_read(connection: socket.socket) -> bytes:
