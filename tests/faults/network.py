@@ -1,4 +1,4 @@
-"""Partitions on one machine, between network namespaces. These need root and `ip`."""
+"""Partitions and slow links, between network namespaces. These need root, `ip` and `tc`."""
 
 import contextlib
 import ctypes
@@ -11,11 +11,21 @@ from functools import partial
 from tests.faults.fleet import Fleet
 
 CUT_S = 20
+CHOKE_S = 25
+CHOKE_MBIT_S = 1
 _CLONE_NEWNET = 0x40000000
 
 
 def _ip(words):
     subprocess.run(["ip", *words.split()], check=True)
+
+
+def _tc(words):
+    subprocess.run(["tc", *words.split()], check=True)
+
+
+def _space(machine):
+    return f"skywatch-{os.getpid()}-{machine}"
 
 
 class RoutedFleet(Fleet):
@@ -37,11 +47,22 @@ class RoutedFleet(Fleet):
         for rule in rules:
             _ip(f"rule del {rule}")
 
+    @contextlib.contextmanager
+    def choking(self, machine, mbit_s):
+        """Caps all that the machine sends and receives, its feeders and clients included."""
+        ends = [("", machine), (f"-n {_space(machine)}", "eth0")]
+        bucket = f"tbf rate {mbit_s}mbit burst 32kbit latency 1500ms"
+        for where, link in ends:
+            _tc(f"{where} qdisc add dev {link} root {bucket}")
+        yield
+        for where, link in ends:
+            _tc(f"{where} qdisc del dev {link} root")
+
     def _host(self, machine):
         return f"10.0.{machine[1:]}.2"
 
     def _wrapper(self, machine):
-        space, router = f"skywatch-{os.getpid()}-{machine}", f"10.0.{machine[1:]}.1"
+        space, router = _space(machine), f"10.0.{machine[1:]}.1"
         _ip(f"netns add {space}")
         self._stack.callback(_ip, f"netns del {space}")
         _ip(f"link add {machine} up type veth peer name eth0 netns {space}")
@@ -69,6 +90,13 @@ def flap(n):
 def all_apart(n):
     with _dropping(n, [*itertools.permutations(_machines(n), 2)]), n.outage([]):
         n.hold(CUT_S)
+
+
+def choke(n):
+    machine = n.nodes[n.one("ingest")]["machine"]
+    n.say(f"hold {machine} to {CHOKE_MBIT_S} Mbit/s")
+    with n.cluster.choking(machine, CHOKE_MBIT_S):
+        n.hold(CHOKE_S)
 
 
 def outwards(role, n):
@@ -109,4 +137,5 @@ NETWORK_FAULTS = {
     "cut-link": partial(cut, one_link),
     "flap": flap,
     "all-apart": all_apart,
+    "choke-machine": choke,
 }
