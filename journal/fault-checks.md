@@ -158,3 +158,17 @@ The rig had three mistakes of its own:
 
 The rehearsal moves a cut-off node's feeders after 0.6 s. On a real cluster, those that read left at 0.6 s, and those that never
 read from 3.6 s. The rehearsal has only the first kind, and its work takes no time, so its zero is a best case.
+
+## Still open: a false clean after an outage
+
+    python -m tests.faults local --out run/faults --seed 15300 --feeders mixed \
+        cut-ingest-machine crash-two-replicas rolling-restart
+
+On c304686 this called one message clean that was 200 km out. The aircraft had been suspect before the outage, and its
+incident was open. After 20 s unheard it began a new track, which inherits no conviction. Six messages were
+`insufficient_coverage`, the seventh was `clean` to 27.7 km, and the eighth was `suspect`.
+
+We have read only the verdicts, and have not replayed it. The figure is just under the 30 km at which arrival times stop
+counting, so we suspect a weak fit from the few clocks that were usable 3 s after the feeders returned. Two things to try: an
+aircraft with an open incident stays unclean until its new track has had the time that clearing a conviction takes; and a
+lower bound than 30 km. Either changes verdicts, so it needs the detection benchmark, and a way for old ticks to replay.
