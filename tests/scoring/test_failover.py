@@ -3,6 +3,7 @@
 import asyncio
 import os
 from collections import Counter, defaultdict
+from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
 
@@ -61,6 +62,16 @@ async def check_replay(cluster, size=60):
     )
     sampled = await sample(history, cluster.layout.shard_counts, size)
     assert [each.identical async for each in replay(history, sampled)] == [True] * size
+
+
+@contextmanager
+def scorers_down(cluster):
+    scorers = [node for name, node in cluster.nodes.items() if name.startswith("scorer")]
+    for node in scorers:
+        node.kill()
+    yield
+    for node in scorers:
+        node.revive()
 
 
 def longest_pause_s(ticks, since_s):
@@ -197,12 +208,8 @@ def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
     async def scenario(world):
         cluster = Cluster(world)
         await asyncio.sleep(25)
-        scorers = [node for name, node in cluster.nodes.items() if name.startswith("scorer")]
-        for node in scorers:
-            node.kill()
-        await asyncio.sleep(30)
-        for node in scorers:
-            node.revive()
+        with scorers_down(cluster):
+            await asyncio.sleep(30)
         await cluster.settle()
         await check_replay(cluster)
         return cluster
@@ -226,13 +233,9 @@ def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
 
         cluster = Cluster(world)
         await asyncio.sleep(15)
-        scorers = [node for name, node in cluster.nodes.items() if name.startswith("scorer")]
-        for node in scorers:
-            node.kill()
-        await asyncio.sleep(12)
-        monkeypatch.setattr(Replica, "load", noting_the_lag)
-        for node in scorers:
-            node.revive()
+        with scorers_down(cluster):
+            await asyncio.sleep(12)
+            monkeypatch.setattr(Replica, "load", noting_the_lag)
         await cluster.settle(after_s=30)
 
     simulate(scenario, 3)

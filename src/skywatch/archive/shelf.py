@@ -4,7 +4,6 @@ A segment is put together in `incoming/`, its manifest last, and moves to `segme
 catalogue lists it. So `segments/` never holds a row twice, nor half a segment.
 """
 
-import os
 import secrets
 import shutil
 import time
@@ -13,7 +12,7 @@ from typing import Final
 
 from skywatch.archive.parts import File, Manifest, decode_manifest
 from skywatch.base.errors import FormatError
-from skywatch.base.private import write_private
+from skywatch.base.private import sync, write_private
 
 MANIFEST: Final = "manifest.json"
 
@@ -68,7 +67,7 @@ class Shelf:
         for file, data in contents.items():
             write_private(self._incoming(name) / file, data)
         if MANIFEST in contents:  # nothing counts on the files before that
-            _sync(self._incoming(name).parent, self._root)
+            sync(self._incoming(name).parent, self._root)
 
     def promote(self, name: str) -> None:
         """Move a staged segment into place, over any damaged or thicker copy."""
@@ -80,7 +79,7 @@ class Shelf:
             listed = {MANIFEST, *(file.name for file in manifest.files)}
             for path in [path for path in folder.iterdir() if path.name not in listed]:
                 path.unlink()
-        _sync(folder.parent, folder.parent.parent, self._root)
+        sync(folder.parent, folder.parent.parent, self._root)
 
     def discard(self, name: str) -> None:
         shutil.rmtree(self._incoming(name), ignore_errors=True)
@@ -100,12 +99,3 @@ class Shelf:
 
     def _incoming(self, name: str) -> Path:
         return self._root / "incoming" / Path(name).name
-
-
-def _sync(*folders: Path) -> None:
-    for folder in folders:
-        descriptor = os.open(folder, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)

@@ -23,14 +23,14 @@ def write_private(path: Path, content: bytes) -> None:
 def copy_folder(source: Path, target: Path) -> None:
     """Returns once the copy would survive a loss of power."""
     shutil.copytree(source, target, dirs_exist_ok=True)
-    for path in (*target.rglob("*"), target, target.parent):
-        sync(path)
+    sync(*target.rglob("*"), target, target.parent)
 
 
-def sync(path: Path) -> None:
-    """A file's content, or a folder's names."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def sync(*paths: Path) -> None:
+    """Each file's content, or folder's names, in turn."""
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

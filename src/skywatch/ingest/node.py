@@ -212,7 +212,8 @@ class _Ingest:
                 await self._keep_in_touch(pulses)
 
     async def _keep_in_touch(self, pulses: Inbox) -> None:
-        index, recorder, receivers = self._node.spec.index, self._recorder, self._receivers()
+        index, recorder = self._node.spec.index, self._recorder
+        receivers = self._feeders.receivers | self._relays.receivers
         self._node.facts["feeders"] = len(self._feeders)
         heard = (decode_pulse(message.data) for message in pulses.drain())
         self._peers.tick(pulse for pulse in heard if pulse.ingest != index)
@@ -223,9 +224,6 @@ class _Ingest:
         has_room = self._open and self._peers.wants_more
         pulse = Pulse(index, len(receivers) if has_room else None, recorder.newest)
         await publish_pulse(self._node.store.bus, pulse, late=recorder.is_worth_waiting_for)
-
-    def _receivers(self) -> set[int]:
-        return self._feeders.receivers | self._relays.receivers
 
     def _sweep(self) -> None:
         chunks = self._feeders.sweep()
@@ -244,7 +242,7 @@ class _Ingest:
         async with bus.subscribe(f"{SUBJECT}.*") as inbox:
             async for message in inbox:
                 receiver = int(message.subject.rpartition(".")[2])
-                if receiver in self._receivers():
+                if self._feeders.has(receiver) or self._relays.has(receiver):
                     merged = self._cutter.intake.is_merged(receiver, self._node.now())
                     state = ReceiverState(self._node.name, merged)
                     await bus.publish(message.reply, msgspec.json.encode(state))

@@ -32,6 +32,9 @@ class Relays:
         self._strangers: dict[asyncio.StreamWriter, None] = {}
         self._open: dict[int, dict[asyncio.StreamWriter, int]] = {}  # each connection's spool
 
+    def has(self, receiver: int) -> bool:
+        return bool(self._open.get(receiver))
+
     @property
     def receivers(self) -> set[int]:
         return {receiver for receiver, writers in self._open.items() if writers}

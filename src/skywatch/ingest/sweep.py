@@ -55,6 +55,9 @@ class Feeders:
     def __len__(self) -> int:
         return len(self._open)
 
+    def has(self, receiver: int) -> bool:
+        return bool(self._by_receiver.get(receiver))
+
     @property
     def receivers(self) -> set[int]:
         return {receiver for receiver, files in self._by_receiver.items() if files}

@@ -28,7 +28,6 @@ def warm() -> None:
 
 
 async def run(node: Node) -> None:
-    await asyncio.to_thread(warm)
     log = await node.store.log(CALIBRATION)
     student = _Student(node, await _starting_point(node, await log.last_hint()))
     # Both learn all the time, so handing the duty back would gain nothing.

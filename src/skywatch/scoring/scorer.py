@@ -49,7 +49,6 @@ def warm() -> None:
 
 
 async def run(node: Node) -> None:
-    await asyncio.to_thread(warm)
     shard = Shard(node.layout.generation, node.spec.index, node.layout.shards)
     await node.store.ledger(shard.checkpoints)
     await Scorer(node, shard, await node.store.log(shard.log)).run()
