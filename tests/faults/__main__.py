@@ -3,7 +3,9 @@
 import os
 import random
 import shutil
+import signal
 import sys
+import threading
 import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
@@ -129,12 +131,17 @@ def inputs(out, world):
 @seed_option
 @click.option("--seconds", default=600)
 def load(out, cluster, world, feeders, seed, seconds):
-    """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl."""
+    """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl.
+
+    SIGTERM ends the run early, with a whole record.
+    """
+    stopped = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     scenario = replace(rig.WORLDS[world], seed=seed)
     rig.write_inputs(out, scenario)
     with rig.load(out, scenario, cluster, feeders):
         click.echo(f"feeding from {time.time():.0f}")
-        time.sleep(seconds)
+        stopped.wait(seconds)
 
 
 @main.command("check")

@@ -58,7 +58,8 @@ def _table_file(path):
         def write(make_table, *arguments):
             table = make_table(*arguments)
             if not writers:
-                writers.append(stack.enter_context(pq.ParquetWriter(path, table.schema)))
+                writer = pq.ParquetWriter(path, table.schema, compression="zstd")
+                writers.append(stack.enter_context(writer))
             writers[0].write_table(table)
 
         yield write

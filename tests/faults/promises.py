@@ -4,7 +4,7 @@ from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
-from tests.faults.tables import open_record
+from tests.faults.tables import each_slice, open_record
 
 PROMISES = dict(
     part.split("\n", 1)
@@ -13,27 +13,30 @@ PROMISES = dict(
 INFERRED_SHARE, INFERRED_SHARE_OF_A_SECOND, INFERRED_FEW = 0.001, 0.01, 5
 """How many messages may break an inferred promise: in the run, and in any one second of it."""
 _EXAMPLES = 4
-_FIGURES = {
+_SUMS = {
     "receptions sent": "select sum(sent) from copies",
-    "lost with a crashed ingest node": "select sum(sent - recorded) from copies",
+    "not recorded": "select sum(sent - recorded) from copies",
     "messages": "select sum(repeats) from messages",
     "verdicts": "select count(*) from verdicts",
     "clean verdicts": "select count(*) from verdicts where verdict = 'clean'",
     "incidents": "select count(*) from incidents",
-    "alerts received": "select count(*) from alerts",
-    "verdicts replayed": "select sum(given) from replays",
-    "faults": "select count(*) from faults",
-    "seconds": "select round(max(time) - min(time))::int from messages",
+    "alerts received": "select count(*) from alerts where mine(client)",
+    "verdicts replayed": "select sum(given) from replays where mine(what)",
+    "faults": "select count(*) from faults where mine(began)",
 }
+_SECONDS = "select round(max(time) - min(time))::int from 'messages.parquet'"
+_WAITS = """
+    select began, max(wait_s) as wait_s, max(received) filter (wait_s > 5) as late_until
+    from waits asof join faults on time + 5 >= began group by began
+"""
 _COSTS = """
-    with late as (from waits where wait_s > 5), shown as (from statuses where delayed)
+    with shown as (from statuses where delayed)
     select name, round(ended - began),
-        (select round(max(wait_s), 1) from waits where time between began - 5 and ended + 20),
-        (select round(max(received) - ended, 1) from late
-            where time between began - 5 and ended + 20),
-        (select round(max(received) - ended, 1) from shown
-            where received between began and ended + 22)
-    from faults order by began
+        (select round(max(wait_s), 1) from longest l where l.began = f.began),
+        (select round(max(late_until) - ended, 1) from longest l where l.began = f.began),
+        (select round(max(received) - ended, 1) from shown where received between began and next)
+    from (select *, lead(began, 1, 'inf') over (order by began) as next from faults) f
+    order by began
 """
 
 
@@ -64,15 +67,32 @@ class Report(NamedTuple):
 
 
 def check(folder):
-    db = open_record(folder)
-    breaches = {name: breach for name, query in PROMISES.items() if (breach := _breach(db, query))}
-    figures = {name: db.execute(query).fetchall()[0][0] or 0 for name, query in _FIGURES.items()}
+    """Leaves the rows that break a promise in FOLDER/broken."""
+    db, figures = open_record(folder), Counter()
+    for _ in each_slice(db):
+        for name, query in (PROMISES | {"longest": _WAITS}).items():
+            _gather(db, name, query)
+        figures.update({name: _number(db, query) for name, query in _SUMS.items()})
+    figures["seconds"] = _number(db, _SECONDS)
+    (folder / "broken").mkdir(exist_ok=True)
+    breaches = {name: breach for name in PROMISES if (breach := _breach(db, name, folder))}
     allowed = {
         name: breaches.pop(name)
         for name in list(breaches)
         if "(inferred)" in name and _is_rare(breaches[name], figures)
     }
     return Report(breaches, allowed, figures, db.execute(_COSTS).fetchall())
+
+
+def _gather(db, table, query):
+    if _number(db, "select getvariable('slice')"):
+        db.execute(f'insert into main."{table}" {query}')
+    else:
+        db.execute(f'create table main."{table}" as {query}')
+
+
+def _number(db, query):
+    return db.execute(query).fetchall()[0][0] or 0
 
 
 def _is_rare(breach, figures):
@@ -82,12 +102,12 @@ def _is_rare(breach, figures):
     return few and breach.most_in_a_second <= burst
 
 
-def _breach(db, query):
-    db.execute(f"create or replace table broken as {query}")
-    rows = db.sql("""
+def _breach(db, name, folder):
+    rows = db.sql(f"""
         select coalesce(f.name, 'no fault') as fault, round(b.time - f.began, 2) as after_s, b.*
-        from broken b asof left join faults f on coalesce(b.time, 0) + 5 >= f.began
+        from "{name}" b asof left join faults f on coalesce(b.time, 0) + 5 >= f.began
     """)
+    rows.write_parquet(str(folder / "broken" / f"{name}.parquet"))
     during = Counter(dict(rows.aggregate("fault, count(*)").fetchall()))
     examples = rows.order("hash(time)").limit(_EXAMPLES).to_arrow_table().to_pylist()
     burst = rows.aggregate("count(*) as n", "floor(time)").max("n").fetchall()[0][0]

@@ -1,27 +1,32 @@
 -- Each promise is a query for the rows that break it. `time` says when, to find the fault.
 -- Those marked (speed) also fail on a machine that is too busy. Those marked (inferred) rest on the
 -- engine's estimate of when a message was sent, and have the allowance that promises.py gives.
+-- Each query runs once for each slice of the aircraft. A part that reads only whole.sql's tables, or
+-- compares ids across aircraft, shares out its rows among the slices with `mine`.
 
 -- promise: recorded once
 -- Every reception that a feeder sent is in the export once, a crashed ingest node's last second aside.
 select written as time, case when recorded < owed then 'lost' else 'extra' end as what, sent, recorded
 from copies where recorded < owed or recorded > sent
 union all
-select min(server_time), 'one id, two receptions', null, count(*) from exported group by id having count(*) > 1;
+select min(server_time), 'one id, two receptions', null, count(*) from receptions where mine(id)
+group by id having count(*) > 1;
 
 -- promise: shown only if recorded
--- Each reception that a verdict names is in the export, and is a copy of that message.
+-- A verdict names a model and receptions. Each of those is in the export, and is a copy of that message.
 select issued as time, v.id, reception
 from (select id, issued, bytes, unnest(receptions) as reception from verdicts) v
-anti join exported e on e.id = reception and e.bytes = v.bytes;
+anti join exported e on e.id = reception and e.bytes = v.bytes
+union all
+select issued, id, null from verdicts where not coalesce(len(receptions) > 0 and model != '', false);
 
 -- promise: archived by all
 -- Each archiver's own files hold each reception once, but for those of the last 150 s.
-with old as (from exported where server_time < (select max(server_time) from exported) - 150)
+with old as (from receptions where mine(id) and server_time < (select ended from run) - 150)
 select server_time as time, node, id, 'missing' as what
 from old cross join (select distinct node from archived) anti join archived using (node, id)
 union all
-select null, node, id, 'twice' from archived group by node, id having count(*) > 1;
+select null, node, id, 'twice' from archived where mine(id) group by node, id having count(*) > 1;
 
 -- promise: no silence (inferred)
 -- Every recorded message has a verdict, unless a later one had been judged before it came.
@@ -59,7 +64,8 @@ qualify seq <= lag(seq) over (partition by client, aircraft order by turn);
 
 -- promise: one id, one content
 -- Whoever is sent a verdict, whenever and by whichever gateway, gets the same.
-select min(received) as time, id from received group by id having min(content) != max(content)
+select min(received) as time, id from deliveries where mine(id) and aircraft not in (from flooded)
+group by id having min(content) != max(content)
 union all
 select min(issued), min(id) from verdicts group by aircraft, seq, revision having count(*) > 1;
 
@@ -75,22 +81,21 @@ where v.revision > 0;
 
 -- promise: nothing skipped
 -- Each client gets every verdict in its region, however often it reconnects, and is never refused.
-with clients as (select distinct client from received)
 select issued as time, c.client, v.id as what
 from verdicts v
 join regions g on lat > south + 1e-4 and lat < north - 1e-4 and lon > west + 1e-4 and lon < east - 1e-4
-join clients c on split_part(c.client, '.', 1) = g.id
+join clients c on c.operator = g.id
 anti join received r on r.client = c.client and r.id = v.id
 where revision = 0
 union all
-select received, client, data from refusals;
+select received, client, data from refusals where mine(client);
 
 -- promise: lost is told
 -- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
 -- It is not owed if the aircraft is heard again before any client has been told that all is on time.
 with silences as (
     select v.aircraft, bytes, max(last_seen) over in_turn as since,
-        lead(first_seen, 1, (select max(first_seen) from messages)) over in_turn as until
+        lead(first_seen, 1, (select ended from run)) over in_turn as until
     from verdicts v join messages using (bytes) where revision = 0
     window in_turn as (partition by v.aircraft order by seq)
     qualify until > since + 12 and bool_and(plain) over (partition by v.aircraft)
@@ -112,7 +117,7 @@ select received, client, aircraft, 'told twice' from told where bytes is null an
 -- promise: streams stay alive (speed)
 -- An open stream gives a status or a comment every second, whatever has failed behind its gateway.
 select received - pause_s as time, client, url, pause_s from pauses
-where not exists (
+where mine(client) and not exists (
     select 1 from faults, unnest(hushed) as gateways (base)
     where starts_with(url, base || '/') and received between began and ended + 5
 );
@@ -128,7 +133,7 @@ where s.time > w.time + 5;
 -- With no fault, and from 20 s after a repair, verdicts come within 5 s and none is called delayed.
 -- An alert comes within 5 s of the first verdict that names its incident.
 with late as materialized (from waits where wait_s > 5),
-shown as materialized (from statuses where delayed),
+shown as materialized (from statuses where delayed and mine(client)),
 named as (select client, incident, min(received) as time from received group by all),
 alerted as materialized (
     select time, client, incident, received - time as wait_s from named join alerts using (client, incident)
@@ -139,7 +144,7 @@ union all
 from alerted where not excused(time)
 union all
 select received, client, 'called delayed', lag_s from shown
-where not excused(received) and received > (select min(time) from messages);
+where not excused(received) and received > (select began from run);
 
 -- promise: no false clean
 -- No message that is 100 km or more out is clean, and none is called clean that coarsely.
@@ -162,33 +167,33 @@ group by aircraft having count(*) >= 20;
 
 -- promise: each alert once
 -- A client's alerts are numbered 1, 2, 3, with `opened` first and once, and nothing after `closed`.
-select received as time, client, seq, 'out of sequence' as what from alerts
+with own as (from alerts where mine(client))
+select received as time, client, seq, 'out of sequence' as what from own
 qualify seq != coalesce(lag(seq) over (partition by client order by event), 0) + 1
 union all
-select received, client, seq, state || ' out of turn' from alerts
+select received, client, seq, state || ' out of turn' from own
 window story as (partition by client, incident order by event)
 qualify (state = 'opened') != (row_number() over story = 1) or lag(state) over story = 'closed'
 union all
-select max(received), client, max(seq), 'said twice' from alerts
+select max(received), client, max(seq), 'said twice' from own
 group by client, incident, state, verdict_id, content ->> 'area_event', issued having count(*) > 1;
 
 -- promise: alerts are kept
 -- All of an operator's clients, the latecomer too, get the same alerts, for every incident named.
-with clients as (select distinct client, split_part(client, '.', 1) as operator from received)
 select a.received as time, c.client, 'not alert ' || a.seq as what
 from alerts a join clients c using (operator)
 anti join alerts b on b.client = c.client and b.content = a.content
-where a.aircraft not in (from flooded)
+where mine(c.client) and a.aircraft not in (from flooded)
 union all
 select min(received), client, 'not ' || incident from received anti join alerts using (client, incident)
 where incident is not null group by client, incident
 union all
 select a.received, client, 'no verdict ' || verdict_id from alerts a anti join verdicts v on v.id = verdict_id
-where a.aircraft not in (from flooded);
+where mine(unhex(a.aircraft)) and a.aircraft not in (from flooded);
 
 -- promise: replays exactly
 -- `replay` agrees with itself, and with what operators were sent.
-select null::double as time, what, errors from replays where code != 0 or given != asked
+select null::double as time, what, errors from replays where mine(what) and (code != 0 or given != asked)
 union all
 select issued, id, 'not what was sent' from replayed join verdicts on id = v.id where hash(v) != content;
 
@@ -198,17 +203,20 @@ select m.time, 'judged' as what from waits m join outages on m.time > began and 
 union all
 select opened, 'kept a feeder' from connections join outages
     on opened < ended - 2 and coalesce(closed, 'inf') > ended and ended > began + 10
-where address not in (select address from crashes)
+where mine(receiver) and not exists (
+    from crashes k where k.address = connections.address and k.time < ended and k.repaired > began
+)
 union all
 select began, 'told nobody' from outages
-where not mute and not exists (from statuses where delayed and received between began and ended);
+where mine(began) and not mute and not exists (from statuses where delayed and received between began and ended);
 
 -- promise: status is true
 -- `status` fails while a node is down, and passes again with no help but the repair.
-select began as time, called_ready, recovered from faults where called_ready or not recovered;
+select began as time, called_ready, recovered from faults where mine(began) and (called_ready or not recovered);
 
 -- promise: bounded memory
 -- Stalled clients swell no node by more than 200 MiB. A flood may also fill a gateway's 256 MiB ring.
 select min(m.time) as time, node, max(mib) - arg_min(mib, m.time) as grew_mib
 from memory m join faults on harmless and m.time between began and ended
+where mine(pid)
 group by pid, node, name, began having grew_mib > 200 + if(name = 'flood', 256, 0);

@@ -16,6 +16,9 @@
 | `export.parquet`       | what `skywatch export receptions` gave at the end               |
 | `archived.parquet`     | the ids in each local archiver's files, at the end              |
 | `replay.json`          | a list of `Replay`                                              |
+
+The checker adds `scratch/`, which may be a link to another disk, and `broken/`, with the rows that
+break each promise.
 """
 
 import msgspec

@@ -92,7 +92,8 @@ WORLDS = {
 _RECEIVERS_PER_PROCESS = 1400
 _PATIENCE_S = 400
 _EXPORT = pa.schema(
-    {"id": "int64", "receiver": "str", "server_time": "f8", "clock": "int64", "frame": "binary"}
+    {"id": "i8", "receiver": "str", "server_time": "f8"}
+    | {"clock": "i8", "signal": "u1", "frame": "binary"}
 )
 
 

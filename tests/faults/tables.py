@@ -1,10 +1,12 @@
 """Opens a run's record as DuckDB tables, which the .sql files describe."""
 
 import json
+import math
 from pathlib import Path
 
 import duckdb
 import msgspec
+import pyarrow.parquet as pq
 from shapely.geometry import shape
 
 from tests.faults.record import FLOOD, FLOOD_ADDRESSES, Replay, read_faults
@@ -14,9 +16,23 @@ _VERDICT = """struct(
     frame text, "time" double, issued double, lat double, lon double, model text,
     receptions bigint[], incident text
 )"""
+_DELIVERIES = f"""
+    select client, event * 1000000 + place as turn, received, v.id, v.aircraft, v.seq, v.revision,
+        v.verdict, v.resolution_km, v.issued, v.lat, v.lon, v.model, v.incident, v.receptions,
+        hash(unhex(v.frame)) as bytes, hash(v) as content, slice_of(unhex(v.aircraft)) as slice
+    from (
+        select * exclude (data), unnest(data) as v, generate_subscripts(data, 1) as place
+        from read_json('verdicts-*.jsonl.zst', format = 'newline_delimited', columns = {{
+            client: 'text', event: 'bigint', received: 'double', data: '{_VERDICT}[]'
+        }}, maximum_object_size = 100000000)
+    )
+"""
+_SLICE_RECEPTIONS = 40_000_000
+_FEWEST_SLICES = 2  # so that short runs and planted bugs try what a long run relies on
 
 
 def open_record(folder):
+    """With the tables that are kept whole. `each_slice` adds the rest."""
     db = _connect(folder)
     _add_regions(db, folder)
     _add_replays(db, folder)
@@ -26,9 +42,19 @@ def open_record(folder):
     db.execute("create table archived (node text, id bigint)")
     if (folder / "archived.parquet").exists():
         db.execute("insert into archived from 'archived.parquet'")
-    for part in ("fed", "messages", "received"):
-        add_tables(db, part)
+    add_tables(db, "whole")
     return db
+
+
+def each_slice(db):
+    """Half an hour of peak does not fit in memory, so this has some of the aircraft at a time."""
+    for number in range(db.execute("select getvariable('slices')").fetchall()[0][0]):
+        db.execute("set variable slice = ?", [number])
+        db.execute("create schema slice; set search_path = 'slice,main'")
+        for part in ("fed", "messages", "received"):
+            add_tables(db, part)
+        yield
+        db.execute("reset search_path; drop schema slice cascade")
 
 
 def add_tables(db, part):
@@ -39,10 +65,12 @@ def verdicts_after_faults(folder):
     """For each fault, ids of the first verdicts after its harm and its repair."""
     query = """
         with moments as (select name, began, unnest([began + 2, ended + 2]) as moment from faults),
+        seconds as (select *, floor(moment) + unnest(range(11)) as second from moments),
         firsts as (
-            select name, began, min_by(v.id, v.issued, 3) as ids from moments, verdict_events
-            where v.issued between moment and moment + 10
-            group by name, began, moment, v.verdict = 'suspect'
+            select name, began, min_by(id, issued, 3) as ids
+            from seconds join deliveries on second = floor(issued)
+            where issued between moment and moment + 10
+            group by name, began, moment, verdict = 'suspect'
         )
         select name, list_distinct(flatten(list(ids))) from firsts group by name, began
     """
@@ -50,19 +78,31 @@ def verdicts_after_faults(folder):
 
 
 def _connect(folder):
-    db = duckdb.connect(config={"temp_directory": str(folder / "spill")})
+    (scratch := folder / "scratch").mkdir(exist_ok=True)
+    db = duckdb.connect(config={"temp_directory": str(scratch / "spill")})
     db.execute("set file_search_path = ?", [str(folder)])
     db.execute("set preserve_insertion_order = false; set enable_progress_bar = false")
-    db.execute(f"set variable flood = '{FLOOD}'")
+    sent = sum(pq.read_metadata(path).num_rows for path in folder.glob("sent-*.parquet"))
+    slices = max(math.ceil(sent / _SLICE_RECEPTIONS), _FEWEST_SLICES)
     db.execute(f"""
-        create view verdict_events as
-        select client, event, received, unnest(data) as v, generate_subscripts(data, 1) as place
-        from read_json('verdicts-*.jsonl.zst', format = 'newline_delimited', columns = {{
-            client: 'text', event: 'bigint', received: 'double', data: '{_VERDICT}[]'
-        }})
+        set variable flood = '{FLOOD}';
+        set variable slices = {slices};
+        set variable slice = 0;
+        create macro slice_of(key) as hash(key) % {slices};
+        create macro mine(key) as slice_of(key) = getvariable('slice');
     """)
+    _add_deliveries(db, scratch / f"deliveries-in-{slices}")
     _add_faults(db, read_faults(folder / "faults.jsonl"))
     return db
+
+
+def _add_deliveries(db, parsed):
+    """Each verdict that each client got. The JSON is parsed only once."""
+    if not parsed.exists():
+        options = "format parquet, compression zstd, partition_by slice, overwrite"
+        db.execute(f"copy ({_DELIVERIES}) to '{parsed}.part' ({options})")
+        Path(f"{parsed}.part").rename(parsed)
+    db.execute(f"create view deliveries as from '{parsed}/*/*.parquet'")
 
 
 def _add_faults(db, faults):
