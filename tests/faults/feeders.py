@@ -44,7 +44,10 @@ def run_feeders(part, folder, scenario, feeding, addresses, together, start, sto
                 break
     for job in jobs:
         job.result()
-    rows = [{"part": part[0], "number": n, **vars(c)} for n, c in enumerate(fed.connections)]
+    rows = [
+        {"part": part[0], "number": number, "habit": feeding.of(each.receiver), **vars(each)}
+        for number, each in enumerate(fed.connections)
+    ]
     lines = msgspec.json.Encoder().encode_lines(rows)
     (folder / f"connections-{part[0]}.jsonl").write_bytes(lines)
 

@@ -48,15 +48,27 @@ class RoutedFleet(Fleet):
             _ip(f"rule del {rule}")
 
     @contextlib.contextmanager
-    def choking(self, machine, mbit_s):
-        """Caps all that the machine sends and receives, its feeders and clients included."""
-        ends = [("", machine), (f"-n {_space(machine)}", "eth0")]
+    def choking(self, machine, mbit_s, remote):
+        """Caps all that the machine sends and receives, its feeders and clients included.
+
+        Unless `remote`, the queue towards it is in the feeders' own kernel, as on a full uplink.
+        """
+        inside = f"-n {_space(machine)}"
+        if remote:
+            _ip(f"{inside} link add ifb0 up type ifb")
+            _tc(f"{inside} qdisc add dev eth0 ingress")
+            redirect = "u32 match u32 0 0 action mirred egress redirect dev ifb0"
+            _tc(f"{inside} filter add dev eth0 ingress {redirect}")
+        ends = [(inside, "ifb0") if remote else ("", machine), (inside, "eth0")]
         bucket = f"tbf rate {mbit_s}mbit burst 32kbit latency 1500ms"
         for where, link in ends:
             _tc(f"{where} qdisc add dev {link} root {bucket}")
         yield
         for where, link in ends:
             _tc(f"{where} qdisc del dev {link} root")
+        if remote:
+            _tc(f"{inside} qdisc del dev eth0 ingress")
+            _ip(f"{inside} link del ifb0")
 
     def _host(self, machine):
         return f"10.0.{machine[1:]}.2"
@@ -92,10 +104,10 @@ def all_apart(n):
         n.hold(CUT_S)
 
 
-def choke(n):
+def choke(n, remote=False):
     machine = n.nodes[n.one("ingest")]["machine"]
     n.say(f"hold {machine} to {CHOKE_MBIT_S} Mbit/s")
-    with n.cluster.choking(machine, CHOKE_MBIT_S):
+    with n.cluster.choking(machine, CHOKE_MBIT_S, remote):
         n.hold(CHOKE_S)
 
 
@@ -138,4 +150,5 @@ NETWORK_FAULTS = {
     "flap": flap,
     "all-apart": all_apart,
     "choke-machine": choke,
+    "choke-link": partial(choke, remote=True),
 }

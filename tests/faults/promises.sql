@@ -203,6 +203,7 @@ select m.time, 'judged' as what from waits m join outages on m.time > began and 
 union all
 select opened, 'kept a feeder' from connections join outages
     on opened < ended - 2 and coalesce(closed, 'inf') > ended and ended > began + 10
+anti join unaware using (part, number, began)
 where mine(receiver) and not exists (
     from crashes k where k.address = connections.address and k.time < ended and k.repaired > began
 )

@@ -5,7 +5,7 @@ create macro excused(t) as exists (
 );
 
 create table connections as from read_json('connections-*.jsonl', columns = {
-    part: 'int', number: 'int', receiver: 'int', address: 'text',
+    part: 'int', number: 'int', receiver: 'int', address: 'text', habit: 'text',
     opened: 'double', closed: 'double', stuck_since: 'double'
 });
 
@@ -16,6 +16,14 @@ select part, number, coalesce(least(any_value(stuck_since), min(k.time) - 1), 'i
 from connections c left join crashes k
     on k.address = c.address and c.opened < k.repaired and coalesce(c.closed, 'inf') > k.time - 1
 group by all;
+
+-- A feeder that never reads cannot know of a close, or even a reset, until it next writes.
+create table unaware as
+select part, number, began from connections, outages where habit = 'deaf'
+except
+select c.part, number, began
+from 'sent-*.parquet' s join connections c on s.part = c.part and s.connection = c.number, outages
+where habit = 'deaf' and written between began + 10 and ended;
 
 create table statuses as
 select client, received, data.* from read_json('status-*.jsonl.zst', format = 'newline_delimited', columns = {
