@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
+from skywatch.engine.context import RULES
 from skywatch.engine.engine import Engine
 from skywatch.engine.tables import verdict_table
 from skywatch.intake.records import BEAT, CLOCKED, RECEPTION, Batch
@@ -75,9 +76,12 @@ class Stage:
             first, last = np.searchsorted(ticks, [tick, tick + 1])
             yield tick / 10, Batch(rows[first:last], np.zeros(0, BEAT))
 
-    def run(self):
+    def run(self, rules=RULES):
         self.engine = Engine()
-        self.outcomes = [self.engine.tick(b, self.model, now, now)[0] for now, b in self.batches()]
+        self.outcomes = [
+            self.engine.tick(batch, self.model, now, now, rules=rules)[0]
+            for now, batch in self.batches()
+        ]
         self.incidents = [change for o in self.outcomes for change in o.incidents]
         return verdict_table(*self.outcomes).to_pylist()
 

@@ -1,6 +1,7 @@
 """Verdicts and incidents on a crowd with known clocks."""
 
 from functools import partial
+from itertools import cycle
 
 import numpy as np
 import pytest
@@ -237,3 +238,12 @@ def test_what_the_clocks_convicted_is_not_cleared_by_losing_them():
     verdicts = stage.run()
     assert "clean" not in kinds(verdicts)
     assert kinds(verdicts, 60) == {"insufficient_coverage"}
+
+
+def test_a_gross_misfit_that_a_small_offset_would_explain_is_not_clean():
+    """Pairs of clocks see only part of an error of 114 km, and a straight line fits that part."""
+    stage, hearers = Stage(), cycle([(4, 6), (2, 3), (2, 4), (6, 3, 4)])
+    for t in np.arange(0, 8, 0.5):
+        stage.send(t, cruise(t, -100, 20), cruise(t, -210, 50), next(hearers))
+    assert "clean" in kinds(stage.run(rules=1))
+    assert "clean" not in kinds(stage.run())

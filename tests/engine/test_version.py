@@ -1,14 +1,19 @@
 import hashlib
 from functools import partial
 
+import pytest
+
+from skywatch.engine.context import RULES
 from skywatch.model.model import ENGINE_VERSION
+from tests.engine.fingerprint.test_evidence import Crowd
 from tests.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"1": "88a423d0f0eca5bb"}
+DIGESTS = {("1", 1): "118156e5729a3d1d", ("1", 2): "7689dda5d5452f9a"}
 
 
-def test_verdicts_change_only_with_the_engine_version():
-    """If this fails, raise ENGINE_VERSION and add its digest: old verdicts no longer replay."""
+@pytest.mark.parametrize("rules", range(1, RULES + 1))
+def test_verdicts_change_only_with_the_rules_or_the_engine_version(rules):
+    """If this fails, stored verdicts no longer replay. Put the change under new RULES."""
     stage = Stage()
     claims = [cruise, partial(cruise, north_km=2), partial(cruise, east_km=300)]
     claims += [lambda t: cruise(20), lambda t: cruise(t, north_km=0.04 * (t - 20))]
@@ -16,6 +21,9 @@ def test_verdicts_change_only_with_the_engine_version():
         for clocked in (True, False):
             how = {"by": range(k, 8), "head": HEAD + 2 * k + clocked, "clocked": clocked}
             stage.fly(0, 20, **how).fly(20, 60, claim=claim, **how).fly(60, 100, **how)
+    crowd = Crowd().fly(0, 30).fly(50, 70).fly(90, 91).fly(91, 110, claim=claims[2])
     fields = ("id", "verdict", "resolution_km", "receptions", "incident", "true_radius_km")
-    rows = sorted(repr([verdict[name] for name in fields]) for verdict in stage.run())
-    assert hashlib.sha256("".join(rows).encode()).hexdigest()[:16] == DIGESTS[ENGINE_VERSION]
+    verdicts = stage.run(rules) + crowd.run(rules)
+    rows = sorted(repr([verdict[name] for name in fields]) for verdict in verdicts)
+    digest = hashlib.sha256("".join(rows).encode()).hexdigest()[:16]
+    assert digest == DIGESTS[ENGINE_VERSION, rules]

@@ -4,7 +4,7 @@ import asyncio
 import os
 from collections import Counter, defaultdict
 from contextlib import contextmanager
-from itertools import pairwise
+from itertools import groupby, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +15,7 @@ from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.registry import Change
 from skywatch.engine import engine as engine_module
+from skywatch.engine.context import RULES
 from skywatch.engine.engine import Engine
 from skywatch.model import model as model_module
 from skywatch.replay.choosing import sample
@@ -204,6 +205,23 @@ def test_a_stall_is_not_written_down_while_a_machine_may_run_the_older_release()
     assert [round(since_s) for since_s in simulate(scenario, 2) if since_s > 0] == [23]
 
 
+def test_the_newer_rules_stay_when_scorers_restart_while_a_machine_is_silent():
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        cluster.nodes["keeper-2"].kill()
+        await asyncio.sleep(5)
+        cluster.nodes["keeper-2"].revive()
+        await asyncio.sleep(5)
+        cluster.nodes["keeper-2"].kill()
+        with scorers_down(cluster):
+            await asyncio.sleep(2)
+        await cluster.settle()
+        await check_replay(cluster)
+        return [tick.progress.rules for tick in cluster.ticks()]
+
+    assert [rules for rules, _ in groupby(simulate(scenario, 2))] == [1, RULES]
+
+
 def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
     async def scenario(world):
         cluster = Cluster(world)
@@ -313,11 +331,11 @@ def test_the_checks_catch_a_deposed_writer_that_keeps_its_tick(monkeypatch):
         await asyncio.sleep(15)
         tick = Engine.tick
 
-        def freeze_inside_a_tick(engine, batch, model, at, issued, stalled_at):
+        def freeze_inside_a_tick(engine, batch, model, at, issued, *more):
             if issued == START + now() and len(batch.receptions):
                 monkeypatch.setattr(Engine, "tick", tick)
                 cluster.nodes["scorer-0a"].freeze()
-            return tick(engine, batch, model, at, issued, stalled_at)
+            return tick(engine, batch, model, at, issued, *more)
 
         monkeypatch.setattr(Engine, "tick", freeze_inside_a_tick)
         await asyncio.sleep(5)

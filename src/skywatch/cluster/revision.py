@@ -11,8 +11,8 @@ from typing import Final
 from skywatch.cluster.node import Node
 from skywatch.log import Bus
 
-REVISION: Final = 1
-"""Raise it when entries gain such a field. 1 is for `stalled_at` and the flag `YOUNG`."""
+REVISION: Final = 2
+"""Raise it when entries gain such a field, or the engine gains `RULES`."""
 
 _ANSWER_S: Final = 1.0
 

@@ -1,7 +1,7 @@
 """What a tick's compiled code reads and writes besides the sky: model, scratch space and output."""
 
 from enum import IntEnum
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -16,6 +16,9 @@ from skywatch.engine.timing.ranges import MAX_RANGES, RANGE
 from skywatch.engine.timing.rivals import DEBT
 from skywatch.learning.samples import SAMPLE
 from skywatch.model.model import Model
+
+RULES: Final = 2
+"""The newest rules. A stored tick names those that it was made by, and is run again by them."""
 
 FEED = np.dtype([(name, "f4") for name in ("delay_s", "spread_s", "share")], align=True)
 
@@ -43,6 +46,7 @@ class Tick(NamedTuple):
     crowd: Crowd
     scratch: Scratch
     stalled_at: float
+    rules: int
 
 
 class Work(NamedTuple):
@@ -55,6 +59,7 @@ class Work(NamedTuple):
     debts: Array
     claims: Array
     blank_track: Array
+    old_track: Array
 
 
 def new_work(receivers: int) -> Work:
@@ -67,6 +72,7 @@ def new_work(receivers: int) -> Work:
         np.zeros(MAX_RANGES + 1, RANGE),
         np.zeros(64, DEBT),
         np.zeros(1, CLAIM),
+        np.zeros(1, TRACK),
         np.zeros(1, TRACK),
     )
 

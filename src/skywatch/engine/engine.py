@@ -10,7 +10,7 @@ from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.engine import snapshot as snapshots
-from skywatch.engine.context import Tick, feeds_of, new_output, new_work
+from skywatch.engine.context import RULES, Tick, feeds_of, new_output, new_work
 from skywatch.engine.fingerprint.crowd import crowd_of
 from skywatch.engine.fingerprint.panel import new_scratch
 from skywatch.engine.grouping import group
@@ -44,7 +44,13 @@ class Engine:
         self._out = new_output(0, 0, 0)
 
     def tick(
-        self, batch: Batch, model: Model, now: float, issued: float, stalled_at: float = -math.inf
+        self,
+        batch: Batch,
+        model: Model,
+        now: float,
+        issued: float,
+        stalled_at: float = -math.inf,
+        rules: int = RULES,
     ) -> tuple[Outcome, Lessons]:
         """Take in a batch and judge what is ready.
 
@@ -57,7 +63,7 @@ class Engine:
         self._make_room()
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
-            self.listening.spans, self._crowd, self._scratch, float(stalled_at),
+            self.listening.spans, self._crowd, self._scratch, float(stalled_at), rules,
         )  # fmt: skip
         sky = self._roster.sky
         if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):

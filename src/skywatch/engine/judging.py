@@ -28,7 +28,7 @@ def judge(
     claim = message.claim
     if not message.placed:
         ordering.fix_time(aircraft, tracks, message, sky.messages, work.open, count)
-        tracking.place(aircraft, tracks, sky.messages, index, work.blank_track)
+        tracking.place(aircraft, tracks, sky.messages, index, tick, work)
         _note_gross_jump(aircraft, tracks, message, work)
     if not message.corroborated:
         wait_until = ordering.gives_up_at(aircraft, tracks, message, tick.stalled_at)

@@ -21,7 +21,6 @@ COARSEST_KM = 100.0
 
 _CONVICTION_S = 30.0
 _TIMING_LASTS_S = 10.0
-_DISPUTE_S = 30.0
 _COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what it can see
 _UNSEEN_DRAG_KM_S = 0.04
 _STRAIN_GAIN = 4.0  # a track that bends hard could be a freeze, this many times its misses out
@@ -48,7 +47,7 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
 def resolution_km(track: Record, time: float) -> float:
     """The error that the evidence rules out. Infinite if it rules out none, or has doubts."""
     by_timing = timing_resolution_km(track, time)
-    if by_timing < math.inf or is_crawling(track) or time - track.disputed < _DISPUTE_S:
+    if by_timing < math.inf or is_crawling(track) or steady.is_disputed(track, time):
         return by_timing
     if track.reason and (track.reason != Reason.FINGERPRINT.value or is_convicted(track, time)):
         return math.inf  # coarse evidence cannot overturn fine

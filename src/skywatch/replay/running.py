@@ -59,7 +59,7 @@ async def _run(
         receptions, beats = joined([owed, *await tape.taken(before, progress)])
         batch = Batch(receptions.compress(keep(receptions["head"] & 0xFFFFFF)), beats)
         model = await tape.model(progress.calibration)
-        outcome, _ = engine.tick(batch, model, progress.now, progress.issued, progress.stalled_at)
+        outcome, _ = engine.tick(batch, model, *progress.conditions)
         before, owed = progress, empty_batch()
         await asyncio.sleep(0)  # so that reading ahead goes on
         yield progress.issued, [_compare(stored, outcome) for stored in wanted.get(number, [])]

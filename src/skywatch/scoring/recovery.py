@@ -127,7 +127,8 @@ def _furthest(ends: list[Progress]) -> Progress:
             if read.number >= consumed.get(ingest, Consumed()).number:
                 consumed[ingest] = read
     now, issued = max(end.now for end in ends), max(end.issued for end in ends)
-    return Progress(now, issued, consumed, max(end.calibration for end in ends), Bookmark(0, 0))
+    calibration, rules = max(end.calibration for end in ends), max(end.rules for end in ends)
+    return Progress(now, issued, consumed, calibration, Bookmark(0, 0), rules=rules)
 
 
 async def _owed(store: Store, shard: Shard, end: Checkpoint, goal: dict[int, Consumed]) -> Batch:

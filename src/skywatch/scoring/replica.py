@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.delivery.regions import Regions
+from skywatch.engine.context import RULES
 from skywatch.engine.engine import Engine
 from skywatch.engine.outcome import Outcome
 from skywatch.engine.snapshot import Keep
@@ -88,8 +89,9 @@ class Replica:
         calibration, _, model = self.models.current
         issued = max(clock(), step.now, self.progress.issued)
         progress = Progress(step.now, issued, step.consumed, calibration, bookmark())
-        if upgraded:
-            progress = replace(progress, stalled_at=step.stalled_at)
+        rules = RULES if upgraded else self.progress.rules
+        if rules >= 2:
+            progress = replace(progress, stalled_at=step.stalled_at, rules=rules)
 
         def work(regions: Regions) -> tuple[Tick, Lessons, bytes]:
             outcome, lessons = self._run(step.cuts, model, progress)
@@ -107,7 +109,7 @@ class Replica:
         if self._keep is not everyone:
             receptions = receptions.compress(self._keep(receptions["head"] & 0xFFFFFF))
         batch = Batch(receptions, beats)
-        return self.engine.tick(batch, model, progress.now, progress.issued, progress.stalled_at)
+        return self.engine.tick(batch, model, *progress.conditions)
 
     def _reach(self, progress: Progress) -> None:
         self.number, self.progress, self.spoiled = self.number + 1, progress, False

@@ -45,6 +45,12 @@ class Progress(msgspec.Struct, frozen=True):
     checkpoint: Bookmark  # the newest one saved
     successors: int = 0  # on a seal, which decides nothing: the next generation's shards
     stalled_at: float = -math.inf  # where a log that is being passed over broke off
+    rules: int = 1  # of the engine; they rise once every machine knows the newer ones, and stay
+
+    @property
+    def conditions(self) -> tuple[float, float, float, int]:
+        """What `Engine.tick` needs besides the batch and the model."""
+        return self.now, self.issued, self.stalled_at, self.rules
 
     @property
     def passed_over(self) -> list[int]:

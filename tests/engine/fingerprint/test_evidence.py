@@ -223,3 +223,37 @@ def test_a_few_lucky_hearers_in_a_distant_cluster_do_not_pull_the_aircraft_towar
     share[:400, -8:] = share[400:] = 0
     crowd.liars = dict.fromkeys(range(385, 400), cruise(0))
     assert "suspect" not in kinds(crowd.fly(0, 90).run())
+
+
+def test_one_odd_tally_after_a_gap_does_not_outweigh_a_good_record():
+    crowd = Crowd().fly(0, 60).fly(80, 85, truth=north(200)).fly(85, 120)
+    assert "suspect" in kinds(crowd.run(rules=1))
+    assert "suspect" not in kinds(crowd.run())
+
+
+def test_a_gap_ends_clean_until_there_is_a_new_tally():
+    verdicts = Crowd().fly(0, 60).fly(80, 100).run()
+    assert kinds(verdicts, 80, 84) == {"insufficient_coverage"}
+    assert kinds(verdicts, 90) == {"clean"}
+
+
+def test_a_jump_just_after_a_gap_is_alerted():
+    crowd = Crowd().fly(0, 30).fly(50, 51).fly(51, 70, claim=north(110))
+    assert "clean" not in kinds(crowd.run(), 51)
+    assert states(crowd) == ["opened"]
+
+
+def test_a_gap_does_not_settle_what_arrival_times_disputed():
+    crowd = Crowd()
+    pair = crowd.nearest(cruise(0), 2)
+    clocks, places = crowd.model.clocks, crowd.model.sites.places
+    clocks["island"][pair], clocks["rate"], clocks["vouched"] = 1, 1, np.inf
+    for axis in "xyz":
+        clocks[axis] = places[axis]
+    crowd.clock_errors_s = np.arange(len(GRID)) * 1e-4
+    for t in np.arange(0, 5, 0.5):
+        Stage.send(crowd, t, cruise(t), cruise(t), pair)
+    verdicts = crowd.fly(35, 90).run()
+    assert "clean" not in kinds(verdicts, 0, 60)
+    assert kinds(verdicts, 70) == {"clean"}
+    assert "clean" in kinds(crowd.run(rules=1), 0, 60)

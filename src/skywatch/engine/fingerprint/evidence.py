@@ -70,6 +70,13 @@ def note_jump(state: Record, here: Record, there: Record) -> None:
 
 
 @inner
+def inherit(state: Record, old: Record) -> None:
+    """Carry a track's sums over a gap. It takes a new tally to draw a conclusion from them."""
+    state.rivals = old.rivals
+    state.finding.time, state.finding.doubt = old.finding.time, old.finding.doubt
+
+
+@inner
 def absorb(state: Record, claim: Record, copies: Array, count: int, crowd: Crowd) -> None:
     """Count one message, once its late copies are in."""
     if claim.time < state.rest_until or math.isnan(claim.alt_m):

@@ -8,12 +8,14 @@ import math
 
 from skywatch.base.geo import Point, distance_m, dot, minus, to_point
 from skywatch.base.jit import Array, Record, inner
+from skywatch.engine.context import Tick, Work
+from skywatch.engine.fingerprint import evidence as fingerprint
 from skywatch.engine.position import cpr, motion
 from skywatch.engine.state import NONE, UNKNOWN_AGE_S
 from skywatch.intake.clock import COUNTS_PER_S
 
 GAP_S = 10.0
-"""A track unheard for this long starts again with no evidence."""
+"""A track unheard for this long starts again, and has to be shown clean anew."""
 LEAST_INTERVAL_S = 0.2
 """Positions go out at least 0.4 s apart. A quicker run is a backlog that nothing gave away."""
 
@@ -30,7 +32,9 @@ _USUAL_HEIGHT_M = 6000.0
 
 
 @inner
-def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_track: Array) -> None:
+def place(
+    aircraft: Record, tracks: Array, messages: Array, index: int, tick: Tick, work: Work
+) -> None:
     """Decode a message and set its track. Messages must come in order."""
     message = messages[index]
     claim = message.claim
@@ -48,13 +52,13 @@ def place(aircraft: Record, tracks: Array, messages: Array, index: int, blank_tr
             return
         which = 0 if _worth(tracks[0], claim.time) <= _worth(tracks[1], claim.time) else 1
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
-        _restart(aircraft, tracks, which, point, claim.time, blank_track)
+        _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
         tracks[which].alt_m = _USUAL_HEIGHT_M
         tracks[which].jumped = _is_live(tracks[1 - which], claim.time)
     elif claim.time - tracks[which].motion.time > GAP_S:
-        alt_m, reason = tracks[which].alt_m, tracks[which].reason
-        _restart(aircraft, tracks, which, point, claim.time, blank_track)
-        tracks[which].alt_m, tracks[which].reason = alt_m, reason
+        work.old_track[0] = tracks[which]
+        _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
+        _inherit(tracks[which], work.old_track[0], tick.rules)
     else:
         message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
@@ -197,6 +201,16 @@ def _restart(
     aircraft.generations += 1
     tracks[which].generation, tracks[which].began = aircraft.generations, time
     motion.start(tracks[which].motion, point, time)
+
+
+@inner
+def _inherit(track: Record, old: Record, rules: int) -> None:
+    """Over so short a gap an error can grow or shrink, but not by the 100 km of a fingerprint."""
+    track.alt_m, track.reason = old.alt_m, old.reason
+    if rules >= 2:
+        track.disputed = old.disputed + track.began - old.motion.time  # a gap settles nothing
+        track.corroborated = old.corroborated
+        fingerprint.inherit(track.fingerprint, old.fingerprint)
 
 
 @inner

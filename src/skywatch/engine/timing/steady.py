@@ -17,6 +17,7 @@ LATENCY_S = 0.3
 """An honest position is typically this old when it is sent."""
 
 _CONVICTING_S = 5.0
+_DISPUTE_S = 30.0
 _WAVERING = 0.6  # a case that sinks only this far is kept, as thin coverage makes it waver
 _FRESH_S = 2.0
 _SURE_M = 450.0
@@ -40,7 +41,14 @@ def is_wanted(track: Record, time: float) -> bool:
 
 
 @inner
-def weigh(track: Record, message: Record, ranges: Array, count: int, warned: bool) -> bool:
+def is_disputed(track: Record, time: float) -> bool:
+    return bool(time - track.disputed < _DISPUTE_S)
+
+
+@inner
+def weigh(
+    track: Record, message: Record, ranges: Array, count: int, warned: bool, rules: int
+) -> bool:
     """Add a settled message to the track's timing evidence. Returns whether that convicts it.
 
     `warned` means that an incident is open, so a misfit needs no time to prove itself.
@@ -57,6 +65,9 @@ def weigh(track: Record, message: Record, ranges: Array, count: int, warned: boo
     track.timing_against, track.timing_resolution_m = window.assess(track.window)
     if track.timing_against >= 1.0 or window.is_disputed(track.window):
         track.disputed = claim.time
+    # A straight-line fit explains a gross misfit by a fraction of the error behind it.
+    if rules >= 2 and is_disputed(track, claim.time) and track.timing_resolution_m > _LINEAR_M:
+        track.timing_resolution_m = math.inf
     if track.timing_against < 1.0:
         if track.timing_against < _WAVERING:
             track.misfit_s = max(track.misfit_s - 2.0 * step_s, 0.0)
