@@ -32,6 +32,7 @@ _REVIEW_S: Final = 20.0
 _SITE_AIRCRAFT: Final = 6  # twice what a site and an offset need
 _SITE_M: Final = 100.0  # the least shift worth making
 _VAGUE_SITE_M: Final = 400.0
+_SEAM_M: Final = 600.0  # islands that agree at their bridge may not where else they meet
 
 
 class _Aim(Enum):
@@ -206,6 +207,7 @@ def _merge(tracks: Array, bridge: Record, line: Line, reading_s: float, into: in
             track.island, track.rate = into, track.rate * stretch
             track.offset_m2 += 3.0 * line.offset_m2
             track.rate_m2_s2 += 3.0 * line.rate_m2_s2
+            track.seam_m = _SEAM_M
 
 
 @inner

@@ -37,6 +37,7 @@ TRACK = np.dtype(
         ("rate_m2_s2", "f8"),
         ("wander_m2_s3", "f8"),
         ("noise_m2", "f8"),
+        ("seam_m", "f8"),  # how far it may be out against clocks that its island lately joined
         ("since", "f8"),  # copies sent earlier belong to an older line
         ("island", "i8"),  # 0 without a line; larger islands have lower numbers
         ("link", "i8"),  # parent in a forest of the clocks that have lately agreed
