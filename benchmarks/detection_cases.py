@@ -4,7 +4,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from skywatch.simulator.scenario import SCENARIOS, Attack, Jamming, Scenario, Spoof
+from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Jamming, Scenario, Spoof
 
 _DATA = Path(__file__).resolve().parents[2] / "shared" / "data"
 _OFFSETS = tuple(
@@ -18,6 +18,7 @@ class Case(NamedTuple):
     scenario: Scenario
     training_s: int = 0
     runs: int = 4
+    outages: bool = False
 
 
 def _case(name: str, training_s: int = 0, runs: int = 4, **changes: Any) -> Case:
@@ -83,9 +84,26 @@ _SPOOFED_FLIGHT = _case(
     aircraft=250,
     duration_s=4200,
 )
+_GROSSLY_SPOOFED = _case(  # a third of the aircraft, in the end
+    "honest",
+    runs=120,
+    receivers=300,
+    aircraft=800,
+    duration_s=240,
+    quiet_s=15,
+    attacks=(
+        FAR_AIRPORT,
+        Attack(Spoof.JUMP, 110),
+        Attack(Spoof.JUMP, 200),
+        Attack(Spoof.JUMP, 200, True),
+    ),
+    attack_s=200,
+    attacks_per_minute=80,
+)
 
 CASES = _TARGETS | _PHYSICS | _PHYSICS_NO_CLOCKS | _BY_OFFSET | _HONEST
 CASES["spoofed-flight"] = _SPOOFED_FLIGHT
+CASES["outages"] = _GROSSLY_SPOOFED._replace(outages=True)
 SUITES = {
     "targets": list(_TARGETS),
     "physics": list(_PHYSICS),
