@@ -4,6 +4,7 @@ import random
 import shutil
 import socket
 from itertools import pairwise
+from unittest import mock
 
 import pytest
 import structlog.testing
@@ -19,6 +20,8 @@ from tests.ingest.rig import Rig, until
 from tests.intake.streams import beast, hello, position, real_capture
 from tests.support.cluster import uuid_of
 
+SO_DETACH_FILTER = 27
+
 
 def messages(serials):
     return b"".join(beast(position(0x4CA000 + serial % 7, serial)) for serial in serials)
@@ -28,6 +31,22 @@ async def closed(reader):
     with contextlib.suppress(ConnectionResetError):
         async with asyncio.timeout(60):
             assert await reader.read() == b""
+
+
+def filter_or_skip(sock):
+    try:
+        door.ignore_new_connections(sock)
+    except OSError as error:
+        pytest.skip(f"this kernel allows no socket filter: {error}")
+
+
+@contextlib.contextmanager
+def losing_fins(sock):
+    load, _, *verdicts = door._DROP_SYN
+    with mock.patch.object(door, "_DROP_SYN", (load, (0x45, 0, 1, 0x01), *verdicts)):
+        filter_or_skip(sock)
+    yield
+    sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
 def assert_chained(rig):
@@ -175,10 +194,7 @@ async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_wai
         rig.world.cuts.clear()
 
 
-async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node_recovers(
-    monkeypatch,
-):
-    monkeypatch.setattr(ingest, "FAREWELL_S", 60.0)
+async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node_recovers():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
@@ -207,35 +223,65 @@ async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_
 
 
 async def test_frames_that_the_network_held_past_the_farewell_are_recorded(monkeypatch):
-    monkeypatch.setattr(ingest, "FAREWELL_S", 0.1)
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
         await closed(reader)
         await asyncio.sleep(door.CLOSING_S + 1)
         writer.write(messages(range(10)))
+        writer.close()
         await until(lambda: rig.nodes[0].facts["feeders"] == 0)
         rig.world.cuts.clear()
         await until(lambda: rig.serials(0) == list(range(10)))
 
 
-async def test_frames_that_trickle_over_a_choked_link_are_all_recorded(monkeypatch):
-    monkeypatch.setattr(ingest, "FAREWELL_S", 0.1)
-    monkeypatch.setattr(sweep, "_state", lambda _connection: sweep._FIN_WAIT1)
+@pytest.mark.parametrize(("others", "trickling"), [(15, "unlucky"), (1, "lucky")])
+async def test_no_feeder_is_reset_if_its_own_path_or_many_are_choked(
+    others, trickling, monkeypatch
+):
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
     async with Rig() as rig:
-        reader, writer = await rig.connect("r0")
-        rig.world.isolate("a")
-        await closed(reader)
+        _, unlucky = await rig.connect("r0")
+        lucky = [await rig.connect(f"r{1 + other % 7}") for other in range(others)]
+        await until(lambda: rig.nodes[0].facts.get("feeders") == 1 + others)
+        with losing_fins(unlucky.get_extra_info("socket")):
+            rig.world.isolate("a")
+            await closed(lucky[0][0])
+            await asyncio.sleep(door.CLOSING_S + 0.5)
+        writer = unlucky if trickling == "unlucky" else lucky[0][1]
         for serial in range(10):
             await asyncio.sleep(0.2)
             writer.write(messages([serial]))
         writer.close()
         rig.world.cuts.clear()
-        await until(lambda: rig.serials(0) == list(range(10)))
+        await until(lambda: len(rig.receptions()) == 10)
+
+
+async def test_a_feeder_that_never_reads_is_reset_only_just_after_it_writes():
+    feeders = sweep.Feeders()
+    with (
+        socket.create_server(("127.0.0.1", 0)) as port,
+        socket.create_connection(port.getsockname()) as feeder,
+    ):
+        ours, _ = port.accept()
+        ours.setblocking(False)
+        feeders.add(ours, 0, b"")
+        feeders.send_away([0])
+        assert feeder.recv(1) == b""
+        feeder.sendall(b"frames")
+        await asyncio.sleep(0.2)
+        feeders.reset_writers(within_s=0.1)
+        assert len(feeders) == 1
+        feeders.reset_writers(within_s=60)
+        assert [data for _, data in feeders.sweep()] == [b"frames"]
+        with pytest.raises(ConnectionError):
+            feeder.sendall(b"more")
 
 
 async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypatch):
-    monkeypatch.setattr(ingest, "FAREWELL_S", 0.5)
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 5)
+    monkeypatch.setattr(ingest, "STOP_SWEEPS", 5)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         await until(lambda: rig.nodes[0].facts.get("feeders"))
@@ -246,11 +292,8 @@ async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypa
 
 
 async def test_a_closing_port_makes_no_connection_that_it_will_not_read(monkeypatch):
-    try:
-        with socket.socket() as probe:
-            door.ignore_new_connections(probe)
-    except OSError as error:
-        pytest.skip(f"this kernel allows no socket filter: {error}")
+    with socket.socket() as probe:
+        filter_or_skip(probe)
     monkeypatch.setattr(door, "CLOSING_S", 2.0)
     async with Rig() as rig:
         reader, _writer = await rig.connect("r0")

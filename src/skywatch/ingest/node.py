@@ -6,6 +6,7 @@ port and its connections, so that feeders try another node.
 
 import asyncio
 import socket
+import time
 from collections.abc import Callable
 from typing import Final
 
@@ -30,14 +31,17 @@ from skywatch.ingest.sweep import Feeders
 from skywatch.intake.records import TICK_S, Batch
 from skywatch.log import Inbox, Writer
 
-FAREWELL_S: Final = 3.0
-"""How long feeders that were sent away have to finish sending and hang up."""
-LONGEST_FAREWELL_S: Final = 30.0
-"""For those that are silent, whose backlog is still being read, or whose link is choked."""
+HANG_UP_SWEEPS: Final = 10
+"""A feeder still writing this long after it was sent away, and after any backlog, never reads."""
+STOP_SWEEPS: Final = 30
+"""Counted in the same way. A node that is stopping then resets all that remain."""
+LONGEST_FAREWELL_S: Final = 150.0
+"""More than the 100 s for which Linux resends what a feeder wrote before it hung up."""
 LAST_COMMIT_S: Final = 5.0
 
 _TIMER_S = 0.004  # more than a timer is usually off by
 _POLL_S = 0.05
+_JUST_NOW_S = 0.005
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to a node that has fewer")
@@ -77,7 +81,7 @@ class _Ingest:
         self._door = Door(
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
-        self._open = self._parting = False
+        self._open = False
         self._serving: asyncio.Task[None] | None = None
         node.registry.on_change(lambda _change: self._close_revoked())
         FEEDERS.set_function(lambda: len(self._feeders))
@@ -134,37 +138,29 @@ class _Ingest:
             relaying.close()
             self._relays.close()
         self._node.log.error("refusing feeders", reason=self._problem())
-        await self._send_feeders_away(stopping=False)
+        await self._send_feeders_away(until=self._can_record)
 
     def _can_record(self) -> bool:
         return not self._problem() and self._recorded_within(1.0)
 
-    async def _send_feeders_away(self, *, stopping: bool) -> None:
-        """One that is silent may have hung up long ago, behind frames that TCP is resending."""
-        feeders = self._feeders
-
-        def is_over() -> bool:
-            return not (feeders or self._door.is_greeting) or (not stopping and self._can_record())
-
-        self._parting = True
+    async def _send_feeders_away(self, until: Callable[[], bool]) -> None:
+        """End our side, and read on. A reset loses what is on its way, so it needs a clear path."""
+        feeders, crowd = self._feeders, len(self._feeders)
         feeders.send_away(feeders.receivers)
         if self._serving:
             await asyncio.wait([self._serving])
-        farewell_s = LONGEST_FAREWELL_S if not stopping and feeders.is_choked() else FAREWELL_S
-        began = caught_up = now = self._node.now()
-        while not is_over() and now < began + LONGEST_FAREWELL_S:
-            await asyncio.sleep(_POLL_S)
-            now = self._node.now()
-            caught_up = now if feeders.behind else caught_up
-            feeders.last_call = now > caught_up + farewell_s
-            if stopping and feeders.last_call:
-                break
-        self._parting = feeders.last_call = False
-        if stopping or not self._can_record():
+        choked = 10 * feeders.count_unanswered() > crowd  # then a prompt answer was mere luck
+        ends = time.monotonic() + LONGEST_FAREWELL_S
+        while (feeders or self._door.is_greeting) and not until() and time.monotonic() < ends:
+            if not choked and feeders.calm_sweeps > HANG_UP_SWEEPS:
+                feeders.reset_writers(2 * _JUST_NOW_S)
+            await asyncio.sleep(_JUST_NOW_S)
+        if not self._can_record():
             feeders.close()
 
     async def _drain(self) -> None:
-        await self._send_feeders_away(stopping=True)
+        await self._send_feeders_away(until=lambda: self._feeders.calm_sweeps > STOP_SWEEPS)
+        self._feeders.close()
         end = tick_before(self._node.now()) + 1.5 * TICK_S
         try:
             async with asyncio.timeout(LAST_COMMIT_S):
@@ -182,10 +178,8 @@ class _Ingest:
         if self._upgrade.done():
             self._cutter.mark_young(receiver, self._node.now())
         self._feeders.add(connection, receiver, received)
-        if self._parting:  # closing would discard what it sends before it notices
+        if not self._open:  # closing would discard what it sends before it notices
             self._feeders.send_away([receiver])
-        elif not self._open and self._problem():
-            self._feeders.close(lambda each: each == receiver)
 
     def _close_revoked(self) -> None:
         receivers = self._node.registry.receivers

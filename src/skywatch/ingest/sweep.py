@@ -11,7 +11,7 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -27,6 +27,7 @@ CONNECTIONS_PER_RECEIVER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
 _LEAST_READ_BYTES = 8 * 1024
+_TCP_INFO = struct.Struct("B51xI44xI")  # Linux's: state, ms since data came, retransmissions
 _FIN_WAIT1 = 4
 
 
@@ -46,7 +47,7 @@ class Feeders:
 
     def __init__(self) -> None:
         self.behind = False  # the last sweep left some bytes unread
-        self.last_call = False  # reset each connection as soon as a sweep has emptied it
+        self.calm_sweeps = 0  # since one was behind, or a feeder was sent away
         self._poller = select.epoll()
         self._open: dict[int, tuple[socket.socket, Stream]] = {}
         self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
@@ -91,32 +92,45 @@ class Feeders:
             if not data:
                 self._close(file)
                 continue
-            if len(data) == size:
-                self.behind = True
-            elif self.last_call:
-                data += _last_read(connection)
-                self._close(file)
+            self.behind |= len(data) == size
             chunks.append((stream, early.pop(stream) + data if stream in early else data))
+        self.calm_sweeps = 0 if self.behind else self.calm_sweeps + 1
         return chunks + list(early.items())
 
     def send_away(self, receivers: Iterable[int]) -> None:
         """Tell their feeders to go elsewhere, and go on reading until each hangs up."""
+        self.calm_sweeps = 0
         for receiver in receivers:
             for file in self._by_receiver[receiver]:
                 with contextlib.suppress(OSError):
                     self._open[file][0].shutdown(socket.SHUT_WR)
 
-    def is_choked(self) -> bool:
-        """Whether many have yet to acknowledge being sent away. Their frames are queued too."""
-        waiting = sum(_state(connection) == _FIN_WAIT1 for connection, _ in self._open.values())
-        return 10 * waiting > len(self._open)
+    def count_unanswered(self) -> int:
+        """How many of those still here did not acknowledge being sent away at the first try."""
+        return sum(not _path(connection).is_clear for connection, _ in self._open.values())
+
+    def reset_writers(self, within_s: float) -> None:
+        """Those on a clear path that have just written, so that no write crosses the reset."""
+        for file, _ in self._poller.poll(0, len(self._open) + 1):
+            path = _path(self._open[file][0])
+            if path.is_clear and path.quiet_s <= within_s:
+                self._reset(file)
 
     def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
         """The next sweep gives what they had sent."""
-        for file, (connection, stream) in list(self._open.items()):
+        for file, (_, stream) in list(self._open.items()):
             if which(stream.receiver):
-                self._early[stream] = self._early.get(stream, b"") + _last_read(connection)
-                self._close(file)
+                self._reset(file)
+
+    def _reset(self, file: int) -> None:
+        """After a plain close the feeder's next write would succeed, and be lost."""
+        connection, stream = self._open[file]
+        data = b""
+        with contextlib.suppress(OSError):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            data = connection.recv(connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF))
+        self._close(file)
+        self._early[stream] = self._early.get(stream, b"") + data
 
     def _close(self, file: int) -> None:
         connection, stream = self._open.pop(file)
@@ -125,16 +139,15 @@ class Feeders:
         connection.close()
 
 
-def _state(connection: socket.socket) -> int:
-    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0]
+class _Path(NamedTuple):
+    is_clear: bool  # our FIN was acknowledged before TCP had to send it again
+    quiet_s: float
 
 
-def _last_read(connection: socket.socket) -> bytes:
-    """Closing will then reset it. Otherwise the feeder's next write would succeed, and be lost."""
-    with contextlib.suppress(OSError):
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        return connection.recv(connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF))
-    return b""
+def _path(connection: socket.socket) -> _Path:
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    state, quiet_ms, resent = _TCP_INFO.unpack(info)
+    return _Path(state != _FIN_WAIT1 and not resent, quiet_ms / 1000)
 
 
 def parse_chunks(chunks: list[Chunk], server_time: float) -> Array:
