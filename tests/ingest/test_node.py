@@ -279,6 +279,19 @@ async def test_a_feeder_that_never_reads_is_reset_only_just_after_it_writes():
             feeder.sendall(b"more")
 
 
+def test_a_backlog_is_read_at_once_from_what_was_saved_and_a_flood_is_held_to_its_rate():
+    feeders, earned = sweep.Feeders(), sweep.MOST_READ_BYTES
+    feeder, ours = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    with feeder:
+        feeders.add(ours, 0, b"")
+        for _ in range(2):
+            feeders.sweep()
+        feeder.sendall(bytes(5 * earned + 1))
+        swept = [(len(feeders.sweep()[0][1]), feeders.behind) for _ in range(4)]
+        feeders.close()
+    assert swept == [(3 * earned, True), (earned, True), (earned, True), (1, False)]
+
+
 async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypatch):
     monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 5)
     monkeypatch.setattr(ingest, "STOP_SWEEPS", 5)

@@ -6,7 +6,15 @@ import numpy as np
 import pytest
 
 from skywatch.intake.records import RECEPTION, empty_batch
-from skywatch.scoring.pacer import BACKLOG_RECEPTIONS, GATHERING_S, PATIENCE_S, STRIDE_S, Cut, Pacer
+from skywatch.scoring.pacer import (
+    BACKLOG_RECEPTIONS,
+    GATHERING_S,
+    PATIENCE_S,
+    STRIDE_S,
+    THAW_PAUSE_S,
+    Cut,
+    Pacer,
+)
 from skywatch.scoring.tick import Consumed
 
 
@@ -93,18 +101,24 @@ def test_a_thawed_backlog_goes_into_one_tick_however_slowly_it_is_recorded():
     assert step.consumed[1].number == 20 and step.now <= 15 + STRIDE_S
 
 
-def test_a_very_long_backlog_is_not_all_kept_for_one_tick():
+def test_a_very_long_backlog_is_given_in_parts_while_time_stands_still():
     pacer = Pacer(15.0, {0: Consumed(1, 15.0), 1: Consumed(1, 0.0)})
     third = empty_batch()._replace(receptions=np.zeros(BACKLOG_RECEPTIONS // 3 + 1, RECEPTION))
-    sizes = []
-    for number in range(2, 22):
+    steps = []
+    for number in range(2, 20):
         through = 15 + number / 10
-        pacer.expect(1, through, through)
         pacer.offer(0, Cut(number, through, through, empty_batch()), through)
         pacer.offer(1, Cut(number, through, through, third, thawing=True), through)
-        if step := pacer.step(through):
-            sizes.append(sum(len(cut.batch.receptions) > 0 for cut in step.cuts))
-    assert sizes == [4] + [1] * 16
+        steps += iter(lambda clock=through: pacer.step(clock), None)
+    assert [(step.now, len(step.cuts)) for step in steps] == [(15.0, 3)] * 6
+
+
+def test_a_node_that_dies_in_the_middle_of_its_backlog_is_not_waited_for_long():
+    pacer = Pacer(15.0, {0: Consumed(1, 15.0), 1: Consumed(1, 0.0)})
+    pacer.offer(0, Cut(2, 15.1, 15.1, empty_batch()), 15.1)
+    pacer.offer(1, Cut(2, 15.1, 15.1, empty_batch(), thawing=True), 15.1)
+    resumed = next(tenths / 10 for tenths in range(151, 300) if pacer.step(tenths / 10))
+    assert resumed == pytest.approx(15.1 + THAW_PAUSE_S, abs=0.3)
 
 
 def standing_by(last_batch):

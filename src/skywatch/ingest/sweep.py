@@ -20,13 +20,15 @@ from skywatch.intake.beast import SHORTEST_FRAME_BYTES, parse_into
 from skywatch.intake.records import FRAME
 
 MOST_READ_BYTES: Final = 32 * 1024
-"""From one connection in one sweep: 320 KiB a second, five times what a radio can decode."""
+"""A connection earns this each sweep: 320 KiB a second, five times what a radio can decode."""
+SAVED_SWEEPS: Final = 128
+"""How many sweeps' earnings it can save, so that a backlog is read at once."""
 SWEEP_BYTES: Final = 8 * 1024 * 1024
-"""Shared out when many connections have data."""
+"""Shared out equally among those that have more than a first read takes."""
 CONNECTIONS_PER_RECEIVER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
-_LEAST_READ_BYTES = 8 * 1024
+_READ_BYTES = 8 * 1024
 _TCP_INFO = struct.Struct("B51xI44xI")  # Linux's: state, ms since data came, retransmissions
 _FIN_WAIT1 = 4
 
@@ -37,6 +39,7 @@ class Stream:
 
     receiver: int
     tail: bytes = b""  # read but not yet parsed
+    spent: float = 0.0  # the sweep up to which its earnings are used
 
 
 Chunk = tuple[Stream, bytes]
@@ -48,10 +51,11 @@ class Feeders:
     def __init__(self) -> None:
         self.behind = False  # the last sweep left some bytes unread
         self.calm_sweeps = 0  # since one was behind, or a feeder was sent away
+        self._sweeps = 0
         self._poller = select.epoll()
         self._open: dict[int, tuple[socket.socket, Stream]] = {}
         self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
-        self._early: dict[Stream, bytes] = {}  # read between sweeps
+        self._read: defaultdict[Stream, list[bytes]] = defaultdict(list)  # for the next sweep
 
     def __len__(self) -> int:
         return len(self._open)
@@ -68,34 +72,46 @@ class Feeders:
         files = self._by_receiver[receiver]
         if len(files) == CONNECTIONS_PER_RECEIVER:
             self._close(files[0])
-        stream = Stream(receiver)
+        stream = Stream(receiver, spent=self._sweeps)
         files.append(connection.fileno())
         self._open[connection.fileno()] = connection, stream
         self._poller.register(connection, select.EPOLLIN)
-        self._early[stream] = received
+        self._read[stream].append(received)
 
     def sweep(self) -> list[Chunk]:
         """What has arrived since the last sweep, as at most one chunk for each stream."""
-        early, self._early = self._early, {}
-        chunks: list[Chunk] = []
-        ready = self._poller.poll(0, len(self._open) + 1)
-        size = min(max(SWEEP_BYTES // (len(ready) + 1), _LEAST_READ_BYTES), MOST_READ_BYTES)
-        self.behind = False
-        for file, _ in ready:
-            connection, stream = self._open[file]
-            try:
-                data = connection.recv(size)
-            except BlockingIOError:
-                continue
-            except OSError:
-                data = b""
-            if not data:
-                self._close(file)
-                continue
-            self.behind |= len(data) == size
-            chunks.append((stream, early.pop(stream) + data if stream in early else data))
+        self._sweeps += 1
+        self.behind, room = False, SWEEP_BYTES
+        files = [file for file, _ in self._poller.poll(0, len(self._open) + 1)]
+        while files and room > 0:
+            sizes = [self._take(file) for file in files]
+            room -= sum(sizes)
+            full = (file for file, size in zip(files, sizes, strict=True) if size == _READ_BYTES)
+            files = [file for file in full if self._can_afford_more(self._open[file][1])]
+        self.behind |= bool(files)
         self.calm_sweeps = 0 if self.behind else self.calm_sweeps + 1
-        return chunks + list(early.items())
+        read, self._read = self._read, defaultdict(list)
+        return [(stream, b"".join(pieces)) for stream, pieces in read.items()]
+
+    def _take(self, file: int) -> int:
+        connection, stream = self._open[file]
+        try:
+            data = connection.recv(_READ_BYTES)
+        except BlockingIOError:
+            return 0
+        except OSError:
+            data = b""
+        if data:
+            self._read[stream].append(data)
+        else:
+            self._close(file)
+        return len(data)
+
+    def _can_afford_more(self, stream: Stream) -> bool:
+        stream.spent = max(stream.spent, self._sweeps - SAVED_SWEEPS)
+        stream.spent += _READ_BYTES / MOST_READ_BYTES
+        self.behind |= stream.spent >= self._sweeps
+        return stream.spent < self._sweeps
 
     def send_away(self, receivers: Iterable[int]) -> None:
         """Tell their feeders to go elsewhere, and go on reading until each hangs up."""
@@ -125,12 +141,11 @@ class Feeders:
     def _reset(self, file: int) -> None:
         """After a plain close the feeder's next write would succeed, and be lost."""
         connection, stream = self._open[file]
-        data = b""
         with contextlib.suppress(OSError):
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            data = connection.recv(connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF))
+            size = connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+            self._read[stream].append(connection.recv(size))
         self._close(file)
-        self._early[stream] = self._early.get(stream, b"") + data
 
     def _close(self, file: int) -> None:
         connection, stream = self._open.pop(file)

@@ -30,7 +30,9 @@ STRIDE_S: Final = 1.0
 READ_AHEAD: Final = 30
 """Entries of one log that may wait here, and so the most that one tick takes from it."""
 BACKLOG_RECEPTIONS: Final = 400_000
-"""Gathered for one tick at most, since an operator gets a tick's verdicts as one event."""
+"""A larger backlog is given in several ticks, all at one time."""
+THAW_PAUSE_S: Final = 3.0
+"""How long the next part of a backlog is waited for, if its node says nothing."""
 POLL_S: Final = 0.1
 """`step` should be tried this often. A longer pause was ours, and no log is blamed for it."""
 
@@ -62,6 +64,7 @@ class _Log:
     newest: float = 0.0  # the last tick in which its node read a reception, if it was then late
     heard: float = -math.inf  # when the node said so
     thawing: bool = False  # it was passed over, and only a part of its backlog has come
+    paused_s: float = 0.0  # since its last entry came
 
     @property
     def reached(self) -> float:
@@ -99,7 +102,11 @@ class _Log:
         return len(self.waiting) >= READ_AHEAD or self.reached > clock - OUTAGE_S
 
     def full_of_late(self, now: float) -> bool:
-        return len(self.waiting) >= READ_AHEAD and self.resumes <= now
+        full = len(self.waiting) >= READ_AHEAD
+        return self.resumes <= now and (full or self.receptions >= BACKLOG_RECEPTIONS)
+
+    def is_mid_backlog(self, clock: float) -> bool:
+        return self.thawing and (self.paused_s < THAW_PAUSE_S or self.is_heard(clock))
 
     def take(self) -> Cut:
         cut = self.waiting.popleft()
@@ -128,14 +135,14 @@ class Pacer:
         for other in filter(self.has_room, self._logs):
             self._logs[other].silent_s += min(uptime_s - self._offered, 2 * POLL_S)
         log, self._offered = self._logs[ingest], uptime_s
-        log.silent_s, log.busy = 0.0, len(cut.batch.receptions) > 0
+        log.silent_s = log.paused_s = 0.0
+        log.busy = len(cut.batch.receptions) > 0
         span_s = cut.through - log.reached
         log.owed_s = max(0.0, log.owed_s - span_s)
         if span_s > HOLE_S:
             self._hole_ends = max(self._hole_ends, cut.through)
-        # A backlog goes into one tick, or waiting messages would overtake its later parts.
-        gathering = cut.thawing and (log.thawing or log.reached < self.now)
-        log.thawing = gathering and log.receptions < BACKLOG_RECEPTIONS
+        # Time stands still for a backlog, or waiting messages would overtake its later parts.
+        log.thawing = cut.thawing and (log.thawing or log.reached < self.now)
         log.waiting.append(cut._replace(begins=self.now) if log.thawing else cut)
 
     def expect(self, ingest: int, newest: float, clock: float) -> None:
@@ -181,13 +188,14 @@ class Pacer:
         return missing and clock < self._gather_until
 
     def _blame(self, clock: float) -> None:
+        waited_s, self._tried = min(clock - self._tried, 2 * POLL_S), clock
         for log in self._awaited:
-            log.owed_s += min(clock - self._tried, 2 * POLL_S)
-        self._tried = clock
+            log.owed_s += waited_s
         logs = self._logs.values()
         others_ready = any(log.reached > self.now for log in logs)
         self._awaited = []
         for log in logs:
+            log.paused_s += waited_s
             if log.reached < self.now and not log.is_coming(self.now, clock):
                 log.owed_s = 0.0
             elif log.reached <= self.now and others_ready:
@@ -195,7 +203,7 @@ class Pacer:
 
     def _watermark(self, clock: float) -> float:
         live = [log for log in self._logs.values() if log.is_live(self.now, clock)]
-        if not live or any(log.thawing and log.is_heard(clock) for log in live):
+        if not live or any(log.is_mid_backlog(clock) for log in live):
             return self.now
         limit = max(self.now, min(log.resumes for log in live)) + STRIDE_S
         now = min(log.boundary(self.now, limit) for log in live)
