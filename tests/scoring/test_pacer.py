@@ -121,6 +121,19 @@ def test_a_node_that_dies_in_the_middle_of_its_backlog_is_not_waited_for_long():
     assert resumed == pytest.approx(15.1 + THAW_PAUSE_S, abs=0.3)
 
 
+def test_a_node_that_never_stops_thawing_costs_one_wait():
+    pacer, lags = Pacer(15.0, {0: Consumed(150, 15.0), 1: Consumed(1, 0.0)}), []
+    for number in range(151, 900):
+        clock = number / 10
+        pacer.offer(0, Cut(number, clock, clock, empty_batch()), clock)
+        if number % 26 == 0:
+            pacer.offer(1, Cut(number, clock, clock, empty_batch(), thawing=True), clock)
+        while pacer.step(clock):
+            pass
+        lags.append(clock - pacer.now)
+    assert max(lags[:200]) > 10 and max(lags[200:]) < 3
+
+
 def standing_by(last_batch):
     """Log 1 and the shard's writer stop at 5 s, and log 0 goes on for 1.2 s more."""
     pacer = Pacer(4.9, dict.fromkeys(range(2), Consumed(49, 4.9)))

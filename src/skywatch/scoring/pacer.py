@@ -33,6 +33,8 @@ BACKLOG_RECEPTIONS: Final = 400_000
 """A larger backlog is given in several ticks, all at one time."""
 THAW_PAUSE_S: Final = 3.0
 """How long the next part of a backlog is waited for, if its node says nothing."""
+LONGEST_THAW_S: Final = 15.0
+"""And all its parts. A node that keeps freezing never comes to the end of its backlog."""
 POLL_S: Final = 0.1
 """`step` should be tried this often. A longer pause was ours, and no log is blamed for it."""
 
@@ -65,6 +67,7 @@ class _Log:
     heard: float = -math.inf  # when the node said so
     thawing: bool = False  # it was passed over, and only a part of its backlog has come
     paused_s: float = 0.0  # since its last entry came
+    thawed_s: float = 0.0  # spent waiting for backlogs since its last ordinary entry
 
     @property
     def reached(self) -> float:
@@ -106,7 +109,8 @@ class _Log:
         return self.resumes <= now and (full or self.receptions >= BACKLOG_RECEPTIONS)
 
     def is_mid_backlog(self, clock: float) -> bool:
-        return self.thawing and (self.paused_s < THAW_PAUSE_S or self.is_heard(clock))
+        coming = self.paused_s < THAW_PAUSE_S or self.is_heard(clock)
+        return self.thawing and coming and self.thawed_s < LONGEST_THAW_S
 
     def take(self) -> Cut:
         cut = self.waiting.popleft()
@@ -143,6 +147,7 @@ class Pacer:
             self._hole_ends = max(self._hole_ends, cut.through)
         # Time stands still for a backlog, or waiting messages would overtake its later parts.
         log.thawing = cut.thawing and (log.thawing or log.reached < self.now)
+        log.thawed_s *= cut.thawing
         log.waiting.append(cut._replace(begins=self.now) if log.thawing else cut)
 
     def expect(self, ingest: int, newest: float, clock: float) -> None:
@@ -196,6 +201,7 @@ class Pacer:
         self._awaited = []
         for log in logs:
             log.paused_s += waited_s
+            log.thawed_s += waited_s * log.thawing
             if log.reached < self.now and not log.is_coming(self.now, clock):
                 log.owed_s = 0.0
             elif log.reached <= self.now and others_ready:
