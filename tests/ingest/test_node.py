@@ -15,7 +15,7 @@ from skywatch.ingest import node as ingest
 from skywatch.ingest.enquiry import ask_about
 from skywatch.ingest.entry import decode_batch
 from skywatch.ingest.sweep import CONNECTIONS_PER_RECEIVER
-from skywatch.intake.records import YOUNG
+from skywatch.intake.records import BACKLOG, CLOCKED, YOUNG
 from tests.ingest.rig import Rig, until
 from tests.intake.streams import beast, hello, position, real_capture
 from tests.support.cluster import uuid_of
@@ -31,6 +31,13 @@ async def closed(reader):
     with contextlib.suppress(ConnectionResetError):
         async with asyncio.timeout(60):
             assert await reader.read() == b""
+
+
+async def trickle(writer):
+    for serial in range(10):
+        await asyncio.sleep(0.2)
+        writer.write(messages([serial]))
+    writer.close()
 
 
 def filter_or_skip(sock):
@@ -249,13 +256,42 @@ async def test_no_feeder_is_reset_if_its_own_path_or_many_are_choked(
             rig.world.isolate("a")
             await closed(lucky[0][0])
             await asyncio.sleep(door.CLOSING_S + 0.5)
-        writer = unlucky if trickling == "unlucky" else lucky[0][1]
-        for serial in range(10):
-            await asyncio.sleep(0.2)
-            writer.write(messages([serial]))
-        writer.close()
+        await trickle(unlucky if trickling == "unlucky" else lucky[0][1])
         rig.world.cuts.clear()
         await until(lambda: len(rig.receptions()) == 10)
+
+
+async def test_an_answer_from_an_earlier_outage_does_not_show_that_the_path_is_clear(monkeypatch):
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems())
+        rig.world.isolate("a")
+        await until(lambda: rig.nodes[0].problems())
+        await trickle(writer)
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(0) == list(range(10)))
+
+
+async def test_what_an_old_connection_delivers_after_its_feeder_is_back_is_of_unknown_age():
+    async with Rig() as rig:
+        reader, old = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems())
+        _, new = await rig.connect("r0")
+        new.write(messages([2]))
+        await until(lambda: rig.serials(0) == [2])
+        old.write(messages([1]))
+        await until(lambda: rig.serials(0) == [2, 1])
+        for writer in (old, new):
+            writer.close()
+    live, late = rig.receptions()["flags"]
+    assert not live & BACKLOG and late & (BACKLOG | CLOCKED) == BACKLOG
 
 
 async def test_a_feeder_that_never_reads_is_reset_only_just_after_it_writes():

@@ -33,7 +33,7 @@ class Cut(NamedTuple):
 class _Sweep(NamedTuple):
     time: float
     frames: Array
-    spooled: list[Array]  # frames that waited in a feeder's spool; `id` is for how many ms
+    spooled: list[Array]  # frames that waited at a feeder; `id` is for how many ms, at least
     relayed: bytes
 
 
@@ -72,8 +72,9 @@ class Cutter:
         time = (math.floor(max(now, self.through) * _STAMPS_PER_S) + 1) / _STAMPS_PER_S
         time = max(time, self._sweeps[-1].time) if self._sweeps else time
         live = [(Stream(row), piece.data) for row, piece in pieces if piece.age_s <= LIVE_S]
-        frames = parse_chunks(chunks + live, time)
+        frames = parse_chunks([chunk for chunk in chunks if not chunk[0].replaced] + live, time)
         spooled = [_spooled(row, piece, time) for row, piece in pieces if piece.age_s > LIVE_S]
+        spooled += [parse_chunks([chunk], time) for chunk in chunks if chunk[0].replaced]
         self._sweeps.append(_Sweep(time, frames, spooled, relayed))
         FRAMES.inc(len(frames) + sum(map(len, spooled)))
 

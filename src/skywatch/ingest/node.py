@@ -145,14 +145,14 @@ class _Ingest:
 
     async def _send_feeders_away(self, until: Callable[[], bool]) -> None:
         """End our side, and read on. A reset loses what is on its way, so it needs a clear path."""
-        feeders, crowd = self._feeders, len(self._feeders)
-        feeders.send_away(feeders.receivers)
+        feeders = self._feeders
+        told = feeders.send_away(feeders.receivers)
         if self._serving:
             await asyncio.wait([self._serving])
-        choked = 10 * feeders.count_unanswered() > crowd  # then a prompt answer was mere luck
+        clear = 10 * feeders.count_unanswered() < told  # or a prompt answer was luck, or long ago
         ends = time.monotonic() + LONGEST_FAREWELL_S
         while (feeders or self._door.is_greeting) and not until() and time.monotonic() < ends:
-            if not choked and feeders.calm_sweeps > HANG_UP_SWEEPS:
+            if clear and feeders.calm_sweeps > HANG_UP_SWEEPS:
                 feeders.reset_writers(2 * _JUST_NOW_S)
             await asyncio.sleep(_JUST_NOW_S)
         if not self._can_record():

@@ -29,7 +29,7 @@ CONNECTIONS_PER_RECEIVER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
 _READ_BYTES = 8 * 1024
-_TCP_INFO = struct.Struct("B51xI44xI")  # Linux's: state, ms since data came, retransmissions
+_TCP_INFO = struct.Struct("B51xI44xI")  # three fields of Linux's struct tcp_info
 _FIN_WAIT1 = 4
 
 
@@ -40,6 +40,9 @@ class Stream:
     receiver: int
     tail: bytes = b""  # read but not yet parsed
     spent: float = 0.0  # the sweep up to which its earnings are used
+    sent_away: bool = False
+    resent: int = 0  # TCP's retransmissions before it was last sent away
+    replaced: bool = False  # its feeder has dialled again since, so what still comes is old
 
 
 Chunk = tuple[Stream, bytes]
@@ -72,6 +75,8 @@ class Feeders:
         files = self._by_receiver[receiver]
         if len(files) == CONNECTIONS_PER_RECEIVER:
             self._close(files[0])
+        for _, earlier in map(self._open.__getitem__, files):
+            earlier.replaced = earlier.sent_away
         stream = Stream(receiver, spent=self._sweeps)
         files.append(connection.fileno())
         self._open[connection.fileno()] = connection, stream
@@ -113,24 +118,33 @@ class Feeders:
         self.behind |= stream.spent >= self._sweeps
         return stream.spent < self._sweeps
 
-    def send_away(self, receivers: Iterable[int]) -> None:
-        """Tell their feeders to go elsewhere, and go on reading until each hangs up."""
-        self.calm_sweeps = 0
+    def send_away(self, receivers: Iterable[int]) -> int:
+        """Tell their feeders to go elsewhere, and read on. Returns how many are newly told."""
+        self.calm_sweeps = told = 0
         for receiver in receivers:
             for file in self._by_receiver[receiver]:
+                connection, stream = self._open[file]
+                told += not stream.sent_away
+                stream.sent_away, stream.resent = True, _tcp_info(connection).resent
                 with contextlib.suppress(OSError):
-                    self._open[file][0].shutdown(socket.SHUT_WR)
+                    connection.shutdown(socket.SHUT_WR)
+        return told
 
     def count_unanswered(self) -> int:
-        """How many of those still here did not acknowledge being sent away at the first try."""
-        return sum(not _path(connection).is_clear for connection, _ in self._open.values())
+        return sum(not self._has_answered(file) for file in self._open)
 
     def reset_writers(self, within_s: float) -> None:
-        """Those on a clear path that have just written, so that no write crosses the reset."""
+        """Those that answered and have just written, so that no write crosses the reset."""
         for file, _ in self._poller.poll(0, len(self._open) + 1):
-            path = _path(self._open[file][0])
-            if path.is_clear and path.quiet_s <= within_s:
+            quiet_ms = _tcp_info(self._open[file][0]).quiet_ms
+            if quiet_ms <= 1000 * within_s and self._has_answered(file):
                 self._reset(file)
+
+    def _has_answered(self, file: int) -> bool:
+        """Whether it acknowledged being sent away before TCP had to say so again."""
+        connection, stream = self._open[file]
+        info = _tcp_info(connection)
+        return info.state != _FIN_WAIT1 and info.resent == stream.resent
 
     def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
         """The next sweep gives what they had sent."""
@@ -154,15 +168,15 @@ class Feeders:
         connection.close()
 
 
-class _Path(NamedTuple):
-    is_clear: bool  # our FIN was acknowledged before TCP had to send it again
-    quiet_s: float
+class _TcpInfo(NamedTuple):
+    state: int
+    quiet_ms: int  # since data last came
+    resent: int
 
 
-def _path(connection: socket.socket) -> _Path:
+def _tcp_info(connection: socket.socket) -> _TcpInfo:
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    state, quiet_ms, resent = _TCP_INFO.unpack(info)
-    return _Path(state != _FIN_WAIT1 and not resent, quiet_ms / 1000)
+    return _TcpInfo(*_TCP_INFO.unpack(info))
 
 
 def parse_chunks(chunks: list[Chunk], server_time: float) -> Array:
