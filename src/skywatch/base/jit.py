@@ -13,6 +13,7 @@ from typing import Any, TypeAlias, TypeVar, cast
 
 import numba
 from numba.core import caching
+from numba.core.runtime import rtsys
 from numpy.typing import NDArray
 
 from skywatch.base.linking import PartCompiler, WholeCompiler
@@ -25,12 +26,12 @@ _F = TypeVar("_F", bound=Callable[..., Any])
 _PACKAGE = Path(__file__).parents[1]
 _IMPORT = re.compile(r"^from skywatch((?:\.\w+)*) import (\([^)]*\)|.*)", re.MULTILINE)
 _COMMON = {"error_model": "numpy", "no_cfunc_wrapper": True}
-_ENTRY = {**_COMMON, "cache": True, "nogil": True, "pipeline_class": WholeCompiler}
+_ENTRY = {**_COMMON, "nogil": True, "pipeline_class": WholeCompiler}
 
 
 def jit(function: _F) -> _F:
     """Compile a function that may allocate arrays."""
-    return cast(_F, numba.njit(**_ENTRY)(function))
+    return _cached(function)
 
 
 def kernel(function: _F) -> _F:
@@ -38,13 +39,27 @@ def kernel(function: _F) -> _F:
 
     It may not create or return arrays, nor assign one slice to another.
     """
-    return cast(_F, numba.njit(**_ENTRY, _nrt=False)(function))
+    return _cached(function, _nrt=False)
 
 
 def inner(function: _F) -> _F:
     """A `kernel` that only compiled code calls. It is optimised as a part of its callers."""
     options = {"_nrt": False, "no_cpython_wrapper": True, "pipeline_class": PartCompiler}
     return cast(_F, numba.extending.register_jitable(**_COMMON, **options)(function))
+
+
+def _cached(function: _F, **options: bool) -> _F:
+    compiled = numba.njit(**_ENTRY, **options)(function)
+    compiled._cache = _Cache(function)
+    return cast(_F, compiled)
+
+
+class _Cache(caching.FunctionCache):  # type: ignore[misc]
+    """Numba's own sets up the whole compiler before it loads, which doubles a node's start."""
+
+    def load_overload(self, signature: Any, context: Any) -> Any:
+        rtsys.initialize(context)
+        return self._load_overload(signature, context)
 
 
 @functools.cache
