@@ -6,6 +6,7 @@ import time
 from contextlib import asynccontextmanager
 from itertools import pairwise
 
+from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.log import Store
 from skywatch.log.jetstream.lanes import NatsLane
 from skywatch.log.server.elections import hurry_elections
@@ -92,7 +93,8 @@ async def supervise(servers, machine):
     async with (
         Store.connect(servers.access, machine) as store,
         background(
-            keep(store, machine, servers.data_dir(machine)), hurry_elections(store.links, machine)
+            keep(store, machine, servers.data_dir(machine), RightOfWay().give),
+            hurry_elections(store.links, machine),
         ),
     ):
         while True:

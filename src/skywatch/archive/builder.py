@@ -58,7 +58,8 @@ class Builder:
         # First, so that their input is in.
         lasts = await asyncio.gather(*(self._last(shard.log) for shard in shards))
         ranges = await self._claim_receptions()
-        async with aclosing(Crew(self._node, self._shelf, self.name, ranges)) as crew:
+        crew = Crew(self._node, self._shelf, self.name, ranges, overdue=self.behind)
+        async with aclosing(crew):
             async with Writing(self._node, self._shelf, crew.rest) as self._writing:
                 for name in (logs.CALIBRATION, logs.CELLS):
                     await self._add_whole(self._rows(name, await self._last(name)))

@@ -128,6 +128,7 @@ class Mirror:
     async def _refill(self) -> None:
         while True:
             number, began = await self._refills.get(), self._node.now()
+            await self._node.way.give()
             name = (await self._catalogue.get(number)).name
             try:
                 async with self._lock(name):
@@ -149,6 +150,7 @@ class Mirror:
         number, last = 1, await self._catalogue.count()
         while True:
             while number <= last and self.seen >= number:
+                await self._node.way.give()
                 segment = await self._catalogue.get(number)
                 async with self._lock(segment.name):
                     size = await asyncio.to_thread(self._shelf.sound_bytes, segment.name)

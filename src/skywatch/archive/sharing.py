@@ -35,12 +35,18 @@ class Crew:
     """The archivers that write one segment. Close it before discarding the segment."""
 
     def __init__(
-        self, node: Node, shelf: Shelf, segment: str, ranges: Mapping[str, tuple[int, int]]
+        self,
+        node: Node,
+        shelf: Shelf,
+        segment: str,
+        ranges: Mapping[str, tuple[int, int]],
+        *,
+        overdue: bool,
     ) -> None:
         self._node, self._shelf = node, shelf
         shared = len(node.registry.receivers) >= SHARED_FROM_RECEIVERS
         count, threads = (_SHARES, _THREADS) if shared else (1, 1)
-        self.rest = Share(segment, 2 * count, 2 * count + 1, {}, threads)  # for the other logs
+        self.rest = Share(segment, 2 * count, 2 * count + 1, {}, threads, overdue)  # the other logs
         self._shares = [
             replace(self.rest, place=place, ranges=_stretch(ranges, place, count))
             for place in range(count)

@@ -28,6 +28,7 @@ class Share(msgspec.Struct, frozen=True):
     places: int  # its files are numbered `place`, then on in steps of this
     ranges: dict[str, tuple[int, int]]  # by log: the first entry and the last
     threads: int
+    overdue: bool = False  # the archive is too far behind to give way to verdicts
 
 
 class Written(msgspec.Struct, frozen=True):
@@ -85,6 +86,7 @@ class Writing:
             return part
 
         await self._threads.acquire()
+        await node.way.give(unless=lambda: self._share.overdue)
         index = self._share.place + self._share.places * len(self._tasks)
         self._tasks.append(asyncio.create_task(write(index)))
         self._tasks[-1].add_done_callback(lambda _: self._threads.release())

@@ -15,4 +15,4 @@ async def run(node: Node) -> None:
     node.ready()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(tell_revision(node.store.bus, node.machine))
-        await keep(node.store, node.machine, replicas)
+        await keep(node.store, node.machine, replicas, node.way.give)

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Final
 from structlog.typing import FilteringBoundLogger
 
 from skywatch.cluster.config import Config, Layout, NodeSpec, Role
+from skywatch.cluster.right_of_way import RightOfWay
 
 if TYPE_CHECKING:
     from skywatch.cluster.access import StoredRegistry
@@ -32,6 +33,7 @@ class Node:
     log: FilteringBoundLogger  # never give it a UUID, a token or a receiver's position
     now: Callable[[], float]  # cluster time, to use in place of time.time()
     facts: dict[str, float | str] = field(default_factory=dict)  # shown by `status`
+    way: RightOfWay = field(default_factory=RightOfWay)
     _checks: list[Check] | None = None
 
     @property

@@ -20,7 +20,8 @@ from skywatch.cluster.clock import Clock
 from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
-from skywatch.cluster.roles import COMPILED, NICENESS, module_of
+from skywatch.cluster.right_of_way import RightOfWay
+from skywatch.cluster.roles import COMPILED, NICENESS, UNHURRIED, module_of
 from skywatch.log import Store
 from skywatch.log.server import storage
 from skywatch.log.server.elections import hurry_elections
@@ -30,6 +31,9 @@ _log = structlog.get_logger()
 
 
 async def run_node(config: Config, spec: NodeSpec) -> None:
+    way = RightOfWay.on_machine(config.folder)
+    if spec.role in UNHURRIED:
+        await way.give()
     role = module_of(spec.role)
     if spec.role in COMPILED:
         role.warm()
@@ -42,7 +46,7 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
             tasks.create_task(hurry_elections(store.links, spec.machine))
         registry = await StoredRegistry.open(store)
         await registry.read_through(1)
-        node = Node(config, spec, store, registry, _log, Clock(config.folder).now)
+        node = Node(config, spec, store, registry, _log, Clock(config.folder).now, way=way)
         _learn_servers(node)
         registry.on_change(lambda _change: _learn_servers(node))
         tasks.create_task((await _serve_probes(node)).serve_forever())

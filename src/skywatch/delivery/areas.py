@@ -8,8 +8,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
+import scipy  # its parts load when first used, which spares the nodes that only read alerts
 
 from skywatch.delivery.alerts import Alert
 
@@ -47,5 +46,9 @@ def _components(alerts: list[Alert], moved: Collection[str]) -> list[int]:
     movers = [row for row, alert in enumerate(alerts) if alert.incident in moved]
     near = [events[(up * up[row]).sum(axis=1) >= _LINK_COSINE] for row in movers]
     ends = np.repeat(events[movers], [*map(len, near)]), np.concatenate(near)
-    links = coo_array((np.ones(len(ends[0]), bool), ends), shape=(len(alerts), len(alerts)))
-    return list(connected_components(links, directed=False)[1][events].tolist())
+    links = scipy.sparse.coo_array(
+        (np.ones(len(ends[0]), bool), ends), shape=(len(alerts), len(alerts))
+    )
+    return list(
+        scipy.sparse.csgraph.connected_components(links, directed=False)[1][events].tolist()
+    )

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import scipy.sparse.csgraph  # noqa: F401 (or the first alert would wait for it to load)
+
 from skywatch.cluster.logs import ALERTS, WEBHOOKS
 from skywatch.cluster.node import Node
 from skywatch.delivery.cursors import Cursors

@@ -102,6 +102,11 @@ class Feed:
             for ring in self.rings
         )
 
+    def lag_s(self) -> float:
+        """Of the slowest shard that has begun. Ingest nodes that are passed over do not count."""
+        reached = (ring.pages[-1].tick.progress.now for ring in self.rings if ring.pages)
+        return self.now() - min(reached, default=self.now())
+
     async def _end(self, generation: int, shard: int) -> int:
         return await (await self.store.log(shard_log(generation, shard))).last_hint()
 

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from skywatch.cluster.logs import ACKS, ALERTS, MARKS
 from skywatch.cluster.node import Node
+from skywatch.cluster.right_of_way import LATE_S
 from skywatch.delivery.cursors import Cursors
 from skywatch.delivery.saved import SavedAlerts
 from skywatch.engine.tables import verdict_table
@@ -44,9 +45,11 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     store = node.store
     feed = Feed(store, node.now)
     start = await feed.find_end(node.newest_layout.shard_counts)
+    group.create_task(feed.follow(start))
+    group.create_task(node.way.claim_while(lambda: feed.lag_s() > LATE_S))
     alerts = await SavedAlerts.load(await store.log(ALERTS))
     marks = Marks(await store.ledger(MARKS))
-    for following in (feed.follow(start), alerts.follow(), marks.follow()):
+    for following in (alerts.follow(), marks.follow()):
         group.create_task(following)
     await marks.loaded()
     return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks)

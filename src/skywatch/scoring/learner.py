@@ -79,6 +79,7 @@ class _Turn:
 
         while True:
             await asyncio.sleep(_STUDY_EVERY_S)
+            await self._node.way.give()
             model, notes = self._models.current.model, receiver.drain(len(sites.ids))
             if len(model.sites.ids) == len(sites.ids):  # else the calibrator has yet to add some
                 await asyncio.to_thread(study, notes, model)

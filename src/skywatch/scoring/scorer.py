@@ -17,6 +17,7 @@ from skywatch.base.errors import FormatError
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
 from skywatch.cluster.revision import until_all_have_revision
+from skywatch.cluster.right_of_way import LATE_S
 from skywatch.delivery.regions import Regions
 from skywatch.engine.engine import Engine
 from skywatch.intake.records import BEAT, RECEPTION, Batch
@@ -34,6 +35,8 @@ CHECKPOINT_EVERY_S: Final = 10.0
 """Of input. It bounds the work of a restart and of a replay."""
 KEEPING_UP_S: Final = 1.5
 GIVE_WAY_S: Final = 15.0
+STANDBY_PATIENCE_S: Final = 5.0
+"""It falls no further behind for verdicts' sake, since a takeover must first make that up."""
 _POLL_S: Final = 0.01
 _LOOK_S: Final = 0.25
 
@@ -88,6 +91,7 @@ class Scorer:
             following = tasks.create_task(self._follow())
             async with duty.turn() as writer:
                 self._on_duty = True
+                claiming = tasks.create_task(self._node.way.claim_while(self._is_late))
                 while writer.last and not self._adrift and not self._stands_at(writer.last):
                     await asyncio.sleep(_POLL_S)
                 following.cancel()
@@ -95,10 +99,19 @@ class Scorer:
                 self._node.log.info("took over", after_entry=writer.last, adrift=bool(self._adrift))
                 await self._lead(writer)
             following.cancel()
+            claiming.cancel()
 
     def _stands_at(self, number: int) -> bool:
         replica = self._replica
         return replica is not None and replica.number == number and not replica.spoiled
+
+    def _is_late(self) -> bool:
+        """A new cluster's shards are not, since they wait for the teachers' first model."""
+        replica = self._replica
+        return bool(replica and replica.number and self._node.now() - replica.progress.now > LATE_S)
+
+    async def _stand_aside(self) -> None:
+        await self._node.way.give(STANDBY_PATIENCE_S, unless=lambda: self._on_duty)
 
     def _keeping_up(self) -> bool:
         return self._replica is not None and self._is_recent(self._replica.progress)
@@ -152,6 +165,7 @@ class Scorer:
                 if mark.fresh and mark.tick == replica.number and mark != self._bookmark:
                     replica.spoiled = True
                     return
+                await self._stand_aside()
                 await replica.verify(tick)
 
     async def _load(self) -> Replica:

@@ -1,6 +1,7 @@
 """Fills Numba's cache once for each role, rather than once in each of its nodes."""
 
 import asyncio
+import compileall
 import contextlib
 import hashlib
 import os
@@ -13,6 +14,7 @@ from skywatch.base.private import write_private
 from skywatch.cluster.roles import COMPILED
 from skywatch.cluster.supervision.processes import run_module
 
+_PACKAGE = Path(__file__).parents[2]
 _log = structlog.get_logger()
 
 
@@ -32,13 +34,14 @@ async def compile_roles(folder: Path) -> None:
             if await run_module(["skywatch.cluster.roles", role], log_file):
                 _log.warning("compiling failed", role=role, log=str(log_file))
 
+    await asyncio.to_thread(compileall.compile_dir, _PACKAGE, quiet=2)
     await asyncio.gather(*map(compile_role, COMPILED))
     with contextlib.suppress(OSError):  # a full disk
         write_private(marker, stamp)  # durably, as it is most needed after a power cut
 
 
 def _stamp() -> bytes:
-    sources = sorted(Path(__file__).parents[2].rglob("*.py"))
+    sources = sorted(_PACKAGE.rglob("*.py"))
     facts = [sys.version, os.uname().nodename, os.environ.get("NUMBA_CACHE_DIR")]
     facts += [f"{path} {path.stat().st_mtime_ns}" for path in sources]
     return hashlib.sha256(repr(facts).encode()).digest()

@@ -17,6 +17,7 @@ from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.planning.ports import is_free
 from skywatch.cluster.registry import Proposal
+from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.cluster.supervision.compiling import compile_roles
 from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.endpoint import endpoint
@@ -87,16 +88,17 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
                 tasks.create_task(timekeeper.steer())
                 for role in Role:  # they load their code while storage elects its leaders
                     supervisor.start_role(role)
-                tasks.create_task(_announce(survey))
+                tasks.create_task(_announce(survey, RightOfWay.on_machine(config.folder)))
                 await follow_layouts(survey, proposal)
         finally:
             _log.info("stopping")
             await supervisor.stop()
 
 
-async def _announce(survey: Survey) -> None:
+async def _announce(survey: Survey, way: RightOfWay) -> None:
     while not (status := await survey.cluster()).ready:
         await asyncio.sleep(1)
+        await way.give()
     _log.info("ready", feed=status.feed, api=status.api)
 
 

@@ -7,6 +7,7 @@ start that left a replica stuck. So the cure for all is a restart, in which the 
 import asyncio
 import random
 from collections import Counter
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -35,21 +36,23 @@ _SCRUB_EVERY_S: Final = 24 * 3600
 _LOOK_S: Final = 1.0
 _MUTE_LOOKS: Final = 40  # 10 s or more; a replica that is current serves reads within 2 s
 
+GiveWay = Callable[[], Awaitable[None]]
 _log = structlog.get_logger()
 
 
-async def keep(store: Store, machine: str, data_dir: Path) -> None:
-    keeper = _Keeper(store, machine, Disk(data_dir))
+async def keep(store: Store, machine: str, data_dir: Path, give_way: GiveWay) -> None:
+    keeper = _Keeper(store, machine, Disk(data_dir), give_way)
     async with asyncio.TaskGroup() as tasks:
         for work in (keeper.answer, keeper.take_reports, keeper.scrub, keeper.cure):
             tasks.create_task(work())
 
 
 class _Keeper:
-    def __init__(self, store: Store, machine: str, disk: Disk) -> None:
+    def __init__(self, store: Store, machine: str, disk: Disk, give_way: GiveWay) -> None:
         self._store = store
         self._machine = machine
         self._disk = disk
+        self._give_way = give_way
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
         self._complaints = ""  # from the server's own health check
         self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
@@ -161,6 +164,7 @@ class _Keeper:
         async def pace(size: int) -> None:
             nonlocal read_bytes
             read_bytes += size
+            await self._give_way()
             if read_bytes > _URGENT_BYTES:
                 if self._checked != server:
                     self._complaints, self._checked = await self._ask_complaints(), server
