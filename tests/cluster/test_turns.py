@@ -4,13 +4,14 @@ import asyncio
 
 from skywatch.cluster.config import Machine
 from skywatch.cluster.planning.plan import plan
+from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.cluster.supervision.turns import LONGEST_TURN_S, Turns, rank_of
 from tests.log.fake import now, simulate
 
 
 def launch_times(ranks, load_s, asked_for=()):
     """When each node begins to load, on two cores."""
-    turns, began = Turns(2), {}
+    turns, began = Turns(2, RightOfWay()), {}
 
     async def node(name):
         go = asyncio.Event()

@@ -12,8 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final, Self
 
-LATE_S: Final = 0.5
-"""Half the lag at which operators are told of a delay."""
+LATE_S: Final = 0.4
+"""Well short of the lag at which operators are told of a delay."""
 PATIENCE_S: Final = 20.0
 _LOOK_S: Final = 0.1
 

@@ -32,8 +32,6 @@ COMPILED: Final = (
 """The roles whose modules have a `warm`, the slowest to compile first."""
 NICENESS: Final = {Role.CALIBRATOR: 3, Role.KEEPER: 3, Role.LEARNER: 10, Role.ARCHIVER: 5}
 """No verdict waits for these, so they give way when a machine is short of cores."""
-UNHURRIED: Final = (Role.LEARNER, Role.ARCHIVER)
-"""These do not even load their code while verdicts are late."""
 
 
 def module_of(role: Role) -> ModuleType:

@@ -21,7 +21,7 @@ from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import RightOfWay
-from skywatch.cluster.roles import COMPILED, NICENESS, UNHURRIED, module_of
+from skywatch.cluster.roles import COMPILED, NICENESS, module_of
 from skywatch.log import Store
 from skywatch.log.server import storage
 from skywatch.log.server.elections import hurry_elections
@@ -31,9 +31,11 @@ _log = structlog.get_logger()
 
 
 async def run_node(config: Config, spec: NodeSpec) -> None:
-    way = RightOfWay.on_machine(config.folder)
-    if spec.role in UNHURRIED:
-        await way.give()
+    awaited = spec.role in (Role.INGEST, Role.GATEWAY)
+    starting = asyncio.create_task(
+        RightOfWay.on_machine(config.folder).claim_while(lambda: awaited)
+    )
+    await asyncio.sleep(0)
     role = module_of(spec.role)
     if spec.role in COMPILED:
         role.warm()
@@ -46,12 +48,13 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
             tasks.create_task(hurry_elections(store.links, spec.machine))
         registry = await StoredRegistry.open(store)
         await registry.read_through(1)
+        way = RightOfWay.on_machine(config.folder)
         node = Node(config, spec, store, registry, _log, Clock(config.folder).now, way=way)
         _learn_servers(node)
         registry.on_change(lambda _change: _learn_servers(node))
         tasks.create_task((await _serve_probes(node)).serve_forever())
         tasks.create_task(registry.follow())
-        tasks.create_task(_calm_the_collector(node))
+        tasks.create_task(_end_the_start(node, starting))
         tasks.create_task(_give_memory_back())
         await role.run(node)
         raise RuntimeError("the role returned")
@@ -78,11 +81,11 @@ async def _serve_probes(node: Node) -> asyncio.Server:
     return await asyncio.start_unix_server(answer, node.config.probe_socket(node.spec))
 
 
-async def _calm_the_collector(node: Node) -> None:
-    """Walking all that start-up loaded, Numba above all, would stop a node for 0.4 s at a time."""
+async def _end_the_start(node: Node, claim: asyncio.Task[None]) -> None:
     while node.problems() == ["starting"]:
         await asyncio.sleep(0.1)
-    gc.freeze()
+    claim.cancel()
+    gc.freeze()  # walking all that was loaded, Numba above all, would take 0.4 s at a time
 
 
 async def _give_memory_back() -> None:

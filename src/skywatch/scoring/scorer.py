@@ -39,6 +39,7 @@ STANDBY_PATIENCE_S: Final = 5.0
 """It falls no further behind for verdicts' sake, since a takeover must first make that up."""
 _POLL_S: Final = 0.01
 _LOOK_S: Final = 0.25
+_LOADING_TICKS: Final = 30  # running this many again costs more than loading a checkpoint
 
 _VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed")
 _DIVERGENCES = Counter("skywatch_divergences", "Times that committed ticks could not be run again")
@@ -153,7 +154,7 @@ class Scorer:
                 await self._next_checkpoint()
 
     async def _verify_entries(self) -> None:
-        """Returns when a writer has started from a state that was not ours."""
+        """Returns when a checkpoint must be loaded, or is the quicker way to catch up."""
         replica = self._replica
         if replica is None or replica.spoiled:
             replica = await self._load()
@@ -163,10 +164,20 @@ class Scorer:
                 _check_open(tick.progress)
                 mark = tick.progress.checkpoint
                 if mark.fresh and mark.tick == replica.number and mark != self._bookmark:
-                    replica.spoiled = True
+                    replica.spoiled = True  # a writer has started from a state that was not ours
                     return
                 await self._stand_aside()
+                if await self._is_overtaken(replica, tick.progress):
+                    replica.spoiled = True
+                    return
                 await replica.verify(tick)
+
+    async def _is_overtaken(self, replica: Replica, upcoming: Progress) -> bool:
+        """Whether a checkpoint lies well ahead. Only looks once for each second of input."""
+        far_behind = self._node.now() - upcoming.now > CHECKPOINT_EVERY_S
+        if not far_behind or int(upcoming.now) == int(replica.progress.now):
+            return False
+        return (await self._newest()).checkpoint.tick > replica.number + _LOADING_TICKS
 
     async def _load(self) -> Replica:
         self._hold(None)

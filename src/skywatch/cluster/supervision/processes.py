@@ -128,6 +128,7 @@ class Child:
 
     async def _keep_running(self) -> None:
         loop, wait_s = asyncio.get_running_loop(), 0.0
+        await self._turns.defer(self._rank, self._asked)
         while True:
             began = loop.time()
             await self._run_once()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Role
+from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child
 from skywatch.cluster.supervision.turns import Turns, rank_of
@@ -23,7 +24,7 @@ class Supervisor:
         self.children: dict[str, Child] = {}
         self.layout_version = config.layout.version  # the newest that every child runs
         self._restart = restart
-        self._turns = Turns(len(os.sched_getaffinity(0)))
+        self._turns = Turns(len(os.sched_getaffinity(0)), RightOfWay.on_machine(config.folder))
         self._started_on: dict[str, Layout] = {}
 
     def start_role(self, role: Role) -> None:

@@ -9,8 +9,10 @@ from collections.abc import AsyncIterator, Callable
 from typing import Final
 
 from skywatch.cluster.config import Layout, NodeSpec, Role
+from skywatch.cluster.right_of_way import RightOfWay
 
 LONGEST_TURN_S: Final = 3.0
+LONGEST_DEFERRAL_S: Final = 15.0
 
 _URGENT: Final = (
     Role.STORAGE,
@@ -19,6 +21,7 @@ _URGENT: Final = (
     Role.SCORER,
     Role.GATEWAY,
     Role.DISPATCHER,
+    Role.CALIBRATOR,
 )
 
 
@@ -30,10 +33,17 @@ def rank_of(layout: Layout, node: NodeSpec) -> int:
 
 
 class Turns:
-    def __init__(self, cores: int) -> None:
-        self._cores = cores
+    def __init__(self, cores: int, way: RightOfWay) -> None:
+        self._cores, self._way = cores, way
         self._waiting: dict[asyncio.Event, int] = {}
         self._loading: set[asyncio.Event] = set()
+
+    async def defer(self, rank: int, go: asyncio.Event) -> None:
+        """A node that is not urgent lets those that are catch up first, unless `go` is set."""
+        if rank >= len(_URGENT):
+            async with self.take(rank, asyncio.Event()):
+                pass  # with cores to spare this is at once, before any node has claimed the way
+            await self._way.give(LONGEST_DEFERRAL_S, unless=go.is_set)
 
     @contextlib.asynccontextmanager
     async def take(self, rank: int, go: asyncio.Event) -> AsyncIterator[Callable[[], None]]:
