@@ -10,6 +10,7 @@ import msgspec
 from skywatch.archive import receptions
 from skywatch.archive.parts import File, Kind, Part, Row, Tables, encode_part
 from skywatch.archive.shelf import Shelf
+from skywatch.base.background import to_background
 from skywatch.cluster.node import Node
 from skywatch.ingest.entry import decode_header
 
@@ -81,7 +82,8 @@ class Writing:
             return part
 
         async def write(index: int) -> Part:
-            part = await asyncio.to_thread(encode, index)
+            run = asyncio.to_thread if self._share.overdue else to_background
+            part = await run(partial(encode, index))
             await announce(node, segment, list(part.files.values()))
             return part
 

@@ -38,6 +38,13 @@ def module_of(role: Role) -> ModuleType:
     return importlib.import_module(f"skywatch.{_MODULES[role]}")
 
 
+def load_role(role: Role) -> ModuleType:
+    module = module_of(role)
+    if role in COMPILED:
+        module.warm()
+    return module
+
+
 def compile_role(role: Role) -> None:
     """Clusters that start together share the cache, so one compiles while the others wait."""
     module = module_of(role)

@@ -7,6 +7,7 @@ import gc
 import os
 import signal
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ import prometheus_client
 import structlog
 import uvloop
 
+from skywatch.base.background import to_background
 from skywatch.base.log_format import configure_logging
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.clock import Clock
@@ -21,7 +23,8 @@ from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import RightOfWay
-from skywatch.cluster.roles import COMPILED, NICENESS, module_of
+from skywatch.cluster.roles import NICENESS, load_role
+from skywatch.cluster.supervision.turns import is_urgent, rank_of
 from skywatch.log import Store
 from skywatch.log.server import storage
 from skywatch.log.server.elections import hurry_elections
@@ -36,9 +39,8 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         RightOfWay.on_machine(config.folder).claim_while(lambda: awaited)
     )
     await asyncio.sleep(0)
-    role = module_of(spec.role)
-    if spec.role in COMPILED:
-        role.warm()
+    load = partial(load_role, spec.role)
+    role = load() if is_urgent(rank_of(config.layout, spec)) else await to_background(load)
     _log.info("loaded")  # the first output lets the supervisor launch another node
     async with (
         Store.connect(access_of(config), spec.machine) as store,

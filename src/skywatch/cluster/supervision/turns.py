@@ -32,6 +32,10 @@ def rank_of(layout: Layout, node: NodeSpec) -> int:
     return _URGENT.index(node.role) if node.role in _URGENT else len(_URGENT)
 
 
+def is_urgent(rank: int) -> bool:
+    return rank < len(_URGENT)
+
+
 class Turns:
     def __init__(self, cores: int, way: RightOfWay) -> None:
         self._cores, self._way = cores, way
@@ -40,7 +44,7 @@ class Turns:
 
     async def defer(self, rank: int, go: asyncio.Event) -> None:
         """A node that is not urgent lets those that are catch up first, unless `go` is set."""
-        if rank >= len(_URGENT):
+        if not is_urgent(rank):
             async with self.take(rank, asyncio.Event()):
                 pass  # with cores to spare this is at once, before any node has claimed the way
             await self._way.give(LONGEST_DEFERRAL_S, unless=go.is_set)
