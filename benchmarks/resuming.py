@@ -82,7 +82,7 @@ async def verdicts(store: Store) -> None:
         stream = VerdictStream(feed, Audience(f"op{operator}", 100), place)
         while min(place.position.numbers) < ticks:
             stream.poll()
-            await asyncio.sleep(stream.pause_s)
+            await stream.pause()
         stream.close()
 
     async def resume_all(clients: int) -> None:

@@ -1,17 +1,19 @@
 """Nodes that start together load their code in order of urgency."""
 
 import asyncio
+from types import SimpleNamespace
+
+import pytest
 
 from skywatch.cluster.config import Machine
 from skywatch.cluster.planning.plan import plan
-from skywatch.cluster.right_of_way import RightOfWay
-from skywatch.cluster.supervision.turns import LONGEST_TURN_S, Turns, rank_of
+from skywatch.cluster.supervision.turns import LONGEST_DEFERRAL_S, LONGEST_TURN_S, Turns, rank_of
 from tests.log.fake import now, simulate
 
 
-def launch_times(ranks, load_s, asked_for=()):
+def launch_times(ranks, load_s, asked_for=(), late_until_s=0):
     """When each node begins to load, on two cores."""
-    turns, began = Turns(2, RightOfWay()), {}
+    turns, began = Turns(2, SimpleNamespace(is_claimed=lambda: now() < late_until_s)), {}
 
     async def node(name):
         go = asyncio.Event()
@@ -40,3 +42,12 @@ def test_the_path_of_a_verdict_is_up_before_any_standby():
 def test_stuck_nodes_hold_up_the_next_only_briefly_and_one_asked_for_not_at_all():
     began = launch_times({"a": 0, "b": 0, "c": 1, "d": 2}, 60, asked_for="d")
     assert began == {"a": 0, "b": 0, "c": LONGEST_TURN_S, "d": 0}
+
+
+@pytest.mark.parametrize(("late_s", "waited_s"), [(12, 12), (1000, LONGEST_DEFERRAL_S)])
+def test_only_urgent_nodes_load_while_verdicts_are_late(late_s, waited_s):
+    layout = plan([Machine(name, name, 7400) for name in "abc"], 10)
+    names = "gateway-0", "calibrator-a", "archiver-a", "scorer-0b", "dispatcher-b"
+    ranks = {name: rank_of(layout, layout.node(name)) for name in names}
+    began = launch_times(ranks, 1, asked_for=["dispatcher-b"], late_until_s=late_s)
+    assert [began[name] for name in names] == pytest.approx([0, 0, waited_s, waited_s, 0], abs=1.1)

@@ -14,6 +14,7 @@ from skywatch.archive.history import History
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.registry import Change
+from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.engine import engine as engine_module
 from skywatch.engine.context import RULES
 from skywatch.engine.engine import Engine
@@ -259,6 +260,51 @@ def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
     simulate(scenario, 3)
     assert [lag_s > 2 for lag_s in lags_s] == [True, False]
     assert ticks[0] < ticks[1]
+
+
+def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypatch):
+    rerun, numbers = Replica.rerun, []
+
+    async def noting_the_entry(replica, progress):
+        numbers.append(replica.number + 1)
+        return await rerun(replica, progress)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(8)
+        cluster.nodes["scorer-0b"].freeze()
+        await asyncio.sleep(25)
+        monkeypatch.setattr(Replica, "rerun", noting_the_entry)
+        missed = len(cluster.ticks())
+        cluster.nodes["scorer-0b"].revive()
+        await asyncio.sleep(4)
+        assert 0 < sum(number <= missed for number in numbers) < 100
+        cluster.nodes["scorer-0a"].kill()
+        await asyncio.sleep(3)
+        cluster.nodes["scorer-0a"].revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    assert not cluster.warnings
+    assert longest_pause_s(cluster.ticks(), 5) < 1.5
+
+
+def test_a_standby_that_is_giving_way_still_takes_over_promptly(monkeypatch):
+    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 15)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(18)
+        assert cluster.views["scorer-0b"].problems() == ["3 s behind"]
+        cluster.nodes["scorer-0a"].kill()
+        await asyncio.sleep(5)
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    assert cluster.ticks()[-1].progress.now > START + 22
+    assert longest_pause_s(cluster.ticks(), 5) < 1.5
 
 
 @pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])

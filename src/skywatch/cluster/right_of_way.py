@@ -48,12 +48,12 @@ class RightOfWay:
         clock = asyncio.get_running_loop().time
         self._owed_s = max(self._owed_s - (clock() - self._went_on), 0.0)
         self._went_on = clock()
-        while self._owed_s < patience_s and not unless() and self._is_claimed():
+        while self._owed_s < patience_s and not unless() and self.is_claimed():
             await asyncio.sleep(_LOOK_S)
             self._owed_s += clock() - self._went_on  # once, however many tasks are waiting
             self._went_on = clock()
 
-    def _is_claimed(self) -> bool:
+    def is_claimed(self) -> bool:
         return not (self._try(fcntl.LOCK_EX) and self._try(fcntl.LOCK_UN))
 
     def _try(self, operation: int) -> bool:

@@ -23,7 +23,7 @@ from skywatch.cluster.config import Config, NodeSpec, Role, load_config
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import RightOfWay
-from skywatch.cluster.roles import NICENESS, load_role
+from skywatch.cluster.roles import load_role
 from skywatch.cluster.supervision.turns import is_urgent, rank_of
 from skywatch.log import Store
 from skywatch.log.server import storage
@@ -121,7 +121,6 @@ def main(folder: str, name: str) -> int:
     try:
         config = load_config(Path(folder))
         spec = config.layout.node(name)
-        os.nice(NICENESS.get(spec.role, 0))
         uvloop.run(_main(config, spec))
     except asyncio.CancelledError:
         _log.info("stopped")

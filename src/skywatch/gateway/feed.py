@@ -17,6 +17,7 @@ KEEP_TICKS = 150
 KEEP_BYTES = 256 << 20
 """Of decoded ticks, over all shards. A client that is further behind is served from the logs."""
 STALL_S = 2.0
+POLL_S = 0.1
 _LEAP_S = 1.5  # further than a scorer goes in one tick, unless its input has a hole
 _HELD_S = 4.5  # for a thawed ingest node to read its backlog, and the engine to judge it
 
@@ -72,6 +73,7 @@ class Feed:
         self.generation = 0
         self.rings: list[Ring] = []
         self._floor = Position(0, [])
+        self._rest: asyncio.Task[None] | None = None
 
     async def find_end(self, shard_counts: list[int]) -> Position:
         """Returns where `follow` should start: a little earlier, for clients that resume."""
@@ -89,6 +91,15 @@ class Feed:
             start = await read_generation(self.store, start, self._take)
             self._begin(start)
             self._floor = start
+
+    async def next_round(self) -> None:
+        """Streams are served together, and then all rest, however long that round took.
+
+        A read from the logs takes many turns of the event loop, so those must be short ones.
+        """
+        if self._rest is None or self._rest.done():
+            self._rest = asyncio.create_task(asyncio.sleep(POLL_S))
+        await asyncio.shield(self._rest)
 
     def end(self) -> Position:
         ends = zip(self.rings, self._floor.numbers, strict=True)

@@ -105,7 +105,7 @@ async def verdicts(request: web.Request) -> web.StreamResponse:
             with contextlib.suppress(Trimmed):  # on its return the client is told, with a 410
                 while (now := sender.operator()) and now.resolution_km == operator.resolution_km:
                     await sender.send(stream.poll())
-                    await asyncio.sleep(stream.pause_s)
+                    await stream.pause()
     return sender.response
 
 
@@ -150,7 +150,8 @@ async def alerts(request: web.Request) -> web.StreamResponse:
                     seq = deliveries[-1].seqs[operator.id]
                     upcoming = asyncio.create_task(_next_alerts(gateway, operator, seq))
                 await sender.send(events)
-                await asyncio.wait([upcoming], timeout=HEARTBEAT_S)
+                in_step_s = HEARTBEAT_S - gateway.node.now() % HEARTBEAT_S  # with the other streams
+                await asyncio.wait([upcoming], timeout=in_step_s)
         finally:
             upcoming.cancel()
     return sender.response

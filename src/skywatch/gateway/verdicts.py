@@ -10,13 +10,12 @@ import msgspec
 from skywatch.cluster.logs import shard_log
 from skywatch.gateway.encoding import Audience
 from skywatch.gateway.events import HEARTBEAT_S, Place, event
-from skywatch.gateway.feed import Feed, Ring
+from skywatch.gateway.feed import POLL_S, Feed, Ring
 from skywatch.gateway.pages import Page, Share
 
 DELAYED_S = 1.0
 """Of the 5 s, a first copy may spend 2 on its way with no clock to show it. The engine may then
 hold it for 2 more."""
-POLL_S = 0.1
 _BUSY_POLL_S = 0.002
 _EVENT_BYTES = 128 << 10
 """An event ends, and so does a shard's turn, with the tick that takes it past this."""
@@ -62,7 +61,7 @@ class VerdictStream:
     def __init__(self, feed: Feed, audience: Audience, place: Place, since: float = 0.0) -> None:
         """Ticks that were issued before `since` are passed over."""
         self.feed, self.audience, self.place, self.since = feed, audience, place, since
-        self.pause_s = POLL_S  # until the next poll
+        self._has_more = False
         self._backlogs: dict[int, _Backlog] = {}
         self._sealed: dict[int, int] = {}
         self._through = [
@@ -90,13 +89,17 @@ class VerdictStream:
 
         Raises `Trimmed` if the log no longer holds what comes next.
         """
-        self.pause_s = POLL_S
+        self._has_more = False
         events = b"".join(self._events()) + self._status()
         if len(self._sealed) == len(self._through):
             self.place.position = self.place.position.successor(self._sealed[0])
             self._through = [min(self._through)] * self._sealed[0]
             self._sealed.clear()
         return events
+
+    async def pause(self) -> None:
+        """Until the next poll."""
+        await (asyncio.sleep(_BUSY_POLL_S) if self._has_more else self.feed.next_round())
 
     def _events(self) -> Iterator[bytes]:
         place, parts = self.place, list[bytes]()
@@ -114,7 +117,7 @@ class VerdictStream:
                 if share.lost:
                     yield event(b"lost", place.id(), share.lost)
                 if (room := room - max(len(share.verdicts), _EVENT_BYTES // _TURN_TICKS)) < 0:
-                    self.pause_s = _BUSY_POLL_S
+                    self._has_more = True
                     break
             if sum(map(len, parts)) > _EVENT_BYTES:
                 yield self._flush(parts)
@@ -136,7 +139,7 @@ class VerdictStream:
     def _shares(self, shard: int) -> Iterator[Share]:
         if backlog := self._backlogs.get(shard):
             while not backlog.shares.empty():
-                self.pause_s = _BUSY_POLL_S
+                self._has_more = True
                 yield backlog.shares.get_nowait()
             if not backlog.task.done():
                 return
@@ -148,7 +151,7 @@ class VerdictStream:
         if ring := self.ring(shard, number):
             for page in ring.after(number):
                 if self.audience not in page.encoded:
-                    self.pause_s = _BUSY_POLL_S
+                    self._has_more = True
                     return
                 yield page.share(self.audience, self.since)
         else:

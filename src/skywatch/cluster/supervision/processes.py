@@ -32,7 +32,7 @@ _THRIFT: Final = {
 _log = structlog.get_logger()
 
 
-def dying_with_parent() -> Callable[[], None]:
+def dying_with_parent(niceness: int = 0) -> Callable[[], None]:
     """A `preexec_fn` that has the kernel kill the child when this process ends."""
     parent = os.getpid()
 
@@ -40,6 +40,7 @@ def dying_with_parent() -> Callable[[], None]:
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() != parent:
             os._exit(1)
+        os.nice(niceness)
 
     return arrange
 
@@ -49,6 +50,7 @@ async def run_module(
     log_file: Path,
     started: Callable[[int], None] = lambda pid: None,
     spoke: Callable[[], None] = lambda: None,
+    niceness: int = 0,
 ) -> int:
     """Run `python -m ARGUMENTS` to its end, or until cancelled, keeping its output."""
     process = await asyncio.create_subprocess_exec(
@@ -58,7 +60,7 @@ async def run_module(
         stderr=asyncio.subprocess.STDOUT,
         env=_THRIFT | os.environ | dict.fromkeys(_THREAD_POOLS, "1"),
         process_group=0,  # Ctrl-C is for the supervisor, which stops the nodes in order
-        preexec_fn=dying_with_parent(),
+        preexec_fn=dying_with_parent(niceness),
     )
     assert process.stdout
     copying = asyncio.create_task(_keep_output(process.stdout, log_file, spoke))
@@ -101,6 +103,7 @@ class Child:
         folder: Path,
         turns: Turns,
         rank: int,
+        niceness: int,
         restarts: Callable[[], bool],
         changed: Callable[[], None],
     ) -> None:
@@ -108,7 +111,7 @@ class Child:
         self.pid: int | None = None
         self.starts = 0
         self._folder = folder
-        self._turns, self._rank = turns, rank
+        self._turns, self._rank, self._niceness = turns, rank, niceness
         self._restarts = restarts
         self._changed = changed
         self._asked = asyncio.Event()
@@ -128,7 +131,6 @@ class Child:
 
     async def _keep_running(self) -> None:
         loop, wait_s = asyncio.get_running_loop(), 0.0
-        await self._turns.defer(self._rank, self._asked)
         while True:
             began = loop.time()
             await self._run_once()
@@ -143,7 +145,9 @@ class Child:
         arguments = ["skywatch.cluster.runtime", str(self._folder), self.name]
         try:
             async with self._turns.take(self._rank, self._asked) as end_turn:
-                code = await run_module(arguments, log_file, self._set_pid, end_turn)
+                code = await run_module(
+                    arguments, log_file, self._set_pid, end_turn, self._niceness
+                )
             _log.warning("node ended", name=self.name, code=code, log=str(log_file))
         except OSError as error:
             _log.error("node could not start", name=self.name, error=str(error))

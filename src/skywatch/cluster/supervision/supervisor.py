@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Role
 from skywatch.cluster.right_of_way import RightOfWay
+from skywatch.cluster.roles import NICENESS
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child
 from skywatch.cluster.supervision.turns import Turns, rank_of
@@ -89,12 +90,13 @@ class Supervisor:
 
     def _start(self, name: str) -> None:
         layout = self._started_on[name] = self.config.layout
-        rank = rank_of(layout, layout.node(name))
+        node = layout.node(name)
         self.children[name] = Child(
             name,
             self.config.folder,
             self._turns,
-            rank,
+            rank_of(layout, node),
+            NICENESS.get(node.role, 0),
             lambda: self._restarts(name),
             self._record_pids,
         )

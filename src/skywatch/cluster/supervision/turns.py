@@ -5,6 +5,7 @@ Loading takes a node a second or two of CPU. If all did so at once, none would b
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Callable
 from typing import Final
 
@@ -12,7 +13,9 @@ from skywatch.cluster.config import Layout, NodeSpec, Role
 from skywatch.cluster.right_of_way import RightOfWay
 
 LONGEST_TURN_S: Final = 3.0
-LONGEST_DEFERRAL_S: Final = 15.0
+LONGEST_DEFERRAL_S: Final = 30.0
+"""After a machine starts, for this long, only urgent nodes load while verdicts are late."""
+_LOOK_S: Final = 0.2
 
 _URGENT: Final = (
     Role.STORAGE,
@@ -41,13 +44,8 @@ class Turns:
         self._cores, self._way = cores, way
         self._waiting: dict[asyncio.Event, int] = {}
         self._loading: set[asyncio.Event] = set()
-
-    async def defer(self, rank: int, go: asyncio.Event) -> None:
-        """A node that is not urgent lets those that are catch up first, unless `go` is set."""
-        if not is_urgent(rank):
-            async with self.take(rank, asyncio.Event()):
-                pass  # with cores to spare this is at once, before any node has claimed the way
-            await self._way.give(LONGEST_DEFERRAL_S, unless=go.is_set)
+        self._first_asked = math.inf
+        self._looking: asyncio.Handle | None = None
 
     @contextlib.asynccontextmanager
     async def take(self, rank: int, go: asyncio.Event) -> AsyncIterator[Callable[[], None]]:
@@ -59,7 +57,7 @@ class Turns:
             self._admit()
 
         loop = asyncio.get_running_loop()
-        self._waiting[go] = rank
+        self._waiting[go], self._first_asked = rank, min(self._first_asked, loop.time())
         loop.call_soon(self._admit)  # once all that start together have asked
         with contextlib.ExitStack() as stack:
             stack.callback(end)
@@ -68,8 +66,15 @@ class Turns:
             yield end
 
     def _admit(self) -> None:
+        loop = asyncio.get_running_loop()
+        if self._looking:
+            self._looking.cancel()
+        deferring = loop.time() < self._first_asked + LONGEST_DEFERRAL_S
         while self._waiting and len(self._loading) < self._cores:
             go = min(self._waiting, key=self._waiting.__getitem__)
+            if deferring and not is_urgent(self._waiting[go]) and self._way.is_claimed():
+                self._looking = loop.call_later(_LOOK_S, self._admit)
+                return
             del self._waiting[go]
             self._loading.add(go)
             go.set()
