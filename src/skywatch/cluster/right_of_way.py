@@ -5,7 +5,6 @@ ends with the process. Priorities are not enough, as a verdict waits for a core 
 """
 
 import asyncio
-import contextlib
 import fcntl
 import os
 from collections.abc import Callable
@@ -57,8 +56,9 @@ class RightOfWay:
         return not (self._try(fcntl.LOCK_EX) and self._try(fcntl.LOCK_UN))
 
     def _try(self, operation: int) -> bool:
-        with contextlib.suppress(BlockingIOError):
+        try:
             if self._lock is not None:
                 fcntl.flock(self._lock, operation | fcntl.LOCK_NB)
-            return True
-        return False
+        except OSError as error:  # where a folder cannot be locked, as on NFS, nobody gives way
+            return not isinstance(error, BlockingIOError)
+        return True
