@@ -100,6 +100,28 @@ def test_clocks_coast_through_a_silence_and_then_lapse():
     assert world.usable.mean() > 0.95
 
 
+@pytest.mark.parametrize(("learned_s", "silence_s"), [(1, 10), (1, 20), (60, 70)])
+def test_lines_that_cannot_bridge_a_silence_do_not_mislead_new_ones(learned_s, silence_s):
+    """After a power cut a new calibrator is first sent the last seconds before it."""
+    world = World(7)
+    world.run(learned_s)
+    world.hearing = 0
+    world.run(silence_s)
+    world.hearing = 0.5
+    world.run(7)
+    assert (world.clocks["state"] == ClockState.CALIBRATED).mean() > 0.95
+    assert world.errors()[0].max() < 300
+
+
+def test_settled_lines_are_kept_through_a_short_silence():
+    world = World(7)
+    world.run(40)
+    world.hearing = 0
+    world.run(12)
+    world.hearing = 0.5
+    assert all(world.usable.mean() > 0.95 for _ in world.seconds(10))
+
+
 def test_island_time_stays_small():
     world = World(8)
     world.run(60)

@@ -17,6 +17,8 @@ from skywatch.model.clocks import CLOCK
 from skywatch.model.sites import Sites
 
 _SPLIT_EVERY_S: Final = 20.0
+_LEAST_SILENCE_S: Final = 3.0  # samples come out of order by less than this
+_LONGEST_SILENCE_S: Final = 30.0
 
 
 class ClockCalibrator:
@@ -26,6 +28,7 @@ class ClockCalibrator:
         self._tracks: Array = np.zeros(0, TRACK)
         self._published: float | None = None
         self._split_at = -np.inf
+        self._oldest = self._newest = 0.0  # when the samples in use were sent
         self._open_window(len(sites.ids))
         self.add_sites(sites)
 
@@ -39,8 +42,9 @@ class ClockCalibrator:
             self._open_window(len(self._tracks))
 
     def observe(self, lessons: Lessons) -> None:
-        store(self._window, self._tracks, *lessons.prompt, True)
-        store(self._window, self._tracks, *lessons.settled, False)
+        for samples, prompt in (lessons.prompt, True), (lessons.settled, False):
+            self._reach(float(samples.messages["claim"]["time"].max(initial=self._newest)))
+            store(self._window, self._tracks, *samples, prompt, self._oldest)
 
     def publish(self, now: float) -> Array:
         """Learn from what was observed since the last call. Returns a CLOCK for each site."""
@@ -53,6 +57,16 @@ class ClockCalibrator:
         clocks = np.zeros(len(self._tracks), CLOCK)
         report(self._tracks, self._places, now, clocks)
         return clocks
+
+    def _reach(self, newest: float) -> None:
+        """Start afresh after a silence that the lines cannot bridge.
+
+        The few that outlasted it would each seed a patch of one island, kilometres apart.
+        """
+        bridged_s = min((self._newest - self._oldest) / 2.0, _LONGEST_SILENCE_S)
+        if newest - self._newest > max(bridged_s, _LEAST_SILENCE_S):
+            self._tracks, self._oldest = new_tracks(self._places, 0), newest - _LEAST_SILENCE_S
+        self._newest = newest
 
     def _open_window(self, receivers: int) -> None:
         self._window = empty_window(receivers)

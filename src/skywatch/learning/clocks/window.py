@@ -82,9 +82,12 @@ def point_of(place: Record) -> Point:
 
 
 @kernel
-def store(window: Window, tracks: Array, samples: Array, copies: Array, prompt: bool) -> None:
+def store(
+    window: Window, tracks: Array, samples: Array, copies: Array, prompt: bool, oldest: float
+) -> None:
     """Keep the copies that have a timestamp, if their message has at least two.
 
+    Messages sent before `oldest` are left out.
     A settled message is kept only for a receiver that prompt ones leave short, as a slow feed is.
     """
     for sample in samples:
@@ -98,7 +101,7 @@ def store(window: Window, tracks: Array, samples: Array, copies: Array, prompt: 
                 if _is_timed(copy, tracks):
                     timed += 1
                     wanted |= tracks[copy.receiver].share >= 1.0
-            if wanted and timed >= 2:
+            if wanted and timed >= 2 and sample.claim.time >= oldest:
                 _store_message(window, sample, timed)
                 _store_copies(window, tracks, dealt, sample.claim.time)
 
