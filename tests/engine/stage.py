@@ -34,15 +34,18 @@ class Stage:
         lat, lon = zip(*(near(x * km, y * km) for x, y, km in ring), strict=True)
         self.model = Model.blank(make_sites([f"r{k}" for k in EVERYONE], lat, lon, 100.0))
         self.model.radios["delay_spread_s"] = 0.02
+        self.trust_clocks()
+        self.frames = []
+        self._rows = []
+        self._rng = np.random.default_rng(1)
+
+    def trust_clocks(self):
         clocks = self.model.clocks
         for axis in "xyz":
             clocks[axis] = self.model.sites.places[axis]
         clocks["rate"], clocks["island"], clocks["vouched"] = 1, 1, np.inf
         clocks["noise_m"], clocks["bias_m"] = 40, 20
         self.clock_errors_s = np.zeros(len(clocks))
-        self.frames = []
-        self._rows = []
-        self._rng = np.random.default_rng(1)
 
     def fly(self, start_s, end_s, claim=cruise, truth=cruise, by=EVERYONE, **how):
         for t in np.arange(start_s, end_s, 0.5):

@@ -67,3 +67,5 @@ def _weigh_fingerprint(
             standing.convict(track, Reason.FINGERPRINT.value, time)
         elif not warned:
             sampling.send_tally(message, track, out)
+    if verified and tick.rules >= 2:
+        fingerprint.note_verified(track.fingerprint)

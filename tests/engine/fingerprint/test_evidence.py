@@ -243,16 +243,24 @@ def test_a_jump_just_after_a_gap_is_alerted():
     assert states(crowd) == ["opened"]
 
 
-def test_a_gap_does_not_settle_what_arrival_times_disputed():
+def timed(receivers, seconds, error_s=0.0):
+    """A crowd of which the nearest few timed the flight's first seconds."""
     crowd = Crowd()
-    pair = crowd.nearest(cruise(0), 2)
-    clocks, places = crowd.model.clocks, crowd.model.sites.places
-    clocks["island"][pair], clocks["rate"], clocks["vouched"] = 1, 1, np.inf
-    for axis in "xyz":
-        clocks[axis] = places[axis]
-    crowd.clock_errors_s = np.arange(len(GRID)) * 1e-4
-    for t in np.arange(0, 5, 0.5):
-        Stage.send(crowd, t, cruise(t), cruise(t), pair)
+    crowd.trust_clocks()
+    crowd.clock_errors_s = np.arange(len(GRID)) * error_s
+    for t in np.arange(0, seconds, 0.5):
+        Stage.send(crowd, t, cruise(t), cruise(t), crowd.nearest(cruise(0), receivers))
+    return crowd
+
+
+def test_what_the_clocks_have_just_verified_is_not_convicted_by_one_odd_tally():
+    crowd = timed(6, 10).fly(40, 45, truth=north(200)).fly(45, 60)
+    assert "suspect" in kinds(crowd.run(rules=1))
+    assert "suspect" not in kinds(crowd.run())
+
+
+def test_a_gap_does_not_settle_what_arrival_times_disputed():
+    crowd = timed(2, 5, error_s=1e-4)
     verdicts = crowd.fly(35, 90).run()
     assert "clean" not in kinds(verdicts, 0, 60)
     assert kinds(verdicts, 70) == {"clean"}

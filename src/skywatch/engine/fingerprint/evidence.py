@@ -77,6 +77,14 @@ def inherit(state: Record, old: Record) -> None:
 
 
 @inner
+def note_verified(state: Record) -> None:
+    """Clocks have ruled out every rival. That makes the track hard to convict, but not clean."""
+    if state.finding.strength > rivals.LOWEST_CASE:  # else there has been no tally since
+        state.finding.strength = rivals.LOWEST_CASE
+        rivals.acquit(state.rivals)
+
+
+@inner
 def absorb(state: Record, claim: Record, copies: Array, count: int, crowd: Crowd) -> None:
     """Count one message, once its late copies are in."""
     if claim.time < state.rest_until or math.isnan(claim.alt_m):

@@ -40,7 +40,7 @@ _BEHIND_HILLS_KM: Final = 300.0
 _HIGHEST_RATIO: Final = 40.0
 _SILENCE_ALONE: Final = 2.0
 """The most that silence adds to a tally's case. Summed over the memory, it cannot convict."""
-_LOWEST_CASE: Final = -12.0
+LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
 _INNER_MARGIN: Final = 2.5
@@ -93,7 +93,7 @@ def add_tally(
         if index == _BEFORE_JUMP or distance_m(claim, (place.x, place.y, place.z)) > 90_000:
             case += weight * case_for(scratch.panel[:size], index, height_km)
             strongest = max(strongest, case)
-        rivals.case[index] = min(max(case, _LOWEST_CASE), _HIGHEST_RATIO)
+        rivals.case[index] = min(max(case, LOWEST_CASE), _HIGHEST_RATIO)
     rivals.weight = rivals.weight * kept + weight
     rivals.support = rivals.support * kept + weight * _least_support(scratch, hearers)
     if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS and rivals.weight > _WEIGHT_TO_ACQUIT:
@@ -150,6 +150,12 @@ def _trust(witness: Record, height_km: float) -> float:
     if witness.heard and witness.sight <= _BLOCKED:
         cell_trust = min(cell_trust, float(witness.km) / _BEHIND_HILLS_KM)
     return trust * trust * cell_trust
+
+
+@inner
+def acquit(rivals: Record) -> None:
+    for index in range(len(rivals.case)):
+        rivals.case[index] = LOWEST_CASE
 
 
 @inner
