@@ -112,7 +112,9 @@ class Scorer:
         return bool(replica and replica.number and self._node.now() - replica.progress.now > LATE_S)
 
     async def _stand_aside(self) -> None:
-        await self._node.way.give(STANDBY_PATIENCE_S, unless=lambda: self._on_duty)
+        """Not the preferred node, whose return will relieve the machine that stands in for it."""
+        if self._node.spec != self._node.group[0]:
+            await self._node.way.give(STANDBY_PATIENCE_S, unless=lambda: self._on_duty)
 
     def _keeping_up(self) -> bool:
         return self._replica is not None and self._is_recent(self._replica.progress)
