@@ -103,7 +103,14 @@ async def _give_memory_back() -> None:
 async def _main(config: Config, spec: NodeSpec) -> None:
     task = asyncio.current_task()
     assert task
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    loop = asyncio.get_running_loop()
+
+    def stop() -> None:
+        """Once: a second signal would cut an ingest node's farewell short."""
+        loop.add_signal_handler(signal.SIGTERM, lambda: None)
+        task.cancel()
+
+    loop.add_signal_handler(signal.SIGTERM, stop)
     data_dir = config.data_dir(spec)
     if data_dir:
         data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
