@@ -117,7 +117,7 @@ def test_settled_lines_are_kept_through_a_short_silence():
     world = World(7)
     world.run(40)
     world.hearing = 0
-    world.run(12)
+    world.run(8)
     world.hearing = 0.5
     assert all(world.usable.mean() > 0.95 for _ in world.seconds(10))
 

@@ -18,7 +18,7 @@ from skywatch.model.sites import Sites
 
 _SPLIT_EVERY_S: Final = 20.0
 _LEAST_SILENCE_S: Final = 3.0  # samples come out of order by less than this
-_LONGEST_SILENCE_S: Final = 30.0
+_LONGEST_SILENCE_S: Final = 12.0  # a large island's rates can be 12 m/s out
 
 
 class ClockCalibrator:

@@ -39,7 +39,7 @@ def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
         track.moves *= fade
         track.seam_m *= healing
         if track.island and _has_lapsed(track, now):
-            track.island = 0
+            track.island, track.due = 0, now
         if elapsed_s > 0.0:
             _set_share(track, elapsed_s)
         track.tries = 0
