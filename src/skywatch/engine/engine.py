@@ -26,6 +26,7 @@ from skywatch.learning.samples import Lessons, Samples
 from skywatch.model.model import ENGINE_VERSION, Model
 
 _LEAST_GROWTH = 64  # messages
+_CROWDED = 32  # open messages of one aircraft, as in a flood
 _SHRINK_AFTER_TICKS = 300
 
 
@@ -115,6 +116,10 @@ class Engine:
     def _group(self, receptions: Array, now: float) -> None:
         roster, feeds, cursors, done = self._roster, self._feeds, self._work.cursors, 0
         slots, count = roster.slots_for(receptions), len(receptions)
+        sampled = roster.sky.aircraft["open"][slots[::64]]
+        if sampled.sum() > _CROWDED * len(sampled):  # so that each long list is fetched once
+            order = np.argsort(slots, kind="stable")
+            receptions, slots = receptions.take(order), slots[order]
         while (done := group(roster.sky, receptions, slots, done, feeds, cursors, now)) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
 
