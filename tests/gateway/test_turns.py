@@ -16,11 +16,11 @@ TICKS, TICK_VERDICTS, CLIENTS = 12, 500, 4
 async def test_a_backlog_is_encoded_a_little_in_each_turn(rig, monkeypatch, kept_ticks):
     monkeypatch.setattr(feed, "KEEP_TICKS", kept_ticks)
     monkeypatch.setattr(pages, "TURN_VERDICTS", TICK_VERDICTS)
-    encoded, turn, encode = Counter(), 0, pages.encode_verdicts
+    encoded, turn, encode = Counter(), 0, pages.encode_together
 
-    def counting(outcome, rows):
-        encoded[turn] += sum(map(len, rows.values()))
-        return encode(outcome, rows)
+    def counting(wanted):
+        encoded[turn] += sum(len(own) for _, rows in wanted for own in rows.values())
+        return encode(wanted)
 
     async def count_turns():
         nonlocal turn
@@ -33,7 +33,7 @@ async def test_a_backlog_is_encoded_a_little_in_each_turn(rig, monkeypatch, kept
     for seq in range(TICKS):
         await rig.shards[0].say([verdict(each, WEST, seq=seq) for each in range(TICK_VERDICTS)])
     gateway = await rig.gateway("b")
-    monkeypatch.setattr(pages, "encode_verdicts", counting)
+    monkeypatch.setattr(pages, "encode_together", counting)
     rig.create_task(count_turns())
     for stream in [await Stream.open(gateway, "verdicts", last) for _ in range(CLIENTS)]:
         seqs = []

@@ -1,14 +1,16 @@
-"""Verdicts as JSON, made for all of a tick's operators at once."""
+"""Verdicts as JSON, made for many operators and ticks at once: a call has a high fixed cost."""
 
-from collections.abc import Mapping
-from itertools import accumulate, pairwise
+import functools
+from collections.abc import Mapping, Sequence
+from itertools import islice
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.engine.outcome import Outcome, Verdict, with_verdicts
-from skywatch.gateway.spelling import spell
+from skywatch.engine.tables import verdict_table
 
 
 class Audience(NamedTuple):
@@ -16,14 +18,24 @@ class Audience(NamedTuple):
     resolution_km: float  # a coarser `clean` is shown as insufficient coverage
 
 
+Wanted = tuple[Outcome, Mapping[Audience, Array]]
+
+
 def encode_verdicts(outcome: Outcome, rows: Mapping[Audience, Array]) -> dict[Audience, bytes]:
     """For each audience, its rows as JSON objects with commas between them."""
-    ends = [0, *accumulate(map(len, rows.values()))]
-    if not ends[-1]:
-        return dict.fromkeys(rows, b"")
-    text, starts = spell(_shown(outcome, rows))
-    spans = zip(rows, pairwise(starts[ends].tolist()), strict=True)
-    return {who: bytes(text[start:end][:-1]) for who, (start, end) in spans}
+    return encode_together([(outcome, rows)])[0]
+
+
+def encode_together(wanted: Sequence[Wanted]) -> list[dict[Audience, bytes]]:
+    shown = [_shown(outcome, rows) for outcome, rows in wanted if any(map(len, rows.values()))]
+    if not shown:
+        return [dict.fromkeys(rows, b"") for _, rows in wanted]
+    table = verdict_table(*shown)
+    records = map(_record(*table.column_names), *(column.to_pylist() for column in table.columns))
+    return [
+        {who: msgspec.json.encode([*islice(records, len(own))])[1:-1] for who, own in rows.items()}
+        for _, rows in wanted
+    ]
 
 
 def _shown(outcome: Outcome, rows: Mapping[Audience, Array]) -> Outcome:
@@ -34,3 +46,8 @@ def _shown(outcome: Outcome, rows: Mapping[Audience, Array]) -> Outcome:
     verdicts["verdict"][coarse] = Verdict.INSUFFICIENT_COVERAGE
     verdicts["resolution_km"][coarse] = np.nan
     return shown
+
+
+@functools.cache
+def _record(*names: str) -> type[msgspec.Struct]:
+    return msgspec.defstruct("Record", names, gc=False)

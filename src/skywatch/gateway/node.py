@@ -2,7 +2,6 @@
 
 import asyncio
 
-import numpy as np
 from aiohttp import web
 
 from skywatch.cluster.logs import ACKS, ALERTS, MARKS
@@ -10,17 +9,15 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
 from skywatch.delivery.cursors import Cursors
 from skywatch.delivery.saved import SavedAlerts
-from skywatch.engine.outcome import LOST, VERDICT, Outcome
+from skywatch.engine.tables import verdict_table
 from skywatch.gateway.app import make_app
-from skywatch.gateway.encoding import Audience, encode_verdicts
 from skywatch.gateway.feed import Feed
 from skywatch.gateway.gateway import Gateway
 from skywatch.gateway.marks import Marks
 
 
 def warm() -> None:
-    outcome = Outcome(0.0, "", np.zeros(1, VERDICT), np.zeros(0, np.int64), np.zeros(0, LOST), [])
-    encode_verdicts(outcome, {Audience("", 0.0): np.zeros(1, np.uint32)})
+    verdict_table()
 
 
 async def run(node: Node) -> None:

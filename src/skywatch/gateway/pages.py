@@ -7,12 +7,12 @@ from typing import Final, NamedTuple
 import msgspec
 
 from skywatch.base.jit import Array
-from skywatch.gateway.encoding import Audience, encode_verdicts
+from skywatch.gateway.encoding import Audience, Wanted, encode_together
 from skywatch.scoring.tick import Tick
 
 TURN_VERDICTS: Final = 8000
-"""About 10 ms of encoding. An operator's share of a tick is never split, and may go past this."""
-_CALL_VERDICTS: Final = 100  # what a call costs before its first verdict
+"""About 30 ms of encoding. An operator's share of a tick is never split, and may go past this."""
+_CALL_VERDICTS: Final = 300  # what a call costs before its first verdict
 
 
 class Share(NamedTuple):
@@ -59,13 +59,16 @@ class Encoder:
         self, pages: Iterable[Page], audience: Audience, others: Collection[Audience] = ()
     ) -> None:
         """The first of the pages that this audience lacks, and for the others too while at it."""
+        wanted: dict[Page, Wanted] = {}
         for page in pages:
             if self._spent >= TURN_VERDICTS:
                 break
             if audience not in page.encoded:
-                rows = self._afford(page, [audience, *others])
-                page.encoded |= encode_verdicts(page.tick.outcome, rows)
-                self._spend(_CALL_VERDICTS)
+                wanted[page] = page.tick.outcome, self._afford(page, [audience, *others])
+        if wanted:
+            self._spend(_CALL_VERDICTS)
+            for page, encoded in zip(wanted, encode_together([*wanted.values()]), strict=True):
+                page.encoded |= encoded
 
     def _afford(self, page: Page, audiences: list[Audience]) -> dict[Audience, Array]:
         rows: dict[Audience, Array] = {}
