@@ -39,8 +39,33 @@ Everyone pays in time, and is told so. A dead node says nothing, so it costs no 
 Waiting made a new way to lose. The shard resumed entry by entry, and messages that had been waiting after a gap came due
 between two parts of the backlog. That was nearly all of the 539. An entry now says whether its node is still thawing, and the
 shard takes the whole backlog in one tick. This is only for a log that was passed over. If all were frozen there is nothing
-to overtake them, and one tick of every aircraft's 15 s would be a burst for the gateways. It also stops at
-400,000 receptions: a freeze of 75 s had reached an operator as one event of 11 MB, and no `status` could pass it.
+to overtake them, and one tick of every aircraft's 15 s would be a burst for the gateways. We first stopped at
+400,000 receptions, since a freeze of 75 s had reached an operator as one event of 11 MB.
+
+That limit was one of three holes, which still left thousands silent at peak. We found them by listing, for each fifth of
+a second after a thaw, how old the frames were that the node read, and how old the messages that were judged:
+
+| hole | cure |
+| --- | --- |
+| A busy feeder's backlog was read at 8 to 32 KiB a sweep, and a quiet one's at once. So each part held some feeders' newest frames and others' oldest. | A connection saves up the rate that it does not use. |
+| Past 400,000 receptions the shard's time moved on, and messages that waited after a gap overtook the other parts. | The parts go into several ticks with one `now`. |
+| The shard waited only while the node said that it was late, which a node that commits its backlog promptly is not. | It waits while parts keep coming. |
+
+Silent messages on one machine, one run each, with all three cures together:
+
+| world and seed | freeze | 412a943 | 6856192 |
+| --- | --- | --- | --- |
+| peak, 16100, eight cores | 15 s | 153 | 2 |
+| | 75 s | 5,502 | 6 |
+| medium, 13009, with nearly all feeders on the node | 75 s | 150 | 0 |
+
+Of those 150, 99 were in the entry that was being committed when the node froze. Nothing cures that; the second run happened
+to have none. At peak the late verdicts ended 11 s after the thaw in place of 19 s, and the largest event grew from 1,142 verdicts to
+1,818. Both medium runs had 17 messages out of order. In the second, each had several copies, and was up to 1.1 s older than
+the verdict before it.
+
+With useless clocks on the fake clock (seed 16700; no verdict / two / out of order), a 90 s stall went from 4 / 620 / 93 to
+4 / 29 / 48, and a 90 s freeze from 61 / 16 / 32 to 16 / 19 / 48.
 
 On real machines a thawed node still sent its feeders away now and then, because its first commit waited over 2 s for
 elections. Once that put 2,845 feeders on a machine that had been 88% busy before, and verdicts were late for over a minute.
@@ -157,9 +182,56 @@ one run each. At 3 Mbit/s neither lost any.
 Our first form of the fourth cure reset a connection at its first short read. The test for the third caught that: a window
 that reopens in steps gives short reads in the middle of a backlog.
 
-A feeder that ignores the FIN and leaves Nagle's algorithm on still loses what its kernel holds at the reset. Asking for a
-prompt acknowledgement first did nothing. Such feeders also stay 3 s on a node that is cut off: 286 of them left 224 messages
-with no verdict. Resetting them sooner would put receptions at risk to save verdicts, so we did not.
+### A reset needs a clear path
+
+A choke still lost 227 receptions in one run, and we expected a sixth flaw in the farewell. Five runs of that fault lost
+none, so we halved the cap and captured the packets. Two runs lost 3,065 and 2,719. In the first, 84 connections never
+finished, and the feeders' kernel counted 84 `TCPAbortOnTimeout`. The rig's queue was in the feeders' own kernel, and Linux gives
+up a closed socket after a few seconds if its own queue refuses the packets. With the queue at the machine's end, the same
+code and seed lost none. No node can cure that. Keeping the feeders would only keep the link full.
+
+Longer chokes did show flaws of ours. At 30 s we reset 160 connections whose feeders were still resending. And an answer
+to the FIN of an earlier outage passed for a sign that the link was clear. One rule now replaces the timers: reset only a
+feeder that still writes, and only if it and nearly all others have just acknowledged the FIN at the first try.
+
+| option | why not |
+| --- | --- |
+| Never reset. | A feeder that never reads would stay on a node that is cut off for as long as the cut lasts. |
+| Ask only the one connection. | On a link that drops half its packets, a quarter of the FINs are answered at once. |
+| Ask only the crowd. | One feeder's own uplink may be the slow one. |
+| Ask the receiver's clock whether its frames are fresh. | Many feeds have no usable clock. |
+
+Only the chosen rule was built, and the runs are of its successive forms. Receptions lost in namespaces, by feeders that read unless they are `mixed`:
+
+| cap and queue | for | world and seed | 412a943 | with the rule |
+| --- | --- | --- | --- | --- |
+| 1 Mbit/s, 1.5 s | 25 s | small, `mixed`, 20001 | 318 | 0 and 0 |
+| 1 Mbit/s, 0.2 s | 62 s | crowded, 16201 | 10,190 and 8,834 | 4,511, and 27,473 on two cores |
+| the same | 62 s | crowded, `mixed`, 16200 | 25,701 | 9,069, 4,641 and 17,232 |
+| 0.3 Mbit/s, 0.05 s | 60 s | crowded, 15206 | 233,362 | 105,189 |
+| 50 Mbit/s, 1.5 s | 62 s | peak, 16400 | 2,196 | 0 |
+
+In the run that lost 4,511 the capture has no reset of ours. The other machines kept offering 1.7 Mbit/s, so the link never
+cleared. Feeders lost every retry until their kernels gave up, or the run ended. To them such a link is cut.
+
+The peak run with the rule was worse in other ways: 6,662 silent against 4,276, 712 second `seq`s against 18, and late until 69 s
+after the repair against 50 s. It also had 23 false incidents, traced to a calibrator that took over after being cut off. That
+is one run each on a busy machine, so we do not know how much of this comes from recording the late frames.
+
+Keeping connections made a new error. A feeder came back to the same node, and then its old connection delivered frames 96 s
+old. They looked like a restarted clock, and were taken for live: 73 and 63 second `seq`s in two runs. A connection that was
+sent away and replaced now counts as a backlog of unknown age. The next run had 10.
+
+A feeder that never reads loses any write that crosses the reset. So the reset now follows a write by at most 10 ms, where it
+followed a sweep. On loopback, 3,000 resets lost 2 frames before and none after, which is too few to prove much. Such
+feeders leave 1.7 s after a cut in place of 4.0 s. That did not cure a cut's silence (19 messages before, 22 and 23 after):
+those that we looked at were of aircraft that no other node heard for over 2 s. With Nagle's algorithm on, a feeder still loses
+what its kernel holds. One that never reads and has nothing to write cannot notice even a reset.
+
+### A second SIGTERM
+
+On real machines, each restart that signalled all of a machine's processes lost 6,000 to 13,000 receptions. It looked as
+if the farewell needed the storage node. In fact the supervisor's own SIGTERM came second, and cancelled the farewell.
 
 ## What it costs with no fault
 
