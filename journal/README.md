@@ -12,5 +12,5 @@ Figures here are as measured at the time. Current ones are in [docs](../README.m
 | shards | [by aircraft or by region](sharding-by-aircraft.md), [pacing ticks](pacing-ticks.md), [a stalled ingest node](stalled-ingest.md), [standbys and resharding](standbys-and-resharding.md) |
 | delivery | [alerts once each](alerts-exactly-once.md), [the verdict stream](verdict-stream.md) |
 | storage | [two lanes](two-lanes.md), [old and damaged disks](old-and-damaged-disks.md), [power cuts](power-cuts.md), [refilling a server](refilling-a-server.md), [the archive](archive-layout.md) and [its speed](archive-speed.md), [replay](replay-speed.md), [backup](backup.md) |
-| running it | [cluster time](cluster-time.md), [supervision](supervision.md), [restarting at peak](restarting-at-peak.md), [moving machines](moving-machines.md), [bottlenecks](cluster-bottlenecks.md), [first use](first-use.md) |
+| running it | [cluster time](cluster-time.md), [supervision](supervision.md), [restarting at peak](restarting-at-peak.md), [with no core to spare](right-of-way.md), [moving machines](moving-machines.md), [bottlenecks](cluster-bottlenecks.md), [first use](first-use.md) |
 | testing it | [the simulator](simulator.md), [a second simulator](second-simulator.md), [fault checks](fault-checks.md) |

@@ -70,4 +70,4 @@ so a real start from cold disks is slower.
 These machines are noisy. Four busy loops took 0.7 to 0.8 s on one of them and 1.8 s on another, at the same moment, and the
 series above were not interleaved. What is left is work that comes together at 12 to 20 s: standbys loading, archivers
 catching up, the scrub, and [a gateway with every client](verdict-stream.md#clients-herd-too). On a slow machine that
-can lift the lag over 1 s for a few seconds more.
+can lift the lag over 1 s for a few seconds more. That work [now gives way](right-of-way.md).

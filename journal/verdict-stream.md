@@ -79,7 +79,7 @@ starved by long turns of client work. Two cures for that were switched on in tur
 less often when the loop is late, and serving only eight clients in a turn. The lag grew under both, as without them,
 from 0.8 s to 10 s in 40 s, while the other two gateways stayed under 1 s at the median. It is plain lack of CPU.
 Spreading the clients would cure it, but a gateway can only hang up, and cannot choose where a client goes next. We
-left it.
+left it. [A later look](right-of-way.md) made such a gateway serve its streams in rounds.
 
 ## JSON: the clever encoder lost
 

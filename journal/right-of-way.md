@@ -1,0 +1,56 @@
+# Catching up with no core to spare
+
+On busy machines at peak, verdicts were late for up to 54 s after a repair, and `delayed` came and went for minutes.
+Virtual machines differ too much from hour to hour to compare code on, so we made
+[tight machines on one host](../docs/performance.md#with-no-core-to-spare), which showed all the same misses. We logged
+each process's time running and waiting for a core, and how late each tick was at ingest, scorer and gateway.
+
+## Where the time went
+
+With no fault there is no peak to remove. The cluster takes 1.9 cores with no feeder at all, on probes, heartbeats and
+ten empty ticks a second, and 4.25 at peak. The engine is about 0.3 of that. `bench peak` takes 3.3, with no TLS and no
+restless clients; we did not separate those. On a virtual machine the tunnel adds 0.3 cores, and a venv copied without
+bytecode had slowed every start.
+
+After a fault, a scorer that was catching up got 0.25 of a core, and waited for one twice as long. Standbys, archivers,
+learners, the scrub and the loading of all their code took nearly half of the machines. Their niceness did little: it
+was set only after the first imports, and a verdict sleeps and wakes many times on its way.
+
+## Options
+
+Each of the first rows is one run. The figures are when the last `delayed` came after a cut on all three, and after one machine's return.
+
+| option | seconds | kept |
+| --- | --- | --- |
+| as it was | 39, 45 | |
+| `SCHED_IDLE` for all background roles and standbys | 24, 19 | No. Lag was the lowest of all, but a standby fell 18 s behind and was still falling. An unprivileged process cannot leave that class to take over. |
+| `SCHED_BATCH`, at niceness 10 and 19 | 23, 38 | No, for the same reason. |
+| Background work waits while a scorer or gateway on its machine is 0.4 s late | 22, 44, at lags of 1.3 s or less | Yes. It needs no privilege, and its patience is bounded. |
+
+Then, each found in the trace of the run before:
+
+| found | cure |
+| --- | --- |
+| Standbys loaded their code while the writer ran its ticks again. | They launch once verdicts are on time. Our first version launched all at that moment, and put the lag back to 3.9 s. Now each launch looks again, and loads at low priority. |
+| A standby ran 37 s of ticks again, past newer checkpoints. | It skips to the newest. |
+| A returned machine was half idle, since its scorer gave way to the lateness that it would have cured. | The preferred scorer never gives way. |
+| Loading cached code first set up all of Numba's compiler, about 0.3 s a node. | It no longer does. |
+| A starved gateway with 43 streams read nothing for 1.8 s. We infer that every stream was due in each of the dozen turns of the loop that a read takes. | Streams are served in rounds, with a rest after each. |
+
+## The faster encoder that we declined
+
+Half of a gateway's time is JSON. Commit b1818a3 wrote it with compiled code, in 0.8 microseconds a verdict against
+2.6, with the same bytes. But it spelled ids and rounded numbers a second time, beside `verdict_table`, so we removed it.
+That has a price. With it, the lag was under 3 s from 18 s after each of nine repairs (11, 12 and 8 s after the freezes),
+and `delayed` was in 0 to 17% of later statuses. Without it, three of nine repairs took 36 s or more. In the one that we
+traced, the shards were on time, and the gateway that had 42 streams fell 41 s behind alone.
+
+## Left as it is
+
+- **The limit of `delayed`.** [The argument for 1 s](verdict-stream.md#what-delayed-counts) still holds.
+- **The burst 7 s after feeders connect.** Three ticks of the engine take 0.10 to 0.16 s each, probably because every
+  aircraft ends its first tally at once. We had guessed at the first version of the cells. Spreading it would change verdicts.
+- **Whether shedding feeders had made power cuts slower.** We did not compare those two commits.
+
+A flood's `delayed` was not a matter of priority. Each flooded address kept 260 messages open, and the engine missed the
+cache at each step of their list. It now groups a flood aircraft by aircraft.
