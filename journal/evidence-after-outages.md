@@ -84,3 +84,8 @@ Detection with no outage did not change by more than a point in any row of `targ
 Without clocks, `clean` is still a matter of odds. In about 500 such runs, three aircraft 110 km out were clean by the
 fingerprint for a few messages. Carrying evidence over the gap cured those, on the same input. After an outage of over 40 s no track
 continues, and each has its first tally again.
+
+Fresh seeds gave one false incident of another kind (2198). Twins were decoded from one frame of each, 8,000 km away, and one
+twin's even frames then kept that track going. We tried trusting a first pair for only three messages. That did nothing,
+probably because the other twin's odd frames also fit while the track's speed is unknown. Next: while an address is shared,
+ask that both parities have followed the track lately.
