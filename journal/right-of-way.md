@@ -45,6 +45,11 @@ That has a price. With it, the lag was under 3 s from 18 s after each of nine re
 and `delayed` was in 0 to 17% of later statuses. Without it, three of nine repairs took 36 s or more. In the one that we
 traced, the shards were on time, and the gateway that had 42 streams fell 41 s behind alone.
 
+## What it costs with no fault
+
+`bench peak` on an idle machine, 412a943 and 8d73ad7 in turn, on three seeds from 31000: 3.57, 3.47 and 3.69 cores before, and
+3.82, 3.33 and 3.11 after. Memory went from 4.9 to 4.5 GiB. The p99 was 2.14 to 2.15 s in all six, and no verdict was missing.
+
 ## Left as it is
 
 - **The limit of `delayed`.** [The argument for 1 s](verdict-stream.md#what-delayed-counts) still holds.
