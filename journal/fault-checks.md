@@ -10,8 +10,10 @@ a seam: each side was right by its own contract.
 
 The rig keeps two things apart: a record of what was sent and received, and queries over it. The
 queries are SQL in DuckDB. One promise is three to ten lines that return the offending rows, so a
-failure is its own example, and the same tables serve for diagnosis. It also scales: a peak run of
-8 minutes is 90 million receptions and 15 million verdicts, and is checked in 75 s on 8 cores.
+failure is its own example, and the same tables serve for diagnosis. Half an hour of peak is 390 million
+receptions, too many for 32 GB of memory. Nearly every promise is about one aircraft, so the queries run on a
+slice of the aircraft at a time, in about 10 GB. Short runs use two slices, so that planted bugs try the same path.
+On a record damaged at random, which broke 21 promises, the sliced and the unsliced check reported the same 21.
 
 The clients share no code with `skywatch.client`, so that a mistake in reading event ids cannot
 cancel out. They have three habits. The *restless* one hangs up every few seconds, which makes each
@@ -128,11 +130,11 @@ cause was already in the release.
 | `status` failed for 163 and 123 s after two full disks were freed. | An archiver kept its complaint until the next segment was listed. | It is dropped once there is room. | 22 and 25 s |
 
 Three of the six are the same mistake: TCP has taken bytes from the feeder that the node has not seen, and the node closes.
-A fourth case is still open. A machine held to 50 Mbit/s sent its feeders away within a second and lost 1,532 receptions,
+There was a fourth. A machine held to 50 Mbit/s sent its feeders away within a second and lost 1,532 receptions,
 probably because their last bytes took longer than the farewell to get through.
 
 The peak schedule ran twice on the same fifteen servers, before and after the last cures
-([figures](../docs/guarantees.md#at-peak-on-separate-machines)). The second run lost less and was
+(c093401 and eeae08b). The second run lost less and was
 much later: after nine total power cuts, verdicts were late for 10 to 27 s, where they had been for 11 to 18. Between the runs
 ingest nodes also learned to shed feeders when they fall behind. But one server used 87% of its cores with no fault, where it
 had used about 60%, so the machines had changed too. We did not run the two versions alternately, and cannot say which it was.
@@ -159,16 +161,41 @@ The rig had three mistakes of its own:
 The rehearsal moves a cut-off node's feeders after 0.6 s. On a real cluster, those that read left at 0.6 s, and those that never
 read from 3.6 s. The rehearsal has only the first kind, and its work takes no time, so its zero is a best case.
 
-## Still open: a false clean after an outage
+## Half an hour at peak
 
-    python -m tests.faults local --out run/faults --seed 15300 --feeders mixed \
-        cut-ingest-machine crash-two-replicas rolling-restart
+No run had lasted over 11 minutes. Two clusters, of 4 and of 8 cores a machine, now ran one schedule of 24 faults for 32
+minutes, first on 2ad0ee0 and then on fa32c3e ([figures](../docs/guarantees.md#at-peak-on-separate-machines)).
 
-On c304686 this called one message clean that was 200 km out. The aircraft had been suspect before the outage, and its
-incident was open. After 20 s unheard it began a new track, which inherits no conviction. Six messages were
-`insufficient_coverage`, the seventh was `clean` to 27.7 km, and the eighth was `suspect`.
+| 4 cores / 8 cores | 2ad0ee0 | fa32c3e |
+| --- | --- | --- |
+| false incidents | 77 / 0 | 0 / 0 |
+| receptions lost in three restarts | 34,498 / 22,652 | 0 / 0 |
+| receptions lost at 50 Mbit/s | 4,225 / 2,811 | 255 / 373 |
+| silent after a 75 s freeze | 2,262 / 5,669 | 23,959 / 2,431 |
+| late until, after that freeze | 12 / 10 s | 100 / 23 s |
+| late until, after 50 Mbit/s | 14 / 16 s | 17 / 53 s |
+| late until, after a freeze with a power loss | 59 / 8 s | 56 / 18 s |
+| cores in use with no fault, of 4 | 35 to 49% | 58 to 73% |
+| of which the tunnel, the same program in both | 0.27 to 0.32 cores | 0.39 to 0.42 cores |
 
-We have read only the verdicts, and have not replayed it. The figure is just under the 30 km at which arrival times stop
-counting, so we suspect a weak fit from the few clocks that were usable 3 s after the feeders returned. Two things to try: an
-aircraft with an open incident stays unclean until its new track has had the time that clearing a conviction takes; and a
-lower bound than 30 km. Either changes verdicts, so it needs the detection benchmark, and a way for old ticks to replay.
+The false incidents came 20 to 49 s after the third power cut on all machines, from [clocks that were learned
+wrongly](evidence-after-outages.md). Eight more cuts side by side gave 96 on 2ad0ee0 and none on c183c63. The false clean
+that one machine showed after an outage is on that page too. The restarts sent SIGTERM to every process of a machine, so an ingest node got two, and the
+second cut its farewell short.
+
+The second run was later and more silent. Its machines were slower, as the tunnel shows, and its seed was another. But a thaw is
+now read at once, and standbys give way to verdicts, so the code may be the cause: on 4 cores a standby stayed seconds behind for
+a minute. The two versions have not run alternately on the same machines, and that is the next thing to measure. In both runs'
+overlapping fault, one machine ended with most feeders and over 40 of the 45 verdict streams, and its gateway was the last to catch up.
+
+Between the two, 1b022ed ran five of the faults on two clusters of 4 cores. Neither lost a reception, at 50 Mbit/s or otherwise,
+so one clean trial of that fault shows little.
+
+The rig changed too:
+
+- The servers of the first run had no compiled bytecode until the first power cut on all, which slowed each start.
+- "Kept a feeder" excused any address that had crashed at any time, so in a long run it excused all. It now asks that the node
+  was down in that outage. It excuses a feeder that never reads and wrote nothing, which no server can tell of a close.
+- A gateway whose machine has lost power counts as unreachable, as a frozen one does. The first run counted its silence.
+- `choke-machine` queues in the feeders' own kernel, which gives up on a closed socket. `choke-link` queues at the machine.
+  Both stay.
