@@ -185,7 +185,7 @@ second cut its farewell short.
 
 The second run was later and more silent. Its machines were slower, as the tunnel shows, and its seed was another. But a thaw is
 now read at once, and standbys give way to verdicts, so the code may be the cause: on 4 cores a standby stayed seconds behind for
-a minute. The two versions have not run alternately on the same machines, and that is the next thing to measure. In both runs'
+a minute. Side by side on one host, the newer code was [no later after that freeze](stalled-ingest.md#a-thaw). The other faults have not been compared so. In both runs'
 overlapping fault, one machine ended with most feeders and over 40 of the 45 verdict streams, and its gateway was the last to catch up.
 
 Between the two, 1b022ed ran five of the faults on two clusters of 4 cores. Neither lost a reception, at 50 Mbit/s or otherwise,

@@ -64,6 +64,15 @@ to have none. At peak the late verdicts ended 11 s after the thaw in place of 19
 1,818. Both medium runs had 17 messages out of order. In the second, each had several copies, and was up to 1.1 s older than
 the verdict before it.
 
+That one run at peak flattered the cures. Four more seeds from 32001 ran both versions side by side, on eight cores each, with a
+freeze of 75 s. We did not trace why two still left thousands silent.
+
+| | 412a943 | fa32c3e |
+| --- | --- | --- |
+| silent | 9,259, 9,669, 5,559, 8,791 | 7,702, 4,208, 1, 1148 |
+| late until, in seconds | 20, 20, 19, 23 | 21, 20, 15, 19 |
+| messages with two `seq`s | 40, 21, 16, 447 | 194, 13, 10, 180 |
+
 With useless clocks on the fake clock (seed 16700; no verdict / two / out of order), a 90 s stall went from 4 / 620 / 93 to
 4 / 29 / 48, and a 90 s freeze from 61 / 16 / 32 to 16 / 19 / 48.
 
