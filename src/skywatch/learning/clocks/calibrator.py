@@ -11,13 +11,12 @@ from skywatch.learning.clocks.adjust import TERM, UNKNOWN, adjust
 from skywatch.learning.clocks.health import age, report
 from skywatch.learning.clocks.tracks import TRACK, new_tracks
 from skywatch.learning.clocks.watch import watch
-from skywatch.learning.clocks.window import capacity, empty_window, store
+from skywatch.learning.clocks.window import DISORDER_S, capacity, empty_window, store
 from skywatch.learning.samples import Lessons
 from skywatch.model.clocks import CLOCK
 from skywatch.model.sites import Sites
 
 _SPLIT_EVERY_S: Final = 20.0
-_LEAST_SILENCE_S: Final = 3.0  # samples come out of order by less than this
 _LONGEST_SILENCE_S: Final = 12.0  # a large island's rates can be 12 m/s out
 
 
@@ -64,8 +63,8 @@ class ClockCalibrator:
         The few that outlasted it would each seed a patch of one island, kilometres apart.
         """
         bridged_s = min((self._newest - self._oldest) / 2.0, _LONGEST_SILENCE_S)
-        if newest - self._newest > max(bridged_s, _LEAST_SILENCE_S):
-            self._tracks, self._oldest = new_tracks(self._places, 0), newest - _LEAST_SILENCE_S
+        if newest - self._newest > max(bridged_s, DISORDER_S):
+            self._tracks, self._oldest = new_tracks(self._places, 0), newest - DISORDER_S
         self._newest = newest
 
     def _open_window(self, receivers: int) -> None:

@@ -6,10 +6,16 @@ from skywatch.base.geo import LIGHT_M_S, east_north_up
 from skywatch.base.jit import Array, Record, inner
 from skywatch.learning.clocks.consensus import agree, expected, gather, located, sight
 from skywatch.learning.clocks.line import FEWEST_MARKS, MAX_MARKS
-from skywatch.learning.clocks.window import Window, copy_at, is_kept, message_of, point_of
+from skywatch.learning.clocks.window import (
+    DISORDER_S,
+    Window,
+    copy_at,
+    is_kept,
+    message_of,
+    point_of,
+)
 
 _HISTORY_S: Final = 30.0
-_DISORDER_S: Final = 3.0  # samples come out of order by less than this
 _FIXING: Final = 3  # receivers that fix a position by themselves
 _VAGUE_M: Final = 400.0  # a mark less sure than this is no use
 
@@ -21,7 +27,7 @@ def recall(window: Window, track: Record, now: float, serials: Array) -> int:
     start = max(track.since, now - _HISTORY_S)
     while count < len(serials) and is_kept(window, serial):
         message = message_of(window, serial)
-        if message.time < start - _DISORDER_S:
+        if message.time < start - DISORDER_S:
             break
         if message.time > start:
             serials[count] = serial

@@ -10,6 +10,9 @@ from skywatch.base.jit import Array, Record, inner, kernel
 MAX_COPIES: Final = 16
 """A message with more copies is dealt into several, which bounds the cost of a robust fit."""
 
+DISORDER_S: Final = 3.0
+"""Samples come out of order by less than this."""
+
 _COPIES_PER_RECEIVER: Final = 256
 
 MESSAGE = np.dtype(
