@@ -103,6 +103,7 @@ _GROSSLY_SPOOFED = _case(  # a third of the aircraft, in the end
 
 CASES = _TARGETS | _PHYSICS | _PHYSICS_NO_CLOCKS | _BY_OFFSET | _HONEST
 CASES["spoofed-flight"] = _SPOOFED_FLIGHT
+CASES["shared-addresses"] = _case("honest", runs=60, duration_s=60, twins=0.8)
 CASES["outages"] = _GROSSLY_SPOOFED._replace(outages=True)
 SUITES = {
     "targets": list(_TARGETS),

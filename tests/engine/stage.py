@@ -28,6 +28,12 @@ def cruise(t, east_km=0.0, north_km=0.0):
     return near(-15 + 0.23 * t + east_km, north_km)
 
 
+def passing_by(east_km, north_km, heading=0.0):
+    return lambda t: near(
+        east_km + 0.2 * t * math.sin(heading), north_km + 0.2 * t * math.cos(heading)
+    )
+
+
 class Stage:
     def __init__(self):
         ring = [(math.cos(k * 0.8), math.sin(k * 0.8), 60 + 12 * k) for k in EVERYONE]
@@ -50,6 +56,22 @@ class Stage:
     def fly(self, start_s, end_s, claim=cruise, truth=cruise, by=EVERYONE, **how):
         for t in np.arange(start_s, end_s, 0.5):
             self.send(t, claim(t), truth(t), by, **how)
+        return self
+
+    def mix_up_twins(self, km, **how):
+        """At first only an odd frame of one is heard, and an even frame of one from `km` away."""
+        other = passing_by(*km)
+        self.fly(0.75, 1, **how).fly(1, 1.5, other, other, **how)
+        return self.fly(3.75, 15, **how).fly(4, 15, other, other, **how)
+
+    def outlast_a_third(self):
+        """On each of 100 addresses, two thinly heard aircraft appear, and the first falls silent."""
+        rng = np.random.default_rng(1)
+        for head in range(HEAD + 100, HEAD + 200):
+            self.fly(0, 10, by=range(4), head=head)
+            for start_s in 5.15, 5.3:
+                place = passing_by(*rng.uniform(-90, 90, 2), rng.uniform(0, math.tau))
+                self.fly(start_s, 20, place, place, range(3), head=head)
         return self
 
     def send(self, t, claim, truth, by=EVERYONE, odd=None, type_code=11, alt_m=HEIGHT_M, **how):

@@ -154,6 +154,22 @@ def test_twins_first_heard_together_are_not_decoded_from_each_others_frames():
     assert np.abs(np.subtract(places, cruise(0))).max() < 2
 
 
+@pytest.mark.parametrize("km", [(-55, 11), (-5, -34), (52, 45)])
+def test_twins_that_were_decoded_from_each_others_frames_are_put_right(km):
+    verdicts = (stage := Stage().mix_up_twins(km)).run()
+    ghosts = [v for v in verdicts if v["lat"] is not None and abs(v["lat"] - 50) > 2]
+    assert first(ghosts, 0, 2)
+    assert not first(ghosts, 2)
+    assert not stage.incidents
+    assert kinds(verdicts, 10) == {"clean"}
+
+
+def test_two_aircraft_that_outlast_a_third_with_their_address_are_not_its_jump():
+    stage = Stage().outlast_a_third()
+    stage.run()
+    assert not stage.incidents
+
+
 def test_frames_from_two_heights_are_no_pair():
     stage = Stage()
     stage.send(0, cruise(0), cruise(0))

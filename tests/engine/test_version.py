@@ -8,7 +8,7 @@ from skywatch.model.model import ENGINE_VERSION
 from tests.engine.fingerprint.test_evidence import Crowd
 from tests.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {("1", 1): "118156e5729a3d1d", ("1", 2): "7689dda5d5452f9a"}
+DIGESTS = {("1", 1): "f9032ecd238271dc", ("1", 2): "ad5de827a1c82571", ("1", 3): "8703f265f0070f63"}
 
 
 @pytest.mark.parametrize("rules", range(1, RULES + 1))
@@ -21,6 +21,7 @@ def test_verdicts_change_only_with_the_rules_or_the_engine_version(rules):
         for clocked in (True, False):
             how = {"by": range(k, 8), "head": HEAD + 2 * k + clocked, "clocked": clocked}
             stage.fly(0, 20, **how).fly(20, 60, claim=claim, **how).fly(60, 100, **how)
+    stage.mix_up_twins((52, 45), head=HEAD + 50).outlast_a_third()
     crowd = Crowd().fly(0, 30).fly(50, 70).fly(90, 91).fly(91, 110, claim=claims[2])
     fields = ("id", "verdict", "resolution_km", "receptions", "incident", "true_radius_km")
     verdicts = stage.run(rules) + crowd.run(rules)

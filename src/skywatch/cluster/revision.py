@@ -11,7 +11,7 @@ from typing import Final
 from skywatch.cluster.node import Node
 from skywatch.log import Bus
 
-REVISION: Final = 2
+REVISION: Final = 3
 """Raise it when entries gain such a field, or the engine gains `RULES`."""
 
 _ANSWER_S: Final = 1.0

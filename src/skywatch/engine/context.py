@@ -17,7 +17,7 @@ from skywatch.engine.timing.rivals import DEBT
 from skywatch.learning.samples import SAMPLE
 from skywatch.model.model import Model
 
-RULES: Final = 2
+RULES: Final = 3
 """The newest rules. A stored tick names those that it was made by, and is run again by them."""
 
 FEED = np.dtype([(name, "f4") for name in ("delay_s", "spread_s", "share")], align=True)

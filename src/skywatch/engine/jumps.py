@@ -75,6 +75,8 @@ def test(
     for place in range(count):
         message = sky.messages[work.open[place]]
         time = message.claim.time
+        if tick.rules >= 3 and _is_on_third_track(message, old, near):
+            return Reason.NONE.value, 0
         if not message.placed or message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
             continue
         here = decode_on(near, message.body)[2]
@@ -100,6 +102,13 @@ def test(
     if compared >= 2 and total_llr > needed * compared and total_chi2 >= 0.0:
         return Reason.JUMP_FINGERPRINT.value, messages
     return Reason.NONE.value, messages
+
+
+@inner
+def _is_on_third_track(message: Record, old: Record, new: Record) -> bool:
+    """Then the address is shared, and what looks like a jump may be another aircraft's turn."""
+    third = message.generation != old.generation and message.generation != new.generation
+    return bool(message.track != NONE and message.corroborated and third)
 
 
 @inner

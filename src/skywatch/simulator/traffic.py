@@ -13,8 +13,6 @@ from skywatch.simulator.scenario import Scenario
 from skywatch.simulator.squitter import DF17, DF18
 from skywatch.simulator.world import World
 
-_TWINS = 0.002  # the share of flights that borrow another's address
-
 
 class Traffic:
     def __init__(self, scenario: Scenario, world: World) -> None:
@@ -63,7 +61,7 @@ class Traffic:
         else:
             self._plan(flights, slots < self._scenario.hub_aircraft, progress)
         self.flights[slots] = flights
-        for slot in slots[rng.random(count) < _TWINS]:
+        for slot in slots[rng.random(count) < self._scenario.twins]:
             pair = [slot, rng.integers(max(len(self.flights) - 1, 1))]
             if self.flights["episode"][pair[1]] < 0:
                 self.flights["head"][slot] = self.flights["head"][pair[1]]

@@ -6,13 +6,12 @@ message is a stray. Two strays of opposite parity start a track, so a pair never
 
 import math
 
-from skywatch.base.geo import Point, distance_m, dot, minus, to_point
+from skywatch.base.geo import Point, dot, minus, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.context import Tick, Work
 from skywatch.engine.fingerprint import evidence as fingerprint
-from skywatch.engine.position import cpr, motion
-from skywatch.engine.state import NONE, UNKNOWN_AGE_S
-from skywatch.intake.clock import COUNTS_PER_S
+from skywatch.engine.position import cpr, motion, pairs
+from skywatch.engine.state import NONE
 
 GAP_S = 10.0
 """A track unheard for this long starts again, and has to be shown clean anew."""
@@ -20,7 +19,6 @@ LEAST_INTERVAL_S = 0.2
 """Positions go out at least 0.4 s apart. A quicker run is a backlog that nothing gave away."""
 
 _FORGOTTEN_S = 40.0
-_PAIR_S = 10.0
 _BEAT_S = 0.8  # from one position to the next, with room for rough times
 _FULL_CREDIT = 10
 _BOTH = 0b11
@@ -40,6 +38,10 @@ def place(
     claim = message.claim
     message.placed = True
     which, lat, lon, point = _continued(tracks, message)
+    unproven = tick.rules >= 3 and which != NONE and not tracks[which].clean_since
+    if unproven and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
+        tracks[which] = work.blank_track[0]
+        which, lat, lon, point = _continued(tracks, message)
     odd = cpr.is_odd(message.body)
     parities = 1 << odd | (0 if which == NONE else tracks[which].parities)
     if which == NONE:
@@ -49,6 +51,8 @@ def place(
         aircraft.loose_clock[odd] = message.stamp.clock
         aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
         if math.isnan(lat):
+            return
+        if tick.rules >= 3 and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
             return
         which = 0 if _worth(tracks[0], claim.time) <= _worth(tracks[1], claim.time) else 1
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
@@ -149,48 +153,20 @@ def _decode_stray(
     with this address, and would decode to a zone where neither is.
     """
     other = 1 - cpr.is_odd(message.body)
-    apart_s = _apart_s(message, aircraft.loose_time[other], aircraft.loose_clock[other])
-    lat, lon, apart_m = _decode_pair(message, aircraft.loose_body[other], apart_s)
+    apart_s = pairs.seconds_apart(message, aircraft.loose_time[other], aircraft.loose_clock[other])
+    lat, lon, apart_m = pairs.decode(message, aircraft.loose_body[other], apart_s)
     index, corroborated = aircraft.newest, aircraft.loose_corroborated[other] != 0
     while index != NONE:
         waiting = messages[index]
-        away_s = _apart_s(message, waiting.claim.time, waiting.stamp.clock)
-        timely = away_s < min(max(apart_s, _BEAT_S), _PAIR_S)
+        away_s = pairs.seconds_apart(message, waiting.claim.time, waiting.stamp.clock)
+        timely = away_s < min(max(apart_s, _BEAT_S), pairs.LONGEST_S)
         useful = timely and not waiting.placed and cpr.is_odd(waiting.body) == other
         if useful and _continued(tracks, waiting)[0] == NONE:
-            pair = _decode_pair(message, waiting.body, away_s)
+            pair = pairs.decode(message, waiting.body, away_s)
             if apart_s >= _BEAT_S or pair[2] < apart_m:
                 (lat, lon, apart_m), apart_s, corroborated = pair, away_s, waiting.corroborated
         index = waiting.older
     return lat, lon, corroborated
-
-
-@inner
-def _apart_s(message: Record, time: float, clock: int) -> float:
-    """An undated backlog arrives all at once, and only its raw counter shows the gaps in it."""
-    if message.spread_s >= UNKNOWN_AGE_S and message.stamp.clock and clock:
-        return float(abs(message.stamp.clock - clock) / COUNTS_PER_S)
-    return float(abs(message.claim.time - time))
-
-
-@inner
-def _decode_pair(message: Record, partner: int, apart_s: float) -> tuple[float, float, float]:
-    """The message's latitude and longitude, and its distance from its partner.
-
-    Unrelated messages also decode as a pair, but most then lie too far apart, or at two heights.
-    """
-    lat, lon = cpr.decode_pair(message.body, partner)
-    most_s = apart_s + 2.0 * message.spread_s
-    climb_m = abs(cpr.altitude_m(message.body) - cpr.altitude_m(partner))
-    alike = cpr.type_code(message.body) // 20 == cpr.type_code(partner) // 20  # pressure, or GNSS
-    two_heights = alike and climb_m > 100.0 + 100.0 * most_s
-    if apart_s <= _PAIR_S and not math.isnan(lat) and not two_heights:
-        partner_lat, partner_lon = cpr.decode_near(partner, lat, lon)
-        if not math.isnan(partner_lat):
-            apart_m = distance_m(to_point(lat, lon, 0.0), to_point(partner_lat, partner_lon, 0.0))
-            if apart_m < 300.0 + 400.0 * most_s:
-                return lat, lon, apart_m
-    return math.nan, math.nan, math.inf
 
 
 @inner
