@@ -65,7 +65,7 @@ class Stage:
         return self.fly(3.75, 15, **how).fly(4, 15, other, other, **how)
 
     def outlast_a_third(self):
-        """On each of 100 addresses, two thinly heard aircraft appear, and the first falls silent."""
+        """On each of 100 addresses, two more aircraft appear, and the first falls silent."""
         rng = np.random.default_rng(1)
         for head in range(HEAD + 100, HEAD + 200):
             self.fly(0, 10, by=range(4), head=head)
