@@ -1,12 +1,12 @@
 """Verdicts as JSON, made for many operators and ticks at once: a call has a high fixed cost."""
 
-import functools
+import io
 from collections.abc import Mapping, Sequence
 from itertools import islice
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
+from arro3.io import write_ndjson
 
 from skywatch.base.jit import Array
 from skywatch.engine.outcome import Outcome, Verdict, with_verdicts
@@ -30,10 +30,12 @@ def encode_together(wanted: Sequence[Wanted]) -> list[dict[Audience, bytes]]:
     shown = [_shown(outcome, rows) for outcome, rows in wanted if any(map(len, rows.values()))]
     if not shown:
         return [dict.fromkeys(rows, b"") for _, rows in wanted]
-    table = verdict_table(*shown)
-    records = map(_record(*table.column_names), *(column.to_pylist() for column in table.columns))
+    lines = io.BytesIO()
+    write_ndjson(verdict_table(*shown), lines, explicit_nulls=True)
+    lines.seek(0)
+    objects = map(bytes.rstrip, lines)
     return [
-        {who: msgspec.json.encode([*islice(records, len(own))])[1:-1] for who, own in rows.items()}
+        {who: b",".join(islice(objects, len(own))) for who, own in rows.items()}
         for _, rows in wanted
     ]
 
@@ -46,8 +48,3 @@ def _shown(outcome: Outcome, rows: Mapping[Audience, Array]) -> Outcome:
     verdicts["verdict"][coarse] = Verdict.INSUFFICIENT_COVERAGE
     verdicts["resolution_km"][coarse] = np.nan
     return shown
-
-
-@functools.cache
-def _record(*names: str) -> type[msgspec.Struct]:
-    return msgspec.defstruct("Record", names, gc=False)

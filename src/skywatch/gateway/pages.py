@@ -11,7 +11,7 @@ from skywatch.gateway.encoding import Audience, Wanted, encode_together
 from skywatch.scoring.tick import Tick
 
 TURN_VERDICTS: Final = 8000
-"""About 30 ms of encoding. An operator's share of a tick is never split, and may go past this."""
+"""About 15 ms of encoding. An operator's share of a tick is never split, and may go past this."""
 _CALL_VERDICTS: Final = 300  # what a call costs before its first verdict
 
 
