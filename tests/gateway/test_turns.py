@@ -1,13 +1,18 @@
-"""However much there is to catch up on, a gateway's event loop keeps turning."""
+"""However much there is to catch up on, a gateway does it once, and shows signs of life."""
 
 import asyncio
+import time
 from collections import Counter
 
 import pytest
 
-from skywatch.gateway import feed, pages
-from tests.delivery.outcomes import WEST, verdict
-from tests.gateway.rig import Stream
+from skywatch.delivery.shards import Position
+from skywatch.gateway import blocks, feed, pages
+from skywatch.gateway.encoding import Audience
+from skywatch.gateway.events import Place
+from skywatch.gateway.verdicts import VerdictStream
+from tests.delivery.outcomes import EAST, WEST, verdict
+from tests.gateway.rig import Stream, until
 
 TICKS, TICK_VERDICTS, CLIENTS = 12, 500, 4
 
@@ -41,3 +46,56 @@ async def test_a_backlog_is_encoded_a_little_in_each_turn(rig, monkeypatch, kept
             seqs += [each["seq"] for each in (await stream.next("verdicts")).data]
         assert seqs == sorted([*range(TICKS)] * TICK_VERDICTS)
     assert max(encoded.values()) <= 2 * TICK_VERDICTS
+
+
+async def fall_behind(rig, ticks, each_side):
+    """A feed that holds nothing, and whose clock stands still a minute after those ticks."""
+    for shard in rig.shards:
+        shard.paused = True
+    rows = [verdict(each, at) for at in (WEST, EAST) for each in range(each_side)]
+    for _ in range(ticks):
+        await rig.shards[0].say(rows)
+    later = time.time() + 60
+    behind = feed.Feed(rig.store, lambda: later)
+    behind.generation = -1
+    return behind
+
+
+async def resume(rig, behind, operator):
+    """All that a stream sends, from the start of the logs to the end of the first."""
+    place = Place(rig.layout, Position(0, [0, 0]))
+    stream, sent = VerdictStream(behind, Audience(operator, 100), place), b""
+    while place.position.numbers[0] < rig.shards[0].writer.last:
+        sent += stream.poll()
+        await asyncio.sleep(0.001)
+    stream.close()
+    return sent
+
+
+async def test_clients_that_resume_together_share_the_encoding(rig, monkeypatch):
+    behind, passes, encode = await fall_behind(rig, TICKS, 1), [], pages.encode_together
+
+    def counting(wanted):
+        passes.extend(outcome for outcome, _ in wanted if len(outcome.verdicts))
+        return encode(wanted)
+
+    monkeypatch.setattr(pages, "encode_together", counting)
+    for sent in await asyncio.gather(*(resume(rig, behind, each) for each in ("west", "east"))):
+        assert sent.count(b'"seq"') == TICKS
+    assert len(passes) == TICKS
+    await until(lambda: not behind.resuming)
+
+
+async def test_a_block_that_has_been_read_needs_no_answer_from_storage(rig, monkeypatch):
+    monkeypatch.setattr(blocks, "BLOCK_TICKS", TICKS)
+    behind = await fall_behind(rig, TICKS, 1)
+    name = rig.shards[0].writer.name
+    first = await behind.blocks.after(name, 0)
+    monkeypatch.setattr(await rig.store.log(name), "last_hint", None)
+    assert await behind.blocks.after(name, 3) == first[3:]
+
+
+async def test_a_backlog_has_statuses_all_through_it_however_quickly_it_is_written(rig):
+    sent = await resume(rig, await fall_behind(rig, 80, 50), "west")
+    assert len(sent) > 1 << 20
+    assert max(map(len, sent.split(b"event: status"))) < 128 << 10

@@ -31,10 +31,11 @@ class Blocks:
     async def after(self, name: str, number: int) -> list[Page]:
         """At least one of the pages that follow that entry. Raises Trimmed if the next is gone."""
         log = await self._store.log(name)
-        while (last := await log.last_hint()) <= number:
-            await asyncio.sleep(_POLL_S)
         start = number - number % BLOCK_TICKS + 1
-        key = name, start, min(start + BLOCK_TICKS - 1, last)
+        if (key := (name, start, start + BLOCK_TICKS - 1)) not in self._blocks:
+            while (last := await log.last_hint()) <= number:
+                await asyncio.sleep(_POLL_S)
+            key = name, start, min(key[2], last)
         try:
             pages = await asyncio.shield(self._blocks.get(key) or await self._start(log, key))
         except Exception:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Iterator
 from itertools import chain, zip_longest
 
@@ -17,7 +18,8 @@ DELAYED_S = 1.0
 """Of the 5 s, a first copy may spend 2 on its way with no clock to show it. The engine may then
 hold it for 2 more."""
 _BUSY_POLL_S = 0.002
-_EVENT_BYTES = 128 << 10
+_STATUS_BYTES = 32 << 10
+_EVENT_BYTES = 64 << 10
 """An event ends, and so does a shard's turn, with the tick that takes it past this."""
 _TURN_TICKS = 16
 _READ_AHEAD_TICKS = 8
@@ -36,23 +38,30 @@ class _Backlog:
 
     async def _read(self, stream: "VerdictStream", shard: int) -> int:
         """Returns the next generation's number of shards after a seal, else 0."""
-        position = stream.place.position
+        feed, position = stream.feed, stream.place.position
         log, number = shard_log(position.generation, shard), position.numbers[shard]
-        while True:
-            shares, successors = await self._next_block(stream, log, number)
-            for share in shares:
-                await self.shares.put(share)
-                number = share.number
-            if successors or stream.ring(shard, number):
-                return successors
+        feed.resuming += Counter([stream.audience])
+        try:
+            while True:
+                shares, successors = await self._next_block(stream, log, number)
+                for share in shares:
+                    await self.shares.put(share)
+                    number = share.number
+                if successors or stream.ring(shard, number):
+                    return successors
+        finally:
+            feed.resuming -= Counter([stream.audience])
 
     @staticmethod
     async def _next_block(stream: "VerdictStream", log: str, after: int) -> tuple[list[Share], int]:
-        """Only the client's own shares are kept, however slowly it takes them."""
+        """Only the client's own shares are kept, however slowly it takes them.
+
+        Clients tend to fall behind together, and a page costs less for all at once than for each.
+        """
         pages = await stream.feed.blocks.after(log, after)
         successors = pages.pop().tick.progress.successors if pages[-1].is_seal else 0
         while any(stream.audience not in page.encoded for page in pages):
-            stream.feed.backlog_encoder.encode(pages, stream.audience)
+            stream.feed.backlog_encoder.encode(pages, stream.audience, stream.feed.resuming)
             await asyncio.sleep(0)
         return [page.share(stream.audience, stream.since) for page in pages], successors
 
@@ -70,6 +79,7 @@ class VerdictStream:
         ]
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
+        self._since_status = 0  # bytes
         feed.audiences[audience] += 1
 
     def close(self) -> None:
@@ -85,12 +95,12 @@ class VerdictStream:
         return self.feed.rings[shard] if self.feed.rings[shard].covers(after) else None
 
     def poll(self) -> bytes:
-        """Whole events: all that is new, up to a limit, then a status if one is due.
+        """Whole events: all that is new, up to a limit, and a status if one is due.
 
         Raises `Trimmed` if the log no longer holds what comes next.
         """
         self._has_more = False
-        events = b"".join(self._events()) + self._status()
+        events = b"".join(self._among_statuses(self._events()))
         if len(self._sealed) == len(self._through):
             self.place.position = self.place.position.successor(self._sealed[0])
             self._through = [min(self._through)] * self._sealed[0]
@@ -100,6 +110,16 @@ class VerdictStream:
     async def pause(self) -> None:
         """Until the next poll."""
         await (asyncio.sleep(_BUSY_POLL_S) if self._has_more else self.feed.next_round())
+
+    def _among_statuses(self, events: Iterator[bytes]) -> Iterator[bytes]:
+        """A backlog is written faster than it travels, so its statuses are spaced by bytes."""
+        for each in events:
+            yield each
+            self._since_status += len(each)
+            if self._delayed and self._since_status > _STATUS_BYTES:
+                self._status_due = -math.inf
+                yield self._status()
+        yield self._status()
 
     def _events(self) -> Iterator[bytes]:
         place, parts = self.place, list[bytes]()
@@ -165,6 +185,7 @@ class VerdictStream:
         if now < self._status_due and delayed == self._delayed:
             return b""
         self._status_due, self._delayed = now + HEARTBEAT_S - POLL_S, delayed
+        self._since_status = 0
         status = {
             "delayed": delayed,
             "lag_s": round(max(lag_s, 0.0), 3),
