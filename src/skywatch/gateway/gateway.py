@@ -17,6 +17,7 @@ from skywatch.delivery.saved import SavedAlerts
 from skywatch.delivery.turn import IDLE_STEP_S
 from skywatch.gateway.feed import STALL_S, Feed
 from skywatch.gateway.marks import Marks
+from skywatch.gateway.rivals import Rivals
 
 PATIENCE_S = 12.0
 """For an answer that needs storage. It outlasts an election."""
@@ -33,6 +34,7 @@ class Gateway:
     alerts: SavedAlerts
     acks: Cursors
     marks: Marks
+    rivals: Rivals
     streams: Counter[str] = field(default_factory=Counter)  # open now, by operator
     replaying: asyncio.Lock = field(default_factory=asyncio.Lock)
 

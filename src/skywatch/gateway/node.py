@@ -14,6 +14,7 @@ from skywatch.gateway.app import make_app
 from skywatch.gateway.feed import Feed
 from skywatch.gateway.gateway import Gateway
 from skywatch.gateway.marks import Marks
+from skywatch.gateway.rivals import Rivals
 
 
 def warm() -> None:
@@ -48,8 +49,8 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     group.create_task(feed.follow(start))
     group.create_task(node.way.claim_while(lambda: feed.lag_s() > LATE_S))
     alerts = await SavedAlerts.load(await store.log(ALERTS))
-    marks = Marks(await store.ledger(MARKS))
-    for following in (alerts.follow(), marks.follow()):
+    marks, rivals = Marks(await store.ledger(MARKS)), Rivals()
+    for following in (alerts.follow(), marks.follow(), rivals.watch(store.bus, feed.reached)):
         group.create_task(following)
     await marks.loaded()
-    return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks)
+    return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks, rivals)

@@ -37,7 +37,8 @@ routes = web.RouteTableDef()
 
 class _Sender:
     def __init__(self, request: web.Request, operator: Operator) -> None:
-        node = request.app[GATEWAY].node
+        node, self._rivals = request.app[GATEWAY].node, request.app[GATEWAY].rivals
+        self._send_offs = self._rivals.send_offs
         self._request, self._registry, self._token = request, node.registry, bearer(request)
         self.response = web.StreamResponse(
             headers={
@@ -48,7 +49,9 @@ class _Sender:
         )
 
     def operator(self) -> Operator | None:
-        """None once the token is revoked."""
+        """None once the token is revoked, or the client should try another gateway."""
+        if self._rivals.send_offs != self._send_offs:
+            return None
         return self._registry.operator_of(self._token)
 
     async def send(self, events: bytes) -> None:
