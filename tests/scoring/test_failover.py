@@ -292,19 +292,40 @@ def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypa
 
 
 def test_a_standby_that_is_giving_way_still_takes_over_promptly(monkeypatch):
-    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 15)
+    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 10)
 
     async def scenario(world):
         cluster = Cluster(world, 1)
-        await asyncio.sleep(18)
-        assert cluster.views["scorer-0b"].problems() == ["3 s behind"]
-        cluster.nodes["scorer-0a"].kill()
+        pair = [cluster.nodes[f"scorer-0{each}"] for each in "ab"]
+        await asyncio.sleep(11)
+        for node in pair:
+            node.freeze()
+        await asyncio.sleep(4)
+        for node in pair:
+            node.revive()
+        await asyncio.sleep(3)
+        assert not cluster.views["scorer-0a"].problems()
+        assert cluster.views["scorer-0b"].problems() == ["7 s behind"]
+        pair[0].kill()
         await asyncio.sleep(5)
         return cluster
 
     cluster = simulate(scenario, 3)
     assert cluster.ticks()[-1].progress.now > START + 22
-    assert longest_pause_s(cluster.ticks(), 5) < 1.5
+    assert longest_pause_s(cluster.ticks(), 16) < 1.5
+
+
+def test_a_standby_keeps_up_on_a_machine_that_is_always_a_little_late(monkeypatch):
+    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 10)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(10)
+        for _ in range(20):
+            await asyncio.sleep(0.5)
+            assert not cluster.views["scorer-0b"].problems()
+
+    simulate(scenario, 3)
 
 
 @pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])

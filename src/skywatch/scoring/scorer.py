@@ -111,9 +111,13 @@ class Scorer:
         replica = self._replica
         return bool(replica and replica.number and self._node.now() - replica.progress.now > LATE_S)
 
-    async def _stand_aside(self) -> None:
-        """Not the preferred node, whose return will relieve the machine that stands in for it."""
-        if self._node.spec != self._node.group[0]:
+    async def _stand_aside(self, upcoming: Progress) -> None:
+        """Only for a writer's backlog: to a machine that is merely busy, work put off is no help.
+
+        Nor does the preferred node, whose return will relieve the machine that stands in for it.
+        """
+        in_backlog = upcoming.issued - upcoming.now > KEEPING_UP_S
+        if in_backlog and self._node.spec != self._node.group[0]:
             await self._node.way.give(STANDBY_PATIENCE_S, unless=lambda: self._on_duty)
 
     def _keeping_up(self) -> bool:
@@ -168,7 +172,7 @@ class Scorer:
                 if mark.fresh and mark.tick == replica.number and mark != self._bookmark:
                     replica.spoiled = True  # a writer has started from a state that was not ours
                     return
-                await self._stand_aside()
+                await self._stand_aside(tick.progress)
                 if await self._is_overtaken(replica, tick.progress):
                     replica.spoiled = True
                     return
