@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 
 from skywatch.delivery.shards import Position
-from skywatch.gateway import blocks, feed, pages
+from skywatch.gateway import blocks, feed, pages, verdicts
 from skywatch.gateway.encoding import Audience
 from skywatch.gateway.events import Place
 from skywatch.gateway.verdicts import VerdictStream
@@ -84,6 +84,18 @@ async def test_clients_that_resume_together_share_the_encoding(rig, monkeypatch)
         assert sent.count(b'"seq"') == TICKS
     assert len(passes) == TICKS
     await until(lambda: not behind.resuming)
+
+
+async def test_nothing_is_encoded_for_a_client_that_has_stopped_far_behind(rig, monkeypatch):
+    monkeypatch.setattr(blocks, "BLOCK_TICKS", TICKS)
+    monkeypatch.setattr(verdicts, "_NEAR_TICKS", TICKS)
+    behind = await fall_behind(rig, 4 * TICKS, 1)
+    stopped = VerdictStream(behind, Audience("east", 100), Place(rig.layout, Position(0, [0, 0])))
+    stopped.poll()
+    await resume(rig, behind, "west")
+    kept = await behind.blocks.after(rig.shards[0].writer.name, 3 * TICKS)
+    assert {who.operator for page in kept for who in page.encoded} == {"west"}
+    stopped.close()
 
 
 async def test_a_block_that_has_been_read_needs_no_answer_from_storage(rig, monkeypatch):

@@ -70,7 +70,7 @@ class Feed:
         self.encoder = Encoder()
         self.backlog_encoder = Encoder()  # its own, so that clients far behind delay no others
         self.audiences: Counter[Audience] = Counter()  # of the streams that are open
-        self.resuming: Counter[Audience] = Counter()  # of those that are reading from the logs
+        self.resuming: dict[object, tuple[Audience, str, int]] = {}  # who is where in which log
         self.generation = 0
         self.rings: list[Ring] = []
         self._floor = Position(0, [])

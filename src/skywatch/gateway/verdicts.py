@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import Iterator
 from itertools import chain, zip_longest
 
 import msgspec
 
 from skywatch.cluster.logs import shard_log
+from skywatch.gateway.blocks import BLOCK_TICKS
 from skywatch.gateway.encoding import Audience
 from skywatch.gateway.events import HEARTBEAT_S, Place, event
 from skywatch.gateway.feed import POLL_S, Feed, Ring
@@ -23,6 +23,7 @@ _EVENT_BYTES = 64 << 10
 """An event ends, and so does a shard's turn, with the tick that takes it past this."""
 _TURN_TICKS = 16
 _READ_AHEAD_TICKS = 8
+_NEAR_TICKS = 3 * BLOCK_TICKS  # a client this close behind another will find the same blocks kept
 
 
 def is_delayed(feed: Feed, lag_s: float) -> bool:
@@ -40,9 +41,9 @@ class _Backlog:
         """Returns the next generation's number of shards after a seal, else 0."""
         feed, position = stream.feed, stream.place.position
         log, number = shard_log(position.generation, shard), position.numbers[shard]
-        feed.resuming += Counter([stream.audience])
         try:
             while True:
+                feed.resuming[self] = stream.audience, log, number
                 shares, successors = await self._next_block(stream, log, number)
                 for share in shares:
                     await self.shares.put(share)
@@ -50,7 +51,7 @@ class _Backlog:
                 if successors or stream.ring(shard, number):
                     return successors
         finally:
-            feed.resuming -= Counter([stream.audience])
+            del feed.resuming[self]
 
     @staticmethod
     async def _next_block(stream: "VerdictStream", log: str, after: int) -> tuple[list[Share], int]:
@@ -60,8 +61,10 @@ class _Backlog:
         """
         pages = await stream.feed.blocks.after(log, after)
         successors = pages.pop().tick.progress.successors if pages[-1].is_seal else 0
+        near = range(after - _NEAR_TICKS, after + len(pages))
+        others = [who for who, at, n in stream.feed.resuming.values() if at == log and n in near]
         while any(stream.audience not in page.encoded for page in pages):
-            stream.feed.backlog_encoder.encode(pages, stream.audience, stream.feed.resuming)
+            stream.feed.backlog_encoder.encode(pages, stream.audience, others)
             await asyncio.sleep(0)
         return [page.share(stream.audience, stream.since) for page in pages], successors
 
