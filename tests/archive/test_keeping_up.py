@@ -11,6 +11,7 @@ import pytest
 from skywatch.archive import builder, node, sharing, writing
 from skywatch.archive.shelf import Shelf
 from skywatch.archive.sources import Unavailable
+from skywatch.cluster.right_of_way import RightOfWay
 from tests.log.fake import FakeBus
 
 
@@ -210,4 +211,19 @@ def test_an_author_whose_disk_was_full_is_well_once_it_has_room(run, monkeypatch
 
     monkeypatch.setattr(Shelf, "stage", stage_if_there_is_room)
     monkeypatch.setattr(Shelf, "free_bytes", lambda _shelf: free["bytes"])
+    run(story)
+
+
+def test_an_archive_that_needs_most_of_the_time_keeps_up_while_verdicts_are_always_late(
+    run, monkeypatch
+):
+    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: True)
+    slow_parts(monkeypatch, dict.fromkeys("abc", 7))
+
+    async def story(rig):
+        await asyncio.sleep(1200)
+        log = "receptions-0"
+        left = len(rig.world.entries(log)) - (await rig.newest()).ends[log]
+        assert left < 3 * builder.MOST_ENTRIES
+
     run(story)
