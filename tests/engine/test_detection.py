@@ -170,6 +170,17 @@ def test_two_aircraft_that_outlast_a_third_with_their_address_are_not_its_jump()
     assert not stage.incidents
 
 
+def test_a_thinly_heard_claim_that_hops_every_second_is_not_taken_for_several_aircraft():
+    stage, rng = Stage(), np.random.default_rng(0)
+    for k in range(50):
+        hops_km = rng.uniform(-200, 200, (40, 2))
+        for t in np.arange(0, 35, 0.5):
+            claim = cruise(t, *hops_km[int(t)] * (t >= 25))
+            stage.send(t, claim, cruise(t), np.flatnonzero(rng.random(8) < 0.4), head=HEAD + k)
+    stage.run()
+    assert states(stage).count("opened") >= 48
+
+
 def test_frames_from_two_heights_are_no_pair():
     stage = Stage()
     stage.send(0, cruise(0), cruise(0))

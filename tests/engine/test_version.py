@@ -8,7 +8,7 @@ from skywatch.model.model import ENGINE_VERSION
 from tests.engine.fingerprint.test_evidence import Crowd
 from tests.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {("1", 1): "f9032ecd238271dc", ("1", 2): "ad5de827a1c82571", ("1", 3): "8703f265f0070f63"}
+DIGESTS = {("1", 1): "f9032ecd238271dc", ("1", 2): "ad5de827a1c82571", ("1", 3): "847f7f28c8e60603"}
 
 
 @pytest.mark.parametrize("rules", range(1, RULES + 1))

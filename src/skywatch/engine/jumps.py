@@ -6,6 +6,8 @@ it, since it would have to fit the old track. So two that agree convict. One nev
 honest transponders send the odd wild position.
 """
 
+import math
+
 from skywatch.base.geo import Point, distance_m, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine import standing
@@ -65,7 +67,8 @@ def test(
     near = old if newest.track == NONE else tracks[newest.track]
     anchor = decode_on(near, newest.body)[2]
     messages = timed = compared = 0
-    total_chi2 = total_llr = latest = 0.0
+    total_chi2 = total_llr = latest = third_at = 0.0
+    earliest = math.inf
     rivals.begin(work.debts)
     jump_km = 1e-3 * motion.miss_m(old.motion, anchor, newest.claim.time)
     ruled_out = _rules_out(old, jump_km)
@@ -75,15 +78,15 @@ def test(
     for place in range(count):
         message = sky.messages[work.open[place]]
         time = message.claim.time
-        if tick.rules >= 3 and _is_on_third_track(message, old, near):
-            return Reason.NONE.value, 0
+        if _is_on_third_track(message, old, near):
+            third_at = max(third_at, time)
         if not message.placed or message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
             continue
         here = decode_on(near, message.body)[2]
         together = distance_m(here, anchor) < 500.0 + 400.0 * abs(newest.claim.time - time)
         if not together or not motion.miss_m(old.motion, here, time) > window.LEAST_ERROR_M:
             continue
-        messages, latest = messages + 1, max(latest, time)
+        messages, earliest, latest = messages + 1, min(earliest, time), max(latest, time)
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
         loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time)
         chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
@@ -94,6 +97,8 @@ def test(
             total_llr += compare(heard, here, there, 1e-3 * near.alt_m, tick.crowd, tick.scratch)
             compared += 1
     if latest - old.motion.time < 3.0 * LEAST_INTERVAL_S:  # the old track has not missed a beat
+        return Reason.NONE.value, messages
+    if tick.rules >= 3 and third_at > earliest - LEAST_INTERVAL_S:  # others share the address
         return Reason.NONE.value, messages
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         return Reason.JUMP_TIMING.value, messages
@@ -106,7 +111,6 @@ def test(
 
 @inner
 def _is_on_third_track(message: Record, old: Record, new: Record) -> bool:
-    """Then the address is shared, and what looks like a jump may be another aircraft's turn."""
     third = message.generation != old.generation and message.generation != new.generation
     return bool(message.track != NONE and message.corroborated and third)
 
