@@ -20,6 +20,7 @@ from tests.faults.catalogue import FAULTS
 from tests.faults.habits import Feeding
 from tests.faults.membership import FLEET_FAULTS
 from tests.faults.promises import check
+from tests.faults.upgrades import RELEASES, UPGRADES
 
 FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
 out_option = click.option("--out", type=FOLDER, required=True, help="Gets the record.")
@@ -48,7 +49,8 @@ def main():
 @seed_option
 @jobs_option
 @click.option("--each", default=6, help="Faults for each cluster.")
-def local(faults, out, world, feeders, seed, jobs, each):
+@click.option("--release", type=click.Choice(RELEASES), default=RELEASES[-1], help="To upgrade.")
+def local(faults, out, world, feeders, seed, jobs, each, release):
     """Run the named faults, or all but partitions and upgrades. Keeps the records of failures."""
     faults = faults or [*random.Random(seed).sample(list(FAULTS), len(FAULTS)), *FLEET_FAULTS]
     shared = [name for name in faults if name not in FLEET_FAULTS]
@@ -56,22 +58,25 @@ def local(faults, out, world, feeders, seed, jobs, each):
     batches += [[name] for name in faults if name in FLEET_FAULTS]
     with ProcessPoolExecutor(jobs) as pool:
         runs = [
-            pool.submit(_run, out, world, feeders, seed + i, batch)
+            pool.submit(_run, out, world, feeders, seed + i, batch, release)
             for i, batch in enumerate(batches)
         ]
     sys.exit(not all(run.result() for run in runs))
 
 
-def _run(out, world, feeders, seed, faults):
+def _run(out, world, feeders, seed, faults, release):
     folder = out / f"seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
     try:
-        rig.run_locally(folder, replace(rig.WORLDS[world], seed=seed), faults, feeding=feeders)
+        scenario = replace(rig.WORLDS[world], seed=seed)
+        rig.run_locally(folder, scenario, faults, feeding=feeders, release=release)
         report = check(folder)
         passed = not report.breaches
     except Exception:
         report, passed = traceback.format_exc(), False
     again = f"local --world {world} --feeders {feeders} --seed {seed} --each {len(faults)}"
+    if UPGRADES.keys() & faults:
+        again += f" --release {release}"
     click.echo(f"{'passed' if passed else 'FAILED'}: {again} {' '.join(faults)}\n{report}\n")
     if passed:
         shutil.rmtree(folder)
@@ -130,7 +135,8 @@ def inputs(out, world):
 @feeders_option
 @seed_option
 @click.option("--seconds", default=600)
-def load(out, cluster, world, feeders, seed, seconds):
+@click.option("--webhook-port", default=0, help="The cluster posts alerts to it. By default, any.")
+def load(out, cluster, world, feeders, seed, seconds, webhook_port):
     """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl.
 
     SIGTERM ends the run early, with a whole record.
@@ -139,7 +145,7 @@ def load(out, cluster, world, feeders, seed, seconds):
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     scenario = replace(rig.WORLDS[world], seed=seed)
     rig.write_inputs(out, scenario)
-    with rig.load(out, scenario, cluster, feeders):
+    with rig.load(out, scenario, cluster, feeders, webhook_port):
         click.echo(f"feeding from {time.time():.0f}")
         stopped.wait(seconds)
 

@@ -19,7 +19,8 @@ group by copy;
 
 -- A simulated aircraft may have one of a flood's addresses. It then shares it with another flight.
 create table transmitted as
-select hash(frame::blob) as bytes, printf('%06x', aircraft) as aircraft, flight, time, episode, error_km
+select hash(frame::blob) as bytes, printf('%06x', aircraft) as aircraft, flight, time, episode, error_km,
+    true_lat, true_lon
 from 'messages.parquet' where mine((frame::blob)[2:4])
 union all by name
 select aircraft, -1 as flight from flooded;

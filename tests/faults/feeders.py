@@ -88,6 +88,8 @@ def _receptions(fed, part):
 def _messages(messages):
     columns = {name: messages[name] for name in ("time", "aircraft", "flight", "episode")}
     frames = _binary(frame_bytes(messages["head"], messages["body"]))
+    for name in ("true_lat", "true_lon"):  # only while spoofed, to keep a long record small
+        columns[name] = pa.array(messages[name], mask=messages["episode"] < 0)
     return pa.table(columns | {"frame": frames, "error_km": messages["error_m"] / 1000})
 
 

@@ -21,6 +21,10 @@ _SUMS = {
     "clean verdicts": "select count(*) from verdicts where verdict = 'clean'",
     "incidents": "select count(*) from incidents",
     "alerts received": "select count(*) from alerts where mine(client)",
+    "incidents closed": "select count(distinct incident) from alerts "
+    "where state = 'closed' and mine(incident)",
+    "alerts posted": "select count(*) from posts where mine(operator)",
+    "lost events": "select count(lost_at) from told",
     "verdicts replayed": "select sum(given) from replays where mine(what)",
     "faults": "select count(*) from faults where mine(began)",
 }

@@ -90,6 +90,27 @@ where revision = 0
 union all
 select received, client, data from refusals where mine(client);
 
+-- promise: sent where heard
+-- An operator gets a suspect that is truly in its region, whatever it claims. The crowd's idea of
+-- where it is may be rough, so this asks for half of the verdicts made 1 degree or more inside.
+with inside as (
+    select v.id, v.aircraft, time, c.client
+    from verdicts v join messages using (bytes) join transmitted t using (bytes, time)
+    join regions g on true_lat between south + 1 and north - 1 and true_lon between west + 1 and east - 1
+    join clients c on c.operator = g.id
+    where verdict = 'suspect' and revision = 0 and plain
+)
+select min(time) as time, client, i.aircraft, count(*) as suspect, count(r.id) as sent
+from inside i left join received r using (client, id)
+group by all having suspect >= 10 and sent < suspect / 2;
+
+-- promise: nothing foreign
+-- An operator gets no verdict that claims to be outside its region, unless it is suspect.
+select received as time, client, r.id
+from received r join regions g on g.id = split_part(client, '.', 1)
+where revision = 0 and verdict != 'suspect'
+    and not (lat between south - 1e-4 and north + 1e-4 and lon between west - 1e-4 and east + 1e-4);
+
 -- promise: lost is told
 -- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
 -- It is not owed if the aircraft is heard again before any client has been told that all is on time.
@@ -99,20 +120,29 @@ with silences as (
     from verdicts v join messages using (bytes) where revision = 0
     window in_turn as (partition by v.aircraft order by seq)
     qualify until > since + 12 and bool_and(plain) over (partition by v.aircraft)
-),
-told as (
-    select *, lead(bytes is null, 1, false) over (partition by client, aircraft order by turn) as then_lost
-    from (
-        select client, aircraft, turn, received, bytes from received where revision = 0
-        union all select client, aircraft, turn, received, null from lost
-    )
-    where aircraft not in (from flooded)
 )
 select since as time, client, aircraft, 'not told' as what
 from told join silences using (aircraft, bytes)
-where not then_lost and exists (from statuses where not delayed and time between since + 12 and until)
+where lost_at is null and exists (from statuses where not delayed and time between since + 12 and until)
 union all
-select received, client, aircraft, 'told twice' from told where bytes is null and then_lost;
+select received, client, aircraft, 'told twice' from told where bytes is null and lost_at is not null;
+
+-- promise: lost is deserved
+-- `lost` comes only 10 s after the last message that a client was told of, and with none between.
+-- One between is excused if the cluster was then `delayed`, since a stalled node may have held it.
+with heard as (
+    select v.aircraft, bytes, first_seen, lead(first_seen) over (partition by v.aircraft order by seq) as next
+    from verdicts v join messages using (bytes) where revision = 0
+    qualify bool_and(plain) over (partition by v.aircraft)
+),
+early as materialized (
+    from told join heard using (aircraft, bytes) where lost_at is not null and least(lost_at, next) < first_seen + 10
+),
+shown as (select distinct round(time) as second from statuses where delayed)
+select lost_at as time, client, aircraft, least(lost_at, next) - first_seen as unheard_s
+from early
+where lost_at < first_seen + 10
+    or not exists (from shown where second between first_seen + 9 and first_seen + 11);
 
 -- promise: streams stay alive (speed)
 -- An open stream gives a status or a comment every second, whatever has failed behind its gateway.
@@ -165,6 +195,33 @@ select min(time), aircraft, 0 from messages anti join incidents using (aircraft)
 where plain and error_km >= 150 and copies >= 6 and last_seen < time + 2
 group by aircraft having count(*) >= 20;
 
+-- promise: closes when cleared
+-- An incident closes after 30 s of clean verdicts with no suspect among them, or 30 minutes unheard.
+-- It never closes sooner, and does not outlast 32 s of unbroken clean ones, or 31 minutes unheard.
+with named as (
+    select *, max(issued) filter (verdict = 'suspect') over story as doubted,
+        verdict != 'clean' or dated > lag(dated) over story + 2 as breaks
+    from verdicts where incident is not null and (revision = 0 or verdict = 'suspect')
+    window story as (partition by incident order by issued, seq)
+),
+cleared as (
+    select *, dated - min(dated) filter (verdict = 'clean') over (partition by incident, doubted) as clean_s,
+        count_if(breaks) over (partition by incident order by issued, seq) as stretch
+    from named
+),
+closed as (select distinct incident, verdict_id as id, issued as time from alerts where state = 'closed')
+select time, incident, 'too soon' as what from closed join cleared using (incident, id)
+where time < dated + 1800 and not (verdict = 'clean' and clean_s > 29.99)
+union all
+select max(issued), incident, 'still open' from cleared where verdict = 'clean'
+group by incident, stretch having max(dated) > min(dated) + 32
+union all
+select max(v.issued), i.incident, 'never closed'
+from (from incidents anti join closed using (incident)) i join verdicts v using (aircraft)
+where v.issued >= i.issued and revision = 0
+group by i.incident having bool_or(v.incident is null and v.issued > i.issued)
+    or max(v.issued) + 1860 < (select ended from run);
+
 -- promise: each alert once
 -- A client's alerts are numbered 1, 2, 3, with `opened` first and once, and nothing after `closed`.
 with own as (from alerts where mine(client))
@@ -190,6 +247,22 @@ where incident is not null group by client, incident
 union all
 select a.received, client, 'no verdict ' || verdict_id from alerts a anti join verdicts v on v.id = verdict_id
 where mine(unhex(a.aircraft)) and a.aircraft not in (from flooded);
+
+-- promise: webhooks get every alert
+-- Signed, in order, and the same as on the stream. One that comes again has the same `webhook-id`.
+with own as (from posts where mine(operator))
+select min(a.received) as time, operator, seq, 'not posted' as what
+from alerts a semi join hooked using (operator) anti join posts using (operator, content)
+where mine(operator) and a.aircraft not in (from flooded) group by all
+union all
+select min(received), operator, seq, 'out of turn' from own group by operator, seq
+qualify seq != row_number() over (partition by operator order by min(received))
+union all
+select min(received), operator, seq, 'unsigned, or told two ways' from own group by operator, seq
+having not bool_and(signed) or count(distinct (id, content)) > 1
+union all
+select min(received), min(operator), min(seq), 'one id, two alerts' from posts where mine(id)
+group by id having count(distinct content) > 1;
 
 -- promise: replays exactly
 -- `replay` agrees with itself, and with what operators were sent.

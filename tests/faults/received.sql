@@ -21,6 +21,16 @@ from read_json('lost-*.jsonl.zst', format = 'newline_delimited', columns = {
 }), unnest(data) as named (aircraft)
 where mine(unhex(aircraft));
 
+-- What each client was told of an aircraft, in turn. `lost_at` is set if a `lost` came next.
+create table told as
+select client, aircraft, received, bytes,
+    lead(if(bytes is null, received, null)) over (partition by client, aircraft order by turn) as lost_at
+from (
+    select client, aircraft, turn, received, bytes from received where revision = 0
+    union all select client, aircraft, turn, received, null from lost
+)
+where aircraft not in (from flooded);
+
 create table incidents as
 select incident, aircraft, min(issued) as issued from alerts
 where state = 'opened' and mine(unhex(aircraft)) group by all;

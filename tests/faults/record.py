@@ -12,6 +12,8 @@
 | `alerts-*.jsonl.zst`   | and for its alerts                                              |
 | `pauses-*.jsonl.zst`   | each time that an open stream gave no sign of life for a second |
 | `refusals-*.jsonl.zst` | answers to it that were neither 200 nor 503                     |
+| `hooked.json`          | the operators that have a webhook                               |
+| `posts.jsonl`          | each request to one                                             |
 | `memory.jsonl`         | the size of each local node, once a second                      |
 | `export.parquet`       | what `skywatch export receptions` gave at the end               |
 | `archived.parquet`     | the ids in each local archiver's files, at the end              |

@@ -35,7 +35,8 @@ from tests.faults.network import NETWORK_FAULTS, RoutedFleet
 from tests.faults.operators import Habit, Listener, run_operators
 from tests.faults.record import FLOOD, Replay, append
 from tests.faults.tables import verdicts_after_faults
-from tests.faults.upgrades import UPGRADES, ReleasedCluster, ReleasedFleet
+from tests.faults.upgrades import RELEASES, UPGRADES, ReleasedCluster, ReleasedFleet, check_out
+from tests.faults.webhooks import endpoints
 from tests.support.cluster import SKYWATCH, Cluster, skywatch, uuid_of
 
 ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS | UPGRADES
@@ -112,10 +113,18 @@ def write_inputs(folder, scenario):
 
 
 def run_locally(
-    folder, scenario, faults, calm_s=CALM_S, other_processor=True, feeding=Feeding.PROMPT
+    folder,
+    scenario,
+    faults,
+    calm_s=CALM_S,
+    other_processor=True,
+    feeding=Feeding.PROMPT,
+    release=RELEASES[-1],
 ):
     """Start a cluster, put it through the named faults in turn, and leave the record."""
     inputs = write_inputs(folder, scenario)
+    if UPGRADES.keys() & faults:
+        check_out(release, folder)
     with _cluster_for(faults, folder / "cluster", *inputs) as cluster:
         nemesis = Nemesis(cluster, folder, random.Random(scenario.seed))
         with load(folder, scenario, cluster.folder, feeding), _weighing(folder, cluster):
@@ -142,7 +151,7 @@ def _cluster_for(faults, *paths):
 
 
 @contextlib.contextmanager
-def load(folder, scenario, cluster_folder, feeding):
+def load(folder, scenario, cluster_folder, feeding, webhook_port=0):
     """The sky runs from the start of the block to its end."""
     status = json.loads(skywatch("status", "--json", "--dir", cluster_folder, check=False).stdout)
     authority = next(cluster_folder.glob("tls/ca.pem"), None)
@@ -152,7 +161,11 @@ def load(folder, scenario, cluster_folder, feeding):
     began, stop, finish = (spawn.Value("d") for _ in range(3))
     sending = folder, scenario, feeding, status["feed"], together, began, stop
     listening = folder, status["api"], authority, together, finish
+    hooked = [each.operator for each in listeners if each.habit is Habit.RESTLESS]
     with contextlib.ExitStack() as stack:
+        stack.enter_context(
+            endpoints(folder, hooked, cluster_folder, status["api"][0], webhook_port)
+        )
         for i in range(parts):
             stack.enter_context(_process(run_operators, listeners[i::parts], *listening))
         stack.callback(lambda: setattr(finish, "value", time.time() + 3))

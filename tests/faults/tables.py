@@ -18,8 +18,9 @@ _VERDICT = """struct(
 )"""
 _DELIVERIES = f"""
     select client, event * 1000000 + place as turn, received, v.id, v.aircraft, v.seq, v.revision,
-        v.verdict, v.resolution_km, v.issued, v.lat, v.lon, v.model, v.incident, v.receptions,
-        hash(unhex(v.frame)) as bytes, hash(v) as content, slice_of(unhex(v.aircraft)) as slice
+        v.verdict, v.resolution_km, v.time as dated, v.issued, v.lat, v.lon, v.model, v.incident,
+        v.receptions, hash(unhex(v.frame)) as bytes, hash(v) as content,
+        slice_of(unhex(v.aircraft)) as slice
     from (
         select * exclude (data), unnest(data) as v, generate_subscripts(data, 1) as place
         from read_json('verdicts-*.jsonl.zst', format = 'newline_delimited', columns = {{

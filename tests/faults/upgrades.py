@@ -1,4 +1,4 @@
-"""Upgrades from the last release, which is taken from the repository's history.
+"""Upgrades from a release, which is taken from the repository's history.
 
 A run that names one of these starts on that release. Other faults may come between them.
 """
@@ -9,18 +9,21 @@ from pathlib import Path
 from tests.faults.fleet import Fleet
 from tests.support.cluster import SKYWATCH, Cluster
 
-RELEASE = "e740dd0"
+RELEASES = "e740dd0", "e0cc51e"
+"""Oldest first."""
 
 
-def _released(folder):
-    """The words that make a command run the last release. Its source is kept beside the record."""
-    source = folder.parent / RELEASE
-    if not source.exists():
-        source.mkdir()
-        repository = Path(__file__).parents[2]
-        archive = subprocess.check_output(["git", "archive", f"{RELEASE}:src"], cwd=repository)
-        subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
-    return "env", f"PYTHONPATH={source}"
+def check_out(release, record):
+    """Its source is kept beside the record."""
+    (source := record / "released").mkdir()
+    repository = Path(__file__).parents[2]
+    archive = subprocess.check_output(["git", "archive", f"{release}:src"], cwd=repository)
+    subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
+
+
+def _released(cluster_folder):
+    """The words that make a command run the release that was checked out."""
+    return "env", f"PYTHONPATH={cluster_folder.parent / 'released'}"
 
 
 class ReleasedFleet(Fleet):

@@ -44,6 +44,14 @@ from read_json('alerts-*.jsonl.zst', format = 'newline_delimited', columns = {
     client: 'text', event: 'bigint', received: 'double', data: 'json'
 });
 
+create table hooked as from 'hooked.json';
+
+create table posts as
+select * exclude (alert), alert::text as content, (alert ->> 'seq')::int as seq
+from read_json('posts.jsonl', format = 'newline_delimited', columns = {
+    operator: 'text', id: 'text', received: 'double', signed: 'bool', alert: 'json'
+});
+
 create table refusals as from read_json('refusals-*.jsonl.zst', format = 'newline_delimited', columns = {
     client: 'text', received: 'double', data: 'text'
 });

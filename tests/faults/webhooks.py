@@ -1,0 +1,54 @@
+"""Operators' webhook endpoints, writing down all that is posted to them."""
+
+import contextlib
+import json
+import socket
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+from standardwebhooks import Webhook, WebhookVerificationError
+
+from tests.faults.record import append
+from tests.support.cluster import skywatch
+
+
+@contextlib.contextmanager
+def endpoints(folder, operators, cluster_folder, api, port):
+    """Listens on the address from which this machine reaches `api`."""
+    secrets = {}
+
+    class Endpoint(BaseHTTPRequestHandler):
+        def do_POST(self):
+            operator, size = self.path[1:], int(self.headers["content-length"])
+            if len(body := self.rfile.read(size)) < size:  # the sender has died
+                return
+            post = {"operator": operator, "id": self.headers["webhook-id"], "received": time.time()}
+            post["signed"] = _is_signed(secrets[operator], body, dict(self.headers))
+            append(folder / "posts.jsonl", post | {"alert": json.loads(body)["data"]})
+            self.send_response_only(204)
+            self.end_headers()
+
+    (folder / "posts.jsonl").touch()
+    (folder / "hooked.json").write_text(json.dumps([{"operator": each} for each in operators]))
+    with ThreadingHTTPServer((_own_address(urlsplit(api)), port), Endpoint) as server:
+        host, port = server.server_address
+        for operator in operators:
+            hook = operator, f"http://{host}:{port}/{operator}", "--dir", cluster_folder
+            secrets[operator] = skywatch("webhooks", "add", *hook).stdout.strip()
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield
+        server.shutdown()
+
+
+def _own_address(peer):
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.connect((peer.hostname, peer.port))
+        return probe.getsockname()[0]
+
+
+def _is_signed(secret, body, headers):
+    with contextlib.suppress(WebhookVerificationError):
+        return bool(Webhook(secret).verify(body, headers))
+    return False
