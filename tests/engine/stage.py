@@ -8,7 +8,7 @@ from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
 from skywatch.engine.context import RULES
 from skywatch.engine.engine import Engine
 from skywatch.engine.tables import verdict_table
-from skywatch.intake.records import BEAT, CLOCKED, RECEPTION, Batch
+from skywatch.intake.records import BACKLOG, BEAT, CLOCKED, RECEPTION, Batch
 from skywatch.model.model import Model
 from skywatch.model.sites import make_sites
 from skywatch.simulator.squitter import position_body
@@ -72,6 +72,13 @@ class Stage:
             for start_s in 5.15, 5.3:
                 place = passing_by(*rng.uniform(-90, 90, 2), rng.uniform(0, math.tau))
                 self.fly(start_s, 20, place, place, range(3), head=head)
+        return self
+
+    def fly_unheard_for(self, late_s, **how):
+        """The copies come late, from when the clocks were a few kilometres from where they are."""
+        self.clock_errors_s[:] = self._rng.normal(0, 1e-5, len(EVERYONE))
+        self.fly(0, 30, late_s=late_s, flags=BACKLOG, **how)
+        self.clock_errors_s[:] = 0
         return self
 
     def send(self, t, claim, truth, by=EVERYONE, odd=None, type_code=11, alt_m=HEIGHT_M, **how):

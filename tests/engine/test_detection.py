@@ -131,6 +131,12 @@ def test_clocks_that_nobody_has_vouched_for_lately_cannot_convict():
     assert "suspect" not in kinds(stage.fly(10, 60, by=range(4)).run())
 
 
+def test_an_old_backlog_is_not_timed_by_clocks_that_have_wandered_since():
+    stage = Stage().fly_unheard_for(300)
+    assert len(first(stage.run())) == len(stage.frames)
+    assert not stage.incidents
+
+
 def test_two_aircraft_with_one_address_are_both_clean():
     def other(t):
         return near(30, 40 - 0.2 * t)

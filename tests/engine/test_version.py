@@ -8,7 +8,7 @@ from skywatch.model.model import ENGINE_VERSION
 from tests.engine.fingerprint.test_evidence import Crowd
 from tests.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {("1", 1): "f9032ecd238271dc", ("1", 2): "ad5de827a1c82571", ("1", 3): "847f7f28c8e60603"}
+DIGESTS = {("1", 1): "a1fad1cab5c3dfaf", ("1", 2): "ed220319f61344ef", ("1", 3): "b5aef197c1d617f6"}
 
 
 @pytest.mark.parametrize("rules", range(1, RULES + 1))
@@ -22,6 +22,7 @@ def test_verdicts_change_only_with_the_rules_or_the_engine_version(rules):
             how = {"by": range(k, 8), "head": HEAD + 2 * k + clocked, "clocked": clocked}
             stage.fly(0, 20, **how).fly(20, 60, claim=claim, **how).fly(60, 100, **how)
     stage.mix_up_twins((52, 45), head=HEAD + 50).outlast_a_third()
+    stage.fly_unheard_for(60, head=HEAD + 51)
     crowd = Crowd().fly(0, 30).fly(50, 70).fly(90, 91).fly(91, 110, claim=claims[2])
     fields = ("id", "verdict", "resolution_km", "receptions", "incident", "true_radius_km")
     verdicts = stage.run(rules) + crowd.run(rules)

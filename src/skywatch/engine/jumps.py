@@ -88,7 +88,9 @@ def test(
             continue
         messages, earliest, latest = messages + 1, min(earliest, time), max(latest, time)
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
-        loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time)
+        loaded = rg.load(
+            work.ranges, work.heard, witnesses, tick.clocks, time, tick.now, tick.rules
+        )
         chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
         timed += chi2 > _MESSAGE_CHI2
         total_chi2 += chi2

@@ -31,7 +31,9 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
     if to_time or to_sample or claim.time >= track.fingerprint.rest_until:
         count = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
         if to_time:
-            timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time)
+            timed = ranges.load(
+                work.ranges, work.heard, count, tick.clocks, claim.time, tick.now, tick.rules
+            )
             if steady.weigh(track, message, work.ranges, timed, warned, tick.rules):
                 standing.convict(track, Reason.TIMING.value, claim.time)
         _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)

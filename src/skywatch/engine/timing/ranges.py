@@ -37,11 +37,17 @@ Centre: TypeAlias = tuple[float, float, float, float]
 
 _FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
 _OUTLIER_CHI2 = 30.0
+_LOOKS_BACK_S = 10.0
 
 
 @inner
-def load(ranges: Array, copies: Array, count: int, clocks: Array, time: float) -> int:
-    """Fill `ranges` from the copies whose clocks are on the commonest island."""
+def load(
+    ranges: Array, copies: Array, count: int, clocks: Array, time: float, now: float, rules: int
+) -> int:
+    """Fill `ranges` from the copies whose clocks are on the commonest island.
+
+    A clock that was fitted long after a message says nothing of when that came.
+    """
     for index in range(count):
         prefetch(clocks[copies[index].receiver], 0, 2 * LINE)
     island = lead = 0
@@ -55,6 +61,8 @@ def load(ranges: Array, copies: Array, count: int, clocks: Array, time: float) -
         copy = copies[index]
         clock = clocks[copy.receiver]
         if clock.island != island or math.isnan(copy.reading_s) or loaded == MAX_RANGES:
+            continue
+        if rules >= 3 and min(clock.vouched, now) > time + _LOOKS_BACK_S:
             continue
         range_m = arrival_m(clock, copy.reading_s)
         origin_m = origin_m if loaded else range_m
