@@ -157,6 +157,7 @@ class _Client:
         except TimeoutError:
             note_any_pause()
             raise
+        note_any_pause()  # a gateway may end a stream, but not fall silent first
 
     async def _accepted(self, response):
         if response.status not in (200, 503):
