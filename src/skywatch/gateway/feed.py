@@ -114,10 +114,6 @@ class Feed:
             for ring in self.rings
         )
 
-    def reached(self) -> float:
-        """The watermark of the slowest shard, or 0 until all have begun."""
-        return min(ring.pages[-1].tick.progress.now if ring.pages else 0.0 for ring in self.rings)
-
     def lag_s(self) -> float:
         """Of the slowest shard that has begun. Ingest nodes that are passed over do not count."""
         reached = (ring.pages[-1].tick.progress.now for ring in self.rings if ring.pages)

@@ -50,7 +50,7 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     group.create_task(node.way.claim_while(lambda: feed.lag_s() > LATE_S))
     alerts = await SavedAlerts.load(await store.log(ALERTS))
     marks, rivals = Marks(await store.ledger(MARKS)), Rivals()
-    for following in (alerts.follow(), marks.follow(), rivals.watch(store.bus, feed.reached)):
+    for following in (alerts.follow(), marks.follow(), rivals.watch(node, feed.lag_s)):
         group.create_task(following)
     await marks.loaded()
     return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks, rivals)

@@ -2,46 +2,52 @@
 
 It is slow but alive, so its clients would stay, and all their backlogs would fall due at once on
 its recovery. One that comes straight back loses nothing. Where no gateway is ahead, or none can be
-heard, streams stay open, since moving them would only add work.
+reached, streams stay open, since moving them would only add work.
 """
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable
 from typing import Final
 
-import msgspec
-import structlog
-
-from skywatch.log import Bus
+from skywatch.cluster.config import Role
+from skywatch.cluster.health import MachineStatus
+from skywatch.cluster.node import Node
+from skywatch.cluster.supervision.peers import Peers
 
 BEHIND_S: Final = 3.0
 LOOK_S: Final = 0.5
 PATIENCE_LOOKS: Final = 10
 """Not counted by a clock, so that a gateway that thaws has its chance to catch up."""
-_SUBJECT: Final = "gateways"
-
-_log = structlog.get_logger()
 
 
 class Rivals:
     def __init__(self) -> None:
         self.send_offs = 0  # a stream ends when this changes
 
-    async def watch(self, bus: Bus, reached: Callable[[], float]) -> None:
-        """`reached` gives the time up to which this gateway has read every shard."""
-        own = best = 0.0
-        gaps_s = deque[float](maxlen=PATIENCE_LOOKS)
-        async with bus.subscribe(_SUBJECT, redundant=True) as inbox:
-            while True:
-                own = max(own, reached())
-                await bus.publish(_SUBJECT, msgspec.msgpack.encode(own), redundant=True)
-                heard = (msgspec.msgpack.decode(each.data, type=float) for each in inbox.drain())
-                best = max([best, *heard])
-                gaps_s.append(best - own)
-                behind = len(gaps_s) == PATIENCE_LOOKS and min(gaps_s) > BEHIND_S
-                if behind and gaps_s[-1] >= gaps_s[0]:
-                    _log.warning("ending streams", behind_another_gateway_s=round(gaps_s[-1], 1))
-                    self.send_offs += 1
-                    gaps_s.clear()
-                await asyncio.sleep(LOOK_S)
+    async def watch(self, node: Node, lag_s: Callable[[], float]) -> None:
+        lags_s = deque[float](maxlen=PATIENCE_LOOKS)
+        while True:
+            await asyncio.sleep(LOOK_S)
+            lags_s.append(lag_s())
+            node.facts["lag_s"] = round(lags_s[-1], 1)
+            if len(lags_s) < PATIENCE_LOOKS or min(lags_s) < BEHIND_S or lags_s[-1] < lags_s[0]:
+                continue
+            if (best_s := await least_lag_s(node)) < lags_s[-1] - BEHIND_S:
+                node.log.warning("ending streams", lag_s=node.facts["lag_s"], elsewhere_s=best_s)
+                self.send_offs += 1
+            lags_s.clear()
+
+
+async def least_lag_s(node: Node) -> float:
+    """Of other machines' gateways. Not asked on the bus, which a slow link clogs with the logs."""
+    if not node.config.tls:  # the whole cluster is on this machine
+        return math.inf
+    layout = node.newest_layout
+    others = {each.machine for each in layout.with_role(Role.GATEWAY)} - {node.machine}
+    async with Peers.open(node.config) as peers:
+        asked = (peers.ask_machine(layout.machine(m), "/machine", MachineStatus) for m in others)
+        statuses = [each for m in await asyncio.gather(*asked) if m for each in m.nodes]
+    lags_s = (each.facts.get("lag_s", math.inf) for each in statuses if each.role == Role.GATEWAY)
+    return min(map(float, lags_s), default=math.inf)
