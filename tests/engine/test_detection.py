@@ -137,6 +137,13 @@ def test_an_old_backlog_is_not_timed_by_clocks_that_have_wandered_since():
     assert not stage.incidents
 
 
+def test_clocks_from_a_calibrator_that_died_minutes_ago_cannot_convict():
+    """As their rates wander, they come to agree on another place."""
+    stage = Stage().fly(0, 30, truth=partial(cruise, north_km=2))
+    stage.model.clocks["vouched"] = T0 - 120
+    assert kinds(stage.run()) == {"insufficient_coverage"}
+
+
 def test_two_aircraft_with_one_address_are_both_clean():
     def other(t):
         return near(30, 40 - 0.2 * t)

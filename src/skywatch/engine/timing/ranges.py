@@ -37,17 +37,15 @@ Centre: TypeAlias = tuple[float, float, float, float]
 
 _FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
 _OUTLIER_CHI2 = 30.0
-_LOOKS_BACK_S = 10.0
+_HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
+"""Further than this from when it was vouched for, a clock may be out by more than it states."""
 
 
 @inner
 def load(
     ranges: Array, copies: Array, count: int, clocks: Array, time: float, now: float, rules: int
 ) -> int:
-    """Fill `ranges` from the copies whose clocks are on the commonest island.
-
-    A clock that was fitted long after a message says nothing of when that came.
-    """
+    """Fill `ranges` from the copies whose clocks are on the commonest island."""
     for index in range(count):
         prefetch(clocks[copies[index].receiver], 0, 2 * LINE)
     island = lead = 0
@@ -62,7 +60,7 @@ def load(
         clock = clocks[copy.receiver]
         if clock.island != island or math.isnan(copy.reading_s) or loaded == MAX_RANGES:
             continue
-        if rules >= 3 and min(clock.vouched, now) > time + _LOOKS_BACK_S:
+        if rules >= 3 and not -_HOLDS_BEFORE_S < time - min(clock.vouched, now) < _HOLDS_AFTER_S:
             continue
         range_m = arrival_m(clock, copy.reading_s)
         origin_m = origin_m if loaded else range_m
