@@ -33,6 +33,29 @@ def test_a_range_is_fetched_once_and_no_further_than_its_end(batch_s, monkeypatc
     simulate(scenario, 0)
 
 
+def test_a_followers_backlog_is_not_fetched_from_every_replica_when_batches_are_slow(monkeypatch):
+    fetch, asked = FakeLane.fetch, []
+
+    async def slow_for_much(lane, replica, start, limit):
+        if limit > 20 and lane.known - start > 20:
+            asked.append(replica)
+            await asyncio.sleep(0.3)
+        return await fetch(lane, replica, start, limit)
+
+    async def scenario(world):
+        log = await world.store().log("bulk")
+        writer = await log.take_over()
+        for _ in range(200):
+            await writer.append(b"tick")
+        monkeypatch.setattr(FakeLane, "fetch", slow_for_much)
+        async for entry in log.follow(1):
+            if entry.number == 200:
+                break
+        assert set(asked) == {"a"}
+
+    simulate(scenario, 0)
+
+
 @pytest.mark.cluster
 async def test_an_answer_comes_from_the_answerers_own_server_while_it_runs(servers):
     async def answer(store):

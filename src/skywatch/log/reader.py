@@ -17,6 +17,9 @@ from skywatch.log.records import Record
 _BATCH_RECORDS: Final = 256  # the lane also limits a batch's bytes
 _RANGE_BATCH_BYTES: Final = 1 << 20
 _RANGE_BYTES_PER_S: Final = 1e6  # a replica is not passed over while it may be this fast
+_BACKLOG_RECORDS, _BACKLOG_STAGGER_S = 20, 1.0
+"""A batch this large is slow on a busy machine, and asking the other replicas too would treble the
+work. It holds over 2 s of a log, so a reader gains even if the first replica never answers."""
 _POLL_S: Final = (0.25, 2.0)  # in case an announcement was lost; the longer, the idler the lane
 
 
@@ -101,7 +104,9 @@ class Reader:
         position, limit, stagger_s = await self._seek(lane), 1, READ_STAGGER_S
         idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
         while True:
-            if run := await self._fetch(lane, position, limit, stagger_s):
+            backlog = min(limit, lane.known - position) > _BACKLOG_RECORDS
+            patience_s = max(stagger_s, _BACKLOG_STAGGER_S) if backlog else stagger_s
+            if run := await self._fetch(lane, position, limit, patience_s):
                 position, latest = run[-1]
                 limit, stagger_s = self._next_batch(min(4 * limit, _BATCH_RECORDS), latest)
                 idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
