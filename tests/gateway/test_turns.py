@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -10,6 +11,7 @@ from skywatch.delivery.shards import Position
 from skywatch.gateway import blocks, feed, pages, verdicts
 from skywatch.gateway.encoding import Audience
 from skywatch.gateway.events import Place
+from skywatch.gateway.gateway import GATEWAY
 from skywatch.gateway.verdicts import VerdictStream
 from tests.delivery.outcomes import EAST, WEST, verdict
 from tests.gateway.rig import Stream, until
@@ -98,13 +100,32 @@ async def test_nothing_is_encoded_for_a_client_that_has_stopped_far_behind(rig, 
     stopped.close()
 
 
-async def test_a_block_that_has_been_read_needs_no_answer_from_storage(rig, monkeypatch):
-    monkeypatch.setattr(blocks, "BLOCK_TICKS", TICKS)
+async def test_no_ring_is_encoded_for_a_client_that_is_in_the_logs(rig, monkeypatch):
+    monkeypatch.setattr(feed, "KEEP_TICKS", 2)
+    await fall_behind(rig, TICKS, 1)
+    for _ in range(4):
+        await rig.shards[1].say()
+    for shard in rig.shards:
+        shard.paused = False
+    live = (await rig.gateway()).app[GATEWAY].feed
+    places = {"east": Position(0, [0, 0]), "west": live.end()}
+    streams = [VerdictStream(live, Audience(k, 100), Place(rig.layout, places[k])) for k in places]
+    streams[0].poll()
+    await until(lambda: live.rings[0].last > places["west"].numbers[0])
+    streams[1].poll()
+    assert [who.operator for who in live.rings[0].pages[-1].encoded] == ["west"]
+    for stream in streams:
+        stream.close()
+
+
+async def test_clients_that_resume_together_ask_once_where_the_log_ends(rig, monkeypatch):
+    monkeypatch.setattr(blocks, "BLOCK_TICKS", TICKS // 2)
     behind = await fall_behind(rig, TICKS, 1)
-    name = rig.shards[0].writer.name
-    first = await behind.blocks.after(name, 0)
-    monkeypatch.setattr(await rig.store.log(name), "last_hint", None)
-    assert await behind.blocks.after(name, 3) == first[3:]
+    log = await rig.store.log(rig.shards[0].writer.name)
+    monkeypatch.setattr(log, "last_hint", AsyncMock(wraps=log.last_hint))
+    read = await asyncio.gather(*(behind.blocks.after(log.name, n) for n in range(TICKS)))
+    assert [block[0].number for block in read] == [*range(1, TICKS + 1)]
+    assert log.last_hint.await_count == 1
 
 
 async def test_a_backlog_has_statuses_all_through_it_however_quickly_it_is_written(rig):

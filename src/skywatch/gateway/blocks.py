@@ -5,6 +5,7 @@ would flood the connection that the live feed depends on, and the stall would ne
 """
 
 import asyncio
+from collections import Counter, defaultdict
 from contextlib import aclosing
 from typing import Final
 
@@ -27,15 +28,16 @@ class Blocks:
         self._reads = asyncio.Semaphore(READS_AT_ONCE)
         self._blocks: dict[_Key, asyncio.Task[list[Page]]] = {}
         self._sizes: dict[_Key, int] = {}  # of those that have been read, oldest first
+        self._lasts = Counter[str]()
+        self._asking = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     async def after(self, name: str, number: int) -> list[Page]:
         """At least one of the pages that follow that entry. Raises Trimmed if the next is gone."""
         log = await self._store.log(name)
         start = number - number % BLOCK_TICKS + 1
-        if (key := (name, start, start + BLOCK_TICKS - 1)) not in self._blocks:
-            while (last := await log.last_hint()) <= number:
-                await asyncio.sleep(_POLL_S)
-            key = name, start, min(key[2], last)
+        while (last := await self._reach(log, start + BLOCK_TICKS - 1)) <= number:
+            await asyncio.sleep(_POLL_S)
+        key = name, start, last
         try:
             pages = await asyncio.shield(self._blocks.get(key) or await self._start(log, key))
         except Exception:
@@ -45,6 +47,13 @@ class Blocks:
         if first > number + 1:
             raise Trimmed(name, number + 1, first)
         return pages[number + 1 - first :]
+
+    async def _reach(self, log: Log, wanted: int) -> int:
+        """That entry, or the log's last if it is shorter. Asking downloads several entries."""
+        async with self._asking[log.name]:
+            if self._lasts[log.name] < wanted:
+                self._lasts[log.name] = await log.last_hint()
+        return min(self._lasts[log.name], wanted)
 
     async def _start(self, log: Log, key: _Key) -> asyncio.Task[list[Page]]:
         """The client queues, not the read, so one that leaves meanwhile leaves no work behind."""

@@ -1,7 +1,7 @@
 """The last seconds of every shard's log, read once for all of a gateway's clients."""
 
 import asyncio
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable
 from itertools import islice
 
@@ -69,7 +69,7 @@ class Feed:
         self.blocks = Blocks(store)
         self.encoder = Encoder()
         self.backlog_encoder = Encoder()  # its own, so that clients far behind delay no others
-        self.audiences: Counter[Audience] = Counter()  # of the streams that are open
+        self.following: dict[object, Audience] = {}  # the streams that read from a ring
         self.resuming: dict[object, tuple[Audience, str, int]] = {}  # who is where in which log
         self.generation = 0
         self.rings: list[Ring] = []

@@ -83,11 +83,9 @@ class VerdictStream:
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
         self._since_status = 0  # bytes
-        feed.audiences[audience] += 1
 
     def close(self) -> None:
-        self.feed.audiences[self.audience] -= 1
-        self.feed.audiences = +self.feed.audiences
+        self.feed.following.pop(self, None)
         for backlog in self._backlogs.values():
             backlog.task.cancel()
 
@@ -104,6 +102,10 @@ class VerdictStream:
         """
         self._has_more = False
         events = b"".join(self._among_statuses(self._events()))
+        if len(self._backlogs) < len(self._through):
+            self.feed.following[self] = self.audience
+        else:
+            self.feed.following.pop(self, None)
         if len(self._sealed) == len(self._through):
             self.place.position = self.place.position.successor(self._sealed[0])
             self._through = [min(self._through)] * self._sealed[0]
@@ -126,7 +128,7 @@ class VerdictStream:
 
     def _events(self) -> Iterator[bytes]:
         place, parts = self.place, list[bytes]()
-        self.feed.encoder.encode(self._upcoming(), self.audience, self.feed.audiences)
+        self.feed.encoder.encode(self._upcoming(), self.audience, self.feed.following.values())
         for shard in range(len(self._through)):
             room = _EVENT_BYTES
             for share in self._shares(shard):
