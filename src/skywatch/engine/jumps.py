@@ -26,6 +26,7 @@ from skywatch.engine.state import NONE, Sky
 from skywatch.engine.timing import ranges as rg
 from skywatch.engine.timing import rivals, window
 from skywatch.engine.timing.steady import LATENCY_S
+from skywatch.intake.records import BACKLOG
 
 _TESTED_S = 12.0  # after which the old track's prediction says too little
 _MESSAGE_CHI2 = 6.0
@@ -94,7 +95,9 @@ def test(
         chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
         timed += chi2 > _MESSAGE_CHI2
         total_chi2 += chi2
-        if comparable and witnesses >= 2:
+        # Frames from a backlog can pair with others sent long after, and decode a zone away.
+        stale = tick.rules >= 3 and sky.copies[message.copies].flags & BACKLOG
+        if comparable and witnesses >= 2 and not stale:
             heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
             total_llr += compare(heard, here, there, 1e-3 * near.alt_m, tick.crowd, tick.scratch)
             compared += 1

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from skywatch.base.geo import distance_m, to_point
-from skywatch.intake.records import BEAT
+from skywatch.intake.records import BACKLOG, BEAT, CLOCKED
 from skywatch.model.cells import FIRST_MARGIN
 from skywatch.model.model import Model
 from skywatch.model.radios import RadioState
@@ -41,13 +41,13 @@ class Crowd(Stage):
     def nearest(self, place, count):
         return np.argsort(self.ranges_km(place))[:count].tolist()
 
-    def send(self, t, claim, truth, _by):
+    def send(self, t, claim, truth, _by, flags=0):
         body = position_body(11, *claim, HEIGHT_M, int(2 * t) % 2)
         heard = {r: km for r, km in enumerate(self.ranges_km(truth)) if km < self.reach_km}
         heard |= {r: self.ranges_km(place)[r] for r, place in self.liars.items()}
         for receiver in heard.keys() - self.off:
             signal = round(255 * 10 ** ((-15 - 10 * math.log10(heard[receiver] / 100)) / 20))
-            self._rows.append((0, T0 + t + 0.01, 0, body, HEAD, receiver, 0, signal, 0))
+            self._rows.append((0, T0 + t + 0.01, 0, body, HEAD, receiver, 0, signal, flags))
 
     def batches(self):
         listening = sorted(set(range(len(self.model.radios))) - self.off)
@@ -131,6 +131,19 @@ def test_a_jump_that_the_old_track_had_ruled_out_needs_only_the_same_hearers(km,
     crowd.off = set()
     crowd.run()
     assert bool(crowd.incidents) == alerted
+
+
+@pytest.mark.parametrize(("flags", "expected"), [(CLOCKED, ["opened"]), (CLOCKED | BACKLOG, [])])
+def test_a_backlog_that_decodes_a_zone_away_for_a_moment_is_no_jump(flags, expected):
+    crowd = Crowd().fly(0, 30).fly(30, 32, claim=north(667), flags=flags).fly(32, 40)
+    crowd.run()
+    assert states(crowd) == expected
+
+
+def test_a_jump_in_a_backlog_is_found_once_it_lasts():
+    crowd = Crowd().fly(0, 30).fly(30, 45, claim=north(667), flags=CLOCKED | BACKLOG)
+    assert "clean" not in kinds(crowd.run(), 30)
+    assert states(crowd) == ["opened"]
 
 
 def test_a_twin_that_appears_nearby_while_the_first_flies_on_is_no_spoof():
