@@ -20,7 +20,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from detection_cases import CASES, SUITES, Case
-from detection_outages import with_outages
 from detection_plot import plot_offsets
 from rich.console import Console
 
@@ -65,7 +64,7 @@ def run(case: Case) -> Grade:
 
     def tenths() -> Iterator[Array]:
         """A tenth of a second at a time, so that each model is seen when it comes into use."""
-        seconds = with_outages(simulation, pipeline) if case.outages else simulation
+        seconds = case.faults(simulation, pipeline) if case.faults else simulation
         for until, frames, sent in seconds:
             messages.append(columns(sent))
             quarantines.see_second(frames["receiver"], 1 / (1 + case.scenario.other_frames))

@@ -1,10 +1,15 @@
 """The cases that detection.py runs."""
 
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from detection_faults import with_dead_calibrators, with_outages, with_stalls
+
+from skywatch.offline.pipeline import Pipeline
 from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Jamming, Scenario, Spoof
+from skywatch.simulator.simulation import Second, Simulation
 
 _DATA = Path(__file__).resolve().parents[2] / "shared" / "data"
 _OFFSETS = tuple(
@@ -18,7 +23,7 @@ class Case(NamedTuple):
     scenario: Scenario
     training_s: int = 0
     runs: int = 4
-    outages: bool = False
+    faults: Callable[[Simulation, Pipeline], Iterator[Second]] | None = None
 
 
 def _case(name: str, training_s: int = 0, runs: int = 4, **changes: Any) -> Case:
@@ -104,11 +109,14 @@ _GROSSLY_SPOOFED = _case(  # a third of the aircraft, in the end
 CASES = _TARGETS | _PHYSICS | _PHYSICS_NO_CLOCKS | _BY_OFFSET | _HONEST
 CASES["spoofed-flight"] = _SPOOFED_FLIGHT
 CASES["shared-addresses"] = _case("honest", runs=60, duration_s=60, twins=0.8)
-CASES["outages"] = _GROSSLY_SPOOFED._replace(outages=True)
+CASES["outages"] = _GROSSLY_SPOOFED._replace(faults=with_outages)
+CASES["dead-calibrators"] = _GROSSLY_SPOOFED._replace(runs=24, faults=with_dead_calibrators)
+CASES["stalls"] = _GROSSLY_SPOOFED._replace(runs=24, faults=with_stalls)
 SUITES = {
     "targets": list(_TARGETS),
     "physics": list(_PHYSICS),
     "physics-no-clocks": list(_PHYSICS_NO_CLOCKS),
     "offsets": list(_BY_OFFSET),
     "false-incidents": list(_HONEST),
+    "faults": ["outages", "dead-calibrators", "stalls"],
 }

@@ -7,7 +7,7 @@ Figures here are as measured at the time. Current ones are in [docs](../README.m
 | --- | --- |
 | the starting point | [the baseline](baseline.md), and [its cluster](baseline-cluster.md) |
 | receiving | [reading 4,000 sockets](socket-reads.md), [taking batching out of arrival times](feed-lag.md) |
-| judging | [when to judge](early-verdicts.md), [ordering a backlog](ordering-backlogs.md), [arrival times](timing-evidence.md), [the fingerprint](fingerprint-statistic.md) and [its bars](fingerprint-thresholds.md), [wrong answers after an outage](evidence-after-outages.md), [speed](engine-speed.md) |
+| judging | [when to judge](early-verdicts.md), [ordering a backlog](ordering-backlogs.md), [arrival times](timing-evidence.md), [the fingerprint](fingerprint-statistic.md) and [its bars](fingerprint-thresholds.md), [wrong answers after an outage](evidence-after-outages.md), [shared addresses](shared-addresses.md), [speed](engine-speed.md) |
 | learning | [solving for clocks](clock-solver.md), [poisoning](clock-poisoning.md), [cells and radios](fingerprint-learning.md) |
 | shards | [by aircraft or by region](sharding-by-aircraft.md), [pacing ticks](pacing-ticks.md), [a stalled ingest node](stalled-ingest.md), [standbys and resharding](standbys-and-resharding.md) |
 | delivery | [alerts once each](alerts-exactly-once.md), [the verdict stream](verdict-stream.md) |

@@ -70,6 +70,28 @@ The calibrator now starts afresh after a silence of over half the time for which
 island's rates wander by up to 12 m/s, and a lapsed clock waited for its next review. Starting afresh has 95% back within 12 s.
 We do not know why the rates wander so at that size.
 
+## Clocks used at the wrong time
+
+Outages had been the only fault that we put into the offline pipeline. Six more shapes found three more wrong answers in twenty
+minutes, none of which any cluster had shown, since its faults last 75 s at most. Two had one cause: the engine believed a clock's
+stated error at any distance from when it was fitted.
+
+| fault | false incidents | cure | after |
+| --- | --- | --- | --- |
+| 40 s of 640 aircraft's messages come late, and they are not heard again | none when 30 s late, 157 at 120 s, 416 at 400 s | A clock times nothing from over 10 s before it was vouched for. | 0 at 120 and 400 s |
+| both calibrators are dead for 250 s, in 24 worlds | 76, and once after only 100 s | Nor from over 40 s after. | 0 |
+| most feeds stall and then trickle back, with useless clocks | 2 in 7 worlds | The fingerprint's quick test of a jump leaves out backlogs. | 0 in 24, with both of those |
+
+The first is what `skywatch feed` does after a regional outage, for aircraft that landed meanwhile. In the second, the calibrator
+withdraws a lapsed clock itself, so we had never asked the engine to. In the third, frames 70 to 130 s old paired with newer ones,
+and decoded one zone away.
+
+We did not grow the stated error backwards in place of a limit. That would keep fine verdicts on messages 10 to 60 s old, which now
+get the fingerprint's coarse ones: 15,067 of 44,718 were clean to 5 km where 37,997 had been, at ages up to 41 s. But a clock may also have
+jumped since, and no stated error covers that. After a total outage nothing is lost, as the clocks are as old as the backlog.
+
+Lost lessons, withheld models, feeders that drop out by region, and stalls with usable clocks gave no wrong answer, in 8 worlds each.
+
 ## Changing verdicts without losing replay
 
 A new engine version would have stopped every stored verdict from replaying. So a tick now names the rules that made it, and the
@@ -85,7 +107,4 @@ Without clocks, `clean` is still a matter of odds. In about 500 such runs, three
 fingerprint for a few messages. Carrying evidence over the gap cured those, on the same input. After an outage of over 40 s no track
 continues, and each has its first tally again.
 
-Fresh seeds gave one false incident of another kind (2198). Twins were decoded from one frame of each, 8,000 km away, and one
-twin's even frames then kept that track going. We tried trusting a first pair for only three messages. That did nothing,
-probably because the other twin's odd frames also fit while the track's speed is unknown. Next: while an address is shared,
-ask that both parities have followed the track lately.
+Fresh seeds gave one false incident of another kind (2198), on [a shared address](shared-addresses.md).
