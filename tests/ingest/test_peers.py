@@ -6,6 +6,7 @@ from skywatch.ingest.peers import (
     RESTING_TICKS,
     SETTLED_TICKS,
     SPARE_FEEDERS,
+    SPREAD_TICKS,
     Peers,
 )
 from skywatch.ingest.pulse import Pulse
@@ -32,7 +33,7 @@ class Crowd:
         return [len(node) for node in self.nodes]
 
     def _move(self, index, asked):
-        assert len(asked) <= MOVES_A_TICK
+        assert len(asked) <= max(MOVES_A_TICK, len(self.nodes[index]) // SPREAD_TICKS)
         self.asked += [(index, row) for row in asked]
         self.nodes[index] -= asked - self.loyal
         self.nodes[(index + 1) % len(self.nodes)] |= asked - self.loyal
@@ -41,7 +42,8 @@ class Crowd:
 def test_a_herd_is_spread_out_and_then_left_in_peace():
     crowd = Crowd(4000, 0, 0)
     assert crowd.run(SETTLED_TICKS) == [4000, 0, 0]
-    spread = crowd.run(400)
+    assert max(crowd.run(50)) < 2000
+    spread = crowd.run(100)
     assert sum(spread) == 4000 and max(spread) <= 4000 // 3 + SPARE_FEEDERS
     assert crowd.run(400) == spread
 

@@ -14,6 +14,8 @@ ALONE_TICKS: Final = 5
 SPARE_FEEDERS: Final = 250
 """Above an even share. A move costs a feeder a reconnection, and this many cost a node little."""
 MOVES_A_TICK: Final = 10
+SPREAD_TICKS: Final = 25
+"""A large excess moves faster: this part of it each tick."""
 SETTLED_TICKS: Final = 50
 """With the same nodes taking feeders, before any feeder is moved."""
 RESTING_TICKS: Final = 3000
@@ -57,10 +59,11 @@ class Peers:
             self._rested = self._tick + RESTING_TICKS
         share = (len(receivers) + sum(self._feeders.values())) // (len(self._feeders) + 1)
         most_have_room = 2 * len(self._feeders) > len(self._heard)
-        excess = len(receivers) - (0 if overloaded and most_have_room else share + SPARE_FEEDERS)
+        spare = len(receivers) - share - SPARE_FEEDERS
+        excess = len(receivers) if overloaded and most_have_room else spare
         if excess <= 0 or self._tick - self._changed < SETTLED_TICKS:
             return set()
         unasked = (receiver for receiver in receivers if receiver not in self._asked)
-        chosen = set(islice(unasked, min(excess, MOVES_A_TICK)))
+        chosen = set(islice(unasked, min(excess, max(spare // SPREAD_TICKS, MOVES_A_TICK))))
         self._asked |= chosen
         return chosen
