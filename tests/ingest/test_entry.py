@@ -1,4 +1,5 @@
 import asyncio
+from itertools import takewhile
 
 import numpy as np
 import pytest
@@ -73,6 +74,26 @@ def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():
         cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind)
         flags += cutter.cut(START + now + 0.11).batch.receptions["flags"].tolist()
     assert flags == [0, BACKLOG, BACKLOG, BACKLOG, 0]
+
+
+@pytest.mark.parametrize("sweep_s", [0.1, 0.13, 1.0])
+def test_a_thaw_lasts_without_a_break_until_the_backlog_is_read_however_slowly(sweep_s):
+    cutter, cuts = Cutter(START), []
+    cutter.add(START + 0.01, [], False)
+    cutter.cut(START + 0.11)
+    for sweep in range(30):
+        now = START + 75.01 + sweep * sweep_s
+        cutter.add(now, [(Stream(0), beast(POSITION))] * (sweep <= 20), behind=sweep < 20)
+        cuts += filter(None, [cutter.cut(now + 0.1 * (sweep % 2))])
+    thaw = list(takewhile(lambda cut: cut.thawing, cuts))
+    assert sum(len(cut.batch.receptions) for cut in thaw) == 21 and not cuts[-1].thawing
+
+
+def test_a_flood_cannot_keep_a_node_thawing():
+    cutter = Cutter(START)
+    for now in [0, *np.arange(15, 25, 0.1)]:
+        cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind=True)
+    assert not cutter.is_thawing(START + 25.01)
 
 
 def test_a_thawed_node_keeps_the_lags_that_a_clock_shows():

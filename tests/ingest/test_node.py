@@ -95,6 +95,50 @@ async def test_only_the_first_second_of_a_connection_is_flagged_young():
     assert (rig.receptions()["flags"] & YOUNG).tolist() == [YOUNG, 0]
 
 
+@pytest.mark.parametrize(("upgraded", "flags"), [(True, YOUNG), (False, 0)])
+async def test_a_node_that_restarts_while_a_machine_is_down_flags_as_before(upgraded, flags):
+    async def never(_node):
+        await asyncio.Future()
+
+    unanswered = mock.patch.object(ingest, "until_all_have_revision", never)
+    with contextlib.nullcontext() if upgraded else unanswered:
+        rig = Rig()
+        await rig.start()
+        await rig.stop()
+    with unanswered:
+        async with rig:
+            _, writer = await rig.connect()
+            writer.write(hello(uuid_of("r0")) + messages([1]))
+            await until(lambda: rig.serials(0) == [1])
+            writer.close()
+    assert (rig.receptions()["flags"] & YOUNG).tolist() == [flags]
+
+
+async def test_a_thawed_node_reads_its_backlog_only_as_fast_as_the_log_takes_it(monkeypatch):
+    monkeypatch.setattr(recorder, "MOST_WAITING", 2_000)
+    monkeypatch.setattr(recorder, "_BACKLOG_WAITING", 300)
+    monkeypatch.setattr(sweep, "SWEEP_BYTES", 1)
+    commit = ingest._Ingest._commit
+
+    async def slowly(*arguments):
+        await asyncio.sleep(0.8 * (rig.clock_error_s > 0))
+        await commit(*arguments)
+
+    monkeypatch.setattr(ingest._Ingest, "_commit", slowly)
+    async with (rig := Rig()):
+        reader, writer = await rig.connect("r0")
+        writer.write(messages([0]))
+        await until(lambda: rig.serials(0) == [0])
+        writer.write(messages(range(1, 2_500)))
+        rig.clock_error_s, before = 30.0, len(rig.headers())
+        await until(lambda: len(rig.serials(0)) == 2_500 and not rig.headers()[-1].thawing)
+        assert not reader.at_eof()
+        parts = [header for header in rig.headers()[before:] if header.thawing]
+        writer.close()
+    assert parts[0].count == 0 and sum(part.count for part in parts) == 2_499
+    assert rig.serials(0) == list(range(2_500))
+
+
 async def test_the_real_capture_gives_all_its_positions():
     async with Rig() as rig:
         _, writer = await rig.connect("r0")

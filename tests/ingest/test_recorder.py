@@ -37,6 +37,13 @@ def test_a_node_with_no_receptions_to_record_is_never_waited_for(tmp_path):
     assert set(states(tmp_path, 30, empty_batch())) == {(False, False)}
 
 
+def test_a_long_thaw_is_no_overload_and_does_not_hide_a_log_that_takes_nothing(tmp_path):
+    recorder = Recorder(None, Header(0.0, 0.0, 0, 0), Holding(tmp_path))
+    for tick in range(1000, 1000 + 2 * AWAITED_TICKS):
+        recorder.add(Cut(tick * TICK_S, BUSY, b"", thawing=True))
+    assert not recorder.is_overloaded and "no majority" in recorder.problem()
+
+
 @pytest.mark.parametrize(("thawing", "ticks"), [(False, STALLED_TICKS + 1), (True, 51)])
 def test_a_node_that_has_thawed_has_longer_to_commit(tmp_path, thawing, ticks):
     recorder = Recorder(None, Header(0.0, 0.0, 0, 0), Holding(tmp_path))

@@ -113,6 +113,23 @@ def test_a_very_long_backlog_is_given_in_parts_while_time_stands_still():
     assert [(step.now, len(step.cuts)) for step in steps] == [(15.0, 3)] * 6
 
 
+def test_time_stands_still_for_a_backlog_whose_first_word_came_late():
+    pacer = Pacer(20.0, {0: Consumed(200, 20.0), 1: Consumed(1, 0.0)})
+    pacer.offer(1, Cut(2, 15.1, 15.1, empty_batch(), thawing=True), 20.1)
+    pacer.offer(0, Cut(201, 20.1, 20.1, empty_batch()), 20.1)
+    assert pacer.step(20.1) is None
+
+
+def test_the_backlogs_of_nodes_that_were_frozen_together_go_into_one_tick():
+    pacer, steps = Pacer(1.0, dict.fromkeys(range(2), Consumed(10, 1.0))), []
+    for number in range(11, 60):
+        clock = 15 + number / 10
+        for ingest, thawed_s in enumerate([17.0, 19.0]):
+            pacer.offer(ingest, Cut(number, clock, clock, empty_batch(), clock < thawed_s), clock)
+        steps += iter(lambda clock=clock: pacer.step(clock), None)
+    assert [read.number for read in steps[0].consumed.values()] == [19, 39]
+
+
 def test_a_node_that_dies_in_the_middle_of_its_backlog_is_not_waited_for_long():
     pacer = Pacer(15.0, {0: Consumed(1, 15.0), 1: Consumed(1, 0.0)})
     pacer.offer(0, Cut(2, 15.1, 15.1, empty_batch()), 15.1)

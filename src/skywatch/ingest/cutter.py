@@ -16,7 +16,8 @@ from skywatch.intake.records import BACKLOG, FRAME, HEARSAY, TICK_S, YOUNG, Batc
 from skywatch.relay.wire import Piece
 
 _STAMPS_PER_S = 1024.0  # server times are whole steps of this size, which store well
-_SHORTEST_THAW_S, _LONGEST_THAW_S = 0.25, 5.0
+_SHORTEST_THAW_S = 0.25
+_THAW_SWEEPS = 50  # enough for any backlog, and an end to one that a flood keeps up
 _YOUNG_S = 1.0
 _OLDEST_S = 1e7
 
@@ -53,6 +54,11 @@ class Cutter:
         self._sweeps: list[_Sweep] = []
         self._swept = math.inf
         self._thawed = self._thawing_until = -math.inf
+        self._thaw_sweeps, self._was_behind = 0, False
+
+    def is_thawing(self, now: float) -> bool:
+        """Whether a sweep would now find what came while this node was frozen."""
+        return now - self._swept > LIVE_S or self._swept <= self._thawing_until
 
     def mark_young(self, receiver: int, now: float) -> None:
         """Flag what it sends in the next second."""
@@ -67,7 +73,7 @@ class Cutter:
         relayed: bytes = b"",
     ) -> None:
         """Take a sweep that ended at `now`. `behind` says that it left bytes unread."""
-        self._watch_for_thaw(now, behind)
+        self._watch_for_thaw(now, bool(chunks), behind)
         # A clock that went back must not put receptions behind the watermark, or out of order.
         time = (math.floor(max(now, self.through) * _STAMPS_PER_S) + 1) / _STAMPS_PER_S
         time = max(time, self._sweeps[-1].time) if self._sweeps else time
@@ -92,7 +98,7 @@ class Cutter:
             self._connected = {
                 row: at for row, at in self._connected.items() if at > now - _YOUNG_S
             }
-        if thawing := bool(due) and due[0].time <= self._thawing_until:
+        if thawing := (due[0].time if due else through) <= self._thawing_until:
             batch = self._after_thaw(batch)
         if spooled := [frames for sweep in due for frames in sweep.spooled]:
             old = self._spool_intake.take(join(spooled), through).receptions
@@ -102,12 +108,14 @@ class Cutter:
             batch = Batch(receptions.take(order), batch.beats)
         return Cut(through, batch, self._relayed, thawing)
 
-    def _watch_for_thaw(self, now: float, behind: bool) -> None:
+    def _watch_for_thaw(self, now: float, has_read: bool, behind: bool) -> None:
         if now - self._swept > LIVE_S:
-            self._thawed = now
-        if now == self._thawed or (behind and self._swept <= self._thawing_until):
-            self._thawing_until = min(now + _SHORTEST_THAW_S, self._thawed + _LONGEST_THAW_S)
-        self._swept = now
+            self._thawed, self._thaw_sweeps = now, _THAW_SWEEPS
+        unfinished = now == self._thawed or behind or self._was_behind
+        if unfinished and self._thaw_sweeps and self.is_thawing(now):
+            self._thawing_until = now + _SHORTEST_THAW_S
+            self._thaw_sweeps -= has_read
+        self._swept, self._was_behind = now, behind
 
     def _after_thaw(self, batch: Batch) -> Batch:
         """After this node was frozen, what it reads may be old even if no clock shows that."""

@@ -30,6 +30,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     count: int
     relayed: bytes = b""  # how much of each `skywatch feed` spool the log holds; see relays.py
     thawing: bool = False  # the node was frozen, and its next entry may hold receptions as old
+    marks_young: bool = False  # every machine is known to heed the YOUNG flag
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):

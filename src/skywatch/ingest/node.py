@@ -81,7 +81,7 @@ class _Ingest:
         self._door = Door(
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
-        self._open = False
+        self._open, self._marks_young = False, last.marks_young
         self._serving: asyncio.Task[None] | None = None
         node.registry.on_change(lambda _change: self._close_revoked())
         FEEDERS.set_function(lambda: len(self._feeders))
@@ -91,7 +91,7 @@ class _Ingest:
             recording = self._recorder.run(), self._recorder.hold_while_slow()
             jobs = self._read(pulses), *recording, self._answer_enquiries()
             work = [group.create_task(job) for job in jobs]
-            self._upgrade = group.create_task(until_all_have_revision(self._node))
+            group.create_task(self._await_upgrade())
             self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
             try:
                 while True:
@@ -100,6 +100,10 @@ class _Ingest:
                 if not any(task.done() for task in work):
                     await self._drain()
                 raise
+
+    async def _await_upgrade(self) -> None:
+        await until_all_have_revision(self._node)
+        self._marks_young = True
 
     def _problem(self) -> str | None:
         if (ahead_s := self._cutter.through - self._node.now()) > 1.0:
@@ -175,7 +179,7 @@ class _Ingest:
 
     def _admit(self, connection: socket.socket, receiver: int, received: bytes) -> None:
         self._cutter.intake.reconnected(receiver)
-        if self._upgrade.done():
+        if self._marks_young:
             self._cutter.mark_young(receiver, self._node.now())
         self._feeders.add(connection, receiver, received)
         if not self._open:  # closing would discard what it sends before it notices
@@ -220,12 +224,17 @@ class _Ingest:
         await publish_pulse(self._node.store.bus, pulse, late=recorder.is_worth_waiting_for)
 
     def _sweep(self) -> None:
-        chunks = self._feeders.sweep()
-        self._cutter.add(self._node.now(), chunks, self._feeders.behind, *self._relays.sweep())
+        """After a freeze, the backlog stays in the sockets until the log can take it."""
+        thawing = self._open and self._cutter.is_thawing(self._node.now())
+        waits = thawing and not self._recorder.is_ready_for_backlog
+        chunks = [] if waits else self._feeders.sweep()
+        behind = waits or self._feeders.behind
+        self._cutter.add(self._node.now(), chunks, behind, *self._relays.sweep())
 
     async def _commit(self, header: Header, batch: Batch) -> None:
         node = self._node
         shards = node.newest_layout.shards
+        header = msgspec.structs.replace(header, marks_young=self._marks_young)
         payload = encode_entry(header, batch, shards)
         number = await self._writer.append(payload)
         self._relays.acknowledge(header.relayed)

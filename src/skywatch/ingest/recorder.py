@@ -26,6 +26,7 @@ _THAWED_TICKS = 50  # its return sets off elections, and its first entries are l
 _LATE_S, _BEHIND_S = 2.5 * TICK_S, 1.0
 _SLOW_TICKS = 4  # longer than a switch of lanes
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
+_BACKLOG_WAITING = 500_000  # about one sweep's, so that the next is read while that is committed
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 
@@ -54,7 +55,7 @@ class Recorder:
         self._waiting += len(cut.batch.receptions)
         self._ticks_waited += 1
         self._ticks_excused = _THAWED_TICKS if cut.thawing else max(self._ticks_excused - 1, 0)
-        behind = self.newest - self.recorded.through > _BEHIND_S
+        behind = self.newest - self.recorded.through > _BEHIND_S and not cut.thawing
         self._ticks_behind = self._ticks_behind + 1 if behind else 0
         self._changed.set()
 
@@ -70,8 +71,14 @@ class Recorder:
     def is_worth_waiting_for(self) -> bool:
         return self.newest - self.recorded.through > _LATE_S and self._ticks_behind < AWAITED_TICKS
 
+    @property
+    def is_ready_for_backlog(self) -> bool:
+        """The log has told scorers that one is coming, and has taken most of what was read."""
+        return self.recorded.thawing and self._waiting < _BACKLOG_WAITING
+
     def problem(self) -> str | None:
-        if self._ticks_waited > STALLED_TICKS and not self._ticks_excused:
+        excused = self._ticks_excused and self._ticks_waited <= _THAWED_TICKS
+        if self._ticks_waited > STALLED_TICKS and not excused:
             return "cannot record: no majority of storage nodes takes its writes"
         if self._waiting > MOST_WAITING:
             return "cannot record as fast as feeders send"

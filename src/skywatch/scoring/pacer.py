@@ -65,7 +65,7 @@ class _Log:
     busy: bool = False  # its last entry had receptions, as that of a node that shut down has not
     newest: float = 0.0  # the last tick in which its node read a reception, if it was then late
     heard: float = -math.inf  # when the node said so
-    thawing: bool = False  # it was passed over, and only a part of its backlog has come
+    frozen_at: float = math.inf  # where it broke off, while only a part of its backlog has come
     paused_s: float = 0.0  # since its last entry came
     thawed_s: float = 0.0  # spent waiting for backlogs since its last ordinary entry
 
@@ -108,9 +108,10 @@ class _Log:
         full = len(self.waiting) >= READ_AHEAD
         return self.resumes <= now and (full or self.receptions >= BACKLOG_RECEPTIONS)
 
-    def is_mid_backlog(self, clock: float) -> bool:
+    def holds_time_at(self, clock: float) -> float:
+        """Time stands still for a backlog, or waiting messages would overtake its later parts."""
         coming = self.paused_s < THAW_PAUSE_S or self.is_heard(clock)
-        return self.thawing and coming and self.thawed_s < LONGEST_THAW_S
+        return self.frozen_at if coming and self.thawed_s < LONGEST_THAW_S else math.inf
 
     def take(self) -> Cut:
         cut = self.waiting.popleft()
@@ -145,10 +146,9 @@ class Pacer:
         log.owed_s = max(0.0, log.owed_s - span_s)
         if span_s > HOLE_S:
             self._hole_ends = max(self._hole_ends, cut.through)
-        # Time stands still for a backlog, or waiting messages would overtake its later parts.
-        log.thawing = cut.thawing and (log.thawing or log.reached < self.now)
+        log.frozen_at = min(log.frozen_at, log.reached) if cut.thawing else math.inf
         log.thawed_s *= cut.thawing
-        log.waiting.append(cut._replace(begins=self.now) if log.thawing else cut)
+        log.waiting.append(cut._replace(begins=min(cut.begins, log.frozen_at)))
 
     def expect(self, ingest: int, newest: float, clock: float) -> None:
         """A node says that it has read receptions up to `newest`, and is still recording them."""
@@ -201,7 +201,7 @@ class Pacer:
         self._awaited = []
         for log in logs:
             log.paused_s += waited_s
-            log.thawed_s += waited_s * log.thawing
+            log.thawed_s += waited_s * (log.frozen_at < math.inf)
             if log.reached < self.now and not log.is_coming(self.now, clock):
                 log.owed_s = 0.0
             elif log.reached <= self.now and others_ready:
@@ -209,9 +209,10 @@ class Pacer:
 
     def _watermark(self, clock: float) -> float:
         live = [log for log in self._logs.values() if log.is_live(self.now, clock)]
-        if not live or any(log.is_mid_backlog(clock) for log in live):
+        if not live:
             return self.now
         limit = max(self.now, min(log.resumes for log in live)) + STRIDE_S
         now = min(log.boundary(self.now, limit) for log in live)
+        now = min(now, *(log.holds_time_at(clock) for log in self._logs.values()))
         # With the others stalled, one log with a wrong clock could drag `now` ahead for good.
         return self.now if len(live) < len(self._logs) and now > clock + STRIDE_S else now
