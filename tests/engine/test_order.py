@@ -5,8 +5,12 @@ from itertools import product
 import numpy as np
 import pytest
 
-from skywatch.intake.records import BACKLOG, HEARSAY, YOUNG
-from tests.engine.stage import EVERYONE, HEAD, T0, Stage, bodies, cruise, first, kinds
+from skywatch.engine.engine import Engine
+from skywatch.engine.ordering import AHEAD_S
+from skywatch.engine.tables import verdict_table
+from skywatch.intake.records import BACKLOG, HEARSAY, YOUNG, empty_batch
+from skywatch.scoring.inputs import joined
+from tests.engine.stage import EVERYONE, HEAD, T0, Stage, bodies, cruise, first, kinds, passing_by
 
 
 def test_each_message_gets_one_seq_and_is_judged_at_once():
@@ -16,6 +20,34 @@ def test_each_message_gets_one_seq_and_is_judged_at_once():
     assert [v["seq"] for v in verdicts] == list(range(1, 41))
     assert all(v["issued"] - v["time"] < 0.15 for v in first(verdicts, 2))
     assert verdicts[10]["receptions"] == list(range(80, 88))
+
+
+@pytest.mark.parametrize("rules", [2, 3])
+def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it(rules):
+    stage, engine, verdicts = Stage().fly(0, 30), Engine(), []
+    stage.model.clocks["share"] = 1.0
+    ticks = [*stage.batches()]
+    early = joined(batch for now, batch in ticks if now > T0 + 10)
+    for now, batch in ticks:
+        if now > T0 + 10:
+            batch, early = early, empty_batch()
+        outcome, lessons = engine.tick(batch, stage.model, now, now, rules=rules)
+        assert all(lessons.prompt.messages["claim"]["time"] <= now + AHEAD_S)
+        verdicts += verdict_table(outcome).to_pylist()
+    assert bodies(verdicts) == stage.frames
+    assert (max(v["time"] - v["issued"] for v in verdicts) <= AHEAD_S) == (rules >= 3)
+
+
+@pytest.mark.parametrize("seed", [10, 35, 38])
+def test_a_message_that_a_twin_overtakes_while_it_waits_for_a_witness_gets_no_verdict(seed):
+    stage, twin, rng = Stage(), passing_by(52, 45), np.random.default_rng(seed)
+    stage.model.radios["delay_spread_s"][4:] = 0.6
+    stage.fly(0, 10).fly(0.2, 10, twin, twin)
+    for t, (after_s, path) in product(np.arange(10, 30, 0.5), [(0, cruise), (0.2, twin)]):
+        by, place = rng.choice(8, rng.choice([1] + [2] * 6), replace=False), path(t + after_s)
+        stage.send(t + after_s, place, place, by, late_s=rng.uniform(0, 1.5), clocked=False)
+    seqs = {rules: [v["seq"] for v in first(stage.run(rules))] for rules in (2, 3)}
+    assert 0 in seqs[2] and seqs[3] == list(range(1, len(seqs[3]) + 1))
 
 
 def test_a_message_that_only_a_slow_feed_heard_keeps_its_place():

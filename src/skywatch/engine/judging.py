@@ -130,7 +130,8 @@ def _sample_previous(sky: Sky, slot: int, count: int, tick: Tick, work: Work, ou
         message = sky.messages[work.open[place]]
         if message.judged and message.seq + 1 == aircraft.next_seq:
             which = tracking.track_of(tracks, message)
-            fresh = message.corroborated and tick.now - message.claim.time < _PROMPT_S
+            age_s = tick.now - message.claim.time
+            fresh = message.corroborated and -ordering.AHEAD_S <= age_s < _PROMPT_S
             if which != NONE and fresh and message.share > sampling.draw(message):
                 heard = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
                 track, warned = tracks[which], aircraft.incident.began != 0

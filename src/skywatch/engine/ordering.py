@@ -6,10 +6,14 @@ and need not wait. Only a message after a gap waits for the slowest feeds.
 """
 
 import math
+from typing import Final
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.engine.precedence import is_before, is_before_last, is_shared, placed_s
 from skywatch.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
+
+AHEAD_S: Final = 1.0
+"""A thawed log runs further ahead of the watermark, and so of other copies and of the clocks."""
 
 _NO_ROOM_S = 0.78
 _GAP_WAIT_S = 1.95  # the missing message is at least 0.4 s older, so it has had 2.35 s
@@ -65,14 +69,14 @@ def fix_time(
 
 
 @inner
-def ready_at(aircraft: Record, message: Record, stalled_at: float) -> float:
+def ready_at(aircraft: Record, message: Record, stalled_at: float, rules: int) -> float:
     sent: float = message.claim.time
     if aircraft.open > _CROWDED:
         return 0.0
     if sent - aircraft.last_time + message.spread_s + aircraft.last_spread_s > _NO_ROOM_S:
         waited = min(sent + _GAP_WAIT_S, _deadline(aircraft, sent, stalled_at))
         return max(waited, float(message.arrived) + _BURST_S)
-    return 0.0
+    return sent - AHEAD_S if rules >= 3 else 0.0
 
 
 @inner

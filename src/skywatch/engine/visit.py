@@ -47,7 +47,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
         place = ordering.next_to_settle(messages, work.open, count)
         judge_at = math.inf
         if waiting != NONE:
-            judge_at = ordering.ready_at(aircraft, messages[waiting], tick.stalled_at)
+            judge_at = ordering.ready_at(aircraft, messages[waiting], tick.stalled_at, tick.rules)
         settle_at = math.inf if place == NONE else ordering.settles_at(messages[work.open[place]])
         if judge_at <= tick.now and not _settles_first(messages, work.open, place, waiting):
             judge_at = judge(sky, slot, waiting, count, tick, work, out)
@@ -57,7 +57,8 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
             settle_at = tick.now
         if settle_at > tick.now:
             break
-        settle(sky, slot, work.open[place], tick, work, out)
+        if messages[work.open[place]].judged or tick.rules < 3:
+            settle(sky, slot, work.open[place], tick, work, out)
         count = _close(sky, aircraft, work.open, count, place)
     settle_at += _LINGER_S
     return min(judge_at, settle_at, _mind_silence(aircraft, sky.addresses[slot], tick.now, out))
