@@ -26,7 +26,7 @@ _THAWED_TICKS = 50  # its return sets off elections, and its first entries are l
 _LATE_S, _BEHIND_S = 2.5 * TICK_S, 1.0
 _SLOW_TICKS = 4  # longer than a switch of lanes
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
-_BACKLOG_WAITING = 500_000  # about one sweep's, so that the next is read while that is committed
+_BACKLOG_WAITING = 1_200_000  # keeps both reading and committing busy, and has room for a sweep
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 
