@@ -101,7 +101,7 @@ async def test_a_power_cut_just_after_a_trim_stops_no_lane(servers):
             if block.stat().st_size > 200_000:
                 assert inode == before[block], "a rewritten file is synced"
                 os.truncate(block, 0)
-                os.truncate(block.with_name("index.db"), 0)
+                block.with_name("index.db").write_bytes(b"")  # a purge removes it for a moment
         servers.start(*"abc")
         await flow.write(1)
         assert [entry.data async for entry in flow.log.read(130, 132)] == flow.written[129:]
