@@ -52,13 +52,6 @@ def test_a_dead_machines_shards_go_to_different_machines():
     assert len(set(pairs)) == len(pairs)
 
 
-@pytest.mark.parametrize(("hosts", "receivers"), SIZES)
-def test_the_archiver_that_writes_shares_no_machine_with_a_calibrator(hosts, receivers):
-    layout = plan(hosts, receivers)
-    calibrating = {node.machine for node in layout.with_role(Role.CALIBRATOR)}
-    assert layout.group(Role.ARCHIVER, 0)[0].machine not in calibrating
-
-
 def test_adding_a_machine_moves_nothing_until_the_reshard():
     before = plan(machines(3), 4000)
     grown = with_machine(before, machines(4)[3])

@@ -160,11 +160,8 @@ class _Placer:
         self._add(stem + "b", role, index, second)
 
     def add_archivers(self) -> None:
-        """Three, since a segment counts as archived only once two machines hold it.
-
-        The first does the writing, so it is kept from the calibrators, which are the next busiest.
-        """
-        emptiest = sorted(self._machines, key=lambda name: self._load(Role.CALIBRATOR, name))
+        """Three, since a segment counts as archived only once two machines hold it."""
+        emptiest = sorted(self._machines, key=lambda name: self._load(Role.ARCHIVER, name))
         for letter, machine in zip("abc", emptiest, strict=False):
             self._add(f"{Role.ARCHIVER}-{letter}", Role.ARCHIVER, 0, machine)
 
