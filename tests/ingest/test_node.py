@@ -115,7 +115,7 @@ async def test_a_node_that_restarts_while_a_machine_is_down_flags_as_before(upgr
 
 
 async def test_a_thawed_node_reads_its_backlog_only_as_fast_as_the_log_takes_it(monkeypatch):
-    monkeypatch.setattr(recorder, "MOST_WAITING", 2_000)
+    monkeypatch.setattr(recorder, "MOST_WAITING", 300)
     monkeypatch.setattr(recorder, "_BACKLOG_WAITING", 300)
     monkeypatch.setattr(sweep, "SWEEP_BYTES", 1)
     commit = ingest._Ingest._commit
@@ -136,6 +136,7 @@ async def test_a_thawed_node_reads_its_backlog_only_as_fast_as_the_log_takes_it(
         parts = [header for header in rig.headers()[before:] if header.thawing]
         writer.close()
     assert parts[0].count == 0 and sum(part.count for part in parts) == 2_499
+    assert max(part.count for part in parts) < 1_100  # three reads
     assert rig.serials(0) == list(range(2_500))
 
 

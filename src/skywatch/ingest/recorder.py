@@ -26,7 +26,7 @@ _THAWED_TICKS = 50  # its return sets off elections, and its first entries are l
 _LATE_S, _BEHIND_S = 2.5 * TICK_S, 1.0
 _SLOW_TICKS = 4  # longer than a switch of lanes
 _ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
-_BACKLOG_WAITING = 1_200_000  # keeps both reading and committing busy, and has room for a sweep
+_BACKLOG_WAITING = 1_200_000  # enough to keep both reading and committing busy
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 
@@ -80,7 +80,7 @@ class Recorder:
         excused = self._ticks_excused and self._ticks_waited <= _THAWED_TICKS
         if self._ticks_waited > STALLED_TICKS and not excused:
             return "cannot record: no majority of storage nodes takes its writes"
-        if self._waiting > MOST_WAITING:
+        if self._waiting > MOST_WAITING and not self._ticks_excused:
             return "cannot record as fast as feeders send"
         return None
 
