@@ -2,7 +2,7 @@
 
 On busy machines at peak, verdicts were late for up to 54 s after a repair, and `delayed` came and went for minutes.
 Virtual machines differ too much from hour to hour to compare code on, so we made
-[tight machines on one host](../docs/performance.md#with-no-core-to-spare), which showed all the same misses. We logged
+[tight machines on one host](#on-tight-machines), which showed all the same misses. We logged
 each process's time running and waiting for a core, and how late each tick was at ingest, scorer and gateway.
 
 ## Where the time went
@@ -37,6 +37,23 @@ Then, each found in the trace of the run before:
 | Loading cached code first set up all of Numba's compiler, about 0.3 s a node. | It no longer does. |
 | A starved gateway with 43 streams read nothing for 1.8 s. We infer that every stream was due in each of the dozen turns of the loop that a read takes. | Streams are served in rounds, with a rest after each. |
 
+## On tight machines
+
+Three `serve` machines with TLS were pinned to two cores each of one host. A real-time busy loop takes a fifth of every core,
+so with no fault they are 89 to 95% busy. The load is `python -m tests.faults load`, with 45 streams. Commits da34a45 and
+6753593 ran side by side three times, with seeds from 22104. Each repair was watched for 40 to 50 s.
+
+| fault | last lag over 3 s, in seconds after the repair: da34a45 | 6753593 | statuses `delayed`, from 20 s on: da34a45 | 6753593 |
+| --- | --- | --- | --- | --- |
+| all three killed, for 8 s | 41, 33, 25 | 17, 13, 14 | 83, 69, 28% | 15, 8, 22% |
+| one killed, for 15 s | 11, 31, 31 | **36**, 11, 11 | 31, 83, 73% | 54, 2, 3% |
+| one frozen, for 15 s | 30, 34, to the end | **to the end**, 10, **40** | 55, 61, 90% | 100, 4, 70% |
+
+- Machines this busy do not keep the interface's 20 s. After a fault most clients end up on one gateway, and if its machine
+  has no time to spare, that gateway alone can fall further and further behind.
+- In the first 25 s of feeding, the lag reached 1.3 to 2.0 s, against 2.2 to 4.3 s.
+- Streams of running gateways paused for over a second 64, 0 and 18 times, against 123, 77 and 497.
+
 ## The faster encoder that we declined
 
 Half of a gateway's time is JSON. Commit b1818a3 wrote it with compiled code, in 0.8 microseconds a verdict against
@@ -44,6 +61,7 @@ Half of a gateway's time is JSON. Commit b1818a3 wrote it with compiled code, in
 That has a price. With it, the lag was under 3 s from 18 s after each of nine repairs (11, 12 and 8 s after the freezes),
 and `delayed` was in 0 to 17% of later statuses. Without it, three of nine repairs took 36 s or more. In the one that we
 traced, the shards were on time, and the gateway that had 42 streams fell 41 s behind alone.
+[A later look](gateways-after-faults.md) found a library for it, and larger wastes beside it.
 
 ## What it costs with no fault
 

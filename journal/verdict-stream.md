@@ -79,7 +79,8 @@ starved by long turns of client work. Two cures for that were switched on in tur
 less often when the loop is late, and serving only eight clients in a turn. The lag grew under both, as without them,
 from 0.8 s to 10 s in 40 s, while the other two gateways stayed under 1 s at the median. It is plain lack of CPU.
 Spreading the clients would cure it, but a gateway can only hang up, and cannot choose where a client goes next. We
-left it. [A later look](right-of-way.md) made such a gateway serve its streams in rounds.
+left it. [A later look](right-of-way.md) made such a gateway serve its streams in rounds, and
+[another](gateways-after-faults.md) made it hang up after all.
 
 ## JSON: the clever encoder lost
 
@@ -96,7 +97,8 @@ best of five passes in each of three alternating rounds, on 32 cores at a load n
 The worst passes were up to twice these, so the noise is as large as the differences. But columns were
 plainly no gain. A gateway's part of one tick is 90 to 400 rows, and at that size the fixed cost of
 some thirty Arrow calls outweighs the objects. The Arrow version also had to assume that no text needs
-escaping. We kept the structs.
+escaping. We kept the structs, until a
+[library's writer](gateways-after-faults.md#the-encoder) beat them.
 
 Each tick is encoded once for all the operators connected to a gateway, to pay that fixed cost once.
 With 24 shards it is still the larger part, so all shards' new ticks are now encoded in one call.

@@ -1,0 +1,94 @@
+# Gateways after a fault
+
+At peak on 4-core machines, verdicts were late for 100 s after a 75 s freeze, and `status` stayed false for over 95 s
+after an old disk. On 8 cores they were late for 53 s after a 50 Mbit/s cap. We lined up each scorer's lag, each
+process's CPU and the streams of each gateway, from the [fault checks'](fault-checks.md) own record.
+
+## Where the time went
+
+| miss | the record showed |
+| --- | --- |
+| the freeze | The shards were on time from 30 s on. One gateway had 42 streams, and stayed 45 s behind on half a core. |
+| the cap | The shards were on time throughout the recovery. 25 clients had stayed on the capped gateway, and got almost nothing. It then took a whole core for 50 s. |
+| two full disks; a freeze with a power loss | All shards were 6 to 8 s behind together, waiting for one ingest node that had every feeder. That is [ingest's](stalled-ingest.md). |
+| `status` | On a machine that was always about 0.4 s late, a standby [gave way](right-of-way.md) half of the time, and stayed 4 to 9 s behind. It used as much CPU as ever. |
+
+The load generator used a quarter to a half of its machine. The cap was no regression: with the clients gathered on the
+capped gateway, 2ad0ee0 was still late after 60 s (two runs on one host), and e0cc51e after 58 s (one). The earlier, better
+figure probably had its clients elsewhere.
+
+We had blamed JSON. But 40 clients resuming 60 s of peak cost 12 microseconds a verdict, and JSON was under half of that.
+
+| waste | cure |
+| --- | --- |
+| A client over 15 s behind left the shared ring, and had each tick encoded for it alone, 30 verdicts at a time. | Clients near each other in a log share the encoding. |
+| The newest ticks were still encoded for it, and dropped before it came. | They no longer are. |
+| Each client asked where each log ended, which downloads several entries. That was probably the 12 s in which we saw almost nothing sent. | One asks for all. |
+| A reader with a backlog asked all three replicas for each batch, if the first took over 0.1 s. We found that by reading, and did not measure it alone. | It waits 1 s. |
+| Statuses were spaced by the sender's clock, so megabytes could lie between two. | While `delayed`, one also follows each event that brings the bytes since the last to 32 kB. |
+
+## The encoder
+
+Microseconds a verdict, from the finished table, as the best of five passes on a busy machine:
+
+| | 400 verdicts of 6 receptions | 8,000 of 6 | 6,000 of 33 |
+| --- | --- | --- | --- |
+| a struct each, msgspec | 1.8 | 1.9 | 8.4 |
+| Polars (176 MB) | 2.3 | 1.2 | 1.9 |
+| Arrow's Rust writer, `arro3-io` (33 MB) | 0.8 | 1.1 | 1.7 |
+
+All gave the same bytes for the verdict that we compared. We took the last. Finding the line ends with NumPy added 0.4 to 1.6, and
+plain iteration over the buffer 0.2 to 0.7. With turns this short, we did not try encoding on another thread.
+
+## Sending clients away
+
+Speed was not enough. With all of the above, 41 clients that stayed behind a capped gateway were still about 40 s behind half
+a minute after the repair, on a host where it got 0.6 of a core. The design that avoids the backlog is for them not to stay.
+
+A gateway must know that another does better, or a stall of the whole cluster would set every client circling. It must also
+not be gaining, so that a client with one address is left to catch up.
+
+| how it knows | result |
+| --- | --- |
+| Gateways announce their progress on the bus (775982e). | Late until 14 s in one run. In the next, no streams were ended, and over 60 s. We infer that the announcements queued behind the logs. |
+| It asks the other machines' supervisors, on a new connection. | The capped gateway ended its streams in all six runs on virtual machines. Kept. |
+
+A gateway that is cut off gets no answer, so its streams stay open and say `delayed`. So do those of `skywatch up`, which has
+no link to be slow. We did not try evening out healthy gateways: one with every stream takes 0.3 to 0.4 cores, and one with none 0.15.
+
+## Standbys
+
+Work that a standby puts off must still be done, so giving way helps only against a backlog. Now it gives way only on ticks
+that the writer itself made over 1.5 s late. The rival was not to give way at all, as before 8d750c9. Each ran once on
+each of three clusters, [beside the old code](../docs/performance.md#three-hard-faults):
+
+| late until, in seconds | the freeze | the cap | two faults at once |
+| --- | --- | --- | --- |
+| only in a backlog | 29, 25, 18 | 4, 0, 13 | 39, 27, 27 |
+| never | 30, 21, 20 | 27, 8, 1 | 48, 36, 29 |
+
+That is within the noise. We kept the first for its better worst runs.
+
+Giving way cannot starve the teachers or the archive for good. Calibrators never give way, and archivers stop once they
+are two minutes behind. On a fake clock, with verdicts always late and an archive that needs most of the time, 37 entries
+were left after 20 minutes, and 212 without that rule. It is still not measured at growth.
+
+## What it costs
+
+Old and new in turn, three times, on a busy host:
+
+| | before | after |
+| --- | --- | --- |
+| twenty clients resuming 120 s | 31, 28, 35 s | 14, 13, 14 s |
+| one client | 4.3, 3.9, 4.5 s | 5.6, 5.2, 5.7 s |
+| `bench peak` for 80 s: the gateways' cores | 0.65, 0.70, 0.65 | 0.57, 0.56, 0.59 |
+| all cores | 5.2, 5.7, 5.2 | 5.5, 5.4, 5.7 |
+| wait p99 | 2.19, 2.20, 2.18 s | 2.18, 2.18, 2.21 s |
+
+We did not find why one client is slower: under a profiler the two took the same CPU. The total of cores moved in every role
+alike, which we put down to the host. Memory was 4.3 to 4.4 GiB in all six.
+
+## A wrong guess
+
+The first machine was the busiest, and had both the calibrator and the archive's author, so aa89155 moved the author. But a
+calibrator cost 0.13 cores and the dispatcher at its new place 0.15, so the load only changed machines. We took that back.
