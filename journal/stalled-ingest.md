@@ -65,7 +65,7 @@ to have none. At peak the late verdicts ended 11 s after the thaw in place of 19
 the verdict before it.
 
 That one run at peak flattered the cures. Four more seeds from 32001 ran both versions side by side, on eight cores each, with a
-freeze of 75 s. We did not trace why two still left thousands silent.
+freeze of 75 s. Two still left thousands silent, for the reasons [below](#a-thaw-paced-by-its-log).
 
 | | 412a943 | fa32c3e |
 | --- | --- | --- |
@@ -79,6 +79,63 @@ With useless clocks on the fake clock (seed 16700; no verdict / two / out of ord
 On real machines a thawed node still sent its feeders away now and then, because its first commit waited over 2 s for
 elections. Once that put 2,845 feeders on a machine that had been 88% busy before, and verdicts were late for over a minute.
 A node now has 5 s after a thaw.
+
+### A thaw paced by its log
+
+We logged each entry that a scorer was offered, and each tick that it took. After 75 s at peak the backlog is 4.7 million
+receptions. The node read them all first, which kept it from committing any for 4 to 9 s. Every guard was a timer that this outlasted:
+
+| hole | seen |
+| --- | --- |
+| The node stopped saying that it was thawing after 5 s, with parts still unread. | 4,714 and 759 silent, all read from 5.1 s on |
+| If the entry in flight at the freeze was committed first, the log looked live, and time did not stand still at all. | 5,357 |
+| Scorers gave up after 8 s, before the first part came. | about 270 |
+| Two million receptions were waiting, so the node sent its feeders away. | in every run that we traced |
+
+| option | why not |
+| --- | --- |
+| Longer timers. | A slower machine outlasts those too, and the feeders still leave. |
+| Never wait for a thawed node. | Not built. A shard that is over 2 s late breaks the rule whatever it then does, and a backlog makes it late. |
+| Drain the backlog at twice the live rate. | Not built. That node's aircraft would be late for as long again as the freeze. |
+| **Announce the backlog in the log, and read it as fast as the log takes it.** | |
+
+The announcement is an empty entry, which commits in 1 to 4 s. The thaw ends when the sockets are drained, and a shard holds its time
+where that log broke off, whatever else it knows of it. Peak, with six cores for the cluster and three for the load, old and new in turn:
+
+| seed | silent, before | after | late until, before | after |
+| --- | --- | --- | --- | --- |
+| 41011 | 913 | 0 | 11.2 s | 12.6 s |
+| 41012 | 6 | 5 | 13.9 s | 16.1 s |
+| 41013 | 5,357 | 192 | 13.2 s | 16.2 s |
+
+So it costs 1 to 3 s. The node keeps its feeders, and has their fresh frames to read as well. Of the 192, 187 had been read just as it froze.
+That run also passed the waiting limit with its last sweeps, which a thaw now may; we did not run it again. Our first form
+paused at 500,000 receptions, so that reading and committing took turns: 29 silent, and late until 22.3 s (41011).
+
+Only that first form ran on real machines, two sets of three with four cores each, side by side, once:
+
+| fault | silent, before | after | late until, before | after |
+| --- | --- | --- | --- | --- |
+| 75 s freeze | 283 | 953 | 30 s | 51 s |
+| and of another machine | 6,850 | 38 | 106 s | 38 s |
+| a freeze, and power loss on another | 11,830 | 326 | 40 s | 97 s |
+
+In the first row the backlog took 21 s to come, and shards wait only 15 s. They catch up at about twice real time, so each second
+of that wait costs two. The last row also had 1,721 second `seq`s, against 142.
+
+That run opened nine false incidents, and the old code none. A thawed log brings fresh messages too, by then 17 to 27 s
+beyond the shard's time. The engine judged those that followed no gap, and sent them to the calibrator, which fitted clocks to a few
+samples from the future. In a rehearsal at peak with a thaw of 17 s, 70 to 79 aircraft with no incident had timing that did not fit,
+for the next 50 s. Now nothing is judged or sampled more than 1 s ahead, and there are at most 7. The rehearsal opened no
+incident either way, and we had not kept the machines' record, so that cause is likely but not proved. The three runs above had none.
+
+Two runs of the first form were starved of CPU, load and all, until frames came many seconds late. They left 67,383 and 38,282 silent,
+nearly all after the backlog, and had three false incidents. The old code had left 6,115 and 1,119 on the same six cores, with other seeds
+and less competition. They also showed an older bug. On a shared address, a message could be overtaken while it waited for a second
+witness, and was then given a verdict with `seq` 0.
+
+Still open: about 300 second `seq`s in half of these runs, old and new. Those that we looked at were over 64 s old, which is more than
+the 128 messages that an aircraft remembers.
 
 ## Herding
 
@@ -95,6 +152,9 @@ then ran a second late, and its failure touched every message.
 A move still costs the feeder a reconnection, and its new node has to learn its delay. So a node keeps 250 more than its
 share, which means that a small cluster never moves anyone. After a cut, the busiest node went from about 2,450 to 1,470
 within 28 s of the heal.
+
+That was 100 feeders a second. With all 4,000 on one machine of four cores, every shard waited for it for half a minute. Now a 25th of
+the excess moves each tick. After one outage at peak, the busiest node went from 2,467 to 1,558 in 8 s.
 
 ## A node that stays slow
 
@@ -236,6 +296,38 @@ followed a sweep. On loopback, 3,000 resets lost 2 frames before and none after,
 feeders leave 1.7 s after a cut in place of 4.0 s. That did not cure a cut's silence (19 messages before, 22 and 23 after):
 those that we looked at were of aircraft that no other node heard for over 2 s. With Nagle's algorithm on, a feeder still loses
 what its kernel holds. One that never reads and has nothing to write cannot notice even a reset.
+
+### What never arrived
+
+Half an hour on real machines still lost a few hundred receptions in two ways. Neither had reached a node.
+
+**At 50 Mbit/s.** We captured both ends during two caps of 60 s. The link dropped 42% of the feeders' packets for the whole minute,
+though they had all been sent away in its first seconds. A feeder hangs up on our FIN, and its kernel goes on resending at doubling
+intervals. For 2 of 1,333 and 1 of 1,381 connections every try was lost, the last at 56 to 58 s. Linux allows a closed socket no further
+one, and `TCPAbortOnTimeout` rose by 2 and by 1. We had suspected our resets. There were none on an open connection: three that looked
+like it answered resends of data that had long been read.
+
+These machines use BBR, which does not slow down for loss. With cubic on the servers, two more caps gave no such abort, and every
+feeder's kernel had sent its FIN by 18 and 44 s, against 70 and 105 s. That is too few to promise anything.
+
+| option, none built | why not |
+| --- | --- |
+| Send no FIN, since an open socket resends for 15 minutes. | A third of the feeders go unjudged for the whole fault, and drop what their buffers cannot hold. |
+| Send it only to a connection with no hole in its stream. | A write can still cross it. And it keeps the worst-placed feeders on the choked node. |
+
+The same caps leave 4,000 to 7,000 messages silent. The node reads for 3 s, and cannot commit until the cap ends. Scorers wait 8 s for it, so
+what overtakes those messages comes too late to excuse them. Not waiting would trade that for the [slow commit](#a-thaw) that waiting saves.
+
+**Before a power cut.** Nine of 1,573 connections lost everything from 1.75 s before it. We had expected a slow commit, but an entry
+holds all connections alike, and the others lost nothing so old. The times at which feeders noticed the cut tell why. A reset comes only in answer to a resend,
+and 1,559 had theirs within 2.1 s of the cut. Eight of the nine were among the ten that had theirs next, 3.9 to 4.4 s after their first lost write.
+That is the fifth resend of that write, so the machine had never acknowledged it. In that second, the tunnel on the load's machine was using
+a whole core, which is the likely reason. There is no capture of that event. One of another power cut had no write unacknowledged for over 0.2 s.
+
+**Late after a cut from everyone.** The same doubling explains verdicts that came up to 49 s after a cut of 20 s. In a capture, resends
+fell about 33 and 67 s after it began, and 314 of 1,572 connections got to their end only at the second. That is feed delay, which the
+interface excuses from its 5 s. Its sentence on `delayed` names no such exception, but read that way `delayed` could never be false, since any feeder
+may be holding a frame. We could show `delayed` while a connection that was sent away stays open. One dead feeder would then keep it on.
 
 ### A second SIGTERM
 
