@@ -320,7 +320,7 @@ what overtakes those messages comes too late to excuse them. Not waiting would t
 
 **Before a power cut.** Nine of 1,573 connections lost everything from 1.75 s before it. We had expected a slow commit, but an entry
 holds all connections alike, and the others lost nothing so old. The times at which feeders noticed the cut tell why. A reset comes only in answer to a resend,
-and 1,559 had theirs within 2.1 s of the cut. Eight of the nine were among the ten that had theirs next, 3.9 to 4.4 s after their first lost write.
+and 1,559 had theirs within 2.1 s of the cut. Eight of the nine were among the ten that had theirs next, 3.8 to 4.4 s after their first lost write.
 That is the fifth resend of that write, so the machine had never acknowledged it. In that second, the tunnel on the load's machine was using
 a whole core, which is the likely reason. There is no capture of that event. One of another power cut had no write unacknowledged for over 0.2 s.
 
