@@ -13,7 +13,7 @@ aircraft are grossly spoofed. That is now `benchmarks/detection.py outages`.
 | with the first three cures below | 0 | 13 | 81.3% |
 | with all | 0 | 0 | 82.7% |
 
-We traced the second row's 13, so these seeds are no longer fresh. [Detection](../docs/detection.md#after-outages) reports on others.
+We traced the second row's 13, so these seeds are no longer fresh. [Detection](../docs/detection.md#under-faults) reports on others.
 There were four causes, and we had guessed none of them.
 
 ## A straight line through a gross misfit
@@ -105,6 +105,7 @@ Detection with no outage did not change by more than a point in any row of `targ
 
 Without clocks, `clean` is still a matter of odds. In about 500 such runs, three aircraft 110 km out were clean by the
 fingerprint for a few messages. Carrying evidence over the gap cured those, on the same input. After an outage of over 40 s no track
-continues, and each has its first tally again.
+continues, and each has its first tally again. `stalls` with useless clocks had one such aircraft in 24 worlds. Its spoof began
+in a stall, and seven receivers gave it a margin of 1.7 after four tallies.
 
 Fresh seeds gave one false incident of another kind (2198), on [a shared address](shared-addresses.md).
