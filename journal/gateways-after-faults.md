@@ -60,7 +60,7 @@ no link to be slow. We did not try evening out healthy gateways: one with every 
 
 Work that a standby puts off must still be done, so giving way helps only against a backlog. Now it gives way only on ticks
 that the writer itself made over 1.5 s late. The rival was not to give way at all, as before 8d750c9. Each ran once on
-each of three clusters, [beside the old code](../docs/performance.md#three-hard-faults):
+each of three clusters, [beside the old code](#three-hard-faults):
 
 | late until, in seconds | the freeze | the cap | two faults at once |
 | --- | --- | --- | --- |
@@ -72,6 +72,27 @@ That is within the noise. We kept the first for its better worst runs.
 Giving way cannot starve the teachers or the archive for good. Calibrators never give way, and archivers stop once they
 are two minutes behind. On a fake clock, with verdicts always late and an archive that needs most of the time, 37 entries
 were left after 20 minutes, and 212 without that rule. It is still not measured at growth.
+
+## Three hard faults
+
+Three 4-core machines, 58 to 81% busy, under `python -m tests.faults load` with its 45 streams first driven onto one gateway.
+The faults follow each other, and each repair is watched for 47 to 60 s. "After" is commit 91d85c8 with 5fd113b, and "before" is
+91d85c8 with the gateway, standby and placement of e0cc51e. Each ran once on each of three clusters, side by side, with seeds
+from 42000. Later cures for ingest are not in either; [guarantees.md](../docs/guarantees.md#results) has the newest run.
+
+| fault | late until, in seconds after the repair: before | after | `status` passed: before | after |
+| --- | --- | --- | --- | --- |
+| one machine frozen for 75 s | **45**, **35**, 20 | **29**, **25**, 18 | over 55, 58, 28 | 31, 29, 27 |
+| the streams' machine held to 50 Mbit/s for 60 s | 18, 18, 14 | 4, 0, 13 | 33, over 47, 25 | 25, 29, 27 |
+| one frozen for 17 s, and another killed for the last 9 | **32**, **over 60**, **33** | **39**, **27**, **27** | 34, over 60, 35 | 46, 40, 46 |
+
+"Late until" is the last second in which three events began with a verdict over 5 s old.
+
+- In the four misses that we traced, all shards were behind together for most of the time, probably waiting for an ingest
+  node. The gateway with the streams then needed up to 9 s more.
+- `delayed` can still come and go at lags of 1 to 3 s, up to 58 s after a repair.
+- Streams paused for over a second 96, 0 and 160 times on the slow link, for up to 6.9 s, against 319, 152 and 192. After the
+  repairs they paused 7, 2 and 6 times, for up to 1.2 s, against 49, 30 and 35.
 
 ## What it costs
 
