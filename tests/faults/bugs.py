@@ -166,14 +166,14 @@ BUGS = {
     ),
     "incidents close early": Bug(
         "closes when cleared",
-        "rolling-restart",
+        "long-freeze-machine",
         "engine/incidents.py",
         "_CLEARING_S = 30.0",
         "_CLEARING_S = 25.0",
     ),
     "closings are not sent": Bug(
         "closes when cleared",
-        "rolling-restart",
+        "long-freeze-machine",
         "delivery/dispatch.py",
         "if name in self.closed or",
         'if change.state == "closed" or name in self.closed or',
