@@ -56,7 +56,10 @@ create table refusals as from read_json('refusals-*.jsonl.zst', format = 'newlin
     client: 'text', received: 'double', data: 'text'
 });
 
-create table clients as select distinct client, split_part(client, '.', 1) as operator from deliveries;
+-- From the files' names, so that a client that was sent nothing still counts.
+create table clients as
+select regexp_extract(file, 'verdicts-([^/]*)\.jsonl', 1) as client, split_part(client, '.', 1) as operator
+from glob('verdicts-*.jsonl.zst');
 
 create view receptions as from 'export.parquet' where receiver != getvariable('flood');
 
