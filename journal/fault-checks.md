@@ -164,7 +164,7 @@ read from 3.6 s. The rehearsal has only the first kind, and its work takes no ti
 ## Half an hour at peak
 
 No run had lasted over 11 minutes. Two clusters, of 4 and of 8 cores a machine, now ran one schedule of 24 faults for 32
-minutes, first on 2ad0ee0 and then on fa32c3e ([figures](../docs/guarantees.md#at-peak-on-separate-machines)).
+minutes, first on 2ad0ee0 and then on fa32c3e.
 
 | 4 cores / 8 cores | 2ad0ee0 | fa32c3e |
 | --- | --- | --- |
@@ -199,3 +199,64 @@ The rig changed too:
 - A gateway whose machine has lost power counts as unreachable, as a frozen one does. The first run counted its silence.
 - `choke-machine` queues in the feeders' own kernel, which gives up on a closed socket. `choke-link` queues at the machine.
   Both stay.
+
+## The archive on the disk that fails
+
+Those runs kept the archive on a second disk, since the one that loses power holds 8 GB and half an hour needs 11. On 9de4030 the
+archivers wrote to it, and a script moved their files off after two minutes, leaving links. The schedule was the same
+([figures](../docs/guarantees.md#at-peak-on-separate-machines)).
+
+| 4 cores / 8 cores | fa32c3e | 9de4030 |
+| --- | --- | --- |
+| receptions lost | 255 / 673 | 275,617 / 0 |
+| silent, in the first 19 faults | 32,268 / 7,473 | 4,979 / 848 |
+| silent after a 75 s freeze | 23,959 / 2,431 | 2,175 / 12 |
+| late until, after that freeze | 100 / 23 s | 78 / 22 s |
+| late until, after 50 Mbit/s | 17 / 53 s | 4 / 0 s |
+| late until, after a freeze with a power loss | 56 / 18 s | stopped / 26 s |
+| late until, after two full disks | 35 / 11 s | 61 / 9 s |
+| late until, after power loss on all | 11 to 16 / 12 s | 12 to 24 / 14 to 18 s |
+| cores in use with no fault, of 4 | 58 to 73% | 69 to 84% |
+
+Power cuts did the archive no harm: all six copies matched the export. The small disk showed something else, which no promise
+looked for, because "archived by all" asks only at the end. The archive can stand still.
+
+- On 4 cores it had listed 21 segments after 21 minutes, where 8 cores had listed 38. Segment 22 was then begun at least five
+  times and not finished, through three power cuts on all machines, a slow disk and two full ones. On 8 cores, segment 41 took 4 minutes.
+- Each attempt had more to write than the last, and the abandoned ones stayed in `incoming/`: 0.8 GB on each machine. The
+  untrimmed checkpoints were 2 GB.
+- `status` passed with 7 minutes unarchived. It counts from an archiver's start, or its last attempt, not from the last segment.
+- When the disks filled, ingest nodes could not hold their last 3 s on disk. One was stopped by the schedule 13 s later, logged that
+  its receptions were held on disk, and lost them. The other two lost none.
+
+None of this is cured. We do not know whether fa32c3e stalled too: it had more room, and its segments were not timed. A disk sized as
+[performance.md](../docs/performance.md) says would not have filled in 8 minutes.
+
+### A long freeze, old and new
+
+One local run was far worse after a 75 s freeze than any of fa32c3e, which looked like the new thaw's doing. It was the seed:
+feeders began sending to the frozen node, which had no floor for their clocks. Both commits ran side by side, with `long-freeze-machine`
+alone on six fresh seeds, and three times with the first three faults of that run.
+
+| in the freeze | e0cc51e | 9de4030 |
+| --- | --- | --- |
+| 23600 to 23602, 23610 to 23612: silent | 0 to 18 | 0 to 11 |
+| 23002: silent | 216 to 272 | 246 to 337 |
+| 23002: out of order | 509 to 603 | 347 to 553 |
+| 23002: late until | 14 to 15 s | 12 to 14 s |
+
+## Five more promises
+
+The interface also says where suspects go, what an operator is not sent, when `lost` is due and when an incident closes. The docs
+promise webhooks. Each got a query and a planted bug. All five held in every run of 9de4030, with 1,436 closings and 77,300 `lost`
+events in the long run on 8 cores.
+
+- The first "lost is deserved" failed on older records of cuts, chokes and stalls, for up to 98 events in a run. A stalled node
+  held the aircraft's only copies. Not to say `lost` would leave a stale `clean` standing, so the check now excuses a message in between
+  while clients see `delayed`. It never excuses a `lost` that comes early.
+- "Sent where heard" asks for half of a suspect's verdicts, since they are routed by an estimate.
+- The planted bugs in closing were missed twice, in runs of 60 and 90 s. A spoof lasts 45 s and clearing takes 30, so nothing had
+  closed. They now use a fault of fixed length.
+- A silence that ended with the end of its stream was not counted as a pause. It matters now that gateways end streams.
+- The list of clients was taken from the verdicts delivered, so one that was sent nothing was owed nothing. That hid the
+  latecomer of the stopped cluster. The list now comes from the record's files. The long runs were checked before this was mended.
