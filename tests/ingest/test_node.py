@@ -436,6 +436,10 @@ async def test_a_feeder_that_names_itself_as_the_others_are_sent_away_loses_noth
 async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothing(tmp_path):
     async with Rig() as rig:
         folder = rig.nodes[0].data_dir
+
+        def is_tidy():
+            return list(folder.iterdir()) == [folder / "reserve"]
+
         reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
         writer.write(messages(range(50)))
@@ -445,12 +449,12 @@ async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothi
         shutil.copytree(folder, tmp_path / "old")
         rig.world.cuts.clear()
         await rig.start()
-        await until(lambda: rig.serials(0) == list(range(50)) and not list(folder.iterdir()))
+        await until(lambda: rig.serials(0) == list(range(50)) and is_tidy())
         await rig.stop()
         shutil.copytree(tmp_path / "old", folder, dirs_exist_ok=True)
         (folder / "1.0.held").write_bytes(b"damaged")
         await rig.start()
-        await until(lambda: not list(folder.iterdir()))
+        await until(is_tidy)
     assert rig.serials(0) == list(range(50))
     assert_chained(rig)
 

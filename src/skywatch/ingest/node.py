@@ -171,7 +171,7 @@ class _Ingest:
                 await _until(lambda: self._recorder.recorded.through >= end)
         except TimeoutError:
             self._node.log.error(
-                "stopping with receptions held on disk, to record at the next start"
+                "stopping with unrecorded receptions; the next start records those held on disk"
             )
 
     def _recorded_within(self, seconds: float) -> bool:

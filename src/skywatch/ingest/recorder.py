@@ -109,6 +109,7 @@ class Recorder:
             elif holding and not self._ticks_waited:
                 holding = bool(self._waiting)
                 await asyncio.to_thread(self._holding.release, self.recorded.through)
+                holding |= not await asyncio.to_thread(self._holding.reserve)
 
     def _next_entry(self) -> tuple[Header, Batch]:
         cuts = [self._cuts.popleft()]
