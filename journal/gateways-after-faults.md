@@ -113,3 +113,9 @@ alike, which we put down to the host. Memory was 4.3 to 4.4 GiB in all six.
 
 The first machine was the busiest, and had both the calibrator and the archive's author, so aa89155 moved the author. But a
 calibrator cost 0.13 cores and the dispatcher at its new place 0.15, so the load only changed machines. We took that back.
+
+## With no fault, all told
+
+`bench peak`, e0cc51e and c5d4e91 in turn on three seeds from 61000. The first pair had an idle host: 3.57 and 3.52 cores, and a p99 of
+2.14 s for both. The host was then busy with other work, and cores say little: 4.6 and 8.2 before, 8.2 and 7.4 after, with a p99 of 2.30
+and 2.33 s against 2.42 and 2.22 s. No verdict was late, missing or wrong in any of the six.

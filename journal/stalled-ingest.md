@@ -329,6 +329,13 @@ fell about 33 and 67 s after it began, and 314 of 1,572 connections got to their
 interface excuses from its 5 s. Its sentence on `delayed` names no such exception, but read that way `delayed` could never be false, since any feeder
 may be holding a frame. We could show `delayed` while a connection that was sent away stays open. One dead feeder would then keep it on.
 
+### A full disk
+
+In the long run of 9de4030, all three disks of one cluster filled. A node had read 275,617 receptions that neither the log nor
+its own disk would take, and a scheduled restart 13 s later lost them. We had put the held batches on a disk that fails for the same
+reason as the log. The node now reserves 32 MiB, and shrinks that just before each write that the disk refuses. Deleting it whole would
+hand the room to the storage node. Refusing to stop would not survive a crash. Neither was built.
+
 ### A second SIGTERM
 
 On real machines, each restart that signalled all of a machine's processes lost 6,000 to 13,000 receptions. It looked as
