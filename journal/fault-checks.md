@@ -229,7 +229,7 @@ looked for, because "archived by all" asks only at the end. The archive can stan
 - When the disks filled, ingest nodes could not hold their last 3 s on disk. One was stopped by the schedule 13 s later, logged that
   its receptions were held on disk, and lost them. The other two lost none.
 
-None of this is cured. We do not know whether fa32c3e stalled too: it had more room, and its segments were not timed. A disk sized as
+The loss is cured by [a reserve](../docs/guarantees.md#the-ingest-nodes-reserve) on the disk. The stall is not. We do not know whether fa32c3e stalled too: it had more room, and its segments were not timed. A disk sized as
 [performance.md](../docs/performance.md) says would not have filled in 8 minutes.
 
 ### A long freeze, old and new
