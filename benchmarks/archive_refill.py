@@ -15,12 +15,12 @@ import numpy as np
 import uvloop
 
 from benchmarks.bottlenecks import archivers, layout_for, tls_servers
-from skywatch.archive.catalogue import Catalogue, Segment
-from skywatch.archive.parts import File, Manifest, Part, encode_manifest
-from skywatch.archive.shelf import MANIFEST, Shelf, new_name
 from skywatch.cluster.config import Config
-from skywatch.log import Store
-from tests.log.servers import Servers
+from skywatch.storage.archive.catalogue import Catalogue, Segment
+from skywatch.storage.archive.parts import File, Manifest, Part, encode_manifest
+from skywatch.storage.archive.shelf import MANIFEST, Shelf, new_name
+from skywatch.storage.log import Store
+from tests.storage.log.servers import Servers
 
 PEAK_FILES = [4_800_000, 80_000, 3_000] * 12 + [2_400_000, 60_000] * 18 + [5_000_000] * 3
 """The sizes of one segment's files."""

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from skywatch.archive.parts import decode_manifest
+from skywatch.storage.archive.parts import decode_manifest
 
 
 def main(folder: Path) -> None:

@@ -23,8 +23,6 @@ import structlog
 import uvloop
 from msgspec import structs
 
-from skywatch.archive import node as archiving
-from skywatch.archive.catalogue import Catalogue
 from skywatch.base.jit import Array
 from skywatch.cluster import logs
 from skywatch.cluster.config import LOOPBACK, Config, Layout, Machine, NodeSpec, Role, Tls
@@ -32,23 +30,25 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.registry import Change, Receiver, Registry
-from skywatch.delivery.regions import Regions
-from skywatch.engine.engine import Engine
-from skywatch.engine.outcome import with_verdicts
-from skywatch.engine.sharding import shard_of
-from skywatch.ingest.entry import Header, encode_entry, first_id_of, numbered
-from skywatch.intake.intake import Intake
-from skywatch.intake.records import TICK_S, Batch
-from skywatch.learning.teacher import Calibrator
-from skywatch.log import Access, Store
-from skywatch.model.model import Model
-from skywatch.model.sites import make_sites
-from skywatch.scoring.inputs import joined
-from skywatch.scoring.tick import Bookmark, Progress, Tick, encode_tick
-from skywatch.scoring.versions import NO_VERSION, next_version
-from skywatch.simulator.scenario import SCENARIOS
-from skywatch.simulator.simulation import Simulation
-from tests.log.servers import Servers
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.outcome import with_verdicts
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.records import TICK_S, Batch
+from skywatch.core.learning.teacher import Calibrator
+from skywatch.core.model.model import Model
+from skywatch.core.model.sites import make_sites
+from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
+from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
+from skywatch.live.delivery.regions import Regions
+from skywatch.live.scoring.inputs import joined
+from skywatch.live.scoring.versions import NO_VERSION, next_version
+from skywatch.storage.archive import node as archiving
+from skywatch.storage.archive.catalogue import Catalogue
+from skywatch.storage.log import Access, Store
+from skywatch.testbed.simulator.scenario import SCENARIOS
+from skywatch.testbed.simulator.simulation import Simulation
+from tests.storage.log.servers import Servers
 
 ARCHIVED_S = 30
 """The last seconds, which make one segment. Before them the calibrator learns its clocks."""

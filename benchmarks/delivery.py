@@ -11,12 +11,12 @@ import numpy as np
 import shapely
 
 from skywatch.cluster.registry import Operator
-from skywatch.delivery.dispatch import Dispatcher
-from skywatch.delivery.regions import Regions
-from skywatch.engine.outcome import LOST, VERDICT, Outcome, Verdict
-from skywatch.gateway.encoding import Audience, encode_verdicts
-from skywatch.gateway.pages import Page
-from skywatch.scoring.tick import Bookmark, Progress, Tick, decode_tick, encode_tick
+from skywatch.core.engine.outcome import LOST, VERDICT, Outcome, Verdict
+from skywatch.formats.tick import Bookmark, Progress, Tick, decode_tick, encode_tick
+from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.regions import Regions
+from skywatch.live.gateway.encoding import Audience, encode_verdicts
+from skywatch.live.gateway.pages import Page
 
 GATEWAYS = 3
 LOADS = {  # verdicts a second, receptions in each, operators, shards

@@ -25,18 +25,18 @@ from rich.console import Console
 
 from skywatch.base.jit import Array
 from skywatch.cli._progress import progress_bar
-from skywatch.evaluation.figures import figures
-from skywatch.evaluation.grade import VERDICT_COLUMNS, Grade, grade, pool
-from skywatch.evaluation.quarantine import Quarantines
-from skywatch.evaluation.report import report
-from skywatch.model.model import Model
-from skywatch.model.radios import RadioState
-from skywatch.model.sites import make_sites
+from skywatch.core.model.model import Model
+from skywatch.core.model.radios import RadioState
+from skywatch.core.model.sites import make_sites
 from skywatch.offline.pipeline import Pipeline
 from skywatch.offline.results import write_results
-from skywatch.simulator.saving import columns, truth_of
-from skywatch.simulator.scenario import Scenario, changed
-from skywatch.simulator.simulation import START, Simulation
+from skywatch.testbed.evaluation.figures import figures
+from skywatch.testbed.evaluation.grade import VERDICT_COLUMNS, Grade, grade, pool
+from skywatch.testbed.evaluation.quarantine import Quarantines
+from skywatch.testbed.evaluation.report import report
+from skywatch.testbed.simulator.saving import columns, truth_of
+from skywatch.testbed.simulator.scenario import Scenario, changed
+from skywatch.testbed.simulator.simulation import START, Simulation
 
 _TRAINING_SEEDS = 1_000_000
 

@@ -8,8 +8,15 @@ from typing import Any, NamedTuple
 from detection_faults import with_dead_calibrators, with_outages, with_stalls
 
 from skywatch.offline.pipeline import Pipeline
-from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Jamming, Scenario, Spoof
-from skywatch.simulator.simulation import Second, Simulation
+from skywatch.testbed.simulator.scenario import (
+    FAR_AIRPORT,
+    SCENARIOS,
+    Attack,
+    Jamming,
+    Scenario,
+    Spoof,
+)
+from skywatch.testbed.simulator.simulation import Second, Simulation
 
 _DATA = Path(__file__).resolve().parents[2] / "shared" / "data"
 _OFFSETS = tuple(

@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from skywatch.intake.intake import Intake
-from skywatch.intake.records import FRAME
-from skywatch.learning.teacher import Calibrator, Learner
+from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.records import FRAME
+from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.offline.pipeline import Pipeline
-from skywatch.simulator.simulation import Second, Simulation
+from skywatch.testbed.simulator.simulation import Second, Simulation
 
 
 def with_outages(simulation: Simulation, pipeline: Pipeline) -> Iterator[Second]:

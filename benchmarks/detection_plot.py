@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
-from skywatch.evaluation.grade import Grade
-from skywatch.simulator.scenario import Spoof
+from skywatch.testbed.evaluation.grade import Grade
+from skywatch.testbed.simulator.scenario import Spoof
 
 _PANELS = {
     "A jump, alerted within 5 s": (False, 5),

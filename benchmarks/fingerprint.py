@@ -16,10 +16,10 @@ import detection
 import numpy as np
 from detection_cases import CASES, Case
 
-from skywatch.engine.fingerprint.crowd import Crowd, crowd_of
-from skywatch.evaluation.figures import figures
-from skywatch.model.cells import blank_cells
-from skywatch.simulator.scenario import Attack, Spoof
+from skywatch.core.engine.fingerprint.crowd import Crowd, crowd_of
+from skywatch.core.model.cells import blank_cells
+from skywatch.testbed.evaluation.figures import figures
+from skywatch.testbed.simulator.scenario import Attack, Spoof
 
 OFFSETS_KM = (100, 200)
 MARGIN = 1.5
@@ -74,7 +74,7 @@ def main(seed: int) -> None:
             return crowd
 
         with (
-            patch("skywatch.engine.engine.crowd_of", masked),
+            patch("skywatch.core.engine.engine.crowd_of", masked),
             patch("detection.trained_model", return_value=model),
         ):
             found = figures(detection.run(Case(scenario)))

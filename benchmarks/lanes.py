@@ -18,10 +18,10 @@ from statistics import median, quantiles
 
 import uvloop
 
-from skywatch.log import Log, Store
-from skywatch.log.jetstream.lanes import NatsLane
-from tests.log.servers import Servers
-from tests.log.traffic import background, supervise, until
+from skywatch.storage.log import Log, Store
+from skywatch.storage.log.jetstream.lanes import NatsLane
+from tests.storage.log.servers import Servers
+from tests.storage.log.traffic import background, supervise, until
 
 ENTRY_BYTES = 100_000
 WATCH_S = 12

@@ -10,10 +10,10 @@ import rich
 from rich.table import Table
 
 from skywatch.base.jit import Array
-from skywatch.simulator.crowd import Clock
-from skywatch.simulator.earth import cartesian
-from skywatch.simulator.scenario import SCENARIOS
-from skywatch.simulator.simulation import Simulation
+from skywatch.testbed.simulator.crowd import Clock
+from skywatch.testbed.simulator.earth import cartesian
+from skywatch.testbed.simulator.scenario import SCENARIOS
+from skywatch.testbed.simulator.simulation import Simulation
 
 Row = tuple[str, str, str]
 

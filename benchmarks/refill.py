@@ -18,9 +18,9 @@ from pathlib import Path
 
 import uvloop
 
-from skywatch.log import Server, Store, Writer
-from tests.log.servers import Servers
-from tests.log.traffic import background, supervise
+from skywatch.storage.log import Server, Store, Writer
+from tests.storage.log.servers import Servers
+from tests.storage.log.traffic import background, supervise
 
 LOGS, HELD_BYTES, ENTRY_BYTES = 12, 1 << 30, 50_000
 

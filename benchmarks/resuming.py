@@ -16,19 +16,19 @@ import uvloop
 
 from benchmarks.delivery import LOADS, make_operators, make_outcome
 from skywatch.cluster.logs import ALERTS, shard_log
-from skywatch.delivery.dispatch import Dispatcher
-from skywatch.delivery.regions import Regions
-from skywatch.delivery.saved import SavedAlerts
-from skywatch.delivery.shards import Position
-from skywatch.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
-from skywatch.gateway.encoding import Audience
-from skywatch.gateway.events import Place
-from skywatch.gateway.feed import Feed
-from skywatch.gateway.verdicts import VerdictStream
-from skywatch.log import Store
-from tests.delivery.outcomes import WEST, change, outcome
-from tests.gateway.rig import REGIONS, make_layout, tick_entry
-from tests.log.servers import Servers
+from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.regions import Regions
+from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.delivery.shards import Position
+from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
+from skywatch.live.gateway.encoding import Audience
+from skywatch.live.gateway.events import Place
+from skywatch.live.gateway.feed import Feed
+from skywatch.live.gateway.verdicts import VerdictStream
+from skywatch.storage.log import Store
+from tests.live.delivery.outcomes import WEST, change, outcome
+from tests.live.gateway.rig import REGIONS, make_layout, tick_entry
+from tests.storage.log.servers import Servers
 
 STEPS = (1_023, 20_479)  # each just short of a checkpoint, which is the worst case
 STEPS_PER_INCIDENT = 100

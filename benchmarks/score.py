@@ -16,9 +16,9 @@ from pathlib import Path
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from skywatch.files.receivers import read_receivers
-from skywatch.files.recordings import read_frames
-from skywatch.files.writer import recording_writer
+from skywatch.offline.files.receivers import read_receivers
+from skywatch.offline.files.recordings import read_frames
+from skywatch.offline.files.writer import recording_writer
 
 WORLDS = {
     "short": ("mixed", "duration_s=20"),

@@ -17,7 +17,7 @@ from functools import partial
 
 import uvloop
 
-from skywatch.ingest.sweep import Feeders
+from skywatch.live.ingest.sweep import Feeders
 
 FLUSH, FLUSH_S, RUN_S, ROUNDS = bytes(400), 0.05, 5.0, 3
 

@@ -27,7 +27,7 @@ about a minute. If that matters, give each step a pointer to the operator's prev
 given one incident two. The whole history would have meant holding it, for updates that are already
 superseded.
 
-**How we know.** `tests/gateway/test_simulation.py` runs the real dispatchers, gateways and handlers in
+**How we know.** `tests/live/gateway/test_simulation.py` runs the real dispatchers, gateways and handlers in
 virtual time, through kills, freezes, partitions, damage and a change from two shards to three, with
 clients that drop their connections between any two events. 300 seeds passed, and it catches four
 planted bugs. One of those, a `delayed` that speaks for the gateway and not for the client, first took

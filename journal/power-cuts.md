@@ -55,7 +55,7 @@ that we now write one of JetStream's files, and not only read them. The margin i
 
 ## Real cuts on one machine
 
-`python -m tests.log.power` gives each server an ext4 file system on a loop device, and shuts it down
+`python -m tests.storage.log.power` gives each server an ext4 file system on a loop device, and shuts it down
 without writing anything back. It cuts one, two or three servers, a third of the time twice in a
 row, under writes that bring a snapshot about every second, with trims close behind.
 

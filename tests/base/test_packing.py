@@ -7,8 +7,9 @@ from numpy.lib.recfunctions import repack_fields
 
 from skywatch.base.errors import FormatError
 from skywatch.base.packing import pack, unpack
-from skywatch.engine.state import AIRCRAFT, TRACK
-from skywatch.intake.records import RECEPTION
+from skywatch.core.engine.state import AIRCRAFT
+from skywatch.core.engine.track_state import TRACK
+from skywatch.core.intake.records import RECEPTION
 
 
 def packed_fields(array):

@@ -9,8 +9,8 @@ import pytest
 
 from skywatch.base.errors import FormatError
 from skywatch.client import Client, RefusedError
-from tests.delivery.outcomes import WEST, change, verdict
-from tests.gateway.rig import WAIT_S, Rig
+from tests.live.delivery.outcomes import WEST, change, verdict
+from tests.live.gateway.rig import WAIT_S, Rig
 
 
 @pytest.fixture

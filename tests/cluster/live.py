@@ -10,8 +10,8 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from skywatch.client import Client
-from skywatch.simulator.live import feed
-from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Spoof
+from skywatch.testbed.simulator.live import feed
+from skywatch.testbed.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Spoof
 
 SMALL = replace(
     SCENARIOS["demo"],

@@ -8,8 +8,8 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster import access
 from skywatch.cluster.config import Config
 from skywatch.cluster.logs import REGISTRY
-from tests.gateway.rig import founding, make_layout
-from tests.log.fake import simulate
+from tests.live.gateway.rig import founding, make_layout
+from tests.storage.log.fake import simulate
 
 
 def test_a_command_never_gets_ahead_of_the_registrys_first_entry(monkeypatch):

@@ -10,8 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from skywatch.client import Client
-from skywatch.simulator.saving import write_world
-from skywatch.simulator.simulation import Simulation
+from skywatch.testbed.simulator.saving import write_world
+from skywatch.testbed.simulator.simulation import Simulation
 from tests.cluster.live import SMALL, Run, check_export, check_order
 from tests.support.cluster import Cluster, skywatch, write_operators
 

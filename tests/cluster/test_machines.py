@@ -14,8 +14,8 @@ import pytest
 from skywatch.client import Client, RefusedError
 from skywatch.cluster.config import load_config
 from skywatch.cluster.planning.ports import BLOCK, free_block
-from skywatch.simulator.saving import write_world
-from skywatch.simulator.simulation import Simulation
+from skywatch.testbed.simulator.saving import write_world
+from skywatch.testbed.simulator.simulation import Simulation
 from tests.cluster.live import SMALL, Run, check_export, check_order
 from tests.support.cluster import Cluster, skywatch, write_inputs
 

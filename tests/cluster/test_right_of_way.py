@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from skywatch.cluster.right_of_way import PATIENCE_S, RightOfWay
-from tests.log.fake import now, simulate
+from tests.storage.log.fake import now, simulate
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
 from skywatch.cluster.supervision.endpoint import _Handlers
-from tests.log.fake import now, simulate
+from tests.storage.log.fake import now, simulate
 
 
 def start(pid, launch_s):

@@ -8,7 +8,7 @@ import pytest
 from skywatch.cluster.config import Machine
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.supervision.turns import LONGEST_DEFERRAL_S, LONGEST_TURN_S, Turns, rank_of
-from tests.log.fake import now, simulate
+from tests.storage.log.fake import now, simulate
 
 
 def launch_times(ranks, load_s, asked_for=(), late_until_s=0):

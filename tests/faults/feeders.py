@@ -12,10 +12,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skywatch.intake.frames import frame_bytes
-from skywatch.intake.records import FRAME
-from skywatch.simulator import beast, live
-from skywatch.simulator.simulation import Simulation
+from skywatch.core.intake.frames import frame_bytes
+from skywatch.core.intake.records import FRAME
+from skywatch.testbed.simulator import beast, live
+from skywatch.testbed.simulator.simulation import Simulation
 from tests.faults.habits import HabitualLinks
 from tests.faults.record import FLOOD, FLOOD_ADDRESSES
 from tests.support.cluster import uuid_of

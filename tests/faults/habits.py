@@ -5,7 +5,7 @@ import selectors
 import time
 from enum import StrEnum
 
-from skywatch.simulator.links import Links
+from skywatch.testbed.simulator.links import Links
 
 
 class Feeding(StrEnum):

@@ -16,21 +16,21 @@ import numpy as np
 import pyarrow as pa
 
 from skywatch.base.records import join
-from skywatch.engine.engine import Engine
-from skywatch.engine.tables import verdict_table
-from skywatch.ingest.cutter import Cutter
-from skywatch.ingest.door import HANDSHAKE_BYTES
-from skywatch.ingest.entry import numbered
-from skywatch.ingest.sweep import Feeders
-from skywatch.intake.records import TICK_S, Batch
-from skywatch.learning.teacher import Calibrator, Learner
-from skywatch.model.model import Model
-from skywatch.model.sites import make_sites
-from skywatch.scoring.inputs import joined
-from skywatch.scoring.pacer import Cut, Pacer
-from skywatch.scoring.tick import Consumed
-from skywatch.simulator import beast
-from skywatch.simulator.simulation import START, Simulation
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.tables import verdict_table
+from skywatch.core.intake.records import TICK_S, Batch
+from skywatch.core.learning.teacher import Calibrator, Learner
+from skywatch.core.model.model import Model
+from skywatch.core.model.sites import make_sites
+from skywatch.formats.receptions import numbered
+from skywatch.formats.tick import Consumed
+from skywatch.live.ingest.cutter import Cutter
+from skywatch.live.ingest.door import HANDSHAKE_BYTES
+from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.scoring.inputs import joined
+from skywatch.live.scoring.pacer import Cut, Pacer
+from skywatch.testbed.simulator import beast
+from skywatch.testbed.simulator.simulation import START, Simulation
 from tests.faults.promises import PROMISES
 from tests.faults.tables import add_tables
 

@@ -22,9 +22,16 @@ import pyarrow.parquet as pq
 import shapely
 from shapely.geometry import mapping, shape
 
-from skywatch.simulator.saving import write_world
-from skywatch.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Jamming, Scenario, Spoof
-from skywatch.simulator.simulation import Simulation
+from skywatch.testbed.simulator.saving import write_world
+from skywatch.testbed.simulator.scenario import (
+    FAR_AIRPORT,
+    SCENARIOS,
+    Attack,
+    Jamming,
+    Scenario,
+    Spoof,
+)
+from skywatch.testbed.simulator.simulation import Simulation
 from tests.faults.catalogue import FAULTS
 from tests.faults.feeders import run_feeders
 from tests.faults.fleet import Fleet

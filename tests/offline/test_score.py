@@ -8,8 +8,8 @@ import pytest
 from click.testing import CliRunner
 
 from skywatch.cli import main
-from tests.simulator.runs import skywatch
 from tests.support.data import real_data
+from tests.testbed.simulator.runs import skywatch
 
 SMALL = ["receivers=60", "aircraft=200", "copies=10", "other_frames=0.5", "quiet_s=30"]
 

@@ -6,13 +6,13 @@ from pathlib import Path
 import click
 import msgspec
 
-from skywatch.bench import local
-from skywatch.bench.plan import Plan
-from skywatch.bench.report import Failure, Figures, figures
 from skywatch.cli._paths import FOLDER
-from skywatch.simulator.saving import write_world
-from skywatch.simulator.scenario import SCENARIOS, changed
-from skywatch.simulator.simulation import Simulation
+from skywatch.testbed.bench import local
+from skywatch.testbed.bench.plan import Plan
+from skywatch.testbed.bench.report import Failure, Figures, figures
+from skywatch.testbed.simulator.saving import write_world
+from skywatch.testbed.simulator.scenario import SCENARIOS, changed
+from skywatch.testbed.simulator.simulation import Simulation
 
 _DEFAULTS = ("duration_s=100", "quiet_s=40")
 

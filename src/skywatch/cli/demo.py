@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from skywatch.demo.run import run_demo
+from skywatch.testbed.demo.run import run_demo
 
 
 @click.command()

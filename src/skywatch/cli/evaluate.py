@@ -6,10 +6,10 @@ import pyarrow.parquet as pq
 import rich
 
 from skywatch.cli._paths import EXISTING_FOLDER
-from skywatch.evaluation.figures import figures
-from skywatch.evaluation.grade import VERDICT_COLUMNS, grade
-from skywatch.evaluation.report import report
-from skywatch.simulator.saving import read_truth
+from skywatch.testbed.evaluation.figures import figures
+from skywatch.testbed.evaluation.grade import VERDICT_COLUMNS, grade
+from skywatch.testbed.evaluation.report import report
+from skywatch.testbed.simulator.saving import read_truth
 
 
 @click.command()

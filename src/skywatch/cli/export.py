@@ -5,8 +5,6 @@ from pathlib import Path
 import click
 import numpy as np
 
-from skywatch.archive.export import recorded
-from skywatch.archive.history import History
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import FILE
 from skywatch.cli._progress import progress_bar
@@ -14,8 +12,10 @@ from skywatch.cluster.access import connect, majority_answers
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.supervision.stopped import storage_running
-from skywatch.files.writer import recording_writer
-from skywatch.intake.records import FRAME
+from skywatch.core.intake.records import FRAME
+from skywatch.offline.files.writer import recording_writer
+from skywatch.storage.archive.export import recorded
+from skywatch.storage.archive.history import History
 
 
 @click.group()

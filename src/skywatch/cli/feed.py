@@ -10,8 +10,8 @@ from skywatch.base.errors import InputError
 from skywatch.base.log_format import configure_logging
 from skywatch.base.signals import run_until_signalled
 from skywatch.cli._paths import EXISTING_FILE, FILE
-from skywatch.relay.feeder import Address, Feeder
-from skywatch.relay.spool import Spool
+from skywatch.live.relay.feeder import Address, Feeder
+from skywatch.live.relay.spool import Spool
 
 
 def _address(text: str) -> Address:

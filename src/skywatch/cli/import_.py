@@ -5,11 +5,11 @@ import click
 
 from skywatch.base.jit import Array
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
-from skywatch.files.receivers import Receivers, write_receivers
-from skywatch.files.writer import recording_writer
-from skywatch.importers.captures import read_capture
-from skywatch.importers.locards import read_sensors, read_sets
-from skywatch.model.sites import make_sites
+from skywatch.core.model.sites import make_sites
+from skywatch.offline.files.receivers import Receivers, write_receivers
+from skywatch.offline.files.writer import recording_writer
+from skywatch.offline.importers.captures import read_capture
+from skywatch.offline.importers.locards import read_sensors, read_sets
 
 _out_option = click.option(
     "--out",

@@ -10,8 +10,8 @@ from skywatch.cluster.config import Machine
 from skywatch.cluster.inputs import receivers_in
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.registry import Registry
-from skywatch.delivery.operators import read_operators
-from skywatch.model.model import Model
+from skywatch.core.model.model import Model
+from skywatch.live.delivery.operators import read_operators
 
 
 @click.command()

@@ -8,7 +8,7 @@ from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, current_registry
 from skywatch.cluster.config import Config
-from skywatch.delivery.operators import read_operators
+from skywatch.live.delivery.operators import read_operators
 
 
 @click.group()

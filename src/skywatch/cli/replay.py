@@ -4,15 +4,15 @@ from typing import Any
 import click
 import msgspec
 
-from skywatch.archive.history import History
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
 from skywatch.cluster.supervision.stopped import storage_running
-from skywatch.engine.outcome import Outcome
-from skywatch.engine.tables import verdict_table
-from skywatch.replay import choosing
-from skywatch.replay.running import replay
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.tables import verdict_table
+from skywatch.storage.archive.history import History
+from skywatch.storage.replay import choosing
+from skywatch.storage.replay.running import replay
 
 
 @click.command()

@@ -6,10 +6,10 @@ import click
 from skywatch.base.jit import Array
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cli._progress import progress_bar
-from skywatch.delivery.regions import Regions
-from skywatch.files.receivers import read_receivers
-from skywatch.files.recordings import count_rows, read_frames
-from skywatch.model.model import Model
+from skywatch.core.model.model import Model
+from skywatch.live.delivery.regions import Regions
+from skywatch.offline.files.receivers import read_receivers
+from skywatch.offline.files.recordings import count_rows, read_frames
 from skywatch.offline.overlap import ahead
 from skywatch.offline.pipeline import Pipeline
 from skywatch.offline.results import write_results

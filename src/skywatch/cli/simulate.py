@@ -8,11 +8,11 @@ import numpy as np
 
 from skywatch.cli._paths import FOLDER
 from skywatch.cli._progress import progress_bar
-from skywatch.files.writer import recording_writer
-from skywatch.simulator.live import feed
-from skywatch.simulator.saving import truth_writer, write_world
-from skywatch.simulator.scenario import SCENARIOS, changed
-from skywatch.simulator.simulation import START, Simulation
+from skywatch.offline.files.writer import recording_writer
+from skywatch.testbed.simulator.live import feed
+from skywatch.testbed.simulator.saving import truth_writer, write_world
+from skywatch.testbed.simulator.scenario import SCENARIOS, changed
+from skywatch.testbed.simulator.simulation import START, Simulation
 
 _T = TypeVar("_T")
 

@@ -28,7 +28,7 @@ def command(name: str, config: Config, trust_disk: bool) -> None:
 
 
 def _trust(config: Config, node: NodeSpec) -> None:
-    from skywatch.log.server.gate import trust  # slow to import, and rarely needed
+    from skywatch.storage.log.server.gate import trust  # slow to import, and rarely needed
 
     data_dir = config.data_dir(node)
     if node.role is not Role.STORAGE or data_dir is None:

@@ -11,8 +11,8 @@ from skywatch.cluster.inputs import receivers_in
 from skywatch.cluster.planning import folders
 from skywatch.cluster.registry import Change, Registry
 from skywatch.cluster.supervision.host import claim, run_host
-from skywatch.delivery.operators import read_operators
-from skywatch.model.model import Model
+from skywatch.core.model.model import Model
+from skywatch.live.delivery.operators import read_operators
 
 
 @click.command()

@@ -5,7 +5,7 @@ import struct
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from skywatch.engine.position.cpr import altitude_m
+from skywatch.core.engine.position.cpr import altitude_m
 
 CATEGORY = 21
 MAX_BLOCK_BYTES = 1400

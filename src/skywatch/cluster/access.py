@@ -10,8 +10,8 @@ from skywatch.base.packing import pack, unpack
 from skywatch.cluster import logs
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.registry import FORMAT, Change, Proposal, Registry
-from skywatch.log import Conflict, Entry, Ledger, Store
-from skywatch.log.access import Access, Server
+from skywatch.storage.log import Conflict, Entry, Ledger, Store
+from skywatch.storage.log.access import Access, Server
 
 COMMAND_WAIT_S: Final = 30.0
 """Longer than the storage nodes need to elect new leaders."""

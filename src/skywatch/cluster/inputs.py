@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from skywatch.cluster.registry import Receiver, uuid_digest
-from skywatch.files.receivers import read_receivers
+from skywatch.offline.files.receivers import read_receivers
 
 
 def receivers_in(path: Path) -> list[Receiver]:

@@ -5,7 +5,7 @@ import asyncio
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
 from skywatch.cluster.revision import tell_revision
-from skywatch.log.server.keeper import keep
+from skywatch.storage.log.server.keeper import keep
 
 
 async def run(node: Node) -> None:

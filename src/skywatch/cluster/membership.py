@@ -11,8 +11,8 @@ from skywatch.cluster.config import Config, Role
 from skywatch.cluster.health import problems_of
 from skywatch.cluster.planning import plan
 from skywatch.cluster.supervision.control import read_status
-from skywatch.log.server import moving
-from skywatch.log.server.moving import Say
+from skywatch.storage.log.server import moving
+from skywatch.storage.log.server.moving import Say
 
 _LOOK_S: Final = 1.0
 _KEEPING_DATA: Final = (Role.STORAGE, Role.KEEPER, Role.ARCHIVER)

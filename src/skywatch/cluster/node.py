@@ -17,7 +17,7 @@ from skywatch.cluster.right_of_way import RightOfWay
 
 if TYPE_CHECKING:
     from skywatch.cluster.access import StoredRegistry
-    from skywatch.log import Store
+    from skywatch.storage.log import Store
 
 Check = Callable[[], str | None]
 """Says in a few words why the node is not at full strength now, or None if it is. Must be quick."""

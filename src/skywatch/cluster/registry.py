@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Final
 import msgspec
 
 if TYPE_CHECKING:
-    from skywatch.model.sites import Sites
+    from skywatch.core.model.sites import Sites
 
 from skywatch.cluster.config import Layout
 
@@ -108,7 +108,7 @@ class Registry:
 
     def sites(self) -> "Sites":
         """Every row, revoked ones too."""
-        from skywatch.model.sites import make_sites  # Numba, which most nodes do without
+        from skywatch.core.model.sites import make_sites  # Numba, which most nodes do without
 
         rows = self.receivers
         places = ([row.lat for row in rows], [row.lon for row in rows], [row.alt_m for row in rows])

@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Final
 
 from skywatch.cluster.node import Node
-from skywatch.log import Bus
+from skywatch.storage.log import Bus
 
 REVISION: Final = 3
 """Raise it when entries gain such a field, or the engine gains `RULES`."""

@@ -11,15 +11,15 @@ from typing import Final
 from skywatch.cluster.config import Role
 
 _MODULES: Final = {
-    Role.STORAGE: "log.server.storage",
+    Role.STORAGE: "storage.log.server.storage",
     Role.KEEPER: "cluster.keeper",
-    Role.INGEST: "ingest.node",
-    Role.SCORER: "scoring.scorer",
-    Role.CALIBRATOR: "scoring.calibrator",
-    Role.LEARNER: "scoring.learner",
-    Role.DISPATCHER: "delivery.node",
-    Role.GATEWAY: "gateway.node",
-    Role.ARCHIVER: "archive.node",
+    Role.INGEST: "live.ingest.node",
+    Role.SCORER: "live.scoring.scorer",
+    Role.CALIBRATOR: "live.scoring.calibrator",
+    Role.LEARNER: "live.scoring.learner",
+    Role.DISPATCHER: "live.delivery.node",
+    Role.GATEWAY: "live.gateway.node",
+    Role.ARCHIVER: "storage.archive.node",
 }
 COMPILED: Final = (
     Role.SCORER,

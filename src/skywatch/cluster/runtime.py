@@ -25,9 +25,9 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.cluster.roles import load_role
 from skywatch.cluster.supervision.turns import is_urgent, rank_of
-from skywatch.log import Store
-from skywatch.log.server import storage
-from skywatch.log.server.elections import hurry_elections
+from skywatch.storage.log import Store
+from skywatch.storage.log.server import storage
+from skywatch.storage.log.server.elections import hurry_elections
 
 _TRIM_EVERY_S, _TRIMS_PER_COLLECTION = 3.0, 20
 _log = structlog.get_logger()

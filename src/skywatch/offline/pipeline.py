@@ -8,13 +8,13 @@ import numpy as np
 
 from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
-from skywatch.engine.engine import Engine
-from skywatch.engine.outcome import Outcome
-from skywatch.intake.intake import Intake
-from skywatch.intake.records import FRAME, TICK_S
-from skywatch.learning.samples import Lessons
-from skywatch.learning.teacher import Calibrator, Learner
-from skywatch.model.model import Model
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.samples import Lessons
+from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.records import FRAME, TICK_S
+from skywatch.core.learning.teacher import Calibrator, Learner
+from skywatch.core.model.model import Model
 
 _NO_FRAMES = np.zeros(0, FRAME)
 

@@ -6,11 +6,11 @@ from typing import NamedTuple
 
 import pyarrow.parquet as pq
 
-from skywatch.delivery.alerts import alert_table
-from skywatch.delivery.dispatch import Dispatcher
-from skywatch.delivery.regions import Regions
-from skywatch.engine.outcome import Outcome
-from skywatch.engine.tables import verdict_table
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.tables import verdict_table
+from skywatch.formats.alerts import alert_table
+from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.regions import Regions
 from skywatch.offline.overlap import ahead
 
 _GROUP_ROWS = 1 << 17

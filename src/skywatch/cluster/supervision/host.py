@@ -26,7 +26,7 @@ from skywatch.cluster.supervision.peers import Peers
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey, alarms_of
 from skywatch.cluster.supervision.timekeeper import Timekeeper
-from skywatch.log.server.storage import find_server
+from skywatch.storage.log.server.storage import find_server
 
 HANDOVER_S: Final = 15.0
 """How long the last supervisor of the folder, and its nodes, may take to let go."""

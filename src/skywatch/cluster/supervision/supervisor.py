@@ -14,7 +14,7 @@ from skywatch.cluster.roles import NICENESS
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child
 from skywatch.cluster.supervision.turns import Turns, rank_of
-from skywatch.log.server.keeper import RESTART_FILE
+from skywatch.storage.log.server.keeper import RESTART_FILE
 
 _log = structlog.get_logger()
 

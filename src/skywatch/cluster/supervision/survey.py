@@ -23,7 +23,7 @@ from skywatch.cluster.supervision.disk import ALARM_DAYS, DiskWatch
 from skywatch.cluster.supervision.peers import Peers, ask_node
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.timekeeper import Timekeeper
-from skywatch.log import Store
+from skywatch.storage.log import Store
 
 HASTE_S: Final = 0.75
 

@@ -1,0 +1,1 @@
+"""The pure core, with no sockets, disks or clocks: frames to verdicts, and traffic to models."""

@@ -1,0 +1,138 @@
+"""What a tick's compiled code reads and writes besides the sky: model, scratch space and output."""
+
+from enum import IntEnum
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.engine.copies import CLAIM, COPY
+from skywatch.core.engine.fingerprint.crowd import Crowd
+from skywatch.core.engine.fingerprint.panel import Scratch
+from skywatch.core.engine.fingerprint.tally import TALLY
+from skywatch.core.engine.outcome import LOST, VERDICT
+from skywatch.core.engine.samples import SAMPLE
+from skywatch.core.engine.state import MAX_COPIES, MAX_OPEN
+from skywatch.core.engine.timing.ranges import MAX_RANGES, RANGE
+from skywatch.core.engine.timing.rivals import DEBT
+from skywatch.core.engine.track_state import TRACK
+from skywatch.core.model.model import Model
+
+RULES: Final = 3
+"""The newest rules. A stored tick names those that it was made by, and is run again by them."""
+
+FEED = np.dtype([(name, "f4") for name in ("delay_s", "spread_s", "share")], align=True)
+
+UNKNOWN_SPREAD_S = 0.6  # of a feed whose delay is not learned yet, and may be 2 s
+BLOCK = 64
+"""Aircraft or receptions whose rows are fetched together."""
+
+
+def feeds_of(model: Model) -> Array:
+    """The few numbers of each receiver that every copy needs, packed to stay in the cache."""
+    feeds = np.zeros(len(model.radios), FEED)
+    feeds["delay_s"] = model.radios["delay_s"]
+    feeds["spread_s"] = np.nan_to_num(model.radios["delay_spread_s"], posinf=UNKNOWN_SPREAD_S)
+    feeds["share"] = model.clocks["share"]
+    return feeds
+
+
+class Tick(NamedTuple):
+    now: float
+    issued: float
+    sites: Array
+    clocks: Array
+    feeds: Array
+    spans: Array
+    crowd: Crowd
+    scratch: Scratch
+    stalled_at: float
+    rules: int
+
+
+class Work(NamedTuple):
+    open: Array  # the visited aircraft's open messages, oldest first
+    cursors: Array
+    heard: Array  # COPY: one message's witnesses
+    seen: Array  # by receiver: the `gatherings` count at which it was last put in `heard`
+    gatherings: Array
+    ranges: Array
+    debts: Array
+    claims: Array
+    blank_track: Array
+    old_track: Array
+
+
+def new_work(receivers: int) -> Work:
+    return Work(
+        np.zeros(MAX_OPEN, np.int32),
+        np.zeros(BLOCK, np.int32),
+        np.zeros(MAX_COPIES, COPY),
+        np.zeros(receivers, np.int64),
+        np.zeros(1, np.int64),
+        np.zeros(MAX_RANGES + 1, RANGE),
+        np.zeros(64, DEBT),
+        np.zeros(1, CLAIM),
+        np.zeros(1, TRACK),
+        np.zeros(1, TRACK),
+    )
+
+
+class Reason(IntEnum):
+    """Which evidence showed a claim to be false."""
+
+    NONE = 0
+    JUMP_TIMING = 1
+    JUMP_FINGERPRINT = 2
+    TIMING = 3
+    FINGERPRINT = 4
+
+
+class Change(IntEnum):
+    OPENED = 0
+    UPDATED = 1
+    CLOSED = 2
+    ABANDONED = 3  # closed because the aircraft went unheard
+
+
+CHANGE = np.dtype(
+    [
+        ("verdict", VERDICT),
+        ("verdict_issued", "f8"),
+        ("offset_km", "f4"),
+        ("change", "u1"),
+        ("reason", "u1"),
+    ],
+    align=True,
+)
+
+
+class Output(NamedTuple):
+    """Buffers, of which `counts` says how much is filled."""
+
+    verdicts: Array
+    receptions: Array
+    lost: Array
+    changes: Array
+    prompt: Array
+    prompt_copies: Array
+    settled: Array
+    settled_copies: Array
+    tallies: Array
+    counts: Array
+
+
+def new_output(aircraft: int, messages: int, copies: int) -> Output:
+    """Room for the most that one tick can make from this many. Untouched pages cost nothing."""
+    return Output(
+        np.zeros(2 * messages, VERDICT),
+        np.zeros(2 * copies, np.int64),
+        np.zeros(aircraft, LOST),
+        np.zeros(2 * messages + aircraft, CHANGE),
+        np.zeros(messages, SAMPLE),
+        np.zeros(copies, COPY),
+        np.zeros(messages, SAMPLE),
+        np.zeros(copies, COPY),
+        np.zeros(messages, TALLY),
+        np.zeros(1, [(name, "i8") for name in Output._fields[:-1]]),
+    )

@@ -1,0 +1,140 @@
+"""The engine. It has no sockets, disks or clocks: the cluster, `score` and `replay` all run it."""
+
+import math
+from collections.abc import Iterable
+from typing import Self
+
+import numpy as np
+
+from skywatch.base.errors import FormatError
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.engine import snapshot as snapshots
+from skywatch.core.engine.context import RULES, Tick, feeds_of, new_output, new_work
+from skywatch.core.engine.fingerprint.crowd import crowd_of
+from skywatch.core.engine.fingerprint.panel import new_scratch
+from skywatch.core.engine.grouping import group
+from skywatch.core.engine.listening import Listening
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.roster import Roster
+from skywatch.core.engine.samples import Lessons, Samples
+from skywatch.core.engine.snapshot import Keep, Snapshot
+from skywatch.core.engine.state import MAX_COPIES
+from skywatch.core.engine.visit import visit
+from skywatch.core.engine.wording import describe
+from skywatch.core.intake.records import Batch
+from skywatch.core.model.model import ENGINE_VERSION, Model
+
+_LEAST_GROWTH = 64  # messages
+_CROWDED = 32  # open messages of one aircraft, as in a flood
+_SHRINK_AFTER_TICKS = 300
+
+
+def _everything(addresses: Array) -> Array:
+    return np.ones(len(addresses), bool)
+
+
+class Engine:
+    def __init__(self) -> None:
+        self.listening = Listening()
+        self._roster = Roster()
+        self._oversized_ticks = 0
+        self._model: Model | None = None
+        self._scratch = new_scratch()
+        self._work = new_work(0)
+        self._out = new_output(0, 0, 0)
+
+    def tick(
+        self,
+        batch: Batch,
+        model: Model,
+        now: float,
+        issued: float,
+        stalled_at: float = -math.inf,
+        rules: int = RULES,
+    ) -> tuple[Outcome, Lessons]:
+        """Take in a batch and judge what is ready.
+
+        All input up to `now` has been given, but for stalled feeds. `issued` is the wall clock.
+        If a whole ingest node has stalled, `stalled_at` is where its input ends.
+        """
+        self._use(model)
+        self.listening.update(batch.beats, len(model.clocks))
+        self._group(batch.receptions, now)
+        self._make_room()
+        tick = Tick(
+            float(now), float(issued), model.sites.places, model.clocks, self._feeds,
+            self.listening.spans, self._crowd, self._scratch, float(stalled_at), rules,
+        )  # fmt: skip
+        sky = self._roster.sky
+        if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):
+            self._roster.release_gone()
+        self._oversized_ticks = self._oversized_ticks + 1 if self._roster.is_oversized else 0
+        if self._oversized_ticks > _SHRINK_AFTER_TICKS:
+            self._roster = self.restore([self.snapshot()])._roster
+        return self._collect(model, issued)
+
+    @property
+    def due(self) -> float:
+        """The next time at which a tick with no input could have something to say."""
+        return float(self._roster.sky.due.min(initial=np.inf))
+
+    @property
+    def unsettled(self) -> int:
+        """How many messages may still get a verdict or a revision."""
+        return self._roster.open_messages
+
+    def snapshot(self) -> Snapshot:
+        return snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans)
+
+    @classmethod
+    def restore(cls, parts: Iterable[Snapshot], keep: Keep = _everything) -> Self:
+        """An engine for the kept aircraft of one or more shards' snapshots."""
+        engine = cls()
+        for part in parts:
+            if part.engine != ENGINE_VERSION:
+                raise FormatError(
+                    f"engine {ENGINE_VERSION} cannot run engine {part.engine}'s state"
+                )
+            snapshots.restore(engine._roster, part, keep)
+            engine.listening.merge(part.spans)
+        return engine
+
+    @classmethod
+    def from_ledger(cls, ledger: Array) -> Self:
+        """An engine with no evidence, which carries on every `seq` and incident."""
+        engine = cls()
+        engine._roster.resume(ledger)
+        return engine
+
+    def _use(self, model: Model) -> None:
+        if model is not self._model:
+            self._model, self._feeds, self._crowd = model, feeds_of(model), crowd_of(model)
+            if len(self._work.seen) < len(model.clocks):
+                self._work = new_work(len(model.clocks))
+
+    def _group(self, receptions: Array, now: float) -> None:
+        roster, feeds, cursors, done = self._roster, self._feeds, self._work.cursors, 0
+        slots, count = roster.slots_for(receptions), len(receptions)
+        sampled = roster.sky.aircraft["open"][slots[::64]]
+        if sampled.sum() > _CROWDED * len(sampled):  # so that each long list is fetched once
+            order = np.argsort(slots, kind="stable")
+            receptions, slots = receptions.take(order), slots[order]
+        while (done := group(roster.sky, receptions, slots, done, feeds, cursors, now)) < count:
+            roster.reserve(_LEAST_GROWTH, MAX_COPIES)
+
+    def _make_room(self) -> None:
+        sky = self._roster.sky
+        sizes = len(sky.due), len(sky.messages), len(sky.copies)
+        if sizes != (len(self._out.lost), len(self._out.prompt), len(self._out.prompt_copies)):
+            self._out = new_output(*sizes)
+        self._out.counts.fill(0)
+
+    def _collect(self, model: Model, issued: float) -> tuple[Outcome, Lessons]:
+        verdicts, receptions, lost, changes, *samples, tallies = (
+            join([rows[:count]])
+            for rows, count in zip(self._out[:-1], self._out.counts[0].tolist(), strict=True)
+        )
+        incidents = [describe(row, issued) for row in changes]
+        outcome = Outcome(issued, model.version, verdicts, receptions, lost, incidents)
+        return outcome, Lessons(Samples(*samples[:2]), Samples(*samples[2:]), tallies)

@@ -1,0 +1,172 @@
+"""One track's fingerprint: what the engine calls.
+
+Runs of messages are tallied, and each tally is fitted at the claim and at its rivals. The claim is
+clean to a distance when it beats the rivals that far away. It is suspect when one of them beats it
+by far, even without the receiver that is most against it.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.geo import distance_m, dot, east_north_up, to_lat_lon
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.fingerprint import rivals
+from skywatch.core.engine.fingerprint.crowd import Crowd
+from skywatch.core.engine.fingerprint.likelihood import fit_rivals
+from skywatch.core.engine.fingerprint.locate import locate
+from skywatch.core.engine.fingerprint.panel import (
+    Scratch,
+    centre_of_hearers,
+    seat_hearers,
+    seat_silent,
+)
+from skywatch.core.engine.fingerprint.tally import TALLY, add, begin, claimed, copies_per_message
+from skywatch.core.model.cells import WINDOW
+
+_FADING_S: Final = 60.0
+"""Tallies this far apart count as independent."""
+_LONGEST_TALLY_S: Final = 20.0
+_STALE_S: Final = 60.0
+_WELL_HEARD_COPIES: Final = 4.0
+_MARGIN_PER_COPY: Final = 2.0
+"""With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
+
+_DOUBT: Final = 4.0
+
+FINDING = np.dtype(
+    [
+        ("time", "f8"),  # of the tally's last message
+        ("resolution_km", "f4"),  # read it with `resolution_km`
+        ("true_lat", "f4"),  # this and the next two are NaN unless it is suspect
+        ("true_lon", "f4"),
+        ("radius_km", "f4"),
+        ("strength", "f4"),  # of the best rival's case, as a log-likelihood ratio
+        ("witnesses", "i2"),
+        ("unexpected", "i2"),  # hearers that the claim is out of reach of
+        ("missing", "i2"),  # listeners that should have heard the claim
+        ("suspect", "?"),
+        ("doubt", "?"),
+    ],
+    align=True,
+)
+
+FINGERPRINT = np.dtype(
+    [("rest_until", "f8"), ("finding", FINDING), ("tally", TALLY), ("rivals", rivals.RIVALS)],
+    align=True,
+)
+"""All zeros is a fresh track."""
+
+
+@inner
+def note_jump(state: Record, here: Record, there: Record) -> None:
+    """The track began with an impossible jump from `there`, which becomes one of its rivals."""
+    east, north, up = east_north_up((here.x, here.y, here.z))
+    old = (there.x, there.y, there.z)
+    scale = dot((here.x, here.y, here.z), up) / max(dot(old, up), 1e6) / 1000
+    state.rivals.jump_east_km = dot(old, east) * scale
+    state.rivals.jump_north_km = dot(old, north) * scale
+
+
+@inner
+def inherit(state: Record, old: Record) -> None:
+    """Carry a track's sums over a gap. It takes a new tally to draw a conclusion from them."""
+    state.rivals = old.rivals
+    state.finding.time, state.finding.doubt = old.finding.time, old.finding.doubt
+
+
+@inner
+def note_verified(state: Record) -> None:
+    """Clocks have ruled out every rival. That makes the track hard to convict, but not clean."""
+    if state.finding.strength > rivals.LOWEST_CASE:  # else there has been no tally since
+        state.finding.strength = rivals.LOWEST_CASE
+        rivals.acquit(state.rivals)
+
+
+@inner
+def absorb(state: Record, claim: Record, copies: Array, count: int, crowd: Crowd) -> None:
+    """Count one message, once its late copies are in."""
+    if claim.time < state.rest_until or math.isnan(claim.alt_m):
+        return
+    tally = state.tally
+    if not 0 < tally.messages < WINDOW or claim.time - tally.start > _LONGEST_TALLY_S:
+        begin(tally, claim.time)
+    add(tally, claim, copies, count, crowd.masts, crowd.radios)
+
+
+@inner
+def resolution_km(state: Record, time: float) -> float:
+    """The error that the crowd rules out for a message sent at this time, or infinity."""
+    finding = state.finding
+    fresh = finding.resolution_km > 0 and time - finding.time < _STALE_S
+    return float(finding.resolution_km) if fresh else math.inf
+
+
+@inner
+def assess(state: Record, verified: bool, crowd: Crowd, spans: Array, scratch: Scratch) -> bool:
+    """Renew `state.finding` if a tally has just been completed, and say whether one has.
+
+    A track that clocks have `verified` is sampled less often.
+    """
+    tally, finding = state.tally, state.finding
+    if tally.messages < WINDOW or tally.end <= finding.time:
+        return False
+    young = not finding.time
+    _weigh(state, crowd, spans, scratch)
+    state.rest_until = tally.end + _rest_s(finding, verified, young)
+    return True
+
+
+@inner
+def _rest_s(finding: Record, verified: bool, young: bool) -> float:
+    """Tallies close together say much the same, so only an open question is worth their cost."""
+    if verified:
+        return 35.0
+    if finding.resolution_km < math.inf:
+        return 20.0
+    if finding.suspect:
+        return 10.0
+    return 0.0 if young or finding.doubt else 5.0
+
+
+@inner
+def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
+    tally, finding, panel = state.tally, state.finding, scratch.panel
+    since_s = tally.end - finding.time if finding.time else math.inf
+    tally.weight = min(since_s / _FADING_S, 1.0)
+    finding.time, finding.resolution_km = tally.end, math.inf
+    finding.true_lat = finding.true_lon = finding.radius_km = math.nan
+    finding.suspect, tally.margin = False, math.nan
+    hearers = finding.witnesses = seat_hearers(panel, tally, crowd, spans, False)
+    if hearers < 2:
+        return
+    claim, height_km = claimed(tally)
+    centre = centre_of_hearers(panel, hearers, math.sqrt(dot(claim, claim)), crowd)
+    size = seat_silent(panel, hearers, tally, claim, crowd, spans, False)
+    if distance_m(claim, centre) > 200_000:
+        size = seat_silent(panel, size, tally, centre, crowd, spans, False)
+    count = rivals.lay_out(state.rivals, scratch.places, claim, centre)
+    fit_rivals(scratch, hearers, size, count, height_km, crowd)
+    _count_oddities(finding, panel[:size])
+    finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)
+    tally.margin = rivals.margin(state.rivals)
+    finding.suspect = rivals.convicts(state.rivals, finding.strength)
+    finding.doubt = finding.suspect or finding.strength > _DOUBT
+    if finding.suspect:
+        true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
+        finding.true_lat, finding.true_lon = to_lat_lon(true)
+    elif not finding.doubt and hearers >= 3:
+        lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
+        if tally.margin > crowd.margin + _MARGIN_PER_COPY * lacking:
+            finding.resolution_km = rivals.ruled_out_km(state.rivals)
+
+
+@inner
+def _count_oddities(finding: Record, panel: Array) -> None:
+    finding.unexpected = finding.missing = 0
+    for witness in panel:
+        if witness.heard:
+            finding.unexpected += witness.sight <= 1
+        else:
+            finding.missing += witness.fit[rivals.CLAIM] < -1.5

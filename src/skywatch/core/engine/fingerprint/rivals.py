@@ -1,0 +1,208 @@
+"""The places that an aircraft might be instead of its claim, and the evidence for and against each.
+
+Rivals keep their offsets from the claim as it moves, as a spoofed aircraft's true position would.
+So their log-likelihood ratios add up along the track. Fading lasts minutes, and a tally counts for
+only as much as it is new.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.exact import exp, log, sin_cos
+from skywatch.base.geo import Point, distance_m
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.fingerprint.locate import put
+from skywatch.core.engine.fingerprint.panel import Scratch
+from skywatch.core.engine.fingerprint.tally import claimed
+
+_INNER, _MIDDLE, _OUTER = range(3)
+_RING_KM: Final = (50.0, 100.0, 200.0)
+_RING_STARTS: Final = (1, 7, 19, 29)
+_OFFSETS_KM: Final = np.array(
+    [(0.0, 0.0)]
+    + [
+        np.multiply(km, sin_cos(360 * step / rivals))
+        for km, rivals in zip(_RING_KM, np.diff(_RING_STARTS).tolist(), strict=True)
+        for step in range(rivals)
+    ]
+)
+CLAIM: Final = 0
+_AMONG_HEARERS: Final = len(_OFFSETS_KM)
+_BEFORE_JUMP: Final = _AMONG_HEARERS + 1
+
+_MEMORY_S: Final = 240.0
+_BLOCKED: Final = 3  # the highest grade of sight that means so
+_BEHIND_HILLS_KM: Final = 300.0
+
+# The rest are log-likelihood ratios, in nats.
+_HIGHEST_RATIO: Final = 40.0
+_SILENCE_ALONE: Final = 2.0
+"""The most that silence adds to a tally's case. Summed over the memory, it cannot convict."""
+LOWEST_CASE: Final = -12.0
+"""However well a track has behaved, a minute of strong evidence can still convict it."""
+
+_INNER_MARGIN: Final = 2.5
+_OUTER_EXTRA: Final = 7.0
+"""Beyond the middle ring's margin, since the outer rivals are far apart."""
+_CONVICTS, _CONVICTS_PER_WEIGHT = 7.5, 0.6
+_JUMP_CONVICTS: Final = 3.0
+_LONG_JUMP_CONVICTS: Final = 0.0
+_JUMP_ACQUITS: Final = 8.0
+
+LONG_JUMP_KM: Final = 80.0
+_WEIGHT_TO_ACQUIT: Final = 1.25  # about half a minute
+
+RIVALS = np.dtype(
+    [
+        ("jump_east_km", "f4"),  # from the claim to the track that it jumped from; 0 if none
+        ("jump_north_km", "f4"),
+        ("weight", "f4"),  # of the tallies behind these sums
+        ("support", "f4"),  # for the claim over the middle ring, without its best hearer
+        ("ratio", "f4", _BEFORE_JUMP + 1),  # of each rival over the claim
+        ("case", "f4", _BEFORE_JUMP + 1),  # the same, without each tally's most damning receiver
+    ],
+    align=True,
+)
+
+
+@inner
+def lay_out(rivals: Record, places: Array, claim: Point, among_hearers: Point) -> int:
+    """Fill in the claim and its rivals, and return how many places they are."""
+    for index in range(len(_OFFSETS_KM)):
+        put(places[index], claim, _OFFSETS_KM[index, 0], _OFFSETS_KM[index, 1])
+    put(places[_AMONG_HEARERS], among_hearers, 0.0, 0.0)
+    put(places[_BEFORE_JUMP], claim, float(rivals.jump_east_km), float(rivals.jump_north_km))
+    return _place_count(rivals)
+
+
+@inner
+def add_tally(
+    rivals: Record, scratch: Scratch, hearers: int, size: int, tally: Record, since_s: float
+) -> float:
+    """Add the fits just made. Returns the strongest case for being 100 km or more out."""
+    kept, weight, places = exp(-min(since_s / _MEMORY_S, 100.0)), tally.weight, scratch.places
+    claim, height_km = claimed(tally)
+    strongest = -math.inf
+    for index in range(CLAIM + 1, _place_count(rivals)):
+        place = places[index]
+        ratio = rivals.ratio[index] * kept + weight * (place.best_fit - places[CLAIM].best_fit)
+        rivals.ratio[index] = min(max(ratio, -_HIGHEST_RATIO), _HIGHEST_RATIO)
+        case = rivals.case[index] * kept
+        if index == _BEFORE_JUMP or distance_m(claim, (place.x, place.y, place.z)) > 90_000:
+            case += weight * case_for(scratch.panel[:size], index, height_km)
+            strongest = max(strongest, case)
+        rivals.case[index] = min(max(case, LOWEST_CASE), _HIGHEST_RATIO)
+    rivals.weight = rivals.weight * kept + weight
+    rivals.support = rivals.support * kept + weight * _least_support(scratch, hearers)
+    if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS and rivals.weight > _WEIGHT_TO_ACQUIT:
+        rivals.jump_east_km = rivals.jump_north_km = 0.0
+        rivals.ratio[_BEFORE_JUMP] = rivals.case[_BEFORE_JUMP] = 0.0
+    return strongest
+
+
+@inner
+def _least_support(scratch: Scratch, hearers: int) -> float:
+    """The log-odds of the claim over the middle ring, with its most helpful hearer left out."""
+    first, last = _RING_STARTS[_MIDDLE], _RING_STARTS[_MIDDLE + 1]
+    most = 1e-9
+    for witness in scratch.panel[:hearers]:
+        odds = 0.0
+        for index in range(first, last):
+            lead = witness.fit[index] - witness.fit[CLAIM]
+            odds += exp(min(scratch.places[index].fit - scratch.places[CLAIM].fit - lead, 20.0))
+        most = max(most, odds / (last - first))
+    return -log(most)
+
+
+@inner
+def case_for(panel: Array, index: int, height_km: float) -> float:
+    """A rival's lead, counting only what an honest aircraft could not bring about.
+
+    The most damning site is left out. Silence counts only as far as the hearers bear it out, since
+    a failing transponder silences many.
+    """
+    hearing = silence = worst_hearing = worst_silence = 0.0
+    for witness in panel:
+        lead = float(witness.fit[index] - witness.fit[CLAIM])
+        if lead > 0:
+            lead *= _trust(witness, height_km)
+        if witness.heard:
+            hearing, worst_hearing = hearing + witness.say * lead, max(worst_hearing, lead)
+        else:
+            silence, worst_silence = silence + witness.say * lead, max(worst_silence, lead)
+    most = _SILENCE_ALONE + 2 * max(hearing - worst_hearing, 0.0)
+    without_hearer = hearing - worst_hearing + min(silence, most)
+    return min(without_hearer, hearing + min(silence - worst_silence, most))
+
+
+@inner
+def _trust(witness: Record, height_km: float) -> float:
+    """How much of a witness's evidence against the claim counts. Horizons are surer than cells.
+
+    A low aircraft lingers in its cells, and a near one may be in front of the hill that blocks one.
+    """
+    trust = 1.0 if witness.trusted else 0.5
+    if witness.band < 0:
+        return trust
+    cell_trust = min(0.4 + height_km / 7, 1.0)
+    if witness.heard and witness.sight <= _BLOCKED:
+        cell_trust = min(cell_trust, float(witness.km) / _BEHIND_HILLS_KM)
+    return trust * trust * cell_trust
+
+
+@inner
+def acquit(rivals: Record) -> None:
+    for index in range(len(rivals.case)):
+        rivals.case[index] = LOWEST_CASE
+
+
+@inner
+def convicts(rivals: Record, strongest: float) -> bool:
+    """The bar rises as tallies add up, since what the model lacks adds up too.
+
+    It is far lower for the track that the claim jumped from: one of the two is certainly false.
+    """
+    needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > LONG_JUMP_KM else _JUMP_CONVICTS
+    stayed = rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0
+    return bool(stayed or strongest > _CONVICTS + _CONVICTS_PER_WEIGHT * rivals.weight)
+
+
+@inner
+def margin(rivals: Record) -> float:
+    """The log-odds of the claim over being 100 km or more out."""
+    return min(_margin_over(rivals, _MIDDLE), _margin_over(rivals, _OUTER) - _OUTER_EXTRA)
+
+
+@inner
+def _margin_over(rivals: Record, ring: int) -> float:
+    """The log-odds of the claim over being somewhere on a ring."""
+    first, last = _RING_STARTS[ring], _RING_STARTS[ring + 1]
+    odds = 0.0
+    for index in range(first, last):
+        odds += exp(float(rivals.ratio[index]))
+    return -log(odds / (last - first))
+
+
+@inner
+def ruled_out_km(rivals: Record) -> float:
+    """The ring that a claim with margin enough has beaten, or infinity.
+
+    No single hearer can make it clean: the rest must favour it too.
+    """
+    if rivals.support <= 0 or _jump_km(rivals) > LONG_JUMP_KM:
+        return math.inf
+    finer = _margin_over(rivals, _INNER) > _INNER_MARGIN and not _jump_km(rivals)
+    return _RING_KM[_INNER if finer else _MIDDLE]
+
+
+@inner
+def _jump_km(rivals: Record) -> float:
+    east_km, north_km = float(rivals.jump_east_km), float(rivals.jump_north_km)
+    return math.sqrt(east_km * east_km + north_km * north_km)
+
+
+@inner
+def _place_count(rivals: Record) -> int:
+    return _BEFORE_JUMP + (_jump_km(rivals) > 0)

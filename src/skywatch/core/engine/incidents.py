@@ -1,0 +1,84 @@
+"""An aircraft's incident. It has at most one open, and a revision never erases one.
+
+| state  | event                                                   | change  |
+| ------ | ------------------------------------------------------- | ------- |
+| none   | a suspect verdict                                       | opened  |
+| open   | the claim decodes, or the truth is 3 times sharper      | updated |
+| open   | a minute since the last alert                           | updated |
+| open   | 30 s of clean verdicts with no suspect among them       | closed  |
+| open   | 30 minutes unheard                                      | closed  |
+
+While one is open, a verdict is clean only if it is fine enough to have seen the offset.
+"""
+
+import math
+
+from skywatch.base.jit import Record, inner
+from skywatch.core.engine.context import Change, Output
+from skywatch.core.engine.outcome import Verdict
+
+UNHEARD_S = 1800.0
+LEAST_OFFSET_KM = 1.0
+
+_CLEARING_S = 30.0
+_LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
+_RETELL_S = 60.0
+
+
+@inner
+def follow(
+    incident: Record, verdict: Record, offset_km: float, reason: int, issued: float, out: Output
+) -> None:
+    """Take in a verdict, and name the incident in it."""
+    change = -1
+    if verdict.verdict == Verdict.SUSPECT.value:
+        radius_km = math.inf if math.isnan(verdict.true_radius_km) else verdict.true_radius_km
+        decoded = not math.isnan(verdict.lat)
+        sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
+        if not incident.began:
+            # In a fast catch-up two incidents may open within a second, and need different ids.
+            incident.began = incident.last_began = max(int(issued), incident.last_began + 1)
+            change = Change.OPENED.value
+        elif sharper or verdict.time > incident.told + _RETELL_S:
+            change = Change.UPDATED.value
+        if change >= 0:
+            incident.told, incident.told_radius_km = verdict.time, radius_km
+            incident.told_claim = decoded
+        incident.offset_km = max(offset_km, LEAST_OFFSET_KM)
+        incident.clean_s = incident.clean_at = 0.0
+    elif verdict.verdict == Verdict.CLEAN.value and incident.began and not verdict.revision:
+        if incident.clean_at:
+            incident.clean_s += min(verdict.time - incident.clean_at, _LONGEST_STEP_S)
+        incident.clean_at = verdict.time
+        if incident.clean_s >= _CLEARING_S:
+            change = Change.CLOSED.value
+    verdict.incident = incident.began
+    if change >= 0:
+        entry = _announce(incident, change, issued, out)
+        entry.verdict, entry.reason = verdict, reason
+
+
+@inner
+def abandon(aircraft: Record, address: int, out: Output) -> None:
+    """Close the incident of an aircraft that has gone, in the name of its last verdict."""
+    began = aircraft.incident.began
+    verdict = _announce(
+        aircraft.incident, Change.ABANDONED.value, aircraft.last_issued, out
+    ).verdict
+    verdict.head, verdict.seq, verdict.revision = address, aircraft.next_seq - 1, 0
+    verdict.incident, verdict.time = began, aircraft.last_time
+    verdict.lat = verdict.lon = math.nan
+    verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
+    route = aircraft.route
+    verdict.route_lat, verdict.route_lon = route.lat, route.lon
+    verdict.route_true_lat, verdict.route_true_lon = route.true_lat, route.true_lon
+
+
+@inner
+def _announce(incident: Record, change: int, verdict_issued: float, out: Output) -> Record:
+    entry = out.changes[out.counts[0].changes]
+    out.counts[0].changes += 1
+    entry.change, entry.verdict_issued, entry.offset_km = change, verdict_issued, incident.offset_km
+    if change >= Change.CLOSED.value:
+        incident.began = 0
+    return entry

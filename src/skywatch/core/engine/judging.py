@@ -1,0 +1,139 @@
+"""A message's first verdict, from its track's standing or, after a jump, from its own copies."""
+
+import math
+
+from skywatch.base.geo import distance_m, to_lat_lon
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine import grouping, jumps, ordering, sampling, standing, verdicts
+from skywatch.core.engine.context import Output, Reason, Tick, Work
+from skywatch.core.engine.fingerprint import evidence as fingerprint
+from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.position import cpr, motion
+from skywatch.core.engine.position import tracks as tracking
+from skywatch.core.engine.state import NONE, Sky
+from skywatch.core.engine.timing import steady
+
+_JUMP_WAIT_S = 0.6  # for copies that could convict
+_KEPT_FOR_TEST, _KEPT_S = 2, 1.3  # so that slow feeds still leave the test three messages
+_GROSS_JUMP_M = 30_000.0
+_PROMPT_S = 4.0
+
+
+@inner
+def judge(
+    sky: Sky, slot: int, index: int, count: int, tick: Tick, work: Work, out: Output
+) -> float:
+    """Issue a message's first verdict, or return a later time at which to try again."""
+    aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
+    claim = message.claim
+    if not message.placed:
+        ordering.fix_time(aircraft, tracks, message, sky.messages, work.open, count)
+        tracking.place(aircraft, tracks, sky.messages, index, tick, work)
+        _note_gross_jump(aircraft, tracks, message, work)
+    if not message.corroborated:
+        wait_until = ordering.gives_up_at(aircraft, tracks, message, tick.stalled_at)
+        if tick.now < wait_until:
+            return wait_until
+    old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value
+    if old != NONE and message.corroborated:
+        reason, tested = jumps.test(sky, tracks, tracks[old], message, count, tick, work)
+        if tested <= _KEPT_FOR_TEST:
+            message.kept_until = tick.now + _KEPT_S
+        undecided = not reason and tested >= 2 and not aircraft.incident.began
+        if undecided and tick.now < claim.time + _JUMP_WAIT_S:
+            return float(claim.time + _JUMP_WAIT_S)
+    if reason and message.track != NONE:
+        track = tracks[message.track]
+        standing.convict(track, reason, claim.time)
+        there, radius_m = jumps.expected(tracks[old], message)
+        if radius_m < steady.radius_at(track.truth, claim.time):
+            steady.note_truth(track.truth, claim, there, radius_m)
+    message.seq = aircraft.next_seq
+    if reason and message.track == NONE:
+        _issue_undecoded_suspect(aircraft, tracks[old], message, reason, sky.copies, tick, out)
+    else:
+        issue(aircraft, tracks, message, sky.copies, tick, out)
+    _sample_previous(sky, slot, count, tick, work, out)
+    grouping.remember(aircraft, message)
+    aircraft.next_seq += 1
+    aircraft.last_time, aircraft.last_spread_s = claim.time, message.spread_s
+    copy = sky.copies[message.copies]
+    aircraft.last_issued, aircraft.last_heard = tick.issued, copy.heard + copy.lag_s
+    aircraft.last_body[cpr.is_odd(message.body)] = message.body
+    aircraft.last_stamp, aircraft.lost = message.stamp, False
+    return 0.0
+
+
+@inner
+def issue(
+    aircraft: Record, tracks: Array, message: Record, copies: Array, tick: Tick, out: Output
+) -> None:
+    """Issue a first verdict, or a revision if the result has changed."""
+    which = tracking.track_of(tracks, message)
+    track, time = tracks[max(which, 0)], message.claim.time
+    kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan
+    if which != NONE and message.corroborated:
+        kind, resolution_km = standing.judge(track, aircraft.incident, time)
+    if message.judged and (kind == message.verdict or kind == Verdict.INSUFFICIENT_COVERAGE.value):
+        return
+    verdict, offset_km = verdicts.begin(message, copies, kind, resolution_km, out), 0.0
+    if kind == Verdict.SUSPECT.value:
+        lat, lon, verdict.true_radius_km, offset_km = standing.truth(track, message.claim)
+        verdict.true_lat, verdict.true_lon = lat, lon
+    if which != NONE:
+        finding = track.fingerprint.finding
+        verdict.witnesses = min(finding.witnesses, 255)
+        verdict.unexpected = min(finding.unexpected, 255)
+        verdict.missing = min(finding.missing, 255)
+    if not message.judged:
+        verdicts.route(aircraft, message, verdict, copies, tick.sites)
+    verdicts.finish(aircraft, message, verdict, offset_km, track.reason, tick.issued, out)
+
+
+@inner
+def _issue_undecoded_suspect(
+    aircraft: Record,
+    old: Record,
+    message: Record,
+    reason: int,
+    copies: Array,
+    tick: Tick,
+    out: Output,
+) -> None:
+    """The claim is false wherever it decodes to, so the alert need not wait for a pair."""
+    verdict = verdicts.begin(message, copies, Verdict.SUSPECT.value, math.nan, out)
+    there, radius_m = jumps.expected(old, message)
+    verdict.true_lat, verdict.true_lon = to_lat_lon(there)
+    verdict.true_radius_km = 1e-3 * radius_m
+    least_km = 1e-3 * distance_m(there, tracking.decode_on(old, message.body)[2])
+    verdicts.route(aircraft, message, verdict, copies, tick.sites)
+    verdicts.finish(aircraft, message, verdict, least_km, reason, tick.issued, out)
+
+
+@inner
+def _note_gross_jump(aircraft: Record, tracks: Array, message: Record, work: Work) -> None:
+    if message.track == NONE or aircraft.incident.began:
+        return
+    track, old, claim = tracks[message.track], tracks[1 - message.track], message.claim
+    if track.messages == 1 and track.jumped and tracking.is_established(old):
+        miss_m = motion.miss_m(old.motion, (claim.x, claim.y, claim.z), claim.time)
+        if miss_m > _GROSS_JUMP_M:
+            there = jumps.expected_claim(old, claim.time, work.claims[0])
+            fingerprint.note_jump(track.fingerprint, claim, there)
+
+
+@inner
+def _sample_previous(sky: Sky, slot: int, count: int, tick: Tick, work: Work, out: Output) -> None:
+    """The message before the one just judged has most of its copies, and is still fresh."""
+    aircraft, tracks = sky.aircraft[slot], sky.tracks[slot]
+    for place in range(count - 1, -1, -1):
+        message = sky.messages[work.open[place]]
+        if message.judged and message.seq + 1 == aircraft.next_seq:
+            which = tracking.track_of(tracks, message)
+            age_s = tick.now - message.claim.time
+            fresh = message.corroborated and -ordering.AHEAD_S <= age_s < _PROMPT_S
+            if which != NONE and fresh and message.share > sampling.draw(message):
+                heard = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
+                track, warned = tracks[which], aircraft.incident.began != 0
+                sampling.send_prompt(message, track, warned, work.heard, heard, tick.feeds, out)
+            return

@@ -1,0 +1,206 @@
+"""Puts each message on the track that it continues, or starts one.
+
+A message continues a track if, decoded near it, it lands where the track was heading. Any other
+message is a stray. Two strays of opposite parity start a track, so a pair never straddles a jump.
+"""
+
+import math
+
+from skywatch.base.geo import Point, dot, minus, to_point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import Tick, Work
+from skywatch.core.engine.fingerprint import evidence as fingerprint
+from skywatch.core.engine.position import cpr, motion, pairs
+from skywatch.core.engine.state import NONE
+
+GAP_S = 10.0
+"""A track unheard for this long starts again, and has to be shown clean anew."""
+LEAST_INTERVAL_S = 0.2
+"""Positions go out at least 0.4 s apart. A quicker run is a backlog that nothing gave away."""
+
+_FORGOTTEN_S = 40.0
+_BEAT_S = 0.8  # from one position to the next, with room for rough times
+_FULL_CREDIT = 10
+_BOTH = 0b11
+_FASTEST_M_S = 450.0
+_PATH_S = 150.0  # further than this much flight is a jump
+_TURN_M_S2 = 5.0
+_HOVERING_M_S = 15.0
+_USUAL_HEIGHT_M = 6000.0
+
+
+@inner
+def place(
+    aircraft: Record, tracks: Array, messages: Array, index: int, tick: Tick, work: Work
+) -> None:
+    """Decode a message and set its track. Messages must come in order."""
+    message = messages[index]
+    claim = message.claim
+    message.placed = True
+    which, lat, lon, point = _continued(tracks, message)
+    unproven = tick.rules >= 3 and which != NONE and not tracks[which].clean_since
+    if unproven and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
+        tracks[which] = work.blank_track[0]
+        which, lat, lon, point = _continued(tracks, message)
+    odd = cpr.is_odd(message.body)
+    parities = 1 << odd | (0 if which == NONE else tracks[which].parities)
+    if which == NONE:
+        lat, lon, partner_corroborated = _decode_stray(aircraft, tracks, messages, message)
+        parities = _BOTH if message.corroborated and partner_corroborated else 0
+        aircraft.loose_corroborated[odd] = message.corroborated
+        aircraft.loose_clock[odd] = message.stamp.clock
+        aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
+        if math.isnan(lat):
+            return
+        if tick.rules >= 3 and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
+            return
+        which = 0 if _worth(tracks[0], claim.time) <= _worth(tracks[1], claim.time) else 1
+        point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
+        _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
+        tracks[which].alt_m = _USUAL_HEIGHT_M
+        tracks[which].jumped = _is_live(tracks[1 - which], claim.time)
+    elif claim.time - tracks[which].motion.time > GAP_S:
+        work.old_track[0] = tracks[which]
+        _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
+        _inherit(tracks[which], work.old_track[0], tick.rules)
+    else:
+        message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
+        motion.update(tracks[which].motion, point, claim.time, message.spread_s)
+    track = tracks[which]
+    track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
+    track.messages, track.parities = track.messages + 1, parities
+    speed = motion.velocity(track.motion)
+    aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
+    credit = -2 if message.hurried else int(message.corroborated)
+    track.corroborated = min(max(track.corroborated + credit, 0), _FULL_CREDIT)
+    claim.lat, claim.lon, claim.alt_m = lat, lon, track.alt_m
+    claim.x, claim.y, claim.z = point
+    message.track, message.generation = which, track.generation
+
+
+@inner
+def decode_on(track: Record, body: int) -> tuple[float, float, Point]:
+    lat, lon = cpr.decode_near(body, track.lat, track.lon)
+    if math.isnan(lat):
+        return lat, lon, (math.nan, math.nan, math.nan)
+    return lat, lon, to_point(lat, lon, _height_m(body, track.alt_m))
+
+
+@inner
+def lead_s(tracks: Array, message: Record, slowest_m_s: float) -> float:
+    """How long after its track's latest claim a message was sent, to judge by its position alone.
+
+    NaN if the track is too slow or its heading unsure, or if the message is off its path.
+    """
+    track = tracks[0 if tracks[0].motion.time > tracks[1].motion.time else 1]
+    speed = motion.velocity(track.motion)
+    speed2 = dot(speed, speed)
+    if speed2 < max(slowest_m_s * slowest_m_s, 4.0 * track.motion.speed_m2_s2):
+        return math.nan
+    step = minus(decode_on(track, message.body)[2], to_point(track.lat, track.lon, track.alt_m))
+    along_s, flown_s2 = dot(step, speed) / speed2, dot(step, step) / speed2
+    width_m = 300.0 + _TURN_M_S2 * flown_s2 / 2.0
+    if (flown_s2 - along_s * along_s) * speed2 > width_m * width_m or flown_s2 > _PATH_S * _PATH_S:
+        return math.nan
+    return math.copysign(math.sqrt(flown_s2), along_s)
+
+
+@inner
+def is_established(track: Record) -> bool:
+    """Whether the track says well enough where its aircraft is heading to test a jump from it."""
+    speed = motion.velocity(track.motion)
+    return bool(track.corroborated >= 4 and dot(speed, speed) < _FASTEST_M_S * _FASTEST_M_S)
+
+
+@inner
+def is_confirmed(track: Record) -> bool:
+    """A pair with one false frame decodes to a wrong zone, which only one parity then follows."""
+    return bool(track.parities == _BOTH)
+
+
+@inner
+def track_of(tracks: Array, message: Record) -> int:
+    """The message's track, unless that has since been replaced."""
+    if message.track != NONE and tracks[message.track].generation == message.generation:
+        return int(message.track)
+    return NONE
+
+
+@inner
+def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point]:
+    time = message.claim.time
+    best, least = (NONE, math.nan, math.nan, (0.0, 0.0, 0.0)), math.inf
+    for which in range(2):
+        track = tracks[which]
+        if _is_live(track, time):
+            lat, lon, point = decode_on(track, message.body)
+            miss_m = motion.miss_m(track.motion, point, time)
+            reach_m = motion.reach_m(track.motion, time, message.spread_s)
+            # The surer track wins, or an abandoned one's widening reach would steal messages.
+            cost = miss_m + reach_m + 1e6 * (track.messages > 2 and not is_confirmed(track))
+            if miss_m < reach_m and cost < least:
+                best, least = (which, lat, lon, point), cost
+    return best
+
+
+@inner
+def _decode_stray(
+    aircraft: Record, tracks: Array, messages: Array, message: Record
+) -> tuple[float, float, bool]:
+    """Pair with the nearest stray in time: the last one judged, or one that is still waiting.
+
+    Of those within a beat, the nearest in place is taken. The others may be from another aircraft
+    with this address, and would decode to a zone where neither is.
+    """
+    other = 1 - cpr.is_odd(message.body)
+    apart_s = pairs.seconds_apart(message, aircraft.loose_time[other], aircraft.loose_clock[other])
+    lat, lon, apart_m = pairs.decode(message, aircraft.loose_body[other], apart_s)
+    index, corroborated = aircraft.newest, aircraft.loose_corroborated[other] != 0
+    while index != NONE:
+        waiting = messages[index]
+        away_s = pairs.seconds_apart(message, waiting.claim.time, waiting.stamp.clock)
+        timely = away_s < min(max(apart_s, _BEAT_S), pairs.LONGEST_S)
+        useful = timely and not waiting.placed and cpr.is_odd(waiting.body) == other
+        if useful and _continued(tracks, waiting)[0] == NONE:
+            pair = pairs.decode(message, waiting.body, away_s)
+            if apart_s >= _BEAT_S or pair[2] < apart_m:
+                (lat, lon, apart_m), apart_s, corroborated = pair, away_s, waiting.corroborated
+        index = waiting.older
+    return lat, lon, corroborated
+
+
+@inner
+def _restart(
+    aircraft: Record, tracks: Array, which: int, point: Point, time: float, blank_track: Array
+) -> None:
+    tracks[which] = blank_track[0]
+    aircraft.generations += 1
+    tracks[which].generation, tracks[which].began = aircraft.generations, time
+    motion.start(tracks[which].motion, point, time)
+
+
+@inner
+def _inherit(track: Record, old: Record, rules: int) -> None:
+    """Over so short a gap an error can grow or shrink, but not by the 100 km of a fingerprint."""
+    track.alt_m, track.reason = old.alt_m, old.reason
+    if rules >= 2:
+        track.disputed = old.disputed + track.began - old.motion.time  # a gap settles nothing
+        track.corroborated = old.corroborated
+        fingerprint.inherit(track.fingerprint, old.fingerprint)
+
+
+@inner
+def _is_live(track: Record, time: float) -> bool:
+    return bool(track.generation and time - track.motion.time < _FORGOTTEN_S)
+
+
+@inner
+def _worth(track: Record, time: float) -> float:
+    """Seconds of credit. A lone receiver's inventions cannot push out a corroborated track."""
+    return float(track.corroborated - min(time - track.motion.time, 1e3))
+
+
+@inner
+def _height_m(body: int, otherwise_m: float) -> float:
+    alt_m = cpr.altitude_m(body)
+    return otherwise_m if math.isnan(alt_m) else alt_m

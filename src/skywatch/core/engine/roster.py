@@ -1,0 +1,182 @@
+"""Storage for the sky: a slot for each aircraft being heard, and pools of messages and copies."""
+
+import numpy as np
+
+from skywatch.base.cache import lined_zeros, prefetch
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine import pools
+from skywatch.core.engine.copies import COPY
+from skywatch.core.engine.incidents import LEAST_OFFSET_KM
+from skywatch.core.engine.ledger import LEDGER
+from skywatch.core.engine.state import AIRCRAFT, GONE, MESSAGE, NONE, ROUTE, Sky
+from skywatch.core.engine.track_state import TRACK
+
+_ENTRY = np.dtype([("address", "i4"), ("slot", "i4")], align=True)
+_BLANK_AIRCRAFT, _BLANK_TRACK = np.zeros(1, AIRCRAFT), np.zeros(1, TRACK)
+_BLANK_AIRCRAFT["newest"], _BLANK_AIRCRAFT["lost"] = NONE, True
+_SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking
+
+
+class Roster:
+    def __init__(self) -> None:
+        self.sky = Sky(
+            aircraft=np.zeros(0, AIRCRAFT),
+            tracks=np.zeros((0, 2), TRACK),
+            addresses=np.zeros(0, np.int32),
+            due=np.zeros(0),
+            messages=np.zeros(0, MESSAGE),
+            copies=np.zeros(0, COPY),
+            spare_messages=np.zeros(1, np.int32),
+            spare_copies=pools.no_spare_copies(),
+        )
+        self._index = np.full(1, NONE, _ENTRY)  # open addressing
+        self._present = 0
+        self._absent: dict[int, int] = {}  # the next seq of every aircraft that has no slot
+
+    @property
+    def open_messages(self) -> int:
+        return len(self.sky.messages) - int(self.sky.spare_messages[0])
+
+    @property
+    def is_oversized(self) -> bool:
+        """Whether a burst has left the slots or the pools far larger than they need be."""
+        if len(self.sky.due) > max(8 * self._present, _SMALL_ROWS):
+            return True
+        return len(self.sky.messages) > max(8 * self.open_messages, _SMALL_ROWS)
+
+    def slots_for(self, receptions: Array) -> Array:
+        """Each reception's slot. Admits new aircraft."""
+        slots = np.empty(len(receptions), np.int32)
+        if _look_up(self._index, receptions, slots, False):
+            self.admit(np.unique(receptions["head"][slots == NONE] & 0xFFFFFF))
+            _look_up(self._index, receptions, slots, True)
+        return slots
+
+    def admit(self, addresses: Array) -> Array:
+        slots = np.flatnonzero(self.sky.addresses == NONE)[: len(addresses)]
+        if len(slots) < len(addresses):
+            self._add_slots(len(addresses) - len(slots) + len(self.sky.due) // 4)
+            return self.admit(addresses)
+        seqs = np.array([self._absent.pop(address, 1) for address in addresses.tolist()], np.int64)
+        _clear(self.sky, slots, seqs)
+        self.sky.addresses[slots], self.sky.due[slots] = addresses, 0.0
+        self._present += len(slots)
+        _enter(self._index, self.sky.addresses, slots)
+        return slots
+
+    def release_gone(self) -> None:
+        sky = self.sky
+        slots = np.flatnonzero(sky.due == GONE)
+        seqs = sky.aircraft["next_seq"][slots]
+        self._absent.update(zip(sky.addresses[slots].tolist(), seqs.tolist(), strict=True))
+        sky.addresses[slots], sky.due[slots] = NONE, np.inf
+        self._present -= len(slots)
+        self._index_afresh()
+
+    def reserve(self, messages: int, copy_rows: int) -> None:
+        """Make sure that the pools have this much to spare."""
+        sky = self.sky
+        if sky.spare_messages[0] < messages:
+            pool, spare = _grown(sky.messages, sky.spare_messages, messages)
+            self.sky = self.sky._replace(messages=pool, spare_messages=spare)
+        if pools.unused_rows(sky) < copy_rows:
+            self.sky = self.sky._replace(copies=_extended(sky.copies, copy_rows + len(sky.copies)))
+
+    def ledger(self) -> Array:
+        slots = np.flatnonzero(self.sky.addresses != NONE)
+        aircraft = self.sky.aircraft
+        rows = np.zeros(len(slots) + len(self._absent), LEDGER)
+        present, absent = rows[: len(slots)], rows[len(slots) :]
+        present["aircraft"] = self.sky.addresses[slots]
+        for name in ("next_seq", "last_time", "last_issued"):
+            present[name] = aircraft[name][slots]
+        present["incident"] = aircraft["incident"]["began"][slots]
+        present["offset_km"] = aircraft["incident"]["offset_km"][slots]
+        absent["aircraft"], absent["next_seq"] = list(self._absent), list(self._absent.values())
+        return rows
+
+    def resume(self, ledger: Array) -> None:
+        """Carry on from ledger rows of aircraft that have no slot."""
+        seqs = zip(ledger["aircraft"].tolist(), ledger["next_seq"].tolist(), strict=True)
+        self._absent.update(seqs)
+        recent = ledger[ledger["last_time"] > 0]
+        slots = self.admit(recent["aircraft"])
+        aircraft = self.sky.aircraft
+        aircraft["last_time"][slots] = aircraft["last_heard"][slots] = recent["last_time"]
+        aircraft["last_issued"][slots] = recent["last_issued"]
+        aircraft["incident"]["began"][slots] = recent["incident"]
+        aircraft["incident"]["offset_km"][slots] = np.maximum(recent["offset_km"], LEAST_OFFSET_KM)
+        for name in ROUTE.names or ():
+            aircraft["route"][name][slots] = np.nan
+
+    def _add_slots(self, count: int) -> None:
+        sky = self.sky
+        self.sky = sky._replace(
+            aircraft=_extended(sky.aircraft, count),
+            tracks=_extended(sky.tracks, count),
+            addresses=np.append(sky.addresses, np.full(count, NONE, np.int32)),
+            due=np.append(sky.due, np.full(count, np.inf)),
+        )
+        self._index_afresh()
+
+    def _index_afresh(self) -> None:
+        addresses = self.sky.addresses
+        self._index = np.full(1 << (2 * len(addresses)).bit_length(), NONE, np.int64).view(_ENTRY)
+        _enter(self._index, addresses, np.flatnonzero(addresses != NONE))
+
+
+def _extended(rows: Array, count: int) -> Array:
+    longer = lined_zeros((len(rows) + count, *rows.shape[1:]), rows.dtype)
+    longer[: len(rows)].view(np.uint8)[:] = rows.view(np.uint8)
+    return longer
+
+
+def _grown(pool: Array, spare: Array, needed: int) -> tuple[Array, Array]:
+    """New rows go under the spare ones, so that they stay untouched until they are needed."""
+    grown = _extended(pool, needed + len(pool) // 2)
+    rows = np.append(np.arange(len(pool), len(grown))[::-1], spare[1 : 1 + spare[0]])
+    spare = np.zeros(1 + len(grown), np.int32)
+    spare[0], spare[1 : 1 + len(rows)] = len(rows), rows
+    return grown, spare
+
+
+@kernel
+def _clear(sky: Sky, slots: Array, seqs: Array) -> None:
+    for place, slot in enumerate(slots):
+        sky.aircraft[slot] = _BLANK_AIRCRAFT[0]
+        sky.tracks[slot, 0] = sky.tracks[slot, 1] = _BLANK_TRACK[0]
+        sky.aircraft[slot].next_seq = seqs[place]
+
+
+@inner
+def _home(index: Array, address: int) -> int:
+    return address * 0x9E3779B1 >> 16 & len(index) - 1
+
+
+@inner
+def _entry_for(index: Array, address: int) -> Record:
+    """The entry that holds an address, or else the empty one that would."""
+    place = _home(index, address)
+    while index[place].address != address and index[place].address != NONE:
+        place = place + 1 & len(index) - 1
+    return index[place]
+
+
+@kernel
+def _look_up(index: Array, receptions: Array, slots: Array, again: bool) -> int:
+    """Returns how many have no slot. A second look is only at those."""
+    unknown = 0
+    for row in range(len(receptions)):
+        ahead = receptions[min(row + 16, len(receptions) - 1)]
+        prefetch(index[_home(index, ahead.head & 0xFFFFFF)], 0, 1)
+        if not again or slots[row] == NONE:
+            slots[row] = _entry_for(index, receptions[row].head & 0xFFFFFF).slot
+            unknown += slots[row] == NONE
+    return unknown
+
+
+@kernel
+def _enter(index: Array, addresses: Array, slots: Array) -> None:
+    for slot in slots:
+        entry = _entry_for(index, int(addresses[slot]))
+        entry.address, entry.slot = addresses[slot], slot

@@ -1,0 +1,73 @@
+"""A message whose late copies are in adds to its track's evidence, and may be revised."""
+
+import math
+
+from skywatch.base.jit import Record, inner
+from skywatch.core.engine import grouping, sampling, standing
+from skywatch.core.engine.context import Output, Reason, Tick, Work
+from skywatch.core.engine.fingerprint import evidence as fingerprint
+from skywatch.core.engine.judging import issue
+from skywatch.core.engine.position import tracks as tracking
+from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S, Sky
+from skywatch.core.engine.timing import ranges, steady
+
+_VERIFIED_KM = 10.0
+_SETTLED_SAMPLE_EVERY = 5
+
+
+@inner
+def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output) -> None:
+    aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
+    which = tracking.track_of(tracks, message)
+    if which == NONE or message.spread_s >= UNKNOWN_AGE_S:
+        return
+    if message.hurried or not tracking.is_confirmed(tracks[which]):
+        return
+    track, claim, warned = tracks[which], message.claim, aircraft.incident.began != 0
+    track.well_heard += 0.1 * (message.corroborated - track.well_heard)
+    to_time = warned or steady.is_wanted(track, claim.time)
+    to_sample = message.seq % _SETTLED_SAMPLE_EVERY == 0 and message.corroborated and not warned
+    count = 0
+    if to_time or to_sample or claim.time >= track.fingerprint.rest_until:
+        count = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
+        if to_time:
+            timed = ranges.load(
+                work.ranges, work.heard, count, tick.clocks, claim.time, tick.now, tick.rules
+            )
+            if steady.weigh(track, message, work.ranges, timed, warned, tick.rules):
+                standing.convict(track, Reason.TIMING.value, claim.time)
+        _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
+    if message.count > message.count_judged:
+        issue(aircraft, tracks, message, sky.copies, tick, out)
+    if to_sample and not aircraft.incident.began:
+        sampling.send_settled(message, track, work.heard, count, out)
+
+
+@inner
+def _weigh_fingerprint(
+    track: Record,
+    other: Record,
+    message: Record,
+    count: int,
+    warned: bool,
+    tick: Tick,
+    work: Work,
+    out: Output,
+) -> None:
+    """Arrival times that confirm the claim overrule the fingerprint, which is far coarser.
+
+    So does a clean twin track: this one is then more likely an echo of it than a spoof.
+    """
+    time, finding = message.claim.time, track.fingerprint.finding
+    by_timing_km = standing.timing_resolution_km(track, time)
+    fingerprint.absorb(track.fingerprint, message.claim, work.heard, count, tick.crowd)
+    verified = by_timing_km < _VERIFIED_KM
+    if fingerprint.assess(track.fingerprint, verified, tick.crowd, tick.spans, tick.scratch):
+        against = finding.suspect or (finding.doubt and standing.is_crawling(track))
+        echo = other.clean_since and other.motion.time > time
+        if against and by_timing_km == math.inf and not echo:
+            standing.convict(track, Reason.FINGERPRINT.value, time)
+        elif not warned:
+            sampling.send_tally(message, track, out)
+    if verified and tick.rules >= 2:
+        fingerprint.note_verified(track.fingerprint)

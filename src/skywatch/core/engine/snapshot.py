@@ -1,0 +1,89 @@
+"""The engine's whole state as plain arrays, from which any set of its aircraft can be restored."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array, kernel
+from skywatch.base.records import runs
+from skywatch.core.engine import pools
+from skywatch.core.engine.roster import Roster
+from skywatch.core.engine.state import MESSAGE, NONE, Sky
+
+Keep = Callable[[Array], Array]
+"""Takes aircraft addresses, and returns a mask of those to keep."""
+
+
+class Snapshot(NamedTuple):
+    engine: str  # the version that wrote it. Any other can use only the ledger.
+    ledger: Array  # LEDGER: the aircraft below, in order, then those that are not being heard
+    spans: Array
+    aircraft: Array
+    due: Array
+    has_track: Array  # by aircraft and 0 or 1
+    tracks: Array
+    messages: Array  # each aircraft's in turn, newest first
+    copies: Array  # each message's in turn, in order of arrival
+
+
+def take(roster: Roster, engine: str, spans: Array) -> Snapshot:
+    sky = roster.sky
+    slots = np.flatnonzero(sky.addresses != NONE)
+    messages = np.zeros(roster.open_messages, MESSAGE)
+    _flatten(sky, slots, messages)
+    copies = np.take(sky.copies, runs(messages["copies"], messages["count"]))
+    messages["older"] = messages["copies"] = 0  # links pack badly
+    has_track = sky.tracks["generation"][slots] != 0
+    rows, columns = np.nonzero(has_track)
+    tracks = np.take(sky.tracks.reshape(-1), 2 * slots[rows] + columns)
+    aircraft = np.take(sky.aircraft, slots)
+    return Snapshot(
+        engine, roster.ledger(), spans.copy(), aircraft, sky.due[slots], has_track, tracks,
+        messages, copies,
+    )  # fmt: skip
+
+
+def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
+    kept = keep(snapshot.ledger["aircraft"])
+    present = len(snapshot.aircraft)
+    roster.resume(snapshot.ledger[present:][kept[present:]])
+    kept = kept[:present]
+    kept_messages = np.repeat(kept, snapshot.aircraft["open"])
+    messages = snapshot.messages[kept_messages]
+    copies = snapshot.copies[np.repeat(kept_messages, snapshot.messages["count"])]
+    slots = roster.admit(snapshot.ledger["aircraft"][:present][kept])
+    roster.reserve(len(messages), pools.most_rows(len(messages), len(copies)))
+    sky = roster.sky
+    sky.aircraft[slots], sky.due[slots] = snapshot.aircraft[kept], snapshot.due[kept]
+    rows, columns = np.nonzero(snapshot.has_track[kept])
+    sky.tracks[slots[rows], columns] = snapshot.tracks[kept[np.nonzero(snapshot.has_track)[0]]]
+    _link(sky, slots, messages, copies)
+
+
+@kernel
+def _flatten(sky: Sky, slots: Array, messages: Array) -> None:
+    count = 0
+    for slot in slots:
+        index = sky.aircraft[slot].newest
+        while index != NONE:
+            messages[count] = sky.messages[index]
+            count, index = count + 1, sky.messages[index].older
+
+
+@kernel
+def _link(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
+    """The reverse of `_flatten`, from the far end, so that each row links to the one before."""
+    message_count, copy_count = len(messages), len(copies)
+    for place in range(len(slots) - 1, -1, -1):
+        aircraft = sky.aircraft[slots[place]]
+        aircraft.newest = NONE
+        for _ in range(aircraft.open):
+            message_count -= 1
+            index = pools.take_message(sky.spare_messages)
+            sky.messages[index] = messages[message_count]
+            message, count = sky.messages[index], messages[message_count].count
+            message.older, aircraft.newest, message.count = aircraft.newest, index, 0
+            copy_count -= count
+            for copy in copies[copy_count : copy_count + count]:
+                sky.copies[pools.add_copy(message, sky.copies, sky.spare_copies)] = copy

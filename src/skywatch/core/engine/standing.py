@@ -1,0 +1,115 @@
+"""What a track's evidence, taken together, says of its latest claim.
+
+| verdict               | when |
+| --------------------- | ---- |
+| insufficient_coverage | the message is undecoded or has one witness, or neither row below holds |
+| clean                 | evidence rules out 100 km, or an open incident's offset if that is less |
+| suspect               | evidence convicted the track within 30 s, and nothing has cleared it |
+"""
+
+import math
+
+from skywatch.base.geo import distance_m, dot, to_lat_lon, to_point
+from skywatch.base.jit import Record, inner
+from skywatch.core.engine.context import Reason
+from skywatch.core.engine.fingerprint.evidence import resolution_km as fingerprint_resolution_km
+from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.position import motion
+from skywatch.core.engine.timing import steady, window
+
+COARSEST_KM = 100.0
+
+_CONVICTION_S = 30.0
+_TIMING_LASTS_S = 10.0
+_COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what it can see
+_UNSEEN_DRAG_KM_S = 0.04
+_STRAIN_GAIN = 4.0  # a track that bends hard could be a freeze, this many times its misses out
+_TRUTH_LASTS_S = 60.0
+_CRAWL_M_S, _CRUISE_HEIGHT_M = 45.0, 6000.0
+
+
+@inner
+def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
+    """The verdict on a corroborated message of this track, and its resolution if clean."""
+    resolution = resolution_km(track, time)
+    since_s = time - track.convicted
+    needed_km = min(incident.offset_km, COARSEST_KM) if incident.began else COARSEST_KM
+    if resolution <= needed_km and since_s > 2.0 * window.MEMORY_S:
+        track.clean_since, track.convicted, track.reason = track.clean_since or time, 0.0, 0
+        return Verdict.CLEAN.value, resolution
+    track.clean_since = 0.0
+    if is_convicted(track, time):
+        return Verdict.SUSPECT.value, math.nan
+    return Verdict.INSUFFICIENT_COVERAGE.value, math.nan
+
+
+@inner
+def resolution_km(track: Record, time: float) -> float:
+    """The error that the evidence rules out. Infinite if it rules out none, or has doubts."""
+    by_timing = timing_resolution_km(track, time)
+    if by_timing < math.inf or is_crawling(track) or steady.is_disputed(track, time):
+        return by_timing
+    if track.reason and (track.reason != Reason.FINGERPRINT.value or is_convicted(track, time)):
+        return math.inf  # coarse evidence cannot overturn fine
+    return float(fingerprint_resolution_km(track.fingerprint, time))
+
+
+@inner
+def timing_resolution_km(track: Record, time: float) -> float:
+    age_s = max(time - track.window.time, 0.0)
+    if age_s > _TIMING_LASTS_S or track.timing_against >= 1.0:
+        return math.inf
+    seen_m = track.timing_resolution_m + _STRAIN_GAIN * track.motion.strain_m
+    resolution = 1e-3 * seen_m + _UNSEEN_DRAG_KM_S * (age_s + window.MEMORY_S)
+    return float(resolution) if resolution < _COARSEST_TIMING_KM else math.inf
+
+
+@inner
+def is_crawling(track: Record) -> bool:
+    """Too slow for its height, as spoofed tracks often are. A balloon is too, so it is no proof."""
+    speed = motion.velocity(track.motion)
+    slow = dot(speed, speed) < _CRAWL_M_S * _CRAWL_M_S
+    return bool(slow and track.messages > 8 and track.alt_m > _CRUISE_HEIGHT_M)
+
+
+@inner
+def is_doubted(track: Record, time: float) -> bool:
+    """Whether learning should keep away from a track that has no incident."""
+    if timing_resolution_km(track, time) < math.inf:
+        return False
+    unproven = track.jumped and not track.clean_since
+    finding = track.fingerprint.finding
+    return bool(
+        unproven or time - track.disputed < _TIMING_LASTS_S or finding.doubt or is_crawling(track)
+    )
+
+
+@inner
+def is_convicted(track: Record, time: float) -> bool:
+    return bool(time - track.convicted < _CONVICTION_S)
+
+
+@inner
+def convict(track: Record, reason: int, time: float) -> None:
+    if not is_convicted(track, time):
+        track.reason = reason
+    track.convicted, track.clean_since = max(track.convicted, time), 0.0
+
+
+@inner
+def truth(track: Record, claim: Record) -> tuple[float, float, float, float]:
+    """A suspect's true latitude, longitude and radius in km (NaN if unknown), and its offset."""
+    found, finding = track.truth, track.fingerprint.finding
+    radius_km = 1e-3 * steady.radius_at(found, claim.time)
+    coarse_km = finding.radius_km if finding.suspect else math.nan
+    if claim.time - found.time < _TRUTH_LASTS_S and not coarse_km < radius_km:
+        lat, lon = to_lat_lon((claim.x + found.dx, claim.y + found.dy, claim.z + found.dz))
+        offset_m = math.sqrt(found.dx * found.dx + found.dy * found.dy + found.dz * found.dz)
+        return lat, lon, radius_km, max(1e-3 * (offset_m - found.radius_m), 1e-3 * track.misfit_m)
+    if track.reason == Reason.TIMING.value and not finding.suspect:
+        return math.nan, math.nan, math.nan, 1e-3 * track.misfit_m
+    if math.isnan(coarse_km):
+        return math.nan, math.nan, math.nan, COARSEST_KM
+    heard = to_point(finding.true_lat, finding.true_lon, claim.alt_m)
+    apart_km = 1e-3 * distance_m(heard, (claim.x, claim.y, claim.z))
+    return finding.true_lat, finding.true_lon, coarse_km, max(apart_km - coarse_km, 0.5 * apart_km)

@@ -1,0 +1,66 @@
+"""Verdicts as operators see them: the columns of `verdicts.parquet` and of the verdict stream."""
+
+import binascii
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.engine.outcome import VERDICT, Outcome, Verdict
+from skywatch.core.intake.frames import frame_bytes
+
+_VERDICT_NAMES = pa.array([verdict.name.lower() for verdict in Verdict])
+
+
+def verdict_table(*outcomes: Outcome) -> pa.Table:
+    """Spells ids as `verdict_id` and `incident_id` do, a column at a time."""
+    rows = join([o.verdicts for o in outcomes], VERDICT)
+    used = join([o.receptions for o in outcomes], np.int64)
+    tick = np.repeat(np.arange(len(outcomes)), [len(o.verdicts) for o in outcomes])
+    issued = np.array([o.issued for o in outcomes], np.float64)
+    frames = frame_bytes(rows["head"], rows["body"])
+    aircraft = _hex(frames[:, 1:4])
+    seq, revision = (
+        pa.array(rows["seq"].astype(np.int64)),
+        pa.array(rows["revision"].astype(np.int64)),
+    )
+    second = pa.array(issued.astype(np.int64)).cast(pa.string()).take(tick)
+    began = pa.array(np.ascontiguousarray(rows["incident"]), mask=rows["incident"] == 0)
+    offsets = np.concatenate([[0], np.cumsum(rows["used"], dtype=np.int64)]).astype(np.int32)
+    return pa.table(
+        {
+            "id": _joined(aircraft, seq, revision, second),
+            "aircraft": aircraft,
+            "seq": seq,
+            "revision": revision,
+            "verdict": _VERDICT_NAMES.take(np.ascontiguousarray(rows["verdict"])),
+            "resolution_km": _nullable(np.ceil(rows["resolution_km"].astype(float) * 100) / 100),
+            "frame": _hex(frames),
+            "time": rows["time"].round(3),
+            "issued": issued[tick],
+            "lat": _nullable(rows["lat"].round(6)),
+            "lon": _nullable(rows["lon"].round(6)),
+            "model": pa.array([o.model for o in outcomes], pa.string()).take(tick),
+            "receptions": pa.ListArray.from_arrays(offsets, used),
+            "incident": _joined(aircraft, began),
+            "true_lat": _nullable(rows["true_lat"].astype(float).round(4)),
+            "true_lon": _nullable(rows["true_lon"].astype(float).round(4)),
+            "true_radius_km": _nullable(rows["true_radius_km"].astype(float).round(2)),
+        }
+    )
+
+
+def _hex(rows: Array) -> pa.Array:
+    offsets = np.arange(len(rows) + 1, dtype=np.int32) * np.int32(2 * rows.shape[1])
+    digits = binascii.hexlify(rows.tobytes())
+    return pa.StringArray.from_buffers(len(rows), pa.py_buffer(offsets), pa.py_buffer(digits))
+
+
+def _joined(*columns: pa.Array) -> pa.Array:
+    return pc.binary_join_element_wise(*(column.cast(pa.string()) for column in columns), "-")
+
+
+def _nullable(values: Array) -> pa.Array:
+    return pa.array(values, mask=np.isnan(values))

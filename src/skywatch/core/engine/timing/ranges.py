@@ -1,0 +1,204 @@
+"""One message's arrival times as ranges, and how well a place explains them.
+
+A range is a copy's arrival time times the speed of light: the distance flown, plus one unknown
+that all copies share (when the message was sent). Fits are linear in a small horizontal offset
+from the place tested. They are kept as `Sums`, which add up over messages and from which any one
+receiver can be taken out exactly.
+"""
+
+import math
+from typing import TypeAlias
+
+import numpy as np
+
+from skywatch.base.cache import LINE, prefetch
+from skywatch.base.geo import Point, dot, east_north_up, minus
+from skywatch.base.jit import Array, inner
+from skywatch.core.model.clocks import arrival_m, variance_m2
+
+MAX_RANGES = 16
+"""More copies than this add cost but hardly any accuracy."""
+
+RANGE = np.dtype(
+    [
+        *((name, "f8") for name in ("x", "y", "z", "range_m", "variance_m2", "vouched")),
+        *((name, "f8") for name in ("east", "north", "residual_m", "weight")),  # set by `aim`
+        ("rival_chi2", "f8"),  # left by another place, without this range
+        ("receiver", "i8"),
+    ],
+    align=True,
+)
+
+Sums: TypeAlias = tuple[float, float, float, float, float, float, float]
+"""Information (east-east, east-north, north-north), pull (east, north), chi-square, freedom."""
+
+Centre: TypeAlias = tuple[float, float, float, float]
+"""Total weight, and the weighted means of east, north and residual."""
+
+_FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
+_OUTLIER_CHI2 = 30.0
+_HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
+"""Further than this from when it was vouched for, a clock may be out by more than it states."""
+
+
+@inner
+def load(
+    ranges: Array, copies: Array, count: int, clocks: Array, time: float, now: float, rules: int
+) -> int:
+    """Fill `ranges` from the copies whose clocks are on the commonest island."""
+    for index in range(count):
+        prefetch(clocks[copies[index].receiver], 0, 2 * LINE)
+    island = lead = 0
+    for index in range(count):  # Boyer and Moore's majority vote
+        mine = clocks[copies[index].receiver].island
+        if mine and not math.isnan(copies[index].reading_s):
+            island = island if lead else mine
+            lead += 1 if mine == island else -1
+    loaded, origin_m = 0, 0.0
+    for index in range(count if island else 0):
+        copy = copies[index]
+        clock = clocks[copy.receiver]
+        if clock.island != island or math.isnan(copy.reading_s) or loaded == MAX_RANGES:
+            continue
+        if rules >= 3 and not -_HOLDS_BEFORE_S < time - min(clock.vouched, now) < _HOLDS_AFTER_S:
+            continue
+        range_m = arrival_m(clock, copy.reading_s)
+        origin_m = origin_m if loaded else range_m
+        entry = ranges[loaded]
+        entry.x, entry.y, entry.z, entry.range_m = clock.x, clock.y, clock.z, range_m - origin_m
+        entry.variance_m2 = variance_m2(clock, time) + _FLOOR_M2
+        entry.vouched, entry.receiver = clock.vouched, copy.receiver
+        loaded += 1
+    return loaded
+
+
+@inner
+def aim(ranges: Array, count: int, place: Point, height_m: float) -> None:
+    """Set each range's residual and direction for a place whose height is off by `height_m`."""
+    east, north, up = east_north_up(place)
+    for index in range(count):
+        entry = ranges[index]
+        sight = minus(place, (entry.x, entry.y, entry.z))
+        distance_m = math.sqrt(dot(sight, sight)) + 1e-3
+        per_m = 1.0 / distance_m
+        entry.east, entry.north = dot(sight, east) * per_m, dot(sight, north) * per_m
+        entry.residual_m = entry.range_m - distance_m
+        tilt_m = dot(sight, up) * per_m * height_m
+        entry.weight = 1.0 / (entry.variance_m2 + tilt_m * tilt_m)
+
+
+@inner
+def total(ranges: Array, count: int) -> tuple[Sums, Centre]:
+    weight = east = north = residual_m = 0.0
+    for index in range(count):
+        entry = ranges[index]
+        weight += entry.weight
+        east += entry.weight * entry.east
+        north += entry.weight * entry.north
+        residual_m += entry.weight * entry.residual_m
+    centre = weight, east / weight, north / weight, residual_m / weight
+    sums = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0, -1.0)
+    for index in range(count):
+        sums = add(sums, _term(ranges, index, centre, ranges[index].weight), 1.0)
+    return sums, centre
+
+
+@inner
+def share(ranges: Array, index: int, centre: Centre) -> Sums:
+    """What the total would lose without this range."""
+    weight = ranges[index].weight
+    return _term(ranges, index, centre, weight * centre[0] / (centre[0] - weight))
+
+
+@inner
+def add(a: Sums, b: Sums, times: float) -> Sums:
+    return (
+        a[0] + times * b[0],
+        a[1] + times * b[1],
+        a[2] + times * b[2],
+        a[3] + times * b[3],
+        a[4] + times * b[4],
+        a[5] + times * b[5],
+        a[6] + times * b[6],
+    )
+
+
+@inner
+def solve(sums: Sums, prior_m2: float) -> tuple[float, float, float]:
+    """The best offset east and north, given its prior variance, and the chi-square it leaves."""
+    ee, en, nn = sums[0] + 1.0 / prior_m2, sums[1], sums[2] + 1.0 / prior_m2
+    scale = 1.0 / (ee * nn - en * en)
+    east, north = (nn * sums[3] - en * sums[4]) * scale, (ee * sums[4] - en * sums[3]) * scale
+    return east, north, sums[5] - east * sums[3] - north * sums[4]
+
+
+@inner
+def blur_m2(sums: Sums) -> float:
+    """The variance of the offset in the direction that the receivers see worst."""
+    half = 0.5 * (sums[0] - sums[2])
+    weakest = 0.5 * (sums[0] + sums[2]) - math.sqrt(half * half + sums[1] * sums[1])
+    return 1.0 / max(weakest, 1e-12)
+
+
+@inner
+def fits(sums: Sums, prior_m2: float) -> bool:
+    return solve(sums, prior_m2)[2] < 8.0 + 3.0 * sums[6]
+
+
+@inner
+def drop_outliers(ranges: Array, count: int, prior_m2: float) -> int:
+    """Set aside a minority of mistimed copies, but only if the rest then fit. Returns the rest.
+
+    If they do not, the place may be what is wrong, and every copy stays.
+    """
+    kept = count
+    while True:
+        sums, centre = total(ranges, kept)
+        if fits(sums, prior_m2):
+            return kept
+        worst, gain = worst_range(ranges, kept, sums, centre, prior_m2)
+        if 2 * (kept - 1) <= count or gain < _OUTLIER_CHI2:
+            return count
+        kept -= 1
+        swap(ranges, worst, kept)
+
+
+@inner
+def worst_range(
+    ranges: Array, count: int, sums: Sums, centre: Centre, prior_m2: float
+) -> tuple[int, float]:
+    """The range whose removal helps the fit most, and by how much chi-square."""
+    worst, least = 0, math.inf
+    for index in range(count):
+        chi2 = chi2_without(ranges, index, sums, centre, prior_m2)
+        if chi2 < least:
+            worst, least = index, chi2
+    return worst, solve(sums, prior_m2)[2] - least
+
+
+@inner
+def chi2_without(ranges: Array, index: int, sums: Sums, centre: Centre, prior_m2: float) -> float:
+    return solve(add(sums, share(ranges, index, centre), -1.0), prior_m2)[2]
+
+
+@inner
+def swap(ranges: Array, a: int, b: int) -> None:
+    ranges[MAX_RANGES] = ranges[a]
+    ranges[a] = ranges[b]
+    ranges[b] = ranges[MAX_RANGES]
+
+
+@inner
+def _term(ranges: Array, index: int, centre: Centre, weight: float) -> Sums:
+    entry = ranges[index]
+    east, north = entry.east - centre[1], entry.north - centre[2]
+    residual_m = entry.residual_m - centre[3]
+    return (
+        weight * east * east,
+        weight * east * north,
+        weight * north * north,
+        weight * east * residual_m,
+        weight * north * residual_m,
+        weight * residual_m * residual_m,
+        1.0,
+    )

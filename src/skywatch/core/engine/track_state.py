@@ -1,0 +1,51 @@
+"""The evidence that the engine keeps about an aircraft: its tracks, and its incident."""
+
+import numpy as np
+
+from skywatch.base.cache import whole_lines
+from skywatch.core.engine.fingerprint.evidence import FINGERPRINT
+from skywatch.core.engine.position.motion import MOTION
+from skywatch.core.engine.timing.window import WINDOW
+
+TRUTH = np.dtype(
+    [(name, "f8") for name in ("time", "dx", "dy", "dz", "radius_m")], align=True
+)  # where the crowd put the aircraft, less where it claimed to be; time 0 if it has not
+
+TRACK = whole_lines(
+    [
+        ("generation", "u4"),  # 0 for a free track; renewed whenever evidence is discarded
+        ("messages", "u4"),
+        ("motion", MOTION),
+        *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
+        ("corroborated", "i4"),  # credit for messages with two witnesses
+        ("jumped", "?"),
+        ("parities", "u1"),  # a bit for each parity that has borne its decoding out
+        ("well_heard", "f4"),  # the share of its recent messages that had two witnesses in the end
+        ("reason", "i8"),  # the `Reason` of its conviction, until it is cleared
+        ("convicted", "f8"),  # when evidence last showed that the claim is false
+        ("clean_since", "f8"),
+        ("timing_against", "f8"),
+        ("timing_resolution_m", "f8"),
+        ("disputed", "f8"),  # when arrival times last contradicted it, on however few clocks
+        ("misfit_s", "f8"),  # for how long arrival times have contradicted the claim
+        ("misfit_m", "f8"),  # the least error that would explain that
+        ("truth", TRUTH),
+        ("window", WINDOW),
+        ("fingerprint", FINGERPRINT),
+    ]
+)
+"""A run of claims with no jump in it. An address has two, since addresses get borrowed."""
+
+INCIDENT = np.dtype(
+    [
+        ("began", "u4"),  # 0 if none is open
+        ("last_began", "u4"),
+        ("offset_km", "f4"),
+        ("clean_s", "f4"),
+        ("told_radius_km", "f4"),
+        ("told", "f8"),
+        ("told_claim", "?"),
+        ("clean_at", "f8"),
+    ],
+    align=True,
+)

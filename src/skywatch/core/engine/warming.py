@@ -1,0 +1,95 @@
+"""Fetches the sky's rows ahead of their use. Nothing here changes a result.
+
+At peak the sky is several times the size of the cache, and following its lists one row at a time
+left the engine waiting on memory for two thirds of its time. Following many aircraft's lists in
+step lets those waits overlap. The loops here are short and branch little, since even a prefetch
+waits while its address is translated.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from skywatch.base.cache import LINE, offset_of, prefetch
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.copies import COPY
+from skywatch.core.engine.fingerprint.evidence import FINGERPRINT
+from skywatch.core.engine.state import AIRCRAFT, MESSAGE, NONE, REMEMBERED, Sky, bit_of
+from skywatch.core.engine.timing import steady
+from skywatch.core.engine.track_state import TRACK
+
+_AIRCRAFT_BYTES, _MESSAGE_BYTES, _COPY_BYTES = AIRCRAFT.itemsize, MESSAGE.itemsize, COPY.itemsize
+_NEWEST_AT = offset_of(AIRCRAFT, "newest")
+_WINDOW_AT, _FINGERPRINT_AT = offset_of(TRACK, "window"), offset_of(TRACK, "fingerprint")
+_TALLY_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "tally")
+_RIVALS_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "rivals")
+_DEPTH = 8
+
+
+@inner
+def warm_receptions(sky: Sky, receptions: Array, slots: Array, cursors: Array) -> None:
+    """The open message that each is a copy of, or else what it takes to open one."""
+    for slot in slots:
+        prefetch(sky.aircraft[slot], _NEWEST_AT, _NEWEST_AT + 1)
+    for row, slot in enumerate(slots):
+        aircraft = sky.aircraft[slot]
+        body: Any = np.int64(receptions[row].body)
+        is_open = aircraft.open_bits & bit_of(body)
+        cursors[row] = aircraft.newest if is_open else NONE
+        prefetch(sky.messages[max(cursors[row], 0)], 0, 1)
+    spare = sky.spare_messages[0]
+    for row, slot in enumerate(slots):
+        if cursors[row] == NONE:
+            prefetch(sky.aircraft[slot], 0, _NEWEST_AT + 2 * LINE)
+            prefetch(sky.messages[sky.spare_messages[spare]], 0, _MESSAGE_BYTES)
+            spare = max(spare - 1, 1)
+    for _ in range(3):
+        for row in range(len(slots)):
+            message = sky.messages[max(cursors[row], 0)]
+            done = (cursors[row] == NONE) | (message.body == np.int64(receptions[row].body))
+            cursors[row] = cursors[row] if done else message.older
+            prefetch(sky.messages[max(cursors[row], 0)], 0, 1)
+    for row in range(len(slots)):
+        message = sky.messages[max(cursors[row], 0)]
+        prefetch(sky.copies[message.copies + message.count - 1], _COPY_BYTES, _COPY_BYTES + 1)
+
+
+@inner
+def warm_visits(sky: Sky, slots: Array, cursors: Array) -> None:
+    """What it takes to judge each aircraft's newest message, and to settle its oldest."""
+    for slot in slots:
+        prefetch(sky.aircraft[slot], _NEWEST_AT, _AIRCRAFT_BYTES)
+        prefetch(sky.tracks[slot, 0], 0, _WINDOW_AT + LINE)
+        prefetch(sky.tracks[slot, 0], _FINGERPRINT_AT, _TALLY_AT + LINE)
+        prefetch(sky.tracks[slot, 1], 0, 1)
+    for place, slot in enumerate(slots):
+        aircraft = sky.aircraft[slot]
+        cursors[place] = aircraft.newest
+        prefetch(sky.messages[max(aircraft.newest, 0)], 0, _MESSAGE_BYTES)
+        remembered_at = 4 * (aircraft.next_seq % REMEMBERED)
+        prefetch(aircraft, remembered_at, remembered_at + 1)
+    for depth in range(_DEPTH):
+        for place, slot in enumerate(slots):
+            if cursors[place] != NONE:
+                message = sky.messages[cursors[place]]
+                cursors[place] = message.older
+                prefetch(sky.messages[max(message.older, 0)], 0, 1)
+                if message.older == NONE:
+                    _warm_settling(message, sky.tracks[slot, 0], sky.copies)
+                elif depth < 2:
+                    _warm_message(message, sky.copies)
+
+
+@inner
+def _warm_settling(message: Record, track: Record, copies: Array) -> None:
+    _warm_message(message, copies)
+    if steady.is_wanted(track, message.claim.time):
+        prefetch(track, _WINDOW_AT + LINE, _FINGERPRINT_AT)
+    if message.claim.time >= track.fingerprint.rest_until:
+        prefetch(track, _TALLY_AT + LINE, _RIVALS_AT + LINE)
+
+
+@inner
+def _warm_message(message: Record, copies: Array) -> None:
+    prefetch(message, LINE, _MESSAGE_BYTES)
+    prefetch(copies[message.copies], 0, message.count * _COPY_BYTES)

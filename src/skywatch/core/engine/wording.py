@@ -1,0 +1,79 @@
+"""Incident changes, with their evidence in words that a controller can read."""
+
+import math
+from typing import Literal
+
+from skywatch.base.jit import Record
+from skywatch.core.engine.context import Change, Reason
+from skywatch.core.engine.outcome import IncidentChange, incident_id, verdict_id
+
+_STATES: dict[Change, Literal["opened", "updated", "closed"]] = {
+    Change.OPENED: "opened",
+    Change.UPDATED: "updated",
+    Change.CLOSED: "closed",
+    Change.ABANDONED: "closed",
+}
+_ENDINGS = {
+    Change.CLOSED: "For 30 s the receivers have confirmed the broadcast position.",
+    Change.ABANDONED: "The aircraft has not been heard for 30 minutes. It was never cleared.",
+}
+_CAUSES = {
+    Reason.JUMP_TIMING: "The broadcast position jumped, but the signal's arrival times show the "
+    "aircraft still on its old track.",
+    Reason.JUMP_FINGERPRINT: "The broadcast position jumped, but the aircraft is still heard by "
+    "the receivers along its old track.",
+    Reason.TIMING: "The signal's arrival times do not fit the broadcast position.",
+    Reason.FINGERPRINT: "The receivers that hear the aircraft are not those that would hear its "
+    "broadcast position.",
+}
+_DEGRADED_TYPE_CODES = {13, 14, 15, 16, 17, 18, 22}  # containment worse than 370 m, or unknown
+
+
+def describe(row: Record, issued: float) -> IncidentChange:
+    verdict, change = row["verdict"], Change(row["change"])
+    aircraft = int(verdict["head"]) & 0xFFFFFF
+    heard = next(
+        (
+            (float(verdict[f"{prefix}_lat"]), float(verdict[f"{prefix}_lon"]))
+            for prefix in ("true", "route_true", "route")
+            if not math.isnan(verdict[f"{prefix}_lat"])
+        ),
+        (0.0, 0.0),
+    )
+    return IncidentChange(
+        incident=incident_id(aircraft, int(verdict["incident"])),
+        state=_STATES[change],
+        aircraft=f"{aircraft:06x}",
+        verdict_id=verdict_id(aircraft, verdict["seq"], verdict["revision"], row["verdict_issued"]),
+        issued=issued,
+        time=float(verdict["time"]),
+        evidence=_ENDINGS.get(change) or _evidence(row),
+        lat=_known(verdict["lat"], 6),
+        lon=_known(verdict["lon"], 6),
+        true_lat=_known(verdict["true_lat"], 4),
+        true_lon=_known(verdict["true_lon"], 4),
+        true_radius_km=_known(verdict["true_radius_km"], 2),
+        heard_lat=heard[0],
+        heard_lon=heard[1],
+    )
+
+
+def _evidence(row: Record) -> str:
+    verdict, reason = row["verdict"], Reason(row["reason"])
+    sentences = [_CAUSES[reason]]
+    if reason != Reason.FINGERPRINT:
+        sentences.append(f"The position is out by about {row['offset_km']:,.0f} km or more.")
+    if verdict["unexpected"]:
+        sentences.append(
+            f"Out of reach of the broadcast position: {verdict['unexpected']} of the "
+            f"{verdict['witnesses']} receivers that hear it."
+        )
+    if verdict["missing"]:
+        sentences.append(f"Receivers that should hear it and do not: {verdict['missing']}.")
+    if int(verdict["body"]) >> 51 in _DEGRADED_TYPE_CODES:
+        sentences.append("The aircraft itself reports degraded navigation.")
+    return " ".join(sentences)
+
+
+def _known(value: float, digits: int) -> float | None:
+    return None if math.isnan(value) else round(float(value), digits)

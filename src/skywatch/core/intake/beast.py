@@ -1,0 +1,77 @@
+"""The Beast binary format: `1a`, a type byte, then a body in which every `1a` is doubled.
+
+It has no length and no checksum, but a lone `1a` can only start a frame. So the parser looks for
+the start of a radio frame and passes over everything else: status, position, ping and identity
+frames, and damage alike.
+"""
+
+import re
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.intake.records import FRAME
+
+SHORTEST_FRAME_BYTES: Final = 11
+_ESCAPE: Final = 0x1A
+_MODE_AC, _MODE_S_LONG = 0x31, 0x33
+_STAMP_BYTES: Final = 7  # six of clock and one of signal
+_UUID_FRAME = re.compile(rb"\x1a\xe4([!-~]{36})")
+
+
+def find_uuid(data: bytes) -> tuple[str, bytes] | None:
+    """The UUID that a connection names itself with, in lower case, and the bytes after it."""
+    found = _UUID_FRAME.search(data)
+    return (found[1].decode().lower(), data[found.end() :]) if found else None
+
+
+def parse(data: bytes) -> tuple[Array, bytes]:
+    """The radio frames in `data`, and the unfinished frame at its end, to put before the next.
+
+    Each FRAME's `id`, `server_time` and `receiver` are left at 0.
+    """
+    frames = np.zeros(len(data) // SHORTEST_FRAME_BYTES + 1, FRAME)
+    count, used = parse_into(np.frombuffer(bytearray(data), np.uint8), frames)
+    return frames[:count], data[used:]
+
+
+@kernel
+def parse_into(data: Array, frames: Array) -> tuple[int, int]:
+    """Returns the frames written and the bytes used. `frames` needs one row more than can fit."""
+    count = at = 0
+    while at + 1 < len(data):
+        kind = data[at + 1]
+        if data[at] != _ESCAPE or not _MODE_AC <= kind <= _MODE_S_LONG:
+            at += 1
+            continue
+        length = 2 if kind == _MODE_AC else 14 if kind == _MODE_S_LONG else 7
+        end, whole = _read_body(data, at + 2, length, frames[count])
+        if end < 0:
+            return count, at
+        count += whole
+        at = end
+    return count, at
+
+
+@inner
+def _read_body(data: Array, at: int, length: int, frame: Record) -> tuple[int, bool]:
+    """Returns where the body ends (-1 if it has not yet), and whether it was all there."""
+    stamp = 0
+    for place in range(_STAMP_BYTES + length):
+        if at >= len(data):
+            return -1, False
+        byte = data[at]
+        if byte == _ESCAPE:
+            if at + 1 >= len(data):
+                return -1, False
+            if data[at + 1] != _ESCAPE:
+                return at, False
+            at += 1
+        at += 1
+        if place < _STAMP_BYTES:
+            stamp = stamp << 8 | byte
+        else:
+            frame.data[place - _STAMP_BYTES] = byte
+    frame.clock, frame.signal, frame.length = stamp >> 8, stamp & 0xFF, length
+    return at, True

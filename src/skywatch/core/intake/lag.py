@@ -1,0 +1,208 @@
+"""Follows a receiver's clock against the server's, to learn how late each frame came.
+
+A frame's *offset* is its server time less its clock. Delay only ever adds to that, so the lowest
+recent offset, the *floor*, belongs to the feed's fastest frames, and a frame's lag is its offset
+above the floor. Frames that stray from the floor form a *run*, which ends when one returns to it:
+
+| run | cause | it becomes the new floor |
+| --- | --- | --- |
+| below the floor | a jump forward | at its second frame |
+| far above, and the clock went back | a restart, or a jump back | at its second frame |
+| above, and the clock went back | a jump back, or copies out of order | if it lasts |
+| above, and the clock went on | a stall's backlog, or a paused clock | if it never catches up |
+
+Runs that keep coming back to the same other floor are a second radio in the stream.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Record, inner
+from skywatch.core.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds
+
+LIVE_S: Final = 2.5
+"""The most lag that batching and the network explain. More than this is a backlog."""
+
+NO_EPOCH: Final = -1
+
+_OLDEST_STRAY_S = 30.0  # a frame out of order by more than this is from another clock
+_YOUNG_S, _UNSTEADY_HOLD_S = 10.0, 30.0
+_DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
+_JUMP_BACK_S = 0.3
+_PAUSE_S, _LONG_PAUSE_S = 2.0, 5.0
+_MERGED_RETURNS, _MERGED_HOLD_S = 8.0, 30.0
+_DAY_S = 86_400.0
+
+TRACK = np.dtype(
+    [
+        ("floor", "f8"),
+        ("former_floor", "f8"),
+        ("adopted", "f8"),  # server time at which the floor was adopted
+        ("seen", "f8"),  # server time of the last frame on the floor
+        ("newest", "f8"),  # the highest clock reading on the floor
+        ("run_floor", "f8"),
+        ("run_since", "f8"),  # when the run began, or last caught up
+        ("run_mark", "f8"),  # its floor then
+        ("merged_until", "f8"),
+        ("unsteady_until", "f8"),
+        ("changed", "f8"),  # server time at which the clock last moved
+        ("clock", "i8"),
+        ("not_gps_until", "f8"),
+        ("probe_time", "f8"),  # a past frame, to measure the clock's rate from
+        ("probe_clock", "i8"),
+        ("mean_lag_s", "f4"),
+        ("disorder_s", "f4"),  # how far out of order frames have lately come
+        ("gained_s", "f4"),  # how far the clock has lately outrun the server's
+        ("returns", "f4"),  # rises with each return to another floor, and falls with each frame
+        ("epoch", "i4"),  # names the floor; 0 until there is one
+        ("former_epoch", "i4"),
+        ("run_epoch", "i4"),  # what the run will be named if it becomes the floor
+        ("run_frames", "i4"),
+        ("run_went_back", "?"),
+        ("gps", "?"),
+        ("format_doubted", "?"),
+    ],
+    align=True,
+)
+
+
+@inner
+def follow(track: Record, clock: int, time: float) -> int:
+    """Take in one frame. Returns the epoch of the floor that explains it, now or once confirmed."""
+    if clock != track.clock:
+        track.clock, track.changed = clock, time
+    elif time - track.changed > _JUMP_BACK_S:
+        return NO_EPOCH
+    if not could_be_gps(clock):  # tells a Radarcape from a capture replayed at 89 times its speed
+        track.not_gps_until = time + 3.0
+    if time - track.probe_time >= 0.5:
+        _check_format(track, clock, time)
+    seconds = _reading_s(track, clock)
+    lag = time - seconds - track.floor
+    usual = min(0.15 + 3.0 * track.mean_lag_s, LIVE_S)
+    track.returns = max(track.returns - 0.05, 0.0)
+    if track.epoch and -max(usual, 0.6) <= lag <= usual + _DRIFT * (time - track.seen):
+        _stay(track, seconds, time, lag)
+        return int(track.epoch)
+    return _stray(track, seconds, time, lag)
+
+
+@inner
+def lag_of(track: Record, clock: int, time: float, epoch: int) -> float:
+    """The lag of a frame that `follow` has lately taken, or NaN if its clock does not tell."""
+    if time < track.unsteady_until or epoch not in (track.epoch, track.former_epoch):
+        return math.nan
+    floor = track.floor if epoch == track.epoch else track.former_floor
+    return float(max(time - _reading_s(track, clock) - floor, 0.0))
+
+
+@inner
+def _reading_s(track: Record, clock: int) -> float:
+    return gps_seconds(clock) if track.gps else clock * (1.0 / COUNTS_PER_S)
+
+
+@inner
+def is_racing(track: Record) -> bool:
+    """Frames come faster than they were heard, and from no known floor: a spool, or a replay."""
+    return bool(track.gained_s > LIVE_S)
+
+
+@inner
+def _stay(track: Record, seconds: float, time: float, lag: float) -> None:
+    elapsed = time - track.seen
+    track.floor += min(lag, _DRIFT * elapsed)
+    track.mean_lag_s += 0.03 * (max(lag, 0.0) - track.mean_lag_s)
+    gained = max(track.gained_s - 0.5 * elapsed, 0.0) - min(lag, 0.0)
+    track.gained_s = min(gained, LIVE_S + 1.0)
+    track.disorder_s = max(track.disorder_s - 0.05 * elapsed, track.newest - seconds, 0.0)
+    track.seen, track.newest, track.run_frames = time, max(track.newest, seconds), 0
+
+
+@inner
+def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
+    offset = time - seconds
+    from_run = offset - track.run_floor
+    went_back = seconds < track.newest
+    queued = track.epoch > 0 and lag > 0.0 and not went_back and not track.run_went_back
+    if track.run_frames and (abs(from_run) <= LIVE_S or (queued and from_run < 0.0)):
+        track.run_frames += 1
+        track.run_floor = min(track.run_floor, offset)
+        if queued and offset < track.run_mark - _JUMP_BACK_S:
+            track.run_since, track.run_mark = time, offset
+    else:
+        if abs(from_run) <= LIVE_S < abs(lag) and (went_back or lag < 0.0):
+            _count_return(track, time)
+        if queued and track.run_frames > 2 and track.seen - track.adopted < _YOUNG_S:
+            track.epoch, track.unsteady_until = 0, time + _UNSTEADY_HOLD_S  # it just runs slow
+        track.run_floor = track.run_mark = offset
+        track.run_since, track.run_frames = time, 1
+        track.run_went_back = went_back
+        track.run_epoch += 1
+    if _run_is_floor(track, offset, time):
+        _adopt_run(track, seconds, time)
+        return int(track.epoch)
+    if track.epoch and lag > 0.0 and _is_delay(track, lag):
+        track.mean_lag_s += 0.01 * (min(lag, LIVE_S) - track.mean_lag_s) * went_back
+        return int(track.epoch)
+    return int(track.run_epoch)
+
+
+@inner
+def _is_delay(track: Record, lag: float) -> bool:
+    if not track.run_went_back or lag <= LIVE_S:
+        return True
+    return bool(lag <= _OLDEST_STRAY_S and track.run_frames == 1)
+
+
+@inner
+def _run_is_floor(track: Record, offset: float, time: float) -> bool:
+    rise, lasted = track.run_floor - track.floor, time - track.run_since
+    if track.run_frames < 2:
+        return False
+    if not track.epoch or rise < 0.0:
+        return True
+    if track.run_went_back:
+        return bool(rise > _OLDEST_STRAY_S or (track.run_frames > 2 and lasted >= _JUMP_BACK_S))
+    level = offset - track.run_floor < _JUMP_BACK_S  # else a queue is still growing
+    return bool(level and lasted >= (_PAUSE_S if rise <= LIVE_S else _LONG_PAUSE_S))
+
+
+@inner
+def _adopt_run(track: Record, seconds: float, time: float) -> None:
+    if not track.epoch:
+        track.mean_lag_s = LIVE_S / 3.0
+    track.former_floor, track.former_epoch = track.floor, track.epoch
+    track.floor, track.run_floor = track.run_floor, track.floor
+    track.epoch, track.run_frames = track.run_epoch, 0
+    track.adopted, track.seen, track.newest = time, time, seconds
+
+
+@inner
+def _count_return(track: Record, time: float) -> None:
+    track.returns = min(track.returns + 1.0, _MERGED_RETURNS + 1.0)
+    if track.returns >= _MERGED_RETURNS:
+        track.merged_until = time + _MERGED_HOLD_S
+
+
+@inner
+def _check_format(track: Record, clock: int, time: float) -> None:
+    """Read as 12 MHz, a GPS stamp runs 89 times too fast. Two wrong rates running change format."""
+    elapsed = time - track.probe_time
+    draining = track.run_frames and not track.run_went_back and track.run_floor > track.floor
+    if track.probe_clock == 0:
+        from_utc = gps_seconds(clock) - (time - _DAY_S * math.floor(time / _DAY_S))
+        track.gps = abs(from_utc) < 20.0
+    else:
+        if track.gps:
+            wrong = abs((clock - track.probe_clock) / COUNTS_PER_S - elapsed) < LIVE_S
+        else:
+            step = gps_seconds(clock) - gps_seconds(track.probe_clock)
+            wrong = 0.5 * elapsed < step < 1.5 * elapsed and time > track.not_gps_until
+            wrong = wrong and not (track.epoch and draining)  # a backlog can come at any speed
+        if wrong and track.format_doubted:
+            track.gps, track.epoch, track.run_frames = not track.gps, 0, 0
+            track.gained_s = track.returns = track.merged_until = track.unsteady_until = 0.0
+        track.format_doubted = wrong and not track.format_doubted
+    track.probe_clock, track.probe_time = clock, time

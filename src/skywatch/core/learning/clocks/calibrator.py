@@ -1,0 +1,90 @@
+"""The clock calibrator: takes samples as they come, and publishes every clock once a second."""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.engine.samples import Lessons
+from skywatch.core.learning.clocks import islands
+from skywatch.core.learning.clocks.acquire import acquire, new_scratch
+from skywatch.core.learning.clocks.adjust import TERM, UNKNOWN, adjust
+from skywatch.core.learning.clocks.health import age, report
+from skywatch.core.learning.clocks.tracks import TRACK, new_tracks
+from skywatch.core.learning.clocks.watch import watch
+from skywatch.core.learning.clocks.window import DISORDER_S, capacity, empty_window, store
+from skywatch.core.model.clocks import CLOCK
+from skywatch.core.model.sites import Sites
+
+_SPLIT_EVERY_S: Final = 20.0
+_LONGEST_SILENCE_S: Final = 12.0  # a large island's rates can be 12 m/s out
+
+
+class ClockCalibrator:
+    """Pure and deterministic. It keeps nothing that half a minute of traffic cannot restore."""
+
+    def __init__(self, sites: Sites) -> None:
+        self._tracks: Array = np.zeros(0, TRACK)
+        self._published: float | None = None
+        self._split_at = -np.inf
+        self._oldest = self._newest = 0.0  # when the samples in use were sent
+        self._open_window(len(sites.ids))
+        self.add_sites(sites)
+
+    def add_sites(self, sites: Sites) -> None:
+        """Take the whole list of sites, which may have grown."""
+        known = len(self._tracks)
+        self._places = sites.places
+        self._tracks = np.append(self._tracks, new_tracks(sites.places[known:], known))
+        self._scratch = new_scratch(len(self._tracks))
+        if capacity(len(self._tracks)) > len(self._window.copies):
+            self._open_window(len(self._tracks))
+
+    def observe(self, lessons: Lessons) -> None:
+        for samples, prompt in (lessons.prompt, True), (lessons.settled, False):
+            self._reach(float(samples.messages["claim"]["time"].max(initial=self._newest)))
+            store(self._window, self._tracks, *samples, prompt, self._oldest)
+
+    def publish(self, now: float) -> Array:
+        """Learn from what was observed since the last call. Returns a CLOCK for each site."""
+        elapsed_s = 0.0 if self._published is None else max(now - self._published, 0.0)
+        self._published = now
+        self._follow()
+        due = np.zeros(len(self._tracks), np.bool_)
+        age(self._tracks, now, elapsed_s, due)
+        self._acquire(np.flatnonzero(due), now)
+        clocks = np.zeros(len(self._tracks), CLOCK)
+        report(self._tracks, self._places, now, clocks)
+        return clocks
+
+    def _reach(self, newest: float) -> None:
+        """Start afresh after a silence that the lines cannot bridge.
+
+        The few that outlasted it would each seed a patch of one island, kilometres apart.
+        """
+        bridged_s = min((self._newest - self._oldest) / 2.0, _LONGEST_SILENCE_S)
+        if newest - self._newest > max(bridged_s, DISORDER_S):
+            self._tracks, self._oldest = new_tracks(self._places, 0), newest - DISORDER_S
+        self._newest = newest
+
+    def _open_window(self, receivers: int) -> None:
+        self._window = empty_window(receivers)
+        self._terms = np.zeros(len(self._window.copies), TERM)
+        self._checked = 0
+        self._tracks["latest"] = 0
+
+    def _follow(self) -> None:
+        tracks, terms, unknowns = self._tracks, self._terms, np.zeros(len(self._tracks), UNKNOWN)
+        count = watch(self._window, tracks, self._checked, self._scratch.witnesses, terms, unknowns)
+        self._checked = int(self._window.written["messages"][0])
+        adjust(tracks, terms[:count], unknowns)
+
+    def _acquire(self, due: Array, now: float) -> None:
+        tracks = self._tracks
+        if now >= self._split_at:
+            islands.split(tracks)
+            self._split_at = now + _SPLIT_EVERY_S
+        count = islands.renumber(tracks)
+        due = due[np.argsort(-tracks["prompted"][due], kind="stable")]
+        acquire(self._window, tracks, due, count + 1, now, self._scratch)
+        islands.renumber(tracks)

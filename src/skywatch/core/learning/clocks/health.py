@@ -1,0 +1,110 @@
+"""Which clocks may be used, how far each can be trusted, and what its owner is told."""
+
+import math
+from typing import Final
+
+from skywatch.base.geo import distance_m
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.learning.clocks.tracks import (
+    FRESH_S,
+    MAX_NOISE_M,
+    MOVING,
+    USUAL_NOISE_M,
+    VOUCHERS,
+    is_fresh,
+    line_variance_m2,
+)
+from skywatch.core.learning.clocks.window import point_of
+from skywatch.core.model.clocks import ClockState
+
+_COAST_S: Final = 120.0
+_TRIAL_S: Final = 30.0  # for a new line to be vouched for
+_FORGIVE_S: Final = 90.0
+_SEAM_S: Final = 15.0
+_MAX_BIAS_M: Final = 400.0
+_LEAST_BIAS_M: Final = 15.0
+_MAX_OUTLIERS: Final = 0.07
+_TAILS: Final = 20.0  # each 5% of outliers adds the noise's variance again
+_PROMPT_PER_S: Final = 10.0  # copies wanted from each receiver
+
+
+@kernel
+def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
+    """Let time pass, and mark the clocks that are due for a fit."""
+    fade, healing = math.exp(-elapsed_s / _FORGIVE_S), math.exp(-elapsed_s / _SEAM_S)
+    for receiver in range(len(tracks)):
+        track = tracks[receiver]
+        track.island_s -= elapsed_s  # island time stays near zero, where floats are fine-grained
+        track.faults *= fade
+        track.moves *= fade
+        track.seam_m *= healing
+        if track.island and _has_lapsed(track, now):
+            track.island, track.due = 0, now
+        if elapsed_s > 0.0:
+            _set_share(track, elapsed_s)
+        track.tries = 0
+        sound = track.island and is_fresh(track, now) and track.noise_m2 < USUAL_NOISE_M**2
+        needy = track.borders or not sound
+        due[receiver] = needy and track.due <= now and now - track.heard < FRESH_S
+
+
+@inner
+def _has_lapsed(track: Record, now: float) -> bool:
+    vouched = track.vouched[VOUCHERS - 1]
+    if vouched == -math.inf:
+        return bool(now - track.anchored > _TRIAL_S)
+    return bool(now - vouched > _COAST_S or line_variance_m2(track, now) > _MAX_BIAS_M**2)
+
+
+@inner
+def _set_share(track: Record, elapsed_s: float) -> None:
+    wanted = _PROMPT_PER_S * elapsed_s
+    change = math.sqrt((wanted + 1.0) / (track.prompted + 1.0))
+    track.share = min(max(track.share * change, 0.002), 1.0)
+
+
+@kernel
+def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
+    for receiver in range(len(tracks)):
+        track, clock = tracks[receiver], clocks[receiver]
+        state = _state(track, places[receiver], now)
+        clock.state = track.state = state.value
+        clock.share = track.share
+        clock.x, clock.y, clock.z = point_of(track)
+        if ClockState.CALIBRATED.value <= state.value <= ClockState.COASTING.value:
+            _describe(track, now, clock)
+        track.prompted, track.borders = 0, False
+
+
+@inner
+def _state(track: Record, place: Record, now: float) -> ClockState:
+    vouched = track.vouched[VOUCHERS - 1]
+    if not track.island and now - track.heard > _TRIAL_S:
+        return ClockState.UNHEARD
+    if track.outliers > _MAX_OUTLIERS * (0.5 if track.state == ClockState.MISTIMED.value else 1.0):
+        return ClockState.MISTIMED
+    if track.moves > MOVING:
+        return ClockState.MOVING
+    if track.island and vouched > -math.inf:
+        if track.noise_m2 > MAX_NOISE_M**2:
+            return ClockState.ROUGH
+        if not is_fresh(track, now):
+            return ClockState.COASTING
+        misplaced = distance_m(point_of(track), point_of(place)) > 100.0
+        return ClockState.RELOCATED if misplaced else ClockState.CALIBRATED
+    if track.faults > 2.0:
+        return ClockState.UNSTABLE
+    if track.failures > 3:
+        return ClockState.ROUGH
+    return ClockState.JUMPED if now - track.since < _TRIAL_S else ClockState.LEARNING
+
+
+@inner
+def _describe(track: Record, now: float, clock: Record) -> None:
+    clock.reading_s, clock.island_s, clock.rate = track.reading_s, track.island_s, track.rate
+    clock.island, clock.vouched = track.island, track.vouched[VOUCHERS - 1]
+    clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
+    lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
+    clock.bias_m = math.sqrt(lasting_m2 + track.seam_m**2 + _LEAST_BIAS_M**2)
+    coasted_s = now - clock.vouched + FRESH_S
+    clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + track.wander_m2_s3 * coasted_s / 3.0)

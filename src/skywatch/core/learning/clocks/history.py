@@ -1,0 +1,133 @@
+"""One clock's recent copies: who else heard those messages, and how the others time them."""
+
+from typing import Final
+
+from skywatch.base.geo import LIGHT_M_S, east_north_up
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.learning.clocks.consensus import agree, expected, gather, located, sight
+from skywatch.core.learning.clocks.line import FEWEST_MARKS, MAX_MARKS
+from skywatch.core.learning.clocks.window import (
+    DISORDER_S,
+    Window,
+    copy_at,
+    is_kept,
+    message_of,
+    point_of,
+)
+
+_HISTORY_S: Final = 30.0
+_FIXING: Final = 3  # receivers that fix a position by themselves
+_VAGUE_M: Final = 400.0  # a mark less sure than this is no use
+
+
+@inner
+def recall(window: Window, track: Record, now: float, serials: Array) -> int:
+    """Fill in and count the serial numbers of the clock's copies, newest first."""
+    count, serial = 0, track.latest
+    start = max(track.since, now - _HISTORY_S)
+    while count < len(serials) and is_kept(window, serial):
+        message = message_of(window, serial)
+        if message.time < start - DISORDER_S:
+            break
+        if message.time > start:
+            serials[count] = serial
+            count += 1
+        serial = copy_at(window, serial).previous
+    return count
+
+
+@inner
+def best_island(window: Window, tracks: Array, serials: Array, receiver: int) -> int:
+    """The largest island that heard enough of these messages for a fit, or 0."""
+    island = 0
+    while True:
+        shared = following = 0
+        for serial in serials:
+            message, present = message_of(window, serial), False
+            for other in range(message.first, message.first + message.count):
+                peer = copy_at(window, other).receiver
+                theirs = tracks[peer].island if peer != receiver else 0
+                present |= theirs == island
+                if theirs > island and (theirs < following or not following):
+                    following = theirs
+            shared += present
+        if island and shared >= FEWEST_MARKS:
+            return island
+        if not following:
+            return 0
+        island = following
+
+
+@inner
+def companion(window: Window, tracks: Array, serials: Array, receiver: int) -> int:
+    """A copy from a clock with no line that hears many of these messages too, or 0.
+
+    The choice changes with each failure, since the fault may have been the companion's.
+    """
+    message = message_of(window, serials[tracks[receiver].failures * 5 % len(serials)])
+    best, best_score = 0, 0.0
+    for serial in range(message.first, message.first + message.count):
+        peer = copy_at(window, serial).receiver
+        track = tracks[peer]
+        if peer != receiver and not track.island and message.time > track.since:
+            score = _times_heard(window, serials[:MAX_MARKS], peer) / (2.0 + track.failures)
+            if score > best_score:
+                best, best_score = serial, score
+    return best
+
+
+@inner
+def _times_heard(window: Window, serials: Array, peer: int) -> int:
+    count = 0
+    for serial in serials:
+        message = message_of(window, serial)
+        for other in range(message.first, message.first + message.count):
+            count += copy_at(window, other).receiver == peer
+    return count
+
+
+@inner
+def _company(window: Window, tracks: Array, serial: int, island: int) -> int:
+    """How many other copies of this copy's message are from an island."""
+    message, count = message_of(window, serial), 0
+    for other in range(message.first, message.first + message.count):
+        count += other != serial and tracks[copy_at(window, other).receiver].island == island
+    return count
+
+
+@inner
+def take_marks(
+    window: Window,
+    tracks: Array,
+    serials: Array,
+    island: int,
+    believe: bool,
+    witnesses: Array,
+    marks: Array,
+) -> int:
+    """Fill in and count marks: these copies, as timed by the other clocks of an island."""
+    fewest = 1 if believe else _FIXING
+    shared = count = credit = 0
+    for serial in serials:
+        shared += _company(window, tracks, serial, island) >= fewest
+    for serial in serials:
+        credit += MAX_MARKS * (_company(window, tracks, serial, island) >= fewest)
+        if credit < max(shared, MAX_MARKS):  # too many are thinned evenly
+            continue
+        credit -= max(shared, MAX_MARKS)
+        copy, message = copy_at(window, serial), message_of(window, serial)
+        others = witnesses[: gather(window, tracks, message, island, copy.receiver, witnesses)]
+        believed = believe and not message.doubted
+        if len(others) < (1 if believed else _FIXING):
+            continue
+        fit = agree(message, others, believed)
+        if fit.agreeing:
+            axes = east_north_up(point_of(message))
+            _, east, north, height_m2 = sight(message, tracks[copy.receiver], axes)
+            mark = marks[count]
+            mark.variance_m2 = expected(fit, east, north)[1] + height_m2
+            (mark.x, mark.y, mark.z), sent_m = located(fit, message, axes)
+            mark.elapsed_s = copy.reading_s - copy_at(window, serials[0]).reading_s
+            mark.sent_m, mark.aircraft = sent_m - mark.elapsed_s * LIGHT_M_S, message.aircraft
+            count += mark.variance_m2 < _VAGUE_M**2
+    return count

@@ -1,0 +1,215 @@
+"""Fits one clock, and if need be its site, to messages that other clocks have timed."""
+
+import math
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.geo import (
+    EQUATOR_RADIUS_M,
+    LIGHT_M_S,
+    Point,
+    distance_m,
+    dot,
+    east_north_up,
+    minus,
+    moved,
+)
+from skywatch.base.jit import Array, inner
+from skywatch.core.learning.clocks.tracks import MIN_NOISE_M
+from skywatch.core.learning.clocks.window import point_of
+
+FEWEST_MARKS: Final = 12
+MAX_MARKS: Final = 64
+
+_TRIALS: Final = 24
+_MAX_RATE_M_S: Final = 500e-6 * LIGHT_M_S  # between two clocks
+_SQUASH: Final = 1.00673949674  # equatorial over polar radius, squared
+_FAR: Final = 3.5  # sigmas
+
+MARK = np.dtype(
+    [
+        *((name, "f8") for name in ("x", "y", "z")),  # the aircraft
+        ("elapsed_s", "f8"),  # the clock's reading, less that of the first mark
+        ("sent_m", "f8"),  # island time of sending, less `elapsed_s`
+        ("variance_m2", "f8"),  # of the arrival that those imply
+        ("offset_m", "f8"),  # `sent_m` plus the range from the site being tried
+        ("aircraft", "u4"),
+    ],
+    align=True,
+)
+
+
+class Line(NamedTuple):
+    """`offset_m` as a function of `elapsed_s`."""
+
+    offset_m: float
+    rate_m_s: float
+    noise_m2: float
+    offset_m2: float
+    cross_m2_s: float
+    rate_m2_s2: float
+    agreeing: int
+    aircraft: int  # different ones among those that agree
+    site: Point
+    site_m2: float  # its variance, if it was fitted
+
+
+@inner
+def fit_line(marks: Array, site: Point, alt_m: float, resite: bool, work: Array) -> Line:
+    """Start from a robust guess, then reweight. With `resite` this is Gauss-Newton in the site."""
+    if resite:
+        site = _on_ground(_first_guess(marks, site), alt_m)
+    _range_from(marks, site)
+    offset_m, rate_m_s = _least_median(marks, work)
+    noise_m2 = math.inf
+    for _ in range(12 if resite else 3):
+        noise_m2 = _noise_m2(marks, offset_m, rate_m_s, work)
+        east, north, _up = east_north_up(site)
+        _normal_equations(marks, (site, east, north), offset_m, rate_m_s, noise_m2, work)
+        _eliminate(work, 4 if resite else 2)
+        offset_m, rate_m_s = offset_m + work[4], rate_m_s + work[9]
+        if resite:
+            site = _on_ground(moved(moved(site, east, work[14]), north, work[19]), alt_m)
+            _range_from(marks, site)
+    agreeing, aircraft = _count_agreeing(marks, offset_m, rate_m_s, noise_m2)
+    site_m2 = work[12] + work[18]
+    return Line(
+        offset_m, rate_m_s, noise_m2, work[0], work[1], work[6], agreeing, aircraft, site, site_m2
+    )
+
+
+@inner
+def _first_guess(marks: Array, site: Point) -> Point:
+    """The present site, unless that is far from the middle of the aircraft heard."""
+    middle = (0.0, 0.0, 0.0)
+    for mark in marks:
+        middle = moved(middle, point_of(mark), 1.0 / len(marks))
+    return site if distance_m(site, middle) < 250e3 else middle
+
+
+@inner
+def _on_ground(point: Point, alt_m: float) -> Point:
+    """Move a point along its radius to a height above the ellipsoid."""
+    x, y, z = point
+    scale = EQUATOR_RADIUS_M / math.sqrt(x * x + y * y + z * z * _SQUASH)
+    return moved((0.0, 0.0, 0.0), point, scale + alt_m / math.sqrt(dot(point, point)))
+
+
+@inner
+def _least_median(marks: Array, work: Array) -> tuple[float, float]:
+    """The best of a few lines, each through an older and a newer mark."""
+    best_m, offset_m, rate_m_s = math.inf, marks[0].offset_m, 0.0
+    half = len(marks) // 2
+    trials = min(_TRIALS, half)
+    for trial in range(trials):
+        one, two = marks[trial * half // trials], marks[half + trial * 7 % half]
+        slope = (one.offset_m - two.offset_m) / (one.elapsed_s - two.elapsed_s)
+        if abs(slope) < _MAX_RATE_M_S:
+            start_m = one.offset_m - slope * one.elapsed_s
+            spread_m = _median_miss_m(marks, start_m, slope, best_m, work)
+            if spread_m < best_m:
+                best_m, offset_m, rate_m_s = spread_m, start_m, slope
+    return offset_m, rate_m_s
+
+
+@inner
+def _range_from(marks: Array, site: Point) -> None:
+    for mark in marks:
+        mark.offset_m = mark.sent_m + distance_m(point_of(mark), site)
+
+
+@inner
+def _median_miss_m(
+    marks: Array, offset_m: float, rate_m_s: float, limit_m: float, work: Array
+) -> float:
+    """The median distance from a line, or infinity if it is not under the limit."""
+    count = 0
+    for mark in marks:
+        work[count] = abs(mark.offset_m - offset_m - rate_m_s * mark.elapsed_s)
+        count += work[count] < limit_m
+    middle = len(marks) // 2
+    return _select(work[:count], middle) if count > middle else math.inf
+
+
+@inner
+def _select(values: Array, rank: int) -> float:
+    """Hoare's selection. NumPy's allocates, and takes seconds to compile."""
+    low, high = 0, len(values) - 1
+    while low < high:
+        pivot, left, right = values[rank], low, high
+        while left <= right:
+            while values[left] < pivot:
+                left += 1
+            while values[right] > pivot:
+                right -= 1
+            if left <= right:
+                values[left], values[right] = values[right], values[left]
+                left, right = left + 1, right - 1
+        low, high = left if right < rank else low, right if rank < left else high
+    return float(values[rank])
+
+
+@inner
+def _noise_m2(marks: Array, offset_m: float, rate_m_s: float, work: Array) -> float:
+    """The spread about the line, less a cautious share of what the marks' own errors explain."""
+    spread_m = (
+        1.48 * (1.0 + 5.0 / len(marks)) * _median_miss_m(marks, offset_m, rate_m_s, math.inf, work)
+    )
+    precision = 0.0
+    for mark in marks:
+        precision += 1.0 / mark.variance_m2
+    return max(spread_m**2 - 0.5 * len(marks) / precision, spread_m**2 / 3.0, MIN_NOISE_M**2)
+
+
+@inner
+def _normal_equations(
+    marks: Array,
+    frame: tuple[Point, Point, Point],
+    offset_m: float,
+    rate_m_s: float,
+    noise_m2: float,
+    work: Array,
+) -> None:
+    """Fill `work` with a row of five each for offset, rate, and the site's east and north."""
+    for index in range(20):
+        work[index] = 0.0
+    site, east, north = frame
+    for mark in marks:
+        miss_m = mark.offset_m - offset_m - rate_m_s * mark.elapsed_s
+        variance_m2 = noise_m2 + mark.variance_m2
+        weight = max(1.0 - miss_m * miss_m / (25.0 * variance_m2), 0.0) ** 2 / variance_m2  # Tukey
+        line = minus(point_of(mark), site)
+        scale = 1.0 / (mark.offset_m - mark.sent_m)
+        row = 1.0, mark.elapsed_s, dot(line, east) * scale, dot(line, north) * scale, miss_m
+        for i in range(4):
+            for j in range(5):
+                work[5 * i + j] += weight * row[i] * row[j]
+
+
+@inner
+def _eliminate(work: Array, size: int) -> None:
+    """Gauss-Jordan in place: the matrix becomes its inverse, and the last column the solution."""
+    for k in range(size):
+        scale = 1.0 / work[6 * k]
+        work[6 * k] = 1.0
+        for j in range(5):
+            work[5 * k + j] *= scale
+        for i in range(size):
+            if i != k:
+                factor, work[5 * i + k] = work[5 * i + k], 0.0
+                for j in range(5):
+                    work[5 * i + j] -= factor * work[5 * k + j]
+
+
+@inner
+def _count_agreeing(
+    marks: Array, offset_m: float, rate_m_s: float, noise_m2: float
+) -> tuple[int, int]:
+    agreeing = aircraft = seen = 0
+    for mark in marks:
+        miss_m = mark.offset_m - offset_m - rate_m_s * mark.elapsed_s
+        if miss_m * miss_m < _FAR * _FAR * (noise_m2 + mark.variance_m2):
+            bit = 1 << (mark.aircraft % 61)  # collisions only undercount
+            agreeing, aircraft, seen = agreeing + 1, aircraft + (not seen & bit), seen | bit
+    return agreeing, aircraft

@@ -1,0 +1,177 @@
+"""Checks each new message against the clocks as they stand, before it can change them."""
+
+import math
+from typing import Final
+
+from skywatch.base.geo import distance_m
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.learning.clocks.adjust import add_terms
+from skywatch.core.learning.clocks.consensus import (
+    OUTLIER_SIGMAS,
+    Consensus,
+    against_others,
+    agree,
+    gather,
+    refit,
+)
+from skywatch.core.learning.clocks.islands import link
+from skywatch.core.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose
+from skywatch.core.learning.clocks.window import Window, copy_at, is_kept, message_at, point_of
+
+_STEP_M: Final = 300.0  # the smallest step looked for: a microsecond
+_ALARM_NATS: Final = 12.5
+_MOST_NATS: Final = 3.2  # from one ordinary copy, so that it takes four to raise the alarm
+_TELLING_M: Final = 250.0  # the others must fix the time this well for a copy to vouch
+_WARY_M: Final = 400.0  # the error allowed to every claim that corrects a clock
+_OUTLIER_MEMORY: Final = 128.0  # copies
+_STALE_S: Final = 1.0
+_RESTART_S: Final = 10.0  # the most that a counter may slip against server time
+
+
+@kernel
+def watch(
+    window: Window, tracks: Array, first: int, witnesses: Array, terms: Array, unknowns: Array
+) -> int:
+    """Check the messages from serial number `first` on. Returns how many `terms` they gave."""
+    count, last = 0, window.written[0].messages
+    for serial in range(max(first, last - len(window.messages)), last):
+        message = message_at(window, serial)
+        if not is_kept(window, message.first):
+            continue
+        _check_counters(window, tracks, message)
+        island = _next_island(window, tracks, message, 0)
+        while island:
+            present = witnesses[: gather(window, tracks, message, island, -1, witnesses)]
+            island = _next_island(window, tracks, message, island)
+            if len(present) < 2:
+                continue
+            fit = agree(message, present, not message.doubted)
+            if fit.agreeing:
+                wary = refit(present, fit, _WARY_M)
+                _judge(tracks, message, present, fit, wary)
+                add_terms(terms[count:], unknowns, present, wary, message.time)
+                count += fit.agreeing
+            else:
+                _accuse_all(tracks, message, present)
+    return count
+
+
+@inner
+def _check_counters(window: Window, tracks: Array, message: Record) -> None:
+    """Catch restarts and wraps, even those that neighbours share, as GPS clocks do at midnight."""
+    for serial in range(message.first, message.first + message.count):
+        copy = copy_at(window, serial)
+        track = tracks[copy.receiver]
+        slip_s = copy.reading_s - track.reading_s - (message.time - track.anchored)
+        if track.island and message.time > track.since and abs(slip_s) > _RESTART_S:
+            track.wild += 3.0 * _MOST_NATS
+            _sound_alarm(track, message.time)
+
+
+@inner
+def _next_island(window: Window, tracks: Array, message: Record, after: int) -> int:
+    """The message's largest island that is smaller than `after`, or 0."""
+    found = 0
+    for serial in range(message.first, message.first + message.count):
+        track = tracks[copy_at(window, serial).receiver]
+        if track.island > after:
+            track.borders |= after > 0
+            found = min(found, track.island) if found else track.island
+    return found
+
+
+@inner
+def _judge(
+    tracks: Array, message: Record, witnesses: Array, fit: Consensus, wary: Consensus
+) -> None:
+    for witness in witnesses:
+        track = tracks[witness.receiver]
+        late_m, variance_m2 = against_others(fit, witness)
+        witness.confirms = witness.agrees and variance_m2 < _TELLING_M**2 + 3.0 * track.noise_m2
+        if not witness.agrees:
+            _accuse(track, message, late_m, variance_m2, fit)
+        elif witness.confirms:
+            _weigh_step(track, message, late_m, variance_m2)
+            _learn_noise(track, *against_others(wary, witness))
+            _vouch(track, message)
+        _sound_alarm(track, message.time)
+    link(tracks, witnesses)
+
+
+@inner
+def _accuse(
+    track: Record, message: Record, late_m: float, variance_m2: float, fit: Consensus
+) -> None:
+    """Count an outlier. A step shows as the same error from one aircraft after another."""
+    small = abs(late_m) < 3.0 * _STEP_M
+    same = (late_m - track.accused_m) ** 2 < 2.0 * OUTLIER_SIGMAS * variance_m2
+    repeated = message.aircraft == track.accuser
+    track.accuser, track.accused_m = message.aircraft, late_m
+    if not repeated:
+        nats = _MOST_NATS if fit.agreeing > 3 else _MOST_NATS / 2.0
+        track.wild += 3.0 * nats if same and not small else nats
+        if small:
+            _weigh_step(track, message, late_m, variance_m2)
+    if fit.agreeing > 2 and not (repeated and same):  # else it may be the aircraft's height
+        track.outliers += (1.0 - track.outliers) / _OUTLIER_MEMORY
+        if late_m * late_m < 4.0 * OUTLIER_SIGMAS**2 * variance_m2:
+            _learn_noise(track, late_m, variance_m2)
+
+
+@inner
+def _accuse_all(tracks: Array, message: Record, witnesses: Array) -> None:
+    """With no consensus the claim may be at fault, unless no place at all could explain it."""
+    impossible = 0
+    for index in range(len(witnesses)):
+        one, two = witnesses[index - 1], witnesses[index]
+        apart_m = distance_m(point_of(tracks[one.receiver]), point_of(tracks[two.receiver]))
+        impossible += abs(one.sent_m - two.sent_m) > 2.0 * apart_m + 10.0 * _STEP_M
+    for witness in witnesses[: len(witnesses) if impossible else 0]:
+        track = tracks[witness.receiver]
+        track.wild += _MOST_NATS / 2.0 * (message.aircraft != track.accuser)
+        track.accuser = message.aircraft
+        _sound_alarm(track, message.time)
+
+
+@inner
+def _weigh_step(track: Record, message: Record, late_m: float, variance_m2: float) -> None:
+    """Page's cumulative sums. A copy that comes late may date from before the step."""
+    if message.time < track.watched - _STALE_S or message.aircraft == track.vouchers[0]:
+        return
+    track.watched = max(track.watched, message.time)
+    step_m = max(_STEP_M, 2.0 * math.sqrt(track.noise_m2))
+    late = step_m * (late_m - step_m / 2.0) / variance_m2
+    early = step_m * (-late_m - step_m / 2.0) / variance_m2
+    track.late = max(track.late + min(max(late, -_MOST_NATS), _MOST_NATS), 0.0)
+    track.early = max(track.early + min(max(early, -_MOST_NATS), _MOST_NATS), 0.0)
+    if late_m * late_m < OUTLIER_SIGMAS**2 * variance_m2:
+        track.wild = max(track.wild - _MOST_NATS / 2.0, 0.0)
+
+
+@inner
+def _learn_noise(track: Record, late_m: float, variance_m2: float) -> None:
+    """Nudge the noise by its part in the surprise. Near outliers count, as heavy tails."""
+    part = track.noise_m2 / variance_m2
+    track.checks = min(track.checks + part, 100.0)
+    surprise = min(late_m * late_m / variance_m2, OUTLIER_SIGMAS**2) - 1.0
+    track.noise_m2 = max(track.noise_m2 * (1.0 + part * surprise / track.checks), MIN_NOISE_M**2)
+
+
+@inner
+def _vouch(track: Record, message: Record) -> None:
+    """Move the aircraft to the front of the vouchers."""
+    track.outliers -= track.outliers / _OUTLIER_MEMORY
+    aircraft, time = message.aircraft, max(message.time, track.vouched[0])
+    for place in range(VOUCHERS):
+        aircraft, track.vouchers[place] = track.vouchers[place], aircraft
+        time, track.vouched[place] = track.vouched[place], time
+        if aircraft == message.aircraft:
+            break
+
+
+@inner
+def _sound_alarm(track: Record, time: float) -> None:
+    if track.island and max(track.early, track.late, track.wild) > _ALARM_NATS:
+        if track.wild < _ALARM_NATS:  # so small a step may be a clock that outran its filter
+            track.wander_m2_s3 *= 4.0
+        lose(track, max(time, track.watched))

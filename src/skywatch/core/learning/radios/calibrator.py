@@ -1,0 +1,72 @@
+"""Turns each second's lessons into the next `RADIO` array."""
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.engine.fingerprint.crowd import ModelParts, crowd_of
+from skywatch.core.engine.fingerprint.tally import TALLY
+from skywatch.core.engine.samples import Lessons
+from skywatch.core.learning.radios import delays, gains, health, steps
+from skywatch.core.learning.testimony import testify
+from skywatch.core.model.cells import PLATEAUS
+from skywatch.core.model.radios import RadioState, unknown_radios
+from skywatch.core.model.sites import Sites
+
+
+class RadioCalibrator:
+    def __init__(self, sites: Sites, radios: Array) -> None:
+        self._radios = radios.copy()
+        self._delays = delays.start(radios)
+        self._gains = gains.start(radios)
+        self._health = health.start(radios)
+        self._steps = np.zeros(len(radios), steps.STEP)
+        self._listening_since = np.zeros(len(radios))
+        self._tallies: list[Array] = []
+        self._latest: tuple[ModelParts, Array] | None = None
+        self.add_sites(sites)
+
+    def add_sites(self, sites: Sites) -> None:
+        added = unknown_radios(len(sites.ids) - len(self._radios))
+        self._radios = np.append(self._radios, added)
+        self._delays = np.append(self._delays, delays.start(added))
+        self._gains = np.append(self._gains, gains.start(added))
+        self._health = np.append(self._health, health.start(added))
+        self._steps = np.append(self._steps, np.zeros(len(added), steps.STEP))
+        self._listening_since = np.append(self._listening_since, np.zeros(len(added)))
+
+    def observe(self, lessons: Lessons, spans: Array, model: ModelParts) -> None:
+        delays.compare(self._delays, *lessons.settled)
+        steps.note(self._steps, *lessons.prompt)
+        self._tallies.append(lessons.tallies)
+        self._latest = model, spans
+
+    def publish(self, now: float) -> Array:
+        """Call this about once a second."""
+        radios = self._radios = self._radios.copy()
+        delays.end_round(self._delays, radios)
+        steps.end_round(self._steps)
+        stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
+        gains.shift(self._gains, stepped, self._steps["step_db"][stepped])
+        measuring = self._steps["measuring"] > 0
+        radios["steady_since"][measuring] = now
+        if self._latest:
+            self._weigh_tallies(*self._latest)
+        radios["state"][measuring & (radios["state"] <= RadioState.TRUSTED)] = (
+            RadioState.GAIN_CHANGED
+        )
+        return radios
+
+    def _weigh_tallies(self, model: ModelParts, spans: Array) -> None:
+        tallies, self._tallies = join(self._tallies, TALLY), []
+        since = spans["since"][: len(self._radios)]
+        broken = np.flatnonzero(since != self._listening_since[: len(since)])
+        gains.shift(self._gains, broken, 0.0)  # a restart may hide a change of gain
+        self._listening_since[broken] = since[broken]
+
+        crowd = crowd_of(model)._replace(radios=self._radios)
+        rows = testify(tallies, crowd, spans)
+        levelled = ~np.isnan(rows["level_db"]) & (rows["backers"] >= 2) & (rows["band"] >= 0)
+        gains.update(self._gains, rows.compress(levelled), crowd.curve_db, self._radios)
+        range_unknown = np.flatnonzero(crowd.coverage["plateau"] == len(PLATEAUS))
+        health.update(self._health, rows, range_unknown, self._radios)

@@ -1,0 +1,62 @@
+"""The two teachers of the model. Like the engine, they have no sockets, disks or clocks.
+
+Each is given every shard's lessons, and returns new parts for the model when they are due.
+"""
+
+import math
+from typing import Any
+
+from skywatch.base.jit import Array
+from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.state import SETTLE_S
+from skywatch.core.learning.cells import CellLearner
+from skywatch.core.learning.clocks import ClockCalibrator
+from skywatch.core.learning.radios import RadioCalibrator
+from skywatch.core.model.model import Model
+from skywatch.core.model.sites import Sites
+
+CALIBRATE_EVERY_S = 1.0
+
+
+class Calibrator:
+    """Clocks and radios, once a second."""
+
+    def __init__(self, model: Model) -> None:
+        self._clocks = ClockCalibrator(model.sites)
+        self._radios = RadioCalibrator(model.sites, model.radios)
+        self.due = 0.0
+
+    def add_sites(self, sites: Sites) -> None:
+        self._clocks.add_sites(sites)
+        self._radios.add_sites(sites)
+
+    def observe(self, lessons: Lessons, spans: Array, model: Model) -> None:
+        self._clocks.observe(lessons)
+        self._radios.observe(lessons, spans, model)
+
+    def publish(self, now: float) -> dict[str, Any]:
+        self.due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
+        return {"clocks": self._clocks.publish(now), "radios": self._radios.publish(now)}
+
+
+class Learner:
+    """Cells: every few seconds at first, when there is most to learn, then once a minute."""
+
+    def __init__(self, model: Model) -> None:
+        self._cells = CellLearner(model.sites, model.cells)
+        self._began = math.inf
+        self.due = math.inf
+
+    def add_sites(self, sites: Sites) -> None:
+        self._cells.add_sites(sites)
+
+    def observe(self, lessons: Lessons, spans: Array, model: Model) -> None:
+        self._cells.observe(lessons, spans, model)
+        if self.due == math.inf and len(lessons.settled.messages):
+            time = float(lessons.settled.messages["claim"]["time"][0])
+            self._began = min(self._began, time)
+            self.due = time + min(max(2.0, (time - self._began) / 5.0), 60.0) + SETTLE_S
+
+    def publish(self, now: float) -> dict[str, Any]:
+        self.due = math.inf
+        return {"cells": self._cells.publish(now)}

@@ -1,0 +1,102 @@
+"""A model version: four immutable parts, named by their content and the engine's version."""
+
+import hashlib
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Final, Self
+
+import numpy as np
+import zstandard
+
+from skywatch.base.errors import FormatError, InputError
+from skywatch.base.jit import Array
+from skywatch.base.packing import pack, unpack
+from skywatch.base.private import write_private
+from skywatch.core.model import cells, radios
+from skywatch.core.model.cells import Cells
+from skywatch.core.model.clocks import unknown_clocks
+from skywatch.core.model.sites import Sites
+
+ENGINE_VERSION: Final = "1"
+"""Raise this with any change that could alter a verdict or the layout of a snapshot."""
+
+PARTS: Final[Mapping[str, Any]] = {
+    "sites": Sites,
+    "clocks": np.ndarray,
+    "radios": np.ndarray,
+    "cells": Cells,
+}
+_LASTING: Final = ("sites", "radios", "cells")  # clocks mean nothing at another time
+
+
+def pack_part(name: str, part: object) -> bytes:
+    return pack(f"{name}/1", part)
+
+
+def unpack_part(name: str, data: bytes) -> Any:
+    return unpack(f"{name}/1", data, PARTS[name])
+
+
+@dataclass(frozen=True, eq=False)
+class Model:
+    sites: Sites
+    clocks: Array  # CLOCK, by receiver
+    radios: Array  # RADIO, by receiver
+    cells: Cells
+    _digests: dict[str, bytes] = field(default_factory=dict, repr=False)
+
+    @classmethod
+    def blank(cls, sites: Sites) -> Self:
+        count = len(sites.ids)
+        return cls(
+            sites, unknown_clocks(count), radios.unknown_radios(count), cells.blank_cells(count)
+        )
+
+    def with_parts(self, **parts: Any) -> Self:
+        """The next version. Parts that stay are not hashed again."""
+        kept = {name: digest for name, digest in self._digests.items() if name not in parts}
+        return replace(self, _digests=kept, **parts)
+
+    @cached_property
+    def version(self) -> str:
+        for name in PARTS.keys() - self._digests.keys():
+            self._digests[name] = hashlib.sha256(pack_part(name, getattr(self, name))).digest()
+        content = hashlib.sha256(b"".join(self._digests[name] for name in PARTS))
+        return f"e{ENGINE_VERSION}-{content.hexdigest()[:16]}"
+
+    def for_sites(self, sites: Sites) -> Self:
+        """What carries over to another list: cells and radios of receivers with the same id and
+        site. Clocks are learned again."""
+        rows = {key: row for row, key in enumerate(_identities(self.sites))}
+        old_row_of_new = np.array([rows.get(key, -1) for key in _identities(sites)], np.int64)
+        return type(self)(
+            sites,
+            unknown_clocks(len(sites.ids)),
+            radios.remap(self.radios, old_row_of_new),
+            cells.remap(self.cells, old_row_of_new),
+        )
+
+    def save(self, folder: Path) -> None:
+        """Replaces any model in the folder at a stroke. The file holds the receivers' sites."""
+        parts = {name: pack_part(name, getattr(self, name)) for name in _LASTING}
+        compressor = zstandard.ZstdCompressor(write_checksum=True)
+        write_private(folder / "model.zst", compressor.compress(pack("model/1", parts)))
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        path = folder / "model.zst"
+        if not path.is_file():
+            raise InputError(f"{folder} holds no model; `skywatch score --save-model` writes one")
+        try:
+            packed = unpack("model/1", zstandard.decompress(path.read_bytes()), dict[str, bytes])
+            parts = {name: unpack_part(name, packed[name]) for name in _LASTING}
+        except (zstandard.ZstdError, FormatError) as error:
+            raise FormatError(f"{path}: {error}") from error
+        return cls(clocks=unknown_clocks(len(parts["radios"])), **parts)
+
+
+def _identities(sites: Sites) -> list[tuple[str, float, float]]:
+    lat, lon = (sites.places[name].round(2).tolist() for name in ("lat", "lon"))
+    return list(zip(sites.ids, lat, lon, strict=True))

@@ -1,0 +1,51 @@
+"""A shard's whole state after one entry of its log."""
+
+from typing import Final, NamedTuple
+
+import msgspec
+import zstandard
+
+from skywatch.base.errors import FormatError
+from skywatch.base.jit import Array
+from skywatch.base.packing import pack, unpack
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.snapshot import Snapshot
+from skywatch.core.intake.records import Batch
+from skywatch.formats.tick import Progress
+
+FORMAT: Final = "checkpoint/1"
+
+
+class Checkpoint(NamedTuple):
+    tick: int  # the entry of the shard log, or 0
+    progress: Progress
+    snapshot: Snapshot
+    owed: Batch  # input that `progress` counts as consumed, but that the next tick must be given
+
+
+class _Stored(msgspec.Struct, frozen=True):
+    """The ledger is kept apart, for releases that cannot read the rest."""
+
+    ledger: Array
+    state: memoryview
+
+
+def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
+    state = zstandard.compress(pack(FORMAT, checkpoint), 1)
+    return pack(FORMAT, _Stored(checkpoint.snapshot.ledger, memoryview(state)))
+
+
+def decode_checkpoint(payload: bytes) -> Checkpoint:
+    state = zstandard.decompress(unpack(FORMAT, payload, _Stored).state)
+    checkpoint = unpack(FORMAT, state, Checkpoint)
+    if _layout(checkpoint.snapshot) != _layout(Engine().snapshot()):
+        raise FormatError("another release's engine wrote the checkpoint, and only it can run it")
+    return checkpoint
+
+
+def decode_ledger(payload: bytes) -> Array:
+    return unpack(FORMAT, payload, _Stored).ledger
+
+
+def _layout(snapshot: Snapshot) -> list[object]:
+    return [getattr(part, "dtype", part) for part in snapshot]

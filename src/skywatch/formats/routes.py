@@ -1,0 +1,35 @@
+"""Which operators are sent each row of a tick, as it is stored."""
+
+import msgspec
+import numpy as np
+
+from skywatch.base.jit import Array
+
+
+class Recipients(msgspec.Struct, frozen=True):
+    """`operators[i]` is sent `rows[starts[i] : starts[i + 1]]`, which are in rising order."""
+
+    operators: list[str]
+    starts: list[int]
+    rows: Array  # uint32
+
+    def of(self, operator: str) -> Array:
+        if operator not in self.operators:
+            return self.rows[:0]
+        index = self.operators.index(operator)
+        return self.rows[self.starts[index] : self.starts[index + 1]]
+
+    def pairs(self, wanted: Array) -> list[tuple[str, int]]:
+        """Each (operator, row) among the rows that a boolean mask picks."""
+        places = np.flatnonzero(wanted[self.rows])
+        indices = np.searchsorted(self.starts, places, "right") - 1
+        names = [self.operators[index] for index in indices.tolist()]
+        return list(zip(names, self.rows[places].tolist(), strict=True))
+
+
+class Routes(msgspec.Struct, frozen=True):
+    """Saved with its outcome, so that every reader agrees even if a region changes later."""
+
+    verdicts: Recipients
+    lost: Recipients
+    incidents: Recipients

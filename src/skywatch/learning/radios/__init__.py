@@ -1,5 +1,0 @@
-"""Keeps each receiver's delay, gain and health up to date."""
-
-from skywatch.learning.radios.calibrator import RadioCalibrator
-
-__all__ = ["RadioCalibrator"]

@@ -1,0 +1,1 @@
+"""The live path: from a feeder's socket to an operator's client."""

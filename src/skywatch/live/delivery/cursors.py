@@ -1,0 +1,46 @@
+"""How far each reader has got in its operator's alerts, shared by all nodes."""
+
+import asyncio
+import contextlib
+from typing import Final
+
+from skywatch.base.packing import pack, unpack
+from skywatch.storage.log import Conflict, Ledger
+
+FORMAT: Final = "cursors/1"
+_TRIM_ENTRIES = 1000
+
+
+class Cursors:
+    """Each entry of the ledger holds every cursor, so one read gives a sure answer."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._wanted: dict[str, int] = {}
+        self._saved: dict[str, int] = {}
+        self._saving = asyncio.Lock()
+
+    async def get(self, name: str) -> int | None:
+        """Reflects every `advance` that has returned, on any node."""
+        return (await self._latest())[1].get(name)
+
+    async def advance(self, name: str, seq: int) -> None:
+        """Returns once it is saved. A cursor never goes back. Calls that queue share a write."""
+        self._wanted[name] = max(seq, self._wanted.get(name, 0))
+        async with self._saving:
+            while self._saved.get(name, -1) < seq:
+                with contextlib.suppress(Conflict):
+                    await self._save()
+
+    async def _save(self) -> None:
+        number, cursors = await self._latest()
+        ahead = {name: seq for name, seq in self._wanted.items() if seq > cursors.get(name, -1)}
+        if ahead:
+            number = await self._ledger.append(pack(FORMAT, cursors | ahead), after=number)
+        self._saved = cursors | ahead
+        if ahead and number % _TRIM_ENTRIES == 0:
+            await self._ledger.trim(number)
+
+    async def _latest(self) -> tuple[int, dict[str, int]]:
+        entry = await self._ledger.latest()
+        return (entry.number, unpack(FORMAT, entry.data, dict[str, int])) if entry else (0, {})

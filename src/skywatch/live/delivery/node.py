@@ -1,0 +1,40 @@
+"""The dispatcher node. A standby keeps no state: the alert log holds all that a turn needs."""
+
+import asyncio
+
+import scipy.sparse.csgraph  # noqa: F401 (or the first alert would wait for it to load)
+
+from skywatch.cluster.logs import ALERTS, WEBHOOKS
+from skywatch.cluster.node import Node
+from skywatch.live.delivery.cursors import Cursors
+from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.delivery.turn import Turn
+from skywatch.live.delivery.webhooks import Webhooks
+from skywatch.storage.log import Duty, Log
+
+MAX_LAG_S = 2.0
+
+
+async def run(node: Node) -> None:
+    log = await node.store.log(ALERTS)
+    await node.store.ledger(WEBHOOKS)  # a new one has no leader at first
+    duty = Duty(node.store.bus, log, rank=node.group.index(node.spec), ready=lambda: True)
+    turn: Turn | None = None
+    node.ready(
+        lambda: "behind the shards" if turn and node.now() - turn.issued > MAX_LAG_S else None
+    )
+    while True:
+        turn, node.facts["duty"] = None, "standby"
+        async with duty.turn() as writer:
+            turn, node.facts["duty"] = Turn(node.store, node.now), "active"
+            async with asyncio.TaskGroup() as group:
+                group.create_task(_post_webhooks(node, log))
+                await turn.run(log, writer, node.layout.shard_counts[0])
+
+
+async def _post_webhooks(node: Node, log: Log) -> None:
+    alerts = await SavedAlerts.load(log)
+    webhooks = Webhooks(
+        node.layout.cluster_id, alerts, Cursors(await node.store.ledger(WEBHOOKS)), node.now
+    )
+    await asyncio.gather(alerts.follow(), webhooks.run(node.registry))

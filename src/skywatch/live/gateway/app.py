@@ -1,0 +1,54 @@
+"""The gateway's routes, its pages, and the headers that every answer carries."""
+
+from pathlib import Path
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from skywatch.live.gateway import incidents, picture, streams, volunteers
+from skywatch.live.gateway.gateway import GATEWAY, Gateway
+
+MAX_BODY_BYTES = 256 << 10
+
+_CONSOLE = Path(__file__).parents[1] / "console"
+_PAGES = {
+    "/": _CONSOLE / "index.html",
+    "/receiver": _CONSOLE / "receiver.html",
+    "/v1/openapi.yaml": Path(__file__).with_name("openapi.yaml"),
+}
+_HEADERS = {
+    "Cache-Control": "no-store",
+    "X-Content-Type-Options": "nosniff",
+    # The console fails over to other gateways. Any origin may ask, since there are no cookies.
+    "Access-Control-Allow-Origin": "*",
+    "Access-Control-Allow-Headers": "Authorization, Content-Type, Last-Event-ID",
+    "Access-Control-Allow-Methods": "GET, POST",
+    "Access-Control-Max-Age": "3600",
+    "Content-Security-Policy": "default-src 'self'; connect-src *; frame-ancestors 'none'",
+}
+
+
+def make_app(gateway: Gateway) -> web.Application:
+    app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_preflight])
+    app[GATEWAY] = gateway
+    app[volunteers.CALIBRATED] = volunteers.Calibration(gateway.node.store)
+    for module in (streams, picture, incidents, volunteers):
+        app.add_routes(module.routes)
+    app.add_routes([*(web.get(path, _page) for path in _PAGES), web.static("/console", _CONSOLE)])
+    app.on_response_prepare.append(_add_headers)
+    return app
+
+
+async def _page(request: web.Request) -> web.FileResponse:
+    page = _PAGES[request.path]
+    kind = "text/html" if page.suffix == ".html" else "application/yaml"
+    return web.FileResponse(page, headers={"Content-Type": kind})
+
+
+@web.middleware
+async def _preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
+    return web.Response(status=204) if request.method == "OPTIONS" else await handler(request)
+
+
+async def _add_headers(_request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(_HEADERS)

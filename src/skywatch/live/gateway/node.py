@@ -1,0 +1,56 @@
+"""The gateway node."""
+
+import asyncio
+
+from aiohttp import web
+
+from skywatch.cluster.logs import ACKS, ALERTS, MARKS
+from skywatch.cluster.node import Node
+from skywatch.cluster.right_of_way import LATE_S
+from skywatch.core.engine.tables import verdict_table
+from skywatch.live.delivery.cursors import Cursors
+from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.gateway.app import make_app
+from skywatch.live.gateway.feed import Feed
+from skywatch.live.gateway.gateway import Gateway
+from skywatch.live.gateway.marks import Marks
+from skywatch.live.gateway.rivals import Rivals
+
+
+def warm() -> None:
+    verdict_table()
+
+
+async def run(node: Node) -> None:
+    async with asyncio.TaskGroup() as group:
+        gateway = await open_gateway(node, group)
+        runner = web.AppRunner(
+            make_app(gateway), access_log=None, handler_cancellation=True, shutdown_timeout=0.1
+        )
+        await runner.setup()
+        try:
+            tls = node.config.public_tls
+            port, context = node.spec.ports["api"], tls.server_context() if tls else None
+            await web.TCPSite(runner, node.config.listen, port, ssl_context=context).start()
+            node.ready(
+                lambda: "a shard's verdicts are not arriving" if gateway.feed.stalled() else None,
+                lambda: "alerts are not arriving" if gateway.alerts_stalled() else None,
+            )
+            await asyncio.Future()
+        finally:
+            await runner.cleanup()
+
+
+async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
+    """Find where the logs end, and follow them in `group`. Until then nothing can be answered."""
+    store = node.store
+    feed = Feed(store, node.now)
+    start = await feed.find_end(node.newest_layout.shard_counts)
+    group.create_task(feed.follow(start))
+    group.create_task(node.way.claim_while(lambda: feed.lag_s() > LATE_S))
+    alerts = await SavedAlerts.load(await store.log(ALERTS))
+    marks, rivals = Marks(await store.ledger(MARKS)), Rivals()
+    for following in (alerts.follow(), marks.follow(), rivals.watch(node, feed.lag_s)):
+        group.create_task(following)
+    await marks.loaded()
+    return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks, rivals)

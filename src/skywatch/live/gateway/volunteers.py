@@ -1,0 +1,76 @@
+"""`GET /v1/receiver`: a receiver's own status, for whoever holds its UUID."""
+
+import asyncio
+from typing import Any
+
+from aiohttp import web
+
+from skywatch.cluster.logs import CALIBRATION
+from skywatch.core.model.clocks import ClockState
+from skywatch.core.model.radios import ADVICE, RadioState
+from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, patience, unauthorized
+from skywatch.live.ingest.enquiry import ReceiverState, ask_about
+from skywatch.live.scoring.models import read_calibration
+from skywatch.live.scoring.versions import Versions
+from skywatch.storage.log import Store
+
+_ABSENT = "It is not connected. Check that the feeder is running, and its address and UUID."
+_MERGED = "Its stream holds several radios. Give each radio a UUID and a connection of its own."
+
+routes = web.RouteTableDef()
+
+
+class Calibration:
+    """The newest states. They are read only when asked for, and once for all who ask."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._versions = Versions(store, CALIBRATION)
+        self._reading = asyncio.Lock()
+
+    async def of(self, row: int) -> tuple[RadioState, ClockState]:
+        if number := await (await self._store.log(CALIBRATION)).last_hint():
+            async with self._reading:
+                clocks, radios = read_calibration(await self._versions.at(number))
+            if row < len(clocks):
+                return RadioState(radios[row]["state"]), ClockState(clocks[row]["state"])
+        return RadioState.LEARNING, ClockState.UNHEARD
+
+
+CALIBRATED = web.AppKey("calibration", Calibration)
+
+
+@routes.get("/v1/receiver")
+async def receiver(request: web.Request) -> web.Response:
+    gateway, uuid = request.app[GATEWAY], bearer(request)
+    registry, bus = gateway.node.registry, gateway.node.store.bus
+    if registry.row_of(uuid) is None:
+        await gateway.refresh_registry()
+    if (row := registry.row_of(uuid)) is None:
+        raise unauthorized("no receiver has that UUID")
+    async with patience():
+        while not (link := await ask_about(bus, row)) and gateway.feed.stalled():
+            await asyncio.sleep(0.1)  # the silence may be this gateway's own
+        status = describe(link, *await request.app[CALIBRATED].of(row))
+    return json_response({"id": registry.receivers[row].id, **status})
+
+
+def describe(link: ReceiverState | None, radio: RadioState, clock: ClockState) -> dict[str, Any]:
+    if link is None:
+        state, why = "disconnected", _ABSENT
+    elif link.merged:
+        state, why = "quarantined", _MERGED
+    elif radio > RadioState.TRUSTED:
+        state, why = "quarantined", ADVICE[radio]
+    elif clock >= ClockState.JUMPED:
+        state, why = "quarantined", f"{clock.reason} What it hears still counts, but not when."
+    elif clock >= ClockState.CALIBRATED:
+        state, why = "calibrated", clock.reason
+    else:
+        state, why = "connected", clock.reason
+    return {
+        "state": state,
+        "why": why,
+        "radio": {"state": radio.name.lower(), "why": ADVICE[radio]},
+        "clock": {"state": clock.name.lower(), "why": clock.reason},
+    }

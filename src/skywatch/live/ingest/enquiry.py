@@ -1,0 +1,24 @@
+"""Asking the ingest nodes about one receiver's connection."""
+
+from typing import Final
+
+import msgspec
+
+from skywatch.storage.log import Bus
+
+SUBJECT: Final = "ingest.receiver"
+_WAIT_S: Final = 0.5
+
+
+class ReceiverState(msgspec.Struct, frozen=True):
+    node: str  # the ingest node that it is connected to
+    merged: bool  # its stream holds several radios
+
+
+async def ask_about(bus: Bus, receiver: int) -> ReceiverState | None:
+    """None if no node within reach has it connected."""
+    try:
+        answer = await bus.request(f"{SUBJECT}.{receiver}", b"", _WAIT_S)
+    except TimeoutError:
+        return None
+    return msgspec.json.decode(answer, type=ReceiverState)

@@ -1,0 +1,31 @@
+"""Whether a tick that was run again came out as it was committed."""
+
+import msgspec
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.engine.outcome import Outcome, with_verdicts
+from skywatch.core.engine.snapshot import Keep
+
+
+def everyone(addresses: Array) -> Array:
+    return np.ones(len(addresses), bool)
+
+
+def agree(committed: Outcome, rerun: Outcome, keep: Keep = everyone) -> bool:
+    """Compare the kept aircraft bit for bit. The order between aircraft means nothing."""
+    return _contents(committed, keep) == _contents(rerun, keep)
+
+
+def _contents(outcome: Outcome, keep: Keep) -> tuple[object, ...]:
+    kept = with_verdicts(outcome, _rows(outcome.verdicts["head"] & 0xFFFFFF, keep))
+    lost = outcome.lost.take(_rows(outcome.lost["aircraft"], keep))
+    addresses = np.array([int(change.aircraft, 16) for change in outcome.incidents], np.uint32)
+    incidents = [outcome.incidents[row] for row in _rows(addresses, keep)]
+    arrays = kept.verdicts, kept.receptions, lost
+    return outcome.model, msgspec.msgpack.encode(incidents), *(each.tobytes() for each in arrays)
+
+
+def _rows(addresses: Array, keep: Keep) -> Array:
+    rows = np.flatnonzero(keep(addresses))
+    return rows[np.argsort(addresses[rows], kind="stable")]

@@ -1,0 +1,112 @@
+"""The calibrator node, which writes the calibration log: one model version a second.
+
+Clocks take many seconds to learn, so the standby learns them too, and a takeover loses nothing.
+"""
+
+import asyncio
+from contextlib import suppress
+from typing import Final
+
+from skywatch.base.jit import Array
+from skywatch.cluster.logs import CALIBRATION, CELLS
+from skywatch.cluster.node import Node
+from skywatch.core.engine.samples import Lessons
+from skywatch.core.learning.teacher import Calibrator
+from skywatch.core.model.model import Model
+from skywatch.live.scoring import learner
+from skywatch.live.scoring.lessons import FOR_CALIBRATOR, Receiver
+from skywatch.live.scoring.models import Models, Saved, read_cells
+from skywatch.live.scoring.versions import Version, Versions, next_version
+from skywatch.storage.log import Duty, Trimmed, Writer
+
+WHOLE_EVERY: Final = 60
+_STUDY_EVERY_S: Final = 0.05
+
+
+def warm() -> None:
+    learner.warm(Calibrator)
+
+
+async def run(node: Node) -> None:
+    log = await node.store.log(CALIBRATION)
+    student = _Student(node, await _starting_point(node, await log.last_hint()))
+    # Both learn all the time, so handing the duty back would gain nothing.
+    duty = Duty(node.store.bus, log, node.group.index(node.spec), ready=lambda: False)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(student.follow_cells())
+        tasks.create_task(student.learn())
+        node.ready()
+        while True:
+            node.facts["duty"] = "standby"
+            async with duty.turn() as writer:
+                node.facts["duty"] = "active"
+                await _publish(node, student, writer)
+
+
+async def _starting_point(node: Node, calibration: int) -> Saved:
+    if calibration:
+        models = Models(node.store)
+        await models.at(calibration)
+        return models.current
+    sites, cells = read_cells(await Versions(node.store, CELLS).at(1))
+    seed = await asyncio.to_thread(learner.seed_model, node, sites)
+    return Saved(0, 1, seed.with_parts(cells=cells))
+
+
+class _Student:
+    def __init__(self, node: Node, start: Saved) -> None:
+        self._node = node
+        self._calibrator = Calibrator(start.model)
+        self._offered: Version | None = None
+        self.model, self.cells, self.made = start.model, start.cells, 0.0
+        self.revised = asyncio.Event()
+
+    async def follow_cells(self) -> None:
+        log = await self._node.store.log(CELLS)
+        while True:
+            with suppress(Trimmed):
+                newest = max(await log.last_hint(), self.cells)
+                async for version in Versions(self._node.store, CELLS).follow(newest):
+                    self._offered = version
+
+    async def learn(self) -> None:
+        async with self._node.store.bus.subscribe(FOR_CALIBRATOR) as inbox:
+            receiver = Receiver(inbox)
+            while True:
+                await asyncio.sleep(_STUDY_EVERY_S)
+                if notes := receiver.drain(len(self.model.sites.ids)):
+                    await asyncio.to_thread(self._study, notes)
+                if notes and receiver.now >= self._calibrator.due:
+                    offered = self._offered
+                    self.model = await asyncio.to_thread(self._revise, offered, receiver.now)
+                    self.cells, self.made = offered.number if offered else self.cells, receiver.now
+                    usable = self.model.clocks["island"] != 0
+                    self._node.facts["usable_clocks"] = int(usable.sum())
+                    self.revised.set()
+
+    def _study(self, notes: list[tuple[Lessons, Array]]) -> None:
+        for lessons, spans in notes:
+            self._calibrator.observe(lessons, spans, self.model)
+
+    def _revise(self, offered: Version | None, now: float) -> Model:
+        model = self.model
+        if offered and offered.number != self.cells:
+            sites, cells = read_cells(offered)
+            if len(sites.ids) > len(model.sites.ids):
+                self._calibrator.add_sites(sites)
+            model = model.with_parts(sites=sites, cells=cells)
+        return model.with_parts(**self._calibrator.publish(now))
+
+
+async def _publish(node: Node, student: _Student, writer: Writer) -> None:
+    last = await Versions(node.store, CALIBRATION).at(writer.last)
+    while True:
+        if last.number:  # the first is published at once, since no shard can tick without it
+            await student.revised.wait()
+        student.revised.clear()
+        if student.cells >= last.stamp.cells:
+            arrays = {"clocks": student.model.clocks, "radios": student.model.radios}
+            last, entry = await asyncio.to_thread(
+                next_version, last, arrays, WHOLE_EVERY, student.made, student.cells
+            )
+            node.facts["calibration"] = await writer.append(entry)

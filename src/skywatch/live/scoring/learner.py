@@ -1,0 +1,99 @@
+"""The learner node. The active one writes the cells log, which its standby would start from."""
+
+import asyncio
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.cluster.logs import CALIBRATION, CELLS
+from skywatch.cluster.node import Node
+from skywatch.core.engine.listening import SPAN
+from skywatch.core.engine.samples import Lessons
+from skywatch.core.learning.teacher import Calibrator, Learner
+from skywatch.core.model.cells import Cells
+from skywatch.core.model.model import Model
+from skywatch.core.model.sites import Sites, make_sites
+from skywatch.live.scoring.lessons import FOR_LEARNER, Receiver, no_lessons
+from skywatch.live.scoring.models import Models, cell_arrays, read_cells
+from skywatch.live.scoring.versions import Version, Versions, next_version
+from skywatch.storage.log import Duty, Trimmed, Writer
+
+WHOLE_EVERY: Final = 10
+BYTES_PER_S: Final = 500_000
+"""Every scorer downloads each version, so a large network's cells are published less often."""
+_STUDY_EVERY_S: Final = 0.5
+
+
+def warm(teacher: type[Calibrator | Learner] = Learner) -> None:
+    model = Model.blank(make_sites(["warm"], [0.0], [0.0], [0.0]))
+    warming = teacher(model)
+    warming.observe(no_lessons(), np.zeros(1, SPAN), model)
+    warming.publish(1.0)
+
+
+async def run(node: Node) -> None:
+    duty = Duty(node.store.bus, await node.store.log(CELLS), node.group.index(node.spec))
+    node.ready()
+    while True:
+        node.facts["duty"] = "standby"
+        async with duty.turn() as writer:
+            node.facts["duty"] = "active"
+            last = await Versions(node.store, CELLS).at(writer.last)
+            try:
+                await _Turn(node, writer, last).run()
+            except* Trimmed:  # we were away so long that the logs have moved on
+                node.log.warning("fell behind the calibration log")
+
+
+def seed_model(node: Node, sites: Sites) -> Model:
+    """What a cluster that has published nothing starts from."""
+    folder = node.config.seed_model
+    return Model.load(folder).for_sites(sites) if folder else Model.blank(sites)
+
+
+class _Turn:
+    def __init__(self, node: Node, writer: Writer, last: Version) -> None:
+        self._node, self._writer, self._last = node, writer, last
+        self._models = Models(node.store)
+        self._paid_off = 0.0
+
+    async def run(self) -> None:
+        if not self._last.number:
+            seed = await asyncio.to_thread(seed_model, self._node, self._node.registry.sites())
+            await self._publish(seed.sites, seed.cells, 0.0)
+        calibrations = await self._node.store.log(CALIBRATION)
+        await self._models.at(max(await calibrations.last_hint(), 1))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._models.keep_current(lambda: float("inf")))
+            async with self._node.store.bus.subscribe(FOR_LEARNER) as inbox:
+                await self._learn(Receiver(inbox))
+
+    async def _learn(self, receiver: Receiver) -> None:
+        sites, cells = read_cells(self._last)
+        learner = Learner(Model.blank(sites).with_parts(cells=cells))
+
+        def study(notes: list[tuple[Lessons, Array]], model: Model) -> None:
+            for lessons, spans in notes:
+                learner.observe(lessons, spans, model)
+
+        while True:
+            await asyncio.sleep(_STUDY_EVERY_S)
+            await self._node.way.give()
+            model, notes = self._models.current.model, receiver.drain(len(sites.ids))
+            if len(model.sites.ids) == len(sites.ids):  # else the calibrator has yet to add some
+                await asyncio.to_thread(study, notes, model)
+            joined = len(self._node.registry.receivers) > len(sites.ids)
+            if joined:
+                sites = self._node.registry.sites()
+                learner.add_sites(sites)
+            if joined or receiver.now >= max(learner.due, self._paid_off):
+                parts = await asyncio.to_thread(learner.publish, receiver.now)
+                await self._publish(sites, parts["cells"], receiver.now)
+
+    async def _publish(self, sites: Sites, cells: Cells, now: float) -> None:
+        arrays = cell_arrays(sites, cells)
+        version, entry = await asyncio.to_thread(next_version, self._last, arrays, WHOLE_EVERY, now)
+        await self._writer.append(entry)
+        self._last, self._paid_off = version, now + len(entry) / BYTES_PER_S
+        self._node.facts["cells"] = version.number

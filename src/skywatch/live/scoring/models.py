@@ -1,0 +1,90 @@
+"""How a model is stored. Each entry of the calibration log is one model version.
+
+The calibration log holds clocks and radios, and names an entry of the cells log, which holds the
+sites and the cells. A part that another release laid out differently is read as never learned.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.cluster.logs import CALIBRATION, CELLS
+from skywatch.core.model.cells import Cells, blank_cells
+from skywatch.core.model.clocks import CLOCK, unknown_clocks
+from skywatch.core.model.model import Model
+from skywatch.core.model.radios import RADIO, unknown_radios
+from skywatch.core.model.sites import Sites
+from skywatch.live.scoring.history import History
+from skywatch.live.scoring.versions import Version, Versions
+
+_DUE_POLL_S: Final = 0.02
+
+
+class Saved(NamedTuple):
+    calibration: int
+    cells: int
+    model: Model
+
+
+class Models:
+    current: Saved  # once `at` has returned
+
+    def __init__(self, history: History) -> None:
+        self._calibrations = Versions(history, CALIBRATION)
+        self._cells = Versions(history, CELLS)
+        self._last: Saved | None = None
+
+    async def read_ahead(self, after: int, last: int) -> None:
+        await self._calibrations.read_ahead(after, last)
+
+    async def at(self, calibration: int) -> Model:
+        if self._last is None or self._last.calibration != calibration:
+            await self._adopt(await self._calibrations.at(calibration))
+        return self.current.model
+
+    async def keep_current(self, now: Callable[[], float]) -> None:
+        """Adopt each later version once `now` reaches the traffic that it was made from.
+
+        So a shard that works through a backlog never judges by clocks that have since jumped.
+        """
+        async for version in self._calibrations.follow(self.current.calibration):
+            while version.stamp.made > now() and version.number != self.current.calibration:
+                await asyncio.sleep(_DUE_POLL_S)
+            await self._adopt(version)
+
+    async def _adopt(self, version: Version) -> None:
+        clocks, radios = read_calibration(version)
+        if self._last and self._last.cells == version.stamp.cells:
+            model = self._last.model.with_parts(clocks=clocks, radios=radios)
+        else:
+            sites, cells = read_cells(await self._cells.at(version.stamp.cells))
+            model = Model(sites, clocks, radios, cells)
+        await asyncio.to_thread(getattr, model, "version")  # hashing new cells would delay a tick
+        self.current = self._last = Saved(version.number, version.stamp.cells, model)
+
+
+def cell_arrays(sites: Sites, cells: Cells) -> dict[str, Array]:
+    return {"ids": np.array(sites.ids, str), "places": sites.places, **cells._asdict()}
+
+
+def read_cells(version: Version) -> tuple[Sites, Cells]:
+    arrays = dict(version.arrays)
+    sites = Sites(arrays.pop("ids").tolist(), arrays.pop("places"))
+    if _layout(arrays) != _layout(blank_cells(1)._asdict()):
+        return sites, blank_cells(len(sites.ids))
+    return sites, Cells(**arrays)
+
+
+def read_calibration(version: Version) -> tuple[Array, Array]:
+    clocks, radios = version.arrays["clocks"], version.arrays["radios"]
+    return (
+        clocks if clocks.dtype == CLOCK else unknown_clocks(len(clocks)),
+        radios if radios.dtype == RADIO else unknown_radios(len(radios)),
+    )
+
+
+def _layout(arrays: dict[str, Array]) -> dict[str, object]:
+    return {name: (array.dtype, array.shape[1:]) for name, array in arrays.items()}

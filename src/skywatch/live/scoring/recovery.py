@@ -1,0 +1,142 @@
+"""Builds the state that a writer starts from when it cannot simply carry on as the standby.
+
+That happens in an empty log, whose aircraft may come from an earlier generation of shards, and
+after entries that this release's engine cannot run again.
+"""
+
+import asyncio
+import random
+from collections.abc import Sequence
+from contextlib import closing, suppress
+
+import msgspec
+import numpy as np
+
+from skywatch.base.errors import FormatError
+from skywatch.base.jit import Array
+from skywatch.cluster.logs import reception_log
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.ledger import ledger_after
+from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.engine.snapshot import Keep
+from skywatch.core.intake.records import Batch, empty_batch
+from skywatch.formats.checkpoint import Checkpoint, decode_ledger, encode_checkpoint
+from skywatch.formats.tick import (
+    Bookmark,
+    Consumed,
+    Progress,
+    Tick,
+    decode_progress,
+    decode_tick,
+    encode_tick,
+)
+from skywatch.live.delivery.regions import Regions
+from skywatch.live.scoring.history import Shard
+from skywatch.live.scoring.inputs import joined, read_cut
+from skywatch.live.scoring.replica import Diverged, Replica
+from skywatch.storage.log import Fenced, Store
+
+_RIVALS_PAUSE_S = 0.5
+
+
+async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: bool) -> Bookmark:
+    entry = await asyncio.to_thread(encode_checkpoint, checkpoint)
+    number = await (await store.ledger(shard.checkpoints)).append(entry)
+    return Bookmark(checkpoint.tick, number, fresh)
+
+
+async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
+    """The state after an entry, with every `seq` and incident but no evidence. Runs no tick."""
+    log = await store.log(shard.log)
+    progress = decode_progress((await log.get(last)).data)
+    saved = await (await store.ledger(shard.checkpoints)).get(progress.checkpoint.number)
+    ledger = decode_ledger(saved.data)
+    async for entry in log.read(progress.checkpoint.tick + 1, last):
+        ledger = await asyncio.to_thread(ledger_after, ledger, decode_tick(entry.data).outcome)
+    return Checkpoint(last, progress, Engine.from_ledger(ledger).snapshot(), empty_batch())
+
+
+async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint:
+    """The state before a log's first entry. `counts` has each generation's number of shards."""
+    if not shard.generation:
+        progress = Progress(0.0, 0.0, {}, 0, Bookmark(0, 0))
+        return Checkpoint(0, progress, Engine().snapshot(), empty_batch())
+
+    def keep(addresses: Array) -> Array:
+        return np.equal(shard_of(addresses, shard.count), shard.index)
+
+    parents = shard.parents(counts[shard.generation - 1])
+    seals = await asyncio.gather(*(_seal(store, parent, counts) for parent in parents))
+    ends = [await _end_of(store, *each, keep) for each in zip(parents, seals, strict=True)]
+    progress = _furthest([end.progress for end in ends])
+    owed = [
+        await _owed(store, parent, end, progress.consumed)
+        for parent, end in zip(parents, ends, strict=True)
+    ]
+    receptions, beats = joined(owed)
+    snapshot = Engine.restore([end.snapshot for end in ends], keep).snapshot()
+    return Checkpoint(0, progress, snapshot, Batch(receptions[keep(receptions["head"])], beats))
+
+
+async def _seal(store: Store, shard: Shard, counts: Sequence[int]) -> int:
+    """End an old shard's log, unless another new shard has. Returns the seal's number."""
+    log = await store.log(shard.log)
+    while True:
+        latest = await log.latest()
+        if latest and decode_progress(latest.data).successors:
+            return latest.number
+        with suppress(Fenced):
+            writer = await log.take_over()
+            if writer.last:
+                progress = decode_progress((await log.get(writer.last)).data)
+            else:
+                start = await begin(store, shard, counts)
+                bookmark = await save(store, shard, start, fresh=True)
+                progress = msgspec.structs.replace(start.progress, checkpoint=bookmark)
+            if not progress.successors:
+                await writer.append(_seal_after(progress, counts[shard.generation + 1]))
+            writer.fenced = True
+            return writer.last
+        await asyncio.sleep(random.uniform(0, _RIVALS_PAUSE_S))
+
+
+def _seal_after(progress: Progress, successors: int) -> bytes:
+    nothing = np.zeros(0, VERDICT), np.zeros(0, np.int64), np.zeros(0, LOST)
+    outcome = Outcome(progress.issued, "", *nothing, [])
+    sealed = msgspec.structs.replace(progress, successors=successors)
+    return encode_tick(Tick(sealed, outcome, Regions([]).route(outcome)))
+
+
+async def _end_of(store: Store, shard: Shard, seal: int, keep: Keep) -> Checkpoint:
+    log = await store.log(shard.log)
+    bookmark = decode_progress((await log.get(seal)).data).checkpoint
+    try:
+        with closing(await Replica.load(store, shard, bookmark, keep)) as replica:
+            async for entry in log.read(bookmark.tick + 1, seal - 1):
+                await replica.verify(decode_tick(entry.data))
+            return replica.checkpoint()
+    except (Diverged, FormatError):
+        return await salvage(store, shard, seal)
+
+
+def _furthest(ends: list[Progress]) -> Progress:
+    consumed: dict[int, Consumed] = {}
+    for end in ends:
+        for ingest, read in end.consumed.items():
+            if read.number >= consumed.get(ingest, Consumed()).number:
+                consumed[ingest] = read
+    now, issued = max(end.now for end in ends), max(end.issued for end in ends)
+    calibration, rules = max(end.calibration for end in ends), max(end.rules for end in ends)
+    return Progress(now, issued, consumed, calibration, Bookmark(0, 0), rules=rules)
+
+
+async def _owed(store: Store, shard: Shard, end: Checkpoint, goal: dict[int, Consumed]) -> Batch:
+    """The input that an old shard had not reached, though another had."""
+    batches = [end.owed]
+    for ingest, last in goal.items():
+        log = await store.log(reception_log(ingest))
+        first = end.progress.consumed.get(ingest, Consumed()).number + 1
+        async for entry in log.read(first, last.number):
+            batches.append(read_cut(entry.number, entry.data, shard).batch)
+    return joined(batches)

@@ -1,0 +1,78 @@
+"""Writing recordings and other long tables a piece at a time."""
+
+import contextlib
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+
+from skywatch.base.jit import Array
+from skywatch.core.intake.records import FRAME
+
+_GROUP_ROWS = 1 << 19
+
+
+@contextlib.contextmanager
+def table_writer(path: Path, schema: pa.Schema) -> Iterator[Callable[[pa.Table], None]]:
+    """Write CSV if the name ends in .csv, else Parquet. The file appears only once it is whole."""
+    unfinished = path.with_name(path.name + ".part")
+    if path.suffix.lower() == ".csv":
+        writer = pyarrow.csv.CSVWriter(unfinished, schema)
+    else:
+        writer = pq.ParquetWriter(
+            unfinished,
+            schema,
+            compression="lz4",
+            use_dictionary=["receiver", "signal"],
+            write_statistics=[f.name for f in schema if pa.types.is_primitive(f.type)],
+        )
+    held: list[pa.Table] = []
+    rows = 0
+
+    def write(table: pa.Table) -> None:
+        nonlocal rows
+        held.append(table)
+        rows += len(table)
+        if rows >= _GROUP_ROWS:
+            writer.write_table(pa.concat_tables(held))
+            held.clear()
+            rows = 0
+
+    try:
+        with writer:
+            yield write
+            writer.write_table(pa.concat_tables([schema.empty_table(), *held]))
+        unfinished.replace(path)
+    finally:
+        unfinished.unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def recording_writer(
+    path: Path, ids: Sequence[str], with_id: bool = False
+) -> Iterator[Callable[[Array], None]]:
+    """Gives a function that appends FRAME rows, whose `receiver` is an index into `ids`."""
+    names = pa.array(ids, pa.string())
+
+    def table(frames: Array) -> pa.Table:
+        columns = {"id": frames["id"]} if with_id else {}
+        columns["receiver"] = names.take(frames["receiver"])
+        columns |= {name: frames[name] for name in ("server_time", "clock", "signal")}
+        return pa.table({**columns, "frame": _frame_column(frames, path.suffix.lower() == ".csv")})
+
+    with table_writer(path, table(np.zeros(0, FRAME)).schema) as write:
+        yield lambda frames: write(table(frames))
+
+
+def _frame_column(frames: Array, as_hex: bool) -> pa.Array:
+    rows, lengths = frames["data"], frames["length"]
+    data = (rows if (lengths == 14).all() else rows[np.arange(14) < lengths[:, None]]).tobytes()
+    offsets = np.append(0, np.cumsum(lengths, dtype=np.int64))
+    kind = pa.binary()
+    if as_hex:
+        kind, data, offsets = pa.string(), data.hex().encode(), offsets * 2
+    buffers = [None, pa.py_buffer(offsets.astype(np.int32)), pa.py_buffer(data)]
+    return pa.Array.from_buffers(kind, len(frames), buffers)

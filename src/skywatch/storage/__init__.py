@@ -1,0 +1,1 @@
+"""The replicated logs, the archive behind them, and what is read back from both."""

@@ -1,0 +1,19 @@
+"""Asking a machine's keeper what is wrong with its replicas."""
+
+from contextlib import suppress
+from typing import Final
+
+import msgspec
+
+from skywatch.storage.log.bus import Bus
+
+KEEPER_SUBJECT: Final = "keeper"
+COPYING: Final = "copying a replica"
+_ANSWER_S: Final = 0.5
+
+
+async def ask_keeper(bus: Bus, machine: str) -> list[str]:
+    with suppress(TimeoutError):  # whether keepers run is the supervisor's business
+        answer = await bus.request(f"{KEEPER_SUBJECT}.{machine}", b"", _ANSWER_S)
+        return msgspec.json.decode(answer, type=list[str])
+    return []

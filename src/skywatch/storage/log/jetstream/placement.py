@@ -1,0 +1,143 @@
+"""Keeping a log's lane leaders apart from each other and from its writer.
+
+Then no one machine's death leaves the log waiting for an election. Safety never depends on this.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from itertools import product
+from typing import Any, Final, NamedTuple, Self
+
+from skywatch.storage.log.bus import Bus
+from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper
+from skywatch.storage.log.jetstream.lanes import call
+from skywatch.storage.log.jetstream.links import Links
+from skywatch.storage.log.lane import Lane
+from skywatch.storage.log.writer import Writer
+
+_SECOND_LOOK_S: Final = 0.15
+_ASKS: Final = 20
+_REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
+_BEHIND_RECORDS: Final = 10  # a replica of a busy lane is always a record or two behind
+_SILENT_NS: Final = 2_500_000_000  # a replica answers a heartbeat every second
+
+
+class Group(NamedTuple):
+    """A lane's replicas, as its leader sees them."""
+
+    leader: str
+    current: list[str]  # the followers that have caught up
+    behind: list[str]
+
+    @property
+    def members(self) -> list[str]:
+        return [self.leader, *self.current, *self.behind]
+
+    @classmethod
+    def of(cls, info: dict[str, Any] | None) -> Self | None:
+        cluster = (info or {}).get("cluster", {})
+        if not cluster.get("leader"):
+            return None
+        group = cls(cluster["leader"], [], [])
+        for peer in cluster.get("replicas", []):
+            # A silence of 0 means either never heard or heard this very moment.
+            silent_ns, lag = peer.get("active", 0), peer.get("lag", 0)
+            heard = silent_ns < _SILENT_NS and not peer.get("offline")
+            close = peer.get("current") or (silent_ns and 0 < lag <= _BEHIND_RECORDS)
+            (group.current if heard and close else group.behind).append(peer["name"])
+        return group
+
+
+async def group_of(links: Links, lane: str) -> Group | None:
+    """None if the lane has no leader."""
+    group = await _ask_leader(links, lane)
+    if group and group.behind:  # often only for a moment
+        await asyncio.sleep(_SECOND_LOOK_S)
+        return await _ask_leader(links, lane)
+    return group
+
+
+async def _ask_leader(links: Links, lane: str) -> Group | None:
+    """For 10 s a new lane's first leader answers even as a follower, which hears from no other.
+
+    Only the quickest answer is passed on, so ask again through the leader's own server.
+    """
+    leader = ""
+    for _ in range(_ASKS):
+        group = Group.of(await call(links, f"STREAM.INFO.{lane}", via=leader))
+        if group is None or group.members.count(group.leader) == 1:
+            return group
+        leader = group.leader
+    return None
+
+
+async def hand_over(links: Links, lane: str, target: str) -> None:
+    await call(links, f"STREAM.LEADER.STEPDOWN.{lane}", {"placement": {"preferred": target}})
+
+
+def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
+    """Which lane to move, and where, for a writer on `machine`. None if no move would help."""
+
+    def cost(leaders: tuple[str, ...]) -> tuple[int, int, int]:
+        # Leaders together stall the log if that machine dies. One beside the writer stalls only a
+        # takeover, and with two machines left, one more death ends the majority anyway.
+        moves = sum(new != group.leader for new, group in zip(leaders, groups, strict=True))
+        return -len(set(leaders)), leaders.count(machine), moves
+
+    best = min(product(*([group.leader, *group.current] for group in groups)), key=cost)
+    moves = ((lane, new) for lane, new in enumerate(best) if new != groups[lane].leader)
+    return next(moves, None)
+
+
+class Placer:
+    def __init__(self, links: Links, bus: Bus) -> None:
+        self.placed: set[Writer] = set()  # as of the last look
+        self._links = links
+        self._bus = bus
+        self._moved_at: dict[Lane, float] = {}
+
+    async def improve(self, writers: list[Writer], machine: str) -> None:
+        """Move at most one leader for each, so that its other lane keeps working."""
+        placed = set()
+        for writer in writers:
+            lanes = list(writer.lanes)
+            groups = [group for lane in lanes if (group := await group_of(self._links, lane.name))]
+            if len(groups) < len(lanes):
+                continue
+            if move := next_move(groups, machine):
+                await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
+            elif not next_move([self._once_caught_up(group) for group in groups], machine):
+                placed.add(writer)
+        self.placed = placed
+
+    def _once_caught_up(self, group: Group) -> Group:
+        """A writer is not placed while it only waits for a replica to move a leader to."""
+        coming = [name for name, link in self._links.all.items() if link.linked]
+        return group._replace(current=group.current + [m for m in group.behind if m in coming])
+
+    async def _move(self, writer: Writer, lane: Lane, source: str, target: str) -> None:
+        now = asyncio.get_running_loop().time()
+        rested = now >= self._moved_at.get(lane, -_REST_S) + _REST_S
+        if not (rested and await self._can_lead(lane, source, target)):
+            return
+        if (await lane.tail()).record.epoch > writer.epoch:
+            writer.fenced = True  # an idle writer would not find out, and undo its heir's moves
+            return
+        self._moved_at[lane] = now
+        writer.prefer(next(other for other in writer.lanes if other is not lane))
+        await hand_over(self._links, lane.name, target)
+
+    async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
+        """A replica counts as current while it still copies records, but would refuse to lead.
+
+        One that is damaged would pass its gaps on to any replica that is being mended. And a
+        server that copies other lanes has its link and its disk full.
+        """
+        if not {source, target} <= {name for name, link in self._links.all.items() if link.steady}:
+            return False
+        problems = await ask_keeper(self._bus, target)
+        if COPYING in problems or any(lane.name in problem for problem in problems):
+            return False
+        head = await lane.fetch(source, None, 1)
+        await asyncio.sleep(_SECOND_LOOK_S)
+        return bool(head and await lane.fetch(target, head[0][0], 1))

@@ -1,0 +1,176 @@
+"""Reading a log: its lanes merged into whole entries, in order, each once.
+
+A reader only ever acts on records that it has seen. A replica that is behind or damaged can make
+it wait, or ask another, but cannot make it skip.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncGenerator, Sequence
+from typing import Final, NamedTuple
+
+from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.storage.log.hedging import first_answer
+from skywatch.storage.log.lane import READ_STAGGER_S, Lane, Placed, backoff
+from skywatch.storage.log.records import Record
+
+_BATCH_RECORDS: Final = 256  # the lane also limits a batch's bytes
+_RANGE_BATCH_BYTES: Final = 1 << 20
+_RANGE_BYTES_PER_S: Final = 1e6  # a replica is not passed over while it may be this fast
+_BACKLOG_RECORDS, _BACKLOG_STAGGER_S = 20, 1.0
+"""A batch this large is slow on a busy machine, and asking the other replicas too would treble the
+work. It holds over 2 s of a log, so a reader gains even if the first replica never answers."""
+_POLL_S: Final = (0.25, 2.0)  # in case an announcement was lost; the longer, the idler the lane
+
+
+class Entry(NamedTuple):
+    number: int
+    data: bytes
+    epoch: int  # its writer's
+
+
+class Trimmed(SkywatchError):
+    def __init__(self, name: str, number: int, first: int) -> None:
+        super().__init__(f"entry {number} of {name} has been trimmed; the first is now {first}")
+        self.first = first
+
+
+class Reader:
+    """Holds one batch for each lane, and the entry being put together."""
+
+    def __init__(self, name: str, lanes: Sequence[Lane], first: int, last: int | None) -> None:
+        self._name = name
+        self._last = last
+        self._number = max(first, 1)  # of the entry wanted next
+        self._parts: list[Record] = []
+        self._parent: int | None = None
+        self._floor = 1
+        self._batches: dict[Lane, deque[Record]] = {lane: deque() for lane in lanes}
+        self._emptied = {lane: asyncio.Event() for lane in lanes}
+        self._news = asyncio.Event()
+
+    async def entries(self) -> AsyncGenerator[Entry, None]:
+        pumps = [asyncio.create_task(self._pump(lane)) for lane in self._batches]
+        for pump in pumps:
+            pump.add_done_callback(lambda _: self._news.set())
+        try:
+            while self._last is None or self._number <= self._last:
+                if self._number < self._floor:
+                    raise Trimmed(self._name, self._number, self._floor)
+                if record := self._take():
+                    if entry := self._assemble(record):
+                        yield entry
+                    continue
+                for pump in pumps:
+                    if pump.done():
+                        pump.result()
+                self._news.clear()
+                await self._news.wait()
+        finally:
+            for pump in pumps:
+                pump.cancel()
+
+    def _take(self) -> Record | None:
+        """The next record of the log, if a lane has brought it."""
+        epoch = self._parts[0].epoch if self._parts else 0
+        wanted = (self._number, epoch, len(self._parts))
+        for lane, batch in self._batches.items():
+            while batch:
+                record = batch[0]
+                key = (record.number, record.epoch, record.part)
+                # A later writer's first part shows that the earlier one never finished its entry.
+                starts = record.number == self._number and record.part == 0
+                if key > wanted and not starts:
+                    break
+                batch.popleft()
+                if not batch:
+                    self._emptied[lane].set()
+                if key >= wanted:
+                    return record
+        return None
+
+    def _assemble(self, record: Record) -> Entry | None:
+        if self._parent not in (None, record.parent):
+            raise FormatError(f"{self._name} has forked before entry {record.number}")
+        self._parts = [*self._parts[: record.part], record]
+        if not record.completes:
+            return None
+        entry = Entry(record.number, b"".join(part.data for part in self._parts), record.epoch)
+        self._number, self._parts, self._parent = record.number + 1, [], record.epoch
+        return entry
+
+    async def _pump(self, lane: Lane) -> None:
+        """Keep one lane's batch filled."""
+        position, limit, stagger_s = await self._seek(lane), 1, READ_STAGGER_S
+        idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
+        while True:
+            backlog = min(limit, lane.known - position) > _BACKLOG_RECORDS
+            patience_s = max(stagger_s, _BACKLOG_STAGGER_S) if backlog else stagger_s
+            if run := await self._fetch(lane, position, limit, patience_s):
+                position, latest = run[-1]
+                limit, stagger_s = self._next_batch(min(4 * limit, _BATCH_RECORDS), latest)
+                idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
+                await self._hand_over(lane, run)
+                if latest.number < self._number - _BATCH_RECORDS and lane.known > position:
+                    position = max(position, await self._seek(lane))  # an earlier one was cut short
+            elif lane.known > position:
+                await asyncio.sleep(next(stuck))
+                position = max(position, await self._seek(lane))
+            await lane.wait_beyond(position, next(idle))
+
+    def _next_batch(self, limit: int, latest: Record) -> tuple[int, float]:
+        """How many records to ask for, and how long to wait before asking another replica too.
+
+        Ranges of many logs are read side by side. If their batches are slow because they fill the
+        network, asking again makes that worse.
+        """
+        if self._last is None:
+            return limit, READ_STAGGER_S
+        size = max(len(latest.data), 1)
+        left = (self._last - latest.number + 1) * latest.parts - latest.part - 1
+        limit = max(min(limit, left, _RANGE_BATCH_BYTES // size), 1)
+        return limit, max(READ_STAGGER_S, limit * size / _RANGE_BYTES_PER_S)
+
+    async def _seek(self, lane: Lane) -> int:
+        tail = await lane.tail()
+        self._floor = max(self._floor, tail.record.floor)
+        self._news.set()
+        return await lane.seek(self._number, tail)
+
+    async def _hand_over(self, lane: Lane, run: list[Placed]) -> None:
+        batch, emptied = self._batches[lane], self._emptied[lane]
+        batch.extend(placed.record for placed in run if not placed.record.is_mark)
+        if batch:
+            emptied.clear()
+            self._news.set()
+            await emptied.wait()
+
+    async def _fetch(
+        self, lane: Lane, position: int, limit: int, stagger_s: float
+    ) -> list[Placed] | None:
+        """Records that follow `position` with nothing of use missing, from whichever replica."""
+        gapped = []
+
+        async def ask(replica: str) -> list[Placed] | None:
+            found = await lane.read(replica, position + 1, limit)
+            run: list[Placed] = []
+            for placed in found or []:
+                follows = placed.position == (run[-1].position if run else position) + 1
+                if not follows and not self._may_jump_to(placed.record):
+                    break
+                run.append(placed)
+            if found and not run:
+                gapped.append(replica)
+            return run or None
+
+        run = await first_answer(map(ask, lane.replicas()), stagger_s)
+        if run and run[0].position == position + 1:
+            for replica in gapped:
+                lane.report_damage(replica)
+        return run
+
+    def _may_jump_to(self, record: Record) -> bool:
+        """Whether all that comes before this record on its lane is of no use any more."""
+        if record.is_mark:
+            return record.number < self._number
+        return (record.number, record.part) <= (self._number, 0)

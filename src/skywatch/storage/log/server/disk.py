@@ -1,0 +1,117 @@
+"""What a stopped server's folder holds. Only this and `files` know how JetStream stores things."""
+
+import json
+import shutil
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import structlog
+
+from skywatch.base.errors import FormatError
+from skywatch.storage.log.access import ACCOUNT, SYSTEM
+from skywatch.storage.log.records import decode
+from skywatch.storage.log.server import files
+from skywatch.storage.log.server.files import Position
+
+ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
+META: Final = "_meta_"  # the Raft group of all servers, which says what lanes there are
+SET_ASIDE: Final = "set-aside"
+_CHECKED_BLOCKS: Final = 2  # of 8 MB, at each lane's end; the keeper checks the rest while running
+
+
+Positions = dict[str, Position]  # by Raft group
+
+_log = structlog.get_logger()
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self._groups = folder / "jetstream" / SYSTEM / "_js_"
+        self._lanes = folder / "jetstream" / ACCOUNT / "streams"
+        self._notes = folder / "damaged"
+
+    @property
+    def is_full(self) -> bool:
+        with suppress(FileNotFoundError):  # the folder is being replaced
+            return shutil.disk_usage(self.folder).free < ROOM_BYTES
+        return False
+
+    def positions(self) -> Positions:
+        """Of the groups that the server will be able to open."""
+        groups = filter(files.snapshots_check, self._groups.glob("*"))
+        found = {group.name: files.position(group) for group in groups}
+        return {group: position for group, position in found.items() if position.entries}
+
+    def lanes(self) -> dict[str, str]:
+        """By Raft group, as far as the files say."""
+        return {group.name: lane for group in self._groups.glob("*") if (lane := _lane_of(group))}
+
+    def note_damage(self, lane: str) -> None:
+        """The note stays until the replica has been set aside."""
+        self._notes.mkdir(exist_ok=True)
+        (self._notes / lane).touch()
+
+    def damaged(self) -> list[str]:
+        """The lanes noted, and META if it is."""
+        return sorted(note.name for note in self._notes.glob("*"))
+
+    def inspect(self) -> list[str]:
+        """What is damaged, as far as a quick look shows.
+
+        Bad records are not noted: if they are recent, the server restores them from its Raft log.
+        """
+        for group in self._groups.glob("*"):
+            if not files.snapshots_check(group) and (name := _lane_of(group)):
+                self.note_damage(name)
+        doubtful = [lane.name for lane in self._lanes.glob("*") if not _ends_well(lane)]
+        return sorted({*self.damaged(), *doubtful})
+
+    def finish_purges(self) -> None:
+        """Make good a purge that a loss of power left half done.
+
+        A purge deletes a lane's synced files at once, while those that it keeps may never have been
+        synced. The Raft log still has their records. But a replica with no files takes itself for
+        new, and waits for a leader to copy from; if all do, the lane never has one again.
+        """
+        for group, lane in self.lanes().items():
+            store = self._lanes / lane
+            emptied = not any(any(files.messages(block)) for block in reversed(files.blocks(store)))
+            if emptied and store.exists() and (purged := files.purged(self._groups / group)):
+                _log.info("finishing an interrupted purge", lane=lane)
+                files.write_tombstone(store, purged)
+
+    def set_aside(self, lane: str) -> Path:
+        """Move a replica to where the server will not find it, so that it copies a new one."""
+        target = self.folder / SET_ASIDE / f"{lane}-{time.time_ns()}"
+        target.mkdir(parents=True)
+        # The Raft log goes first: without it, even a replica left half moved has no say.
+        groups = [group for group in self._groups.glob("*") if _lane_of(group) == lane]
+        for folder in [*groups, *self._lanes.glob(lane)]:
+            folder.rename(target / folder.name)
+        (self._notes / lane).unlink(missing_ok=True)
+        return target
+
+
+def _lane_of(group: Path) -> str | None:
+    if group.name == META:
+        return META
+    with suppress(OSError, ValueError, KeyError):
+        return str(json.loads((group / "meta.inf").read_bytes())["metadata"]["stream"])
+    return None
+
+
+def _ends_well(lane: Path) -> bool:
+    previous, after_gap, floor = None, -1, 0
+    try:
+        for block in files.blocks(lane)[-_CHECKED_BLOCKS:]:
+            for sequence, payload in files.messages(block):
+                record = decode(payload)
+                if previous not in (None, sequence - 1):
+                    after_gap = record.number
+                previous, floor = sequence, record.floor
+    except FormatError:
+        return False
+    return after_gap < floor  # trimmed records may linger in the files, with gaps among them

@@ -1,0 +1,130 @@
+"""JetStream's file formats.
+
+A lane's records and a Raft group's log are each a *store*: a folder of blocks of messages.
+"""
+
+import json
+import struct
+import time
+from collections.abc import Iterable, Iterator
+from hashlib import sha256
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from skywatch.base.private import write_private
+
+_MESSAGE: Final = struct.Struct("<IQQH")  # length, sequence, time, subject length
+_HASHED_FIELDS: Final = slice(4, 20)  # sequence and time
+_HASH_BYTES: Final = 8
+_HAS_HEADERS: Final = 1 << 31
+_ERASED: Final = 1 << 63  # in a sequence
+_TOMBSTONE: Final = 1 << 62
+_RAFT_ENTRY: Final = struct.Struct("<8xQ24xH")  # its term, and how many commands follow
+_PURGE: Final = b"\0\5"  # a command for the lane, and which
+
+
+class Position(NamedTuple):
+    """The end of a Raft log. Raft elects only a replica whose position a majority do not exceed."""
+
+    term: int = 0
+    entries: int = 0
+
+
+def blocks(store: Path) -> list[Path]:
+    return sorted(store.glob("msgs/[0-9]*.blk"), key=lambda block: int(block.stem))
+
+
+def messages(block: Path) -> Iterator[tuple[int, bytes]]:
+    """Each live message's sequence and payload, up to any torn write."""
+    return _live(_stored(block))
+
+
+def write_tombstone(store: Path, sequence: int) -> None:
+    """Tell a store with no messages where it had got to, as a purge of all of them would have."""
+    number = max((int(block.stem) for block in blocks(store)), default=0) + 1
+    header = _MESSAGE.pack(_MESSAGE.size + _HASH_BYTES, sequence | _TOMBSTONE, time.time_ns(), 0)
+    block = store / "msgs" / f"{number}.blk"
+    write_private(block, header + _message_seal(block, header))
+
+
+def snapshots_check(group: Path) -> bool:
+    contents = (path.read_bytes() for path in _snapshots(group))
+    return all(_seal(group.name, data[:-_HASH_BYTES]) == data[-_HASH_BYTES:] for data in contents)
+
+
+def position(group: Path) -> Position:
+    return max([_snapshot_position(group), *(end for end, _ in _raft_entries(group))])
+
+
+def purged(group: Path) -> int:
+    """The last sequence that any purge since the group's snapshot drops, or 0."""
+    commands = (command for _, entry in _raft_entries(group) for command in _commands(entry))
+    purges = (json.loads(c.removeprefix(_PURGE)) for c in commands if c.startswith(_PURGE))
+    return max((int(purge["request"]["seq"]) - 1 for purge in purges), default=0)
+
+
+def _stored(block: Path) -> Iterator[bytes]:
+    data, start = block.read_bytes(), 0
+    while start + _MESSAGE.size <= len(data):
+        end = start + (_MESSAGE.unpack_from(data, start)[0] & ~_HAS_HEADERS)
+        if not start + _MESSAGE.size + _HASH_BYTES <= end <= len(data):
+            return
+        yield data[start:end]
+        start = end
+
+
+def _sound(block: Path) -> Iterator[bytes]:
+    """Of a Raft log, whose messages have no subject or headers, up to any that is damaged."""
+    for stored in _stored(block):
+        if _message_seal(block, stored[:-_HASH_BYTES]) != stored[-_HASH_BYTES:]:
+            return
+        yield stored
+
+
+def _live(stored: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
+    for message in stored:
+        length, sequence, _, subject = _MESSAGE.unpack_from(message)
+        body = _MESSAGE.size + subject
+        if length & _HAS_HEADERS:
+            body += 4 + int.from_bytes(message[body : body + 4], "little")
+        if sequence and not sequence & (_ERASED | _TOMBSTONE):
+            yield sequence, message[body:-_HASH_BYTES]
+
+
+def _message_seal(block: Path, message: bytes) -> bytes:
+    name = f"{block.parents[1].name}-{block.stem}"
+    return _seal(name, message[_HASHED_FIELDS] + message[_MESSAGE.size :])
+
+
+def _seal(name: str, data: bytes) -> bytes:
+    # Not at the top: every node imports this file, and Numba takes long to load.
+    from skywatch.storage.log.server.highway import highway_hash
+
+    return highway_hash(sha256(name.encode()).digest(), data)
+
+
+def _snapshots(group: Path) -> list[Path]:
+    return list(group.glob("snapshots/snap.*[0-9]"))
+
+
+def _snapshot_position(group: Path) -> Position:
+    ends = (Position(*map(int, path.name.split(".")[1:])) for path in _snapshots(group))
+    return max(ends, default=Position())
+
+
+def _raft_entries(group: Path) -> Iterator[tuple[Position, bytes]]:
+    """Those that follow the snapshot with no gap or damage. The server will discard any others."""
+    last = _snapshot_position(group).entries
+    for block in blocks(group):
+        for index, entry in _live(_sound(block)):
+            if index == last + 1:
+                last = index
+                yield Position(_RAFT_ENTRY.unpack_from(entry)[0], index), entry
+
+
+def _commands(entry: bytes) -> Iterator[bytes]:
+    start = _RAFT_ENTRY.size
+    for _ in range(_RAFT_ENTRY.unpack_from(entry)[1]):
+        end = start + 4 + int.from_bytes(entry[start : start + 4], "little")
+        yield entry[start + 4 : end]
+        start = end

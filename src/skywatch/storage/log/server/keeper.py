@@ -1,0 +1,198 @@
+"""Looks after one machine's storage server, and finds damage.
+
+While it runs, JetStream recovers neither from damage, nor from a disk that was full, nor from a
+start that left a replica stuck. So the cure for all is a restart, in which the gate mends.
+"""
+
+import asyncio
+import random
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import psutil
+import structlog
+
+from skywatch.storage.log.access import SYSTEM
+from skywatch.storage.log.jetstream.connection import BROKEN, connection
+from skywatch.storage.log.jetstream.health import lane_groups
+from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT
+from skywatch.storage.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
+from skywatch.storage.log.jetstream.placement import Group, group_of
+from skywatch.storage.log.jetstream.system import ask_server
+from skywatch.storage.log.server.disk import Disk
+from skywatch.storage.log.server.scrub import Pace, is_damaged, is_whole, whole_elsewhere
+from skywatch.storage.log.server.storage import PID_FILE
+from skywatch.storage.log.store import Store
+
+RESTART_FILE: Final = "restart-wanted"  # tells the supervisor that this exit is no failure
+
+_URGENT_BYTES: Final = 256 << 20  # checked at full speed after a start, before reporting health
+_SCRUB_BYTES_PER_S: Final = 10 << 20
+_SCRUB_EVERY_S: Final = 24 * 3600
+_LOOK_S: Final = 1.0
+_MUTE_LOOKS: Final = 40  # 10 s or more; a replica that is current serves reads within 2 s
+
+GiveWay = Callable[[], Awaitable[None]]
+_log = structlog.get_logger()
+
+
+async def keep(store: Store, machine: str, data_dir: Path, give_way: GiveWay) -> None:
+    keeper = _Keeper(store, machine, Disk(data_dir), give_way)
+    async with asyncio.TaskGroup() as tasks:
+        for work in (keeper.answer, keeper.take_reports, keeper.scrub, keeper.cure):
+            tasks.create_task(work())
+
+
+class _Keeper:
+    def __init__(self, store: Store, machine: str, disk: Disk, give_way: GiveWay) -> None:
+        self._store = store
+        self._machine = machine
+        self._disk = disk
+        self._give_way = give_way
+        self._checked: psutil.Process | None = None  # the server whose urgent check is done
+        self._complaints = ""  # from the server's own health check
+        self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
+
+    async def answer(self) -> None:
+        async with self._store.bus.subscribe(f"{KEEPER_SUBJECT}.{self._machine}") as requests:
+            async for request in requests:
+                await self._store.bus.publish(request.reply, msgspec.json.encode(self._problems()))
+
+    async def take_reports(self) -> None:
+        async with self._store.bus.subscribe(f"{DAMAGE_SUBJECT}.{self._machine}") as reports:
+            async for report in reports:
+                name = report.data.decode()
+                await self._check(name, await group_of(self._store.links, name))
+
+    async def scrub(self) -> None:
+        """Check every replica after each start of the server, and then daily."""
+        while True:
+            if server := self._server():
+                checking = asyncio.create_task(self._check_all(server))
+                try:
+                    while self._server() == server and not checking.done():
+                        await asyncio.sleep(_LOOK_S / 4)
+                finally:
+                    if not checking.cancel():
+                        checking.result()
+            await asyncio.sleep(_LOOK_S / 4)
+
+    async def cure(self) -> None:
+        while True:
+            await asyncio.sleep(_LOOK_S * random.uniform(1, 3))  # so that keepers seldom coincide
+            if not (server := self._server()):
+                continue
+            # A server that is merely shutting down makes the same complaint, but only once.
+            failed_before = self._has_failed_a_write()
+            self._complaints = await self._ask_complaints()
+            if self._disk.is_full:
+                _log.error("the disk is full", folder=str(self._disk.folder))
+            elif (failed_before and self._has_failed_a_write()) or await self._can_mend():
+                damaged, stuck = self._disk.damaged(), self._stuck()
+                _log.warning("restarting storage to mend it", damaged=damaged, stuck=stuck)
+                (self._disk.folder / RESTART_FILE).touch()
+                with suppress(psutil.NoSuchProcess):
+                    server.terminate()
+                while self._server() == server:
+                    await asyncio.sleep(_LOOK_S)
+
+    def _server(self) -> psutil.Process | None:
+        with suppress(OSError, ValueError, psutil.Error):
+            process = psutil.Process(int((self._disk.folder / PID_FILE).read_text()))
+            if process.name() == "nats-server" and self._disk.folder.samefile(process.cwd()):
+                return process
+        return None
+
+    def _problems(self) -> list[str]:
+        problems = [f"the replica of {lane} is damaged" for lane in self._disk.damaged()]
+        if self._disk.is_full:
+            problems.append("the disk is full")
+        if self._has_failed_a_write():
+            problems.append("a write has failed")
+        if self._is_copying():
+            problems.append(COPYING)
+        if self._checked != self._server():
+            problems.append("checking the replicas")
+        return problems
+
+    async def _ask_complaints(self) -> str:
+        access = self._store.links.access
+        with suppress(*BROKEN):
+            async with connection(access, access.server(self._machine), SYSTEM) as client:
+                answer = await ask_server(client, self._machine, "HEALTHZ", details=True)
+            return str(answer.get("data", {}).get("errors"))
+        return ""
+
+    def _has_failed_a_write(self) -> bool:
+        """After which the server makes no more until it is restarted."""
+        return "write error" in self._complaints or "JetStream not enabled" in self._complaints
+
+    def _is_copying(self) -> bool:
+        """Which its leader cannot tell, as its Raft log is current."""
+        return "catching up" in self._complaints
+
+    def _stuck(self) -> list[str]:
+        """A replica that starts with a copy to finish, and finds no leader for 5 s, stays in
+        recovery for good. It votes, but serves no reads, and its Raft log grows without end.
+        """
+        return [lane for lane, looks in self._mute_looks.items() if looks >= _MUTE_LOOKS]
+
+    async def _can_mend(self) -> bool:
+        links, damaged = self._store.links, self._disk.damaged()
+        if not (damaged or self._stuck()) or not all(link.linked for link in links.all.values()):
+            return False
+        # The restart must not cost any lane its majority.
+        groups = await lane_groups(links)
+        if not groups or any(not g or set(g.behind) - {self._machine} for g in groups.values()):
+            return False
+        for name in damaged:
+            if group := groups.get(name):
+                whole = await whole_elsewhere(NatsLane(links, name), self._machine)
+                # Two damaged replicas take turns, by name.
+                if whole and self._machine == min(set(group.members).difference(whole)):
+                    return True
+        return bool(self._stuck())
+
+    async def _check_all(self, server: psutil.Process) -> None:
+        read_bytes = 0
+        self._mute_looks.clear()
+
+        async def pace(size: int) -> None:
+            nonlocal read_bytes
+            read_bytes += size
+            await self._give_way()
+            if read_bytes > _URGENT_BYTES:
+                if self._checked != server:
+                    self._complaints, self._checked = await self._ask_complaints(), server
+                await asyncio.sleep(size / _SCRUB_BYTES_PER_S)
+
+        done: set[str] = set()
+        while (groups := await lane_groups(self._store.links)) is None or groups.keys() - done:
+            for name, group in (groups or {}).items():
+                if name not in done and await self._check(name, group, pace):
+                    done.add(name)
+            await asyncio.sleep(_LOOK_S / 4)
+        self._checked = server
+        await asyncio.sleep(_SCRUB_EVERY_S)
+
+    async def _check(self, name: str, group: Group | None, pace: Pace | None = None) -> bool:
+        """False if it is too early to tell: a replica that is catching up is not damaged."""
+        mute_looks = self._mute_looks.pop(name, 0)
+        if group is None or self._machine in group.behind:
+            return False
+        if self._machine not in (group.leader, *group.current) or name in self._disk.damaged():
+            return True
+        lane = NatsLane(self._store.links, name)
+        whole = await is_whole(lane, self._machine, pace)
+        if whole is None and pace and not self._is_copying():
+            self._mute_looks[name] = mute_looks + 1
+        if whole is False:
+            if not await is_damaged(lane, self._machine, pace):
+                return False
+            _log.error("a replica is damaged", lane=name)
+            self._disk.note_damage(name)
+        return whole is not None

@@ -1,0 +1,126 @@
+"""The one writer of a log.
+
+- A writer has marked every lane with its epoch, and appends only right after a record of that
+  epoch. So once a higher epoch has marked every lane, nothing older can be added, and those marks
+  show the last entry that there will ever be from earlier writers.
+- A record is sent only when the one before it is committed. So any stored record is part of the
+  log, whichever lane it is on, and the lanes together have no gap.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from skywatch.storage.log.hedging import first_answer
+from skywatch.storage.log.lane import Lane, Placed, backoff
+from skywatch.storage.log.records import ENTRY_BYTES, PART_BYTES, Record
+
+SWITCH_S: Final = 0.25  # without an acknowledgement, before the other lane is tried too
+NONCE_BITS: Final = 32
+
+# Others add marks by compare-and-set, which cannot win against records sent back to back.
+_BURST_RECORDS: Final = 32
+_BREATH_ROUND_TRIPS: Final = 3
+
+
+class Fenced(Exception):
+    """Another writer has taken over. An entry that was being appended may be in the log or not."""
+
+
+class Writer:
+    def __init__(self, name: str, lanes: Sequence[Lane], fences: Sequence[Placed]) -> None:
+        self.name = name
+        self.lanes = list(lanes)  # the one in use first
+        self.epoch = fences[0].record.epoch
+        self.fenced = False
+        self._heads = dict(zip(lanes, fences, strict=True))
+        self._end = max(fence.record.end for fence in fences)
+        self._lock = asyncio.Lock()
+        self._waiting_since: float | None = None
+        self._burst = 0
+        self._rested_at = 0.0
+
+    @property
+    def last(self) -> int:
+        """The number of the log's last entry, or 0."""
+        return self._end.number
+
+    @property
+    def stalled_s(self) -> float:
+        """How long the record in flight has gone unacknowledged."""
+        since = self._waiting_since
+        return 0.0 if since is None else asyncio.get_running_loop().time() - since
+
+    async def append(self, data: bytes) -> int:
+        """Return the entry's number once a majority has it on disk, however long that takes.
+
+        Cancelling an append in flight leaves its fate unknown, and so ends this writer.
+        """
+        if len(data) > ENTRY_BYTES:
+            raise ValueError(f"an entry may have {ENTRY_BYTES} bytes, not {len(data)}")
+        starts = range(0, len(data) or 1, PART_BYTES)
+        async with self._lock:
+            if self.fenced:
+                raise Fenced(self.name)
+            record = Record(self.epoch, self.last + 1, 0, len(starts), self._end.epoch, 1, False)
+            try:
+                for part, start in enumerate(starts):
+                    record = record._replace(part=part, data=data[start : start + PART_BYTES])
+                    await self._commit(record)
+            except BaseException:
+                self.fenced = True
+                raise
+            self._end = record.end
+            return self.last
+
+    def prefer(self, lane: Lane) -> None:
+        self.lanes = sorted(self.lanes, key=lambda other: other is not lane)
+
+    async def _commit(self, record: Record) -> None:
+        clock = asyncio.get_running_loop().time
+        self._burst = 0 if clock() >= self._rested_at else self._burst + 1
+        if self._burst >= _BURST_RECORDS:
+            await asyncio.sleep(self._rested_at - clock())
+            self._burst = 0
+        self._waiting_since = clock()
+        try:
+            usual = self.lanes[0]
+            lane = await first_answer((self._put(lane, record) for lane in self.lanes), SWITCH_S)
+            if lane and lane is not usual:
+                self.prefer(lane)
+            self._rested_at = clock() + min(_BREATH_ROUND_TRIPS * self.stalled_s, SWITCH_S)
+        finally:
+            self._waiting_since = None
+
+    async def _put(self, lane: Lane, record: Record) -> Lane:
+        for pause_s in backoff(0.005, 0.2):
+            head = self._heads[lane]
+            record = record._replace(floor=head.record.floor)
+            if await lane.append(head.position, record.encode()):
+                self._heads[lane] = Placed(head.position + 1, record)
+                break
+            newer = await lane.find(None, beyond=head.position)
+            if newer is None:
+                await asyncio.sleep(pause_s)
+                continue
+            if newer.record.epoch != self.epoch:
+                raise Fenced(self.name)
+            # The lane has moved by someone's mark, or by an earlier try that seemed to fail.
+            self._heads[lane] = newer
+            if not newer.record.is_mark and newer.record[:3] == record[:3]:
+                break
+        return lane
+
+
+async def fence(name: str, lanes: Sequence[Lane], nonce: Callable[[int], int]) -> Writer:
+    """Depose every earlier writer. `nonce` gives random bits, which keep rivals' epochs apart."""
+    heads = await asyncio.gather(*(lane.find(None) for lane in lanes))
+    highest = max((head.record.epoch for head in heads if head), default=0)
+    pauses = backoff(0.01, 0.5)
+    while True:
+        epoch = ((highest >> NONCE_BITS) + 1) << NONCE_BITS | nonce(NONCE_BITS)
+        fences = await asyncio.gather(*(lane.mark(epoch) for lane in lanes))
+        highest = max(fence.record.epoch for fence in fences)
+        if highest == epoch:
+            return Writer(name, lanes, fences)
+        await asyncio.sleep(next(pauses) * nonce(8) / 256)

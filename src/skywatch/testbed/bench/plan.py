@@ -1,0 +1,70 @@
+"""What every process of one benchmark agrees on. Each leaves a table in the run's folder."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from skywatch.base.errors import InputError
+from skywatch.base.jit import Array
+from skywatch.testbed.simulator.scenario import Scenario
+
+TIMED_MESSAGES: Final = 500_000
+"""About this many are followed from transmission to verdict: all those of some of the aircraft."""
+LINGER_S: Final = 10.0
+"""How long clients go on listening after the last message."""
+
+Part = tuple[int, int]
+
+
+@dataclass(frozen=True)
+class Plan:
+    scenario: Scenario
+    folder: Path
+    start: float  # Unix time
+
+    @property
+    def measured_from(self) -> float:
+        """Until then the cluster learns its receivers."""
+        return self.start + self.scenario.quiet_s
+
+    @property
+    def end(self) -> float:
+        return self.start + self.scenario.duration_s
+
+    @property
+    def one_in(self) -> int:
+        """Of aircraft: those whose address this divides are timed."""
+        return math.ceil(2 * self.scenario.aircraft * self.scenario.duration_s / TIMED_MESSAGES)
+
+    def path(self, table: str, part: object) -> Path:
+        self.folder.mkdir(parents=True, exist_ok=True)
+        return self.folder / f"{table}-{part}.parquet"
+
+    def read(self, table: str) -> dict[str, Array]:
+        """Every part of a table, as columns."""
+        paths = sorted(self.folder.glob(f"{table}-*.parquet"))
+        if not paths:
+            raise InputError(
+                f"{self.folder} holds no {table} table; gather every part's files there"
+            )
+        whole = pa.concat_tables(map(pq.read_table, paths))
+        return {name: whole[name].to_numpy() for name in whole.column_names}
+
+
+def message_keys(head: Array, body: Array) -> Array:
+    """The same for the same bytes, and all but certainly different otherwise."""
+    return np.asarray(
+        body.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15) + head.astype(np.uint64)
+    )
+
+
+def frame_keys(frames: Array) -> Array:
+    """`message_keys` of rows of 14 bytes."""
+    head = np.ascontiguousarray(frames[:, :4]).view(">u4")[:, 0]
+    body = np.ascontiguousarray(frames[:, 3:11]).view(">u8")[:, 0] & np.uint64((1 << 56) - 1)
+    return message_keys(head, body)

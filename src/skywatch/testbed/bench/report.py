@@ -1,0 +1,172 @@
+"""The figures of a run, and what was wrong with its answers."""
+
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.testbed.bench.meter import EVERY_S
+from skywatch.testbed.bench.plan import Plan
+from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, alert_waits, verdict_waits
+
+DEADLINE_S: Final = 5.0
+AFTER_FAILURE_S: Final = 20.0
+GROSS_M: Final = 100_000.0
+PERIODS: Final = 12
+
+Figures = dict[str, Any]
+
+
+class Failure(NamedTuple):
+    machine: int  # its place in the layout, from 0
+    after_s: float  # from the start
+
+
+def figures(plan: Plan, failure: Failure | None = None) -> Figures:
+    sent, verdicts, alerts = map(plan.read, ("sent", "verdicts", "alerts"))
+    waits = verdict_waits(sent, plan.read("copies"), verdicts)
+    alert_times, alert_waits_s = alert_waits(sent, verdicts, alerts)
+    measured = waits.time >= plan.measured_from
+    stranded = _stranded(plan, waits, failure)
+    owed = measured & ~waits.slow_feed & ~waits.overtaken & ~stranded
+    usage, statuses = plan.read("usage"), plan.read("statuses")
+    told = _within(statuses["arrived"], plan.measured_from, plan.end)
+    result = {
+        "load": _load(plan),
+        "verdict_wait_s": _spread(waits.wait_s[owed]),
+        "hub_wait_s": _spread(waits.wait_s[owed & waits.sent["hub"]]),
+        "elsewhere_wait_s": _spread(waits.wait_s[owed & ~waits.sent["hub"]]),
+        "alert_wait_s": _spread(alert_waits_s),
+        "left_out": {
+            "slow_feed": int((measured & waits.slow_feed).sum()),
+            "overtaken": int((measured & waits.overtaken & ~waits.slow_feed).sum()),
+            "heard_only_by_failed_machine": int(stranded.sum()),
+        },
+        "judged_twice": int(waits.twice.sum()),
+        "delayed_share": _mean(statuses["delayed"][told]),
+        "lag_s": _spread(statuses["lag_s"][told]),
+        "detection": _detection(sent, waits, measured, alerts),
+        "wrong": _wrong(waits, verdicts, alerts),
+        "cost": _cost(plan, usage),
+        "periods": _periods(plan, waits.time[owed], waits.wait_s[owed], usage),
+    }
+    if failure:
+        began = plan.start + failure.after_s
+        after = owed & _within(waits.time, began, began + AFTER_FAILURE_S)
+        result["after_failure_verdict_wait_s"] = _spread(waits.wait_s[after])
+        after = _within(alert_times, began, began + AFTER_FAILURE_S)
+        result["after_failure_alert_wait_s"] = _spread(alert_waits_s[after])
+    return result
+
+
+def _stranded(plan: Plan, waits: Waits, failure: Failure | None) -> Array:
+    if not failure:
+        return np.zeros(len(waits.time), bool)
+    since = waits.time >= plan.start + failure.after_s - FEED_DELAY_S
+    return np.asarray(since & (waits.machines == 1 << failure.machine))
+
+
+def _spread(waits_s: Array) -> Figures:
+    if not len(waits_s):
+        return {"count": 0}
+    quantiles = np.quantile(waits_s, [0.5, 0.99, 0.999, 1.0], method="higher").round(3).tolist()
+    return {
+        "count": len(waits_s),
+        **dict(zip(("p50", "p99", "p99.9", "max"), quantiles, strict=True)),
+        "late": int((waits_s > DEADLINE_S).sum()),
+        "missing": int(np.isinf(waits_s).sum()),
+    }
+
+
+def _load(plan: Plan) -> Figures:
+    seconds = plan.read("seconds")
+    rows = (seconds["until"] > plan.measured_from) & (seconds["until"] <= plan.end)
+    span_s, by_shard = plan.end - plan.measured_from, seconds["by_shard"][rows].sum()
+    return {
+        "receptions_per_s": round(by_shard.sum() / span_s),
+        "frames_per_s": round(seconds["frames"][rows].sum() / span_s),
+        "frames_dropped_unconnected": int(seconds["dropped"][rows].sum()),
+        "busiest_shard_over_mean": round(float(by_shard.max() / by_shard.mean()), 3),
+        "own_lateness_p99_s": round(float(np.median(seconds["late_p99_s"][rows])), 3),
+        "own_lateness_max_s": round(float(seconds["late_max_s"][rows].max()), 3),
+    }
+
+
+def _detection(sent: Columns, waits: Waits, measured: Array, alerts: Columns) -> Figures:
+    honest = measured & (waits.sent["episode"] < 0) & (waits.verdict != "")
+    alerted = {int(aircraft, 16) for aircraft in alerts["aircraft"][alerts["state"] == "opened"]}
+    spoofed = set(sent["aircraft"][sent["episode"] >= 0].tolist())
+    return {
+        "honest_clean_share": _mean(waits.verdict[honest] == "clean"),
+        "spoofed_aircraft": len(spoofed),
+        "spoofed_alerted": len(spoofed & alerted),
+        "honest_alerted": len(alerted - spoofed),
+    }
+
+
+def _wrong(waits: Waits, verdicts: Columns, alerts: Columns) -> Figures:
+    """Each count should be 0."""
+    first = verdicts["revision"] == 0
+    streams = (verdicts["operator"] << 24 | verdicts["aircraft"])[first]
+    gross = waits.sent["error_m"] >= GROSS_M
+    opened = alerts["state"] == "opened"
+    openings = list(zip(alerts["operator"][opened], alerts["incident"][opened], strict=True))
+    return {
+        "verdicts_out_of_order": int((_steps(streams, verdicts["seq"][first]) <= 0).sum()),
+        "gross_spoofs_clean": int((gross & (waits.verdict == "clean")).sum()),
+        "alert_seq_breaks": int((_steps(alerts["operator"], alerts["seq"]) != 1).sum()),
+        "incidents_opened_twice": len(openings) - len(set(openings)),
+    }
+
+
+def _steps(streams: Array, numbers: Array) -> Array:
+    """The differences between each stream's successive numbers."""
+    order = np.argsort(streams, kind="stable")
+    return np.asarray(np.diff(numbers[order])[np.diff(streams[order]) == 0])
+
+
+def _cost(plan: Plan, usage: Columns) -> Figures:
+    rows = usage["time"] >= plan.measured_from + EVERY_S
+    times, readings = np.unique(usage["time"][rows], return_inverse=True)
+    cores = usage["cpu_s"] * rows / max(len(times) * EVERY_S, 1.0)
+
+    gib = usage["memory_bytes"] * (usage["time"] == usage["time"].max()) / 2**30
+    roles = np.unique(usage["role"])
+
+    def by(column: str, among: Array) -> Figures:
+        names = np.unique(usage[column][among])
+        return {name: round(float(cores[usage[column] == name].sum()), 2) for name in names}
+
+    memory = np.bincount(readings, usage["memory_bytes"][rows]).max(initial=0)
+    return {
+        "cores": round(float(cores.sum()), 2),
+        "memory_gib": round(float(memory) / 2**30, 2),
+        "gib_by_role": {role: round(float(gib[usage["role"] == role].sum()), 2) for role in roles},
+        "cores_by_role": by("role", rows),
+        "cores_by_scorer": by("node", usage["role"] == "scorer"),
+    }
+
+
+def _periods(plan: Plan, times: Array, waits_s: Array, usage: Columns) -> list[Figures]:
+    span_s = EVERY_S * np.ceil((plan.end - plan.measured_from) / PERIODS / EVERY_S)
+    periods = []
+    for began in np.arange(plan.measured_from, plan.end, span_s).tolist():
+        rows = (usage["time"] > began) & (usage["time"] <= began + span_s)
+        readings = max(len(np.unique(usage["time"][rows])), 1)
+        periods.append(
+            {
+                "from_s": round(began - plan.start),
+                **_spread(waits_s[_within(times, began, began + span_s)]),
+                "cores": round(usage["cpu_s"][rows].sum().item() / readings / EVERY_S, 2),
+                "memory_gib": round(usage["memory_bytes"][rows].sum().item() / readings / 2**30, 2),
+            }
+        )
+    return periods
+
+
+def _within(times: Array, began: float, ended: float) -> Array:
+    return (times >= began) & (times < ended)
+
+
+def _mean(flags: Array) -> float | None:
+    return round(float(flags.mean()), 4) if len(flags) else None

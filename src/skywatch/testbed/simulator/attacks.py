@@ -1,0 +1,98 @@
+"""Who is spoofed, when and how."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.testbed.simulator.earth import apart_m, towards
+from skywatch.testbed.simulator.scenario import Attack, Jamming, Scenario, Spoof
+from skywatch.testbed.simulator.traffic import Traffic
+from skywatch.testbed.simulator.world import World
+
+_LAST_ONSET_S = 40  # before the end of the run, so that there is time to see the attack
+
+
+class Episode(NamedTuple):
+    """One aircraft's spoofing. It is cut short if the aircraft lands or the run ends."""
+
+    aircraft: int
+    attack: Attack
+    onset: float
+    end: float
+    jammed: bool
+
+
+class Spoofer:
+    """Attacks each flight once at most, and leaves alone those that share an address."""
+
+    def __init__(self, scenario: Scenario, world: World, traffic: Traffic) -> None:
+        self._scenario, self._world, self._traffic = scenario, world, traffic
+        self._rng = np.random.default_rng([scenario.seed, 5])
+        self._launched = 0
+        self.episodes: list[Episode] = []
+        if scenario.spoofed_flight:
+            offset_s = traffic.flights["route_offset_s"][-1]
+            times_s = traffic.fixes["time_s"][traffic.fixes["spoofed"]] - offset_s
+            self._spoof(-1, Attack(Spoof.RECORDED), times_s[0], times_s[-1] - times_s[0], 0.0)
+
+    def second(self, from_s: int) -> None:
+        """Start the attacks that fall in this second."""
+        scenario, rng = self._scenario, self._rng
+        jamming = scenario.jamming
+        if jamming and from_s == int(scenario.quiet_s + jamming.after_s):
+            self._jam(jamming, from_s)
+        if not scenario.attacks or from_s > scenario.duration_s - _LAST_ONSET_S:
+            return
+        while self._launched < (from_s + 1 - scenario.quiet_s) * scenario.attacks_per_minute / 60:
+            attack = scenario.attacks[self._launched % len(scenario.attacks)]
+            self._launched += 1
+            if len(victims := self._victims()):
+                at_s, bearing = from_s + rng.random(), rng.uniform(0, math.tau)
+                self._spoof(rng.choice(victims), attack, at_s, scenario.attack_s, bearing)
+
+    def _victims(self) -> Array:
+        flights = self._traffic.flights
+        return np.flatnonzero((flights["episode"] < 0) & ~flights["twin"] & ~flights["landed"])
+
+    def _jam(self, jamming: Jamming, at_s: float) -> None:
+        flights, victims = self._traffic.flights, self._victims()
+        away_m = apart_m(*self._scenario.centre, flights["lat"][victims], flights["lon"][victims])
+        bearing = self._rng.uniform(0, math.tau)
+        for slot in victims[np.argsort(away_m)[: jamming.aircraft]]:
+            self._spoof(slot, jamming.attack, at_s, jamming.lasts_s, bearing, jammed=True)
+
+    def _spoof(
+        self,
+        slot: int,
+        attack: Attack,
+        at_s: float,
+        lasts_s: float,
+        bearing: float,
+        jammed: bool = False,
+    ) -> None:
+        flight = self._traffic.flights[slot]
+        flight["silent_s"], onset_s = at_s, at_s + attack.gap_s
+        if attack.entering:
+            self._traffic.rename(self._traffic.flights[slot : slot + 1])
+            flight["silent_s"] = 0
+        flight["onset_s"], flight["end_s"] = onset_s, onset_s + lasts_s
+        flight["spoof"], flight["size"], flight["bearing"] = attack.kind, attack.size, bearing
+        flight["anchor_lat"] = flight["anchor_lon"] = math.nan
+        if attack.kind == Spoof.AIRPORT:
+            lat, lon = self._scenario.centre if jammed else (flight["lat"], flight["lon"])
+            flight["anchor_lat"], flight["anchor_lon"] = self._airport(lat, lon, bearing, attack)
+        flight["episode"] = len(self.episodes)
+        onset = float(onset_s)
+        aircraft = int(flight["head"]) & 0xFFFFFF
+        self.episodes.append(Episode(aircraft, attack, onset, onset + float(lasts_s), jammed))
+
+    def _airport(self, lat: float, lon: float, bearing: float, attack: Attack) -> tuple[float, ...]:
+        """The airport near the spot aimed at, or the spot itself if there is none."""
+        world, away_m = self._world, attack.size * 1000
+        aim = towards(lat, lon, bearing, away_m)
+        miss_m = apart_m(*aim, world.airport_lat, world.airport_lon)
+        best = miss_m.argmin()
+        found = world.airport_lat[best], world.airport_lon[best]
+        return found if miss_m[best] < away_m / 3 else aim

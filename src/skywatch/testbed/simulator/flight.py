@@ -1,0 +1,187 @@
+"""How an aircraft moves, and what it says about where it is."""
+
+import math
+from enum import IntEnum
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.testbed.simulator.chance import mix, normal, uniform, wobble
+from skywatch.testbed.simulator.earth import apart_m, east_north_m, shifted, towards
+from skywatch.testbed.simulator.scenario import Spoof
+from skywatch.testbed.simulator.squitter import position_body
+
+_SILENT_GAP_S = 15.0  # a longer gap in a real trajectory is kept as a silence
+
+
+class Craft(IntEnum):
+    AIRLINER = 0
+    LIGHT = 1
+    HELICOPTER = 2
+
+
+FLIGHT = np.dtype(
+    [
+        *((name, "i8") for name in ("key", "number", "head", "type_code", "sent")),
+        *((name, "f8") for name in ("next_s", "lat", "lon", "alt_m", "heading", "speed_m_s")),
+        *((name, "f8") for name in ("to_lat", "to_lon", "to_alt_m", "cruise_m", "cruise_m_s")),
+        ("hold_s", "f8"),  # left to spend in a hold, or hovering, before it lands
+        *((name, "f8") for name in ("power_db", "gnss_error_m", "latency_s", "fix_period_s")),
+        *((name, "f8") for name in ("baro_scale", "baro_offset_m")),
+        *((name, "i8") for name in ("fix", "last_fix")),  # of a real route; 0 and 0 without one
+        ("route_offset_s", "f8"),
+        ("episode", "i8"),  # -1 if it has not been attacked
+        *((name, "f8") for name in ("silent_s", "onset_s", "end_s")),  # in that order
+        *((name, "f8") for name in ("size", "bearing", "anchor_lat", "anchor_lon")),
+        *((name, "u1") for name in ("spoof", "craft", "antennas")),
+        ("twin", "?"),  # it shares its address
+        ("landed", "?"),
+    ],
+    align=True,
+)
+
+MESSAGE = np.dtype(
+    [
+        ("time", "f8"),  # when it was sent
+        ("first_seen", "f8"),  # the earliest `server_time` of its copies; infinite if unheard
+        ("body", "u8"),  # the 56-bit ME field
+        ("head", "u4"),  # the first byte, then the address
+        ("aircraft", "u4"),
+        ("flight", "i4"),  # tells apart aircraft that share an address
+        ("episode", "i4"),  # row in the run's episodes while it is spoofed, else -1
+        *((name, "f8") for name in ("true_lat", "true_lon", "true_alt_m", "lat", "lon")),
+        ("error_m", "f4"),  # along the ground, from the true position to the claim
+        ("copies", "u2"),  # receivers that heard it and passed it on, liars aside
+        ("forged", "u2"),  # copies from liars, and from the second radio of a merged feed
+        ("witness", "i4"),  # one of the receivers that reported it
+        ("key", "i8"),  # of the flight, for its links' fading
+        ("power_db", "f4"),
+        ("antenna", "i1"),  # 1 top, -1 bottom
+    ],
+    align=True,
+)
+"""The truth about one transmission."""
+
+
+@kernel
+def transmit(flights: Array, fixes: Array, until_s: float, messages: Array) -> int:
+    """Fly every aircraft up to this time, and return how many messages they sent."""
+    count = 0
+    for flight in flights:
+        while flight.next_s < until_s and not flight.landed:
+            if _speak(flight, fixes, messages[count]):
+                count += 1
+            flight.sent += 1
+            interval_s = 0.4 + 0.2 * uniform(mix(flight.key, 1), flight.sent)
+            flight.next_s += interval_s
+            if flight.last_fix:
+                follow(flight, fixes)
+            else:
+                _fly(flight, interval_s)
+    return count
+
+
+@inner
+def _fly(flight: Record, interval_s: float) -> None:
+    east_m, north_m = east_north_m(flight.lat, flight.lon, flight.to_lat, flight.to_lon)
+    left_m = math.sqrt(east_m * east_m + north_m * north_m)
+    airliner = flight.craft == Craft.AIRLINER
+    target_m = min(flight.cruise_m, flight.to_alt_m + 0.052 * left_m)
+    speed_m_s = min(flight.cruise_m_s, 75.0 + 0.022 * max(flight.alt_m - flight.to_alt_m, 0.0))
+    turn_rad_s = min(4.6 / max(flight.speed_m_s, 1.0), 0.052 if airliner else 0.1)  # 25° of bank
+    if flight.hold_s > 0 and left_m < (50e3 if airliner else 12e3):
+        flight.hold_s -= interval_s
+        target_m = flight.alt_m
+        turn = math.pi if flight.hold_s % 130.0 < 70.0 else 0.0  # a racetrack
+        if flight.craft == Craft.HELICOPTER and flight.key & 1:
+            speed_m_s = 0.0
+    else:
+        leg = int(flight.next_s / (300.0 if airliner else 90.0) + uniform(flight.key, 2))
+        dogleg = normal(mix(flight.key, 3), leg) * (0.2 if airliner else 0.6) * (left_m > 8e3)
+        turn = math.atan2(east_m, north_m) + dogleg - flight.heading
+        turn -= math.tau * math.floor(turn / math.tau + 0.5)
+    flight.heading += _within(turn, turn_rad_s * interval_s)
+    flight.speed_m_s += _within(speed_m_s - flight.speed_m_s, interval_s)
+    flight.alt_m += _within(target_m - flight.alt_m, (13.0 if airliner else 4.0) * interval_s)
+    flown_m = flight.speed_m_s * interval_s
+    flight.lat, flight.lon = towards(flight.lat, flight.lon, flight.heading, flown_m)
+    flight.landed = left_m < 3e3
+
+
+@inner
+def _within(value: float, limit: float) -> float:
+    return max(-limit, min(limit, value))
+
+
+@inner
+def follow(flight: Record, fixes: Array) -> None:
+    """Put the flight where its real route has it at the time of its next message."""
+    time_s = flight.next_s + flight.route_offset_s
+    while flight.fix + 1 < flight.last_fix and fixes[flight.fix + 1].time_s <= time_s:
+        flight.fix += 1
+    a, b = fixes[flight.fix], fixes[flight.fix + 1]
+    part = (time_s - a.time_s) / (b.time_s - a.time_s)
+    east_m, north_m = east_north_m(a.true_lat, a.true_lon, b.true_lat, b.true_lon)
+    flight.lat, flight.lon = shifted(a.true_lat, a.true_lon, east_m * part, north_m * part)
+    flight.alt_m = a.alt_m + (b.alt_m - a.alt_m) * part
+    flight.heading = math.atan2(east_m, north_m)
+    flight.speed_m_s = min(math.hypot(east_m, north_m) / (b.time_s - a.time_s), 300.0)
+    flight.anchor_lat = a.lat + (b.lat - a.lat) * part if a.spoofed else flight.anchor_lat
+    flight.anchor_lon = a.lon + (b.lon - a.lon) * part if a.spoofed else flight.anchor_lon
+    flight.landed = part > 1.0
+
+
+@inner
+def _speak(flight: Record, fixes: Array, message: Record) -> bool:
+    now_s = flight.next_s
+    if flight.silent_s <= now_s < flight.onset_s:
+        return False
+    if flight.last_fix and fixes[flight.fix + 1].time_s - fixes[flight.fix].time_s > _SILENT_GAP_S:
+        return False
+    lat, lon = _navigated(flight, now_s)
+    spoofed = flight.onset_s <= now_s < flight.end_s
+    if spoofed:
+        lat, lon = _spoofed(flight, lat, lon, now_s - flight.onset_s)
+    alt_m = flight.alt_m * flight.baro_scale + flight.baro_offset_m
+    odd = mix(mix(flight.key, 4), flight.sent) & 1  # real formats do not take turns
+    message.time, message.first_seen = now_s, math.inf
+    message.head, message.body = flight.head, position_body(flight.type_code, lat, lon, alt_m, odd)
+    message.aircraft, message.flight = flight.head & 0xFFFFFF, flight.number
+    message.episode = flight.episode if spoofed else -1
+    message.true_lat, message.true_lon, message.true_alt_m = flight.lat, flight.lon, flight.alt_m
+    message.lat, message.lon = lat, lon
+    message.error_m = apart_m(flight.lat, flight.lon, lat, lon)
+    message.key, message.power_db = flight.key, flight.power_db
+    message.antenna = 1 if flight.antennas == 2 and flight.sent & 1 else -1
+    return True
+
+
+@inner
+def _navigated(flight: Record, now_s: float) -> tuple[float, float]:
+    """An honest position: a little stale, and a little off."""
+    age_s = flight.latency_s + (now_s + uniform(flight.key, 5)) % flight.fix_period_s
+    behind_m = flight.speed_m_s * age_s
+    east_m = flight.gnss_error_m * wobble(mix(flight.key, 6), now_s / 60)
+    north_m = flight.gnss_error_m * wobble(mix(flight.key, 7), now_s / 60)
+    east_m -= behind_m * math.sin(flight.heading)
+    north_m -= behind_m * math.cos(flight.heading)
+    return shifted(flight.lat, flight.lon, east_m, north_m)
+
+
+@inner
+def _spoofed(flight: Record, lat: float, lon: float, since_s: float) -> tuple[float, float]:
+    if flight.spoof == Spoof.JUMP:
+        return towards(lat, lon, flight.bearing, flight.size * 1000)
+    if flight.spoof == Spoof.DRAG:
+        return towards(lat, lon, flight.bearing, flight.size * since_s)
+    if flight.spoof == Spoof.AIRPORT:  # at 60 kt, as seen in real events
+        return towards(flight.anchor_lat, flight.anchor_lon, flight.bearing + since_s / 80, 2500.0)
+    if flight.spoof == Spoof.FROZEN and math.isnan(flight.anchor_lat):
+        flight.anchor_lat, flight.anchor_lon = lat, lon
+    return flight.anchor_lat, flight.anchor_lon
+
+
+@kernel
+def join_routes(flights: Array, fixes: Array) -> None:
+    for flight in flights:
+        follow(flight, fixes)

@@ -1,0 +1,119 @@
+"""Feeds a simulation to a cluster in real time, open loop: a slow server never slows the sky."""
+
+import contextlib
+import math
+import resource
+import time
+from collections.abc import Generator, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+
+from skywatch.base.errors import SkywatchError
+from skywatch.base.jit import Array
+from skywatch.testbed.simulator import beast
+from skywatch.testbed.simulator.faults import Fault
+from skywatch.testbed.simulator.links import Connection, Links
+from skywatch.testbed.simulator.scenario import Scenario
+from skywatch.testbed.simulator.simulation import Second, Simulation
+
+_CONNECTING_S = 20.0
+_LEAD_S = 1.5  # to simulate the first second
+_LAST_FLUSH_S = 2.0  # after a receiver goes down, for what it had heard to be delivered
+
+
+class Fed(NamedTuple):
+    """What became of one second's frames."""
+
+    second: Second
+    written: Array  # for each frame, the Unix time of its write; NaN if there was no connection
+    connection: Array  # for each frame, an index into `connections`, or -1
+    connections: list[Connection]  # all so far; the feeder goes on updating this list
+
+    @property
+    def late_s(self) -> Array:
+        """How far behind its schedule the feeder itself was, for each frame that it wrote."""
+        return np.asarray(self.written - self.second.frames["server_time"])[self.connection >= 0]
+
+
+class _Encoded(NamedTuple):
+    second: Second
+    data: memoryview
+    edges: Array  # the first frame of each write, and the end
+    offsets: Array  # the same in `data`
+
+
+def feed(
+    simulation: Simulation, addresses: Sequence[str], start: float | None = None
+) -> Generator[Fed]:
+    """Blocks, and yields once a second. Time spent on an item makes the next frames late.
+
+    The run begins at `start`, or once the receivers have connected, and sets `simulation.start`.
+    Parts of one simulation may be fed from several processes or machines, given one `start`.
+    """
+    warm()
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    uuids = simulation.uuids
+    links = Links({row: uuids[row] for row in simulation.feeding.tolist()}, addresses)
+    with contextlib.closing(links):
+        deadline = start - _LEAD_S if start else time.time() + _CONNECTING_S
+        while links.connected < len(simulation.feeding) and time.time() < deadline:
+            links.wait(0.02)
+        if not start and not links.connected:
+            raise SkywatchError(f"no receiver could connect to {', '.join(addresses)}")
+        simulation.start = start or float(math.ceil(time.time() + _LEAD_S))
+        outages = _outages(simulation)
+        for encoded in _one_ahead(map(_encode, simulation)):
+            down_s = encoded.second.until - 1 - _LAST_FLUSH_S - outages["time"]
+            for outage in outages[(down_s >= 0) & (down_s < 1)]:
+                links.hang_up([outage["receiver"]], outage["time"] + outage["size"] - 0.5)
+            yield _send(links, encoded)
+
+
+def warm() -> None:
+    """Compile everything, before the clock starts."""
+    for second in Simulation(Scenario(receivers=2, aircraft=2, duration_s=1)):
+        _encode(second)
+
+
+def _outages(simulation: Simulation) -> Array:
+    """The faults that end a connection. Half of those that drop out stay connected, but silent."""
+    faults = simulation.faults
+    gone = (faults["kind"] == Fault.DROPOUT) & (faults["receiver"] % 2 == 0)
+    gone |= faults["kind"] == Fault.RESTART
+    gone &= (faults["size"] > _LAST_FLUSH_S + 2) & np.isin(faults["receiver"], simulation.feeding)
+    return np.asarray(faults[gone])
+
+
+def _encode(second: Second) -> _Encoded:
+    data, offsets = beast.encode(second.frames)
+    edges = beast.flush_edges(second.frames)
+    return _Encoded(second, data.data, edges, offsets[edges])
+
+
+def _one_ahead(items: Iterator[_Encoded]) -> Iterator[_Encoded]:
+    with ThreadPoolExecutor(1) as thread:
+        coming = thread.submit(next, items, None)
+        while item := coming.result():
+            coming = thread.submit(next, items, None)
+            yield item
+
+
+def _send(links: Links, encoded: _Encoded) -> Fed:
+    second, data, edges, _ = encoded
+    due = second.frames["server_time"][edges[:-1]]
+    receivers, offsets = second.frames["receiver"][edges[:-1]].tolist(), encoded.offsets.tolist()
+    written, numbers = np.zeros(len(due)), np.zeros(len(due), np.int32)
+    done = 0
+    while done < len(due) or time.time() < second.until - 0.005:
+        links.wait(0.002 if done == len(due) or time.time() < due[done] else 0)
+        ready = max(min(int(due.searchsorted(time.time(), "right")), done + 200), done)
+        numbers[done:ready] = [
+            links.write(receivers[i], data[offsets[i] : offsets[i + 1]]) for i in range(done, ready)
+        ]
+        written[done:ready], done = time.time(), ready
+    written[numbers < 0] = np.nan
+    sizes = np.diff(edges)
+    return Fed(second, written.repeat(sizes), numbers.repeat(sizes), links.connections)

@@ -1,0 +1,127 @@
+"""One run of a scenario, a second at a time."""
+
+import math
+import uuid
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.intake.records import FRAME
+from skywatch.testbed.simulator import feeds
+from skywatch.testbed.simulator.attacks import Episode, Spoofer
+from skywatch.testbed.simulator.crowd import Flaw, make_crowd, place
+from skywatch.testbed.simulator.earth import towards
+from skywatch.testbed.simulator.faults import plan_faults
+from skywatch.testbed.simulator.flight import MESSAGE
+from skywatch.testbed.simulator.hearing import Channel
+from skywatch.testbed.simulator.scenario import Scenario
+from skywatch.testbed.simulator.traffic import Traffic
+from skywatch.testbed.simulator.world import make_world, operator_regions
+
+START = 1_790_000_000.0
+_DRAIN_S = 20  # longer than any feed's delay
+
+
+class Second(NamedTuple):
+    until: float  # every frame with an earlier `server_time` has now been given
+    frames: Array  # FRAME, in the server's order; `id` is the row number in the run
+    messages: Array  # MESSAGE: those sent in this second, heard or not, in the order sent
+
+
+class Simulation:
+    """Iterate over it once. Its times are Unix seconds, counted from `start`.
+
+    With `part=(i, n)` it gives only the frames of every nth receiver from the ith. They are the
+    frames of the whole run, but `id` and the messages' `copies` count this part alone. `start`
+    may be set anew until iteration begins.
+    """
+
+    def __init__(
+        self, scenario: Scenario, start: float = START, part: tuple[int, int] = (0, 1)
+    ) -> None:
+        self.scenario, self.start = scenario, start
+        self._world = make_world(scenario)
+        self._radios = make_crowd(scenario, self._world)
+        self.receivers: Array = self._radios[: len(self._world.site_lat)].copy()
+        """RADIO rows: the truth about each receiver as the run starts."""
+        self.ids = [f"rx{row:05d}" for row in range(len(self.receivers))]
+        self._faults = plan_faults(scenario, self.receivers, scenario.centre)
+        self._radios["next_fault"] = np.searchsorted(
+            self._faults["receiver"], np.arange(len(self._radios))
+        )
+        self._rows = np.flatnonzero(self._radios["receiver"] % part[1] == part[0])
+        self.feeding: Array = self._rows[self._rows < len(self.ids)]
+        """The receivers in this part."""
+        self._moving = np.flatnonzero(self._radios["flaw"] == Flaw.MOVING)
+        self._channel = Channel(self._radios, self._rows, scenario.fading_db)
+        self._traffic = Traffic(scenario, self._world)
+        self._spoofer = Spoofer(scenario, self._world, self._traffic)
+
+    @property
+    def listed(self) -> tuple[list[str], Array, Array, Array]:
+        """Ids, latitudes, longitudes and heights as the volunteers gave them."""
+        rows = self.receivers
+        return self.ids, rows["listed_lat"], rows["listed_lon"], rows["listed_alt_m"]
+
+    @property
+    def uuids(self) -> list[str]:
+        """They follow from the world's seed, so they are no secret."""
+        rng = np.random.default_rng([self.scenario.world_seed, 6])
+        return [str(uuid.UUID(bytes=rng.bytes(16), version=4)) for _ in self.ids]
+
+    @property
+    def operators(self) -> dict[str, Any]:
+        return operator_regions(self._world.box, self.scenario.operators)
+
+    @property
+    def faults(self) -> Array:
+        """Every FAULT of the run, in the order that they strike."""
+        faults = self._faults[np.argsort(self._faults["time"])]
+        faults["time"] += self.start
+        return faults
+
+    @property
+    def episodes(self) -> list[Episode]:
+        """Those begun so far. A message's `episode` is an index into this list."""
+        return [
+            episode._replace(onset=episode.onset + self.start, end=episode.end + self.start)
+            for episode in self._spoofer.episodes
+        ]
+
+    def __iter__(self) -> Iterator[Second]:
+        waiting = nothing = np.zeros(0, FRAME)
+        given = 0
+        for from_s in range(self.scenario.duration_s + _DRAIN_S):
+            if from_s < self.scenario.duration_s:
+                messages, fresh = self._send(from_s)
+            elif len(waiting):
+                messages, fresh = np.zeros(0, MESSAGE), nothing
+            else:
+                return
+            frames, waiting = feeds.arrive(waiting, fresh, float(from_s))
+            frames["id"] = np.arange(given, given := given + len(frames))
+            frames["server_time"] += self.start
+            messages["time"] += self.start
+            messages["first_seen"] += self.start
+            yield Second(self.start + from_s + 1, frames, messages)
+
+    def _send(self, from_s: int) -> tuple[Array, Array]:
+        scenario, radios = self.scenario, self._radios
+        if len(self._moving):  # round a ring road, at 15 m/s
+            centres = radios["lat"][self._moving], radios["lon"][self._moving]
+            place(radios, self._moving, *towards(*centres, from_s / 600 % math.tau, 9000.0))
+        self._spoofer.second(from_s)
+        messages = self._traffic.second(from_s)
+        frames = feeds.report(
+            *self._channel.hear(messages),
+            messages,
+            radios,
+            self._rows,
+            self._faults,
+            float(from_s),
+            float(self.start),
+            float(scenario.other_frames),
+        )
+        return messages, frames

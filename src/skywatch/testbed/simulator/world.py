@@ -1,0 +1,84 @@
+"""Where things are: airports, receivers' sites and operators' regions."""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.testbed.simulator.earth import Box, ground_m, shifted, wrapped
+from skywatch.testbed.simulator.real import read_sites
+from skywatch.testbed.simulator.scenario import Scenario
+
+_HEARD_KM2 = 146_000
+"""Copies of a message, per receiver per square kilometre, with no garbling. Found by trial."""
+_HUB_AIRPORTS = 5
+
+
+class World(NamedTuple):
+    box: Box
+    site_lat: Array  # the hub's come first
+    site_lon: Array
+    airport_lat: Array
+    airport_lon: Array
+    airport_alt_m: Array
+    airport_share: Array  # of the traffic outside the hub
+    hub_share: Array  # of the hub's traffic
+
+
+def make_world(scenario: Scenario) -> World:
+    """Receivers and airports both gather at towns, whose sizes are very uneven."""
+    rng = np.random.default_rng([scenario.world_seed, 1])
+    spread = scenario.receivers - scenario.hub_receivers
+    area_km2 = max(spread, 1) * _HEARD_KM2 * scenario.reliability / scenario.copies
+    box = Box.around(*scenario.centre, area_km2)
+    towns = max(round(area_km2 / 60_000), 4)
+    size = rng.lognormal(0, 0.8, towns)
+    size /= size.sum()
+    if scenario.sites:
+        lat, lon = rng.permutation(read_sites(scenario.sites))[:spread].T
+        town = rng.integers(len(lat), size=towns)
+        town_lat, town_lon = _near(rng, lat[town], lon[town], 60e3, towns)
+        box = Box(-90.0, 90.0, -180.0, 180.0)
+    else:
+        town_lat, town_lon = box.scatter(rng, towns)
+        town = rng.choice(towns, spread, p=size)
+        in_town = _near(rng, town_lat[town], town_lon[town], 45e3, spread)
+        lat, lon = np.where(rng.random(spread) < 0.55, in_town, box.scatter(rng, spread))
+    hub_lat, hub_lon = _near(rng, *scenario.centre, 70e3, scenario.hub_receivers)
+    airports = np.hstack([_near(rng, *scenario.centre, 35e3, _HUB_AIRPORTS), (town_lat, town_lon)])
+    return World(
+        box,
+        np.append(hub_lat, lat),
+        np.append(hub_lon, lon),
+        airports[0],
+        airports[1],
+        ground_m(scenario.world_seed, airports[0], airports[1]),
+        np.append(np.zeros(_HUB_AIRPORTS), size),
+        np.append(np.full(_HUB_AIRPORTS, 1 / _HUB_AIRPORTS), np.zeros(towns)),
+    )
+
+
+def _near(rng: np.random.Generator, lat: Any, lon: Any, sigma_m: float, count: int) -> Array:
+    return np.array(shifted(lat, lon, *rng.normal(0, sigma_m, (2, count))))
+
+
+def operator_regions(box: Box, count: int) -> dict[str, Any]:
+    """GeoJSON that tiles the box and a margin round it. Neighbours overlap a little."""
+    rows = max(n for n in range(1, math.isqrt(count) + 1) if count % n == 0)
+    lats = np.linspace(box.south, box.north, rows + 1)
+    lons = np.linspace(box.west, box.east, count // rows + 1)
+    lats[[0, -1]] += -8, 8
+    lons[[0, -1]] += np.array([-1, 1]) * min(12, (360 - box.east + box.west) / 2)
+    features = []
+    for number in range(count):
+        column, row = divmod(number, rows)
+        south, north = np.clip([lats[row] - 0.1, lats[row + 1] + 0.1], -90, 90).tolist()
+        west = float(wrapped(lons[column]))
+        east = west + float(lons[column + 1] - lons[column]) + 0.1
+        spans = [(west, east)] if east <= 180 else [(west, 180.0), (-180.0, east - 360)]
+        rings = [[[[w, south], [e, south], [e, north], [w, north], [w, south]]] for w, e in spans]
+        geometry = {"type": "MultiPolygon", "coordinates": rings}
+        properties = {"id": f"op{number + 1}"}
+        features.append({"type": "Feature", "properties": properties, "geometry": geometry})
+    return {"type": "FeatureCollection", "features": features}

@@ -1,0 +1,280 @@
+"""Verdicts from a crowd with no clocks, judged by physics alone."""
+
+import math
+from functools import partial
+
+import numpy as np
+import pytest
+
+from skywatch.base.geo import distance_m, to_point
+from skywatch.core.intake.records import BACKLOG, BEAT, CLOCKED
+from skywatch.core.model.cells import FIRST_MARGIN
+from skywatch.core.model.model import Model
+from skywatch.core.model.radios import RadioState
+from skywatch.core.model.sites import make_sites
+from skywatch.testbed.simulator.squitter import position_body
+from tests.core.engine.stage import HEAD, HEIGHT_M, T0, Stage, cruise, first, kinds, near
+
+GRID = [
+    near(east + 20, north + 30) for east in range(-600, 601, 150) for north in range(-600, 601, 150)
+]
+
+
+class Crowd(Stage):
+    """Each receiver hears everything within `reach_km`, 10 dB weaker at ten times the range."""
+
+    def __init__(self, sites=GRID, reach_km=300, state=RadioState.TRUSTED, margin=1.5):
+        super().__init__()
+        lat, lon = zip(*sites, strict=True)
+        self.model = Model.blank(make_sites([f"r{k}" for k in range(len(sites))], lat, lon, 10.0))
+        radios = self.model.radios
+        radios["delay_spread_s"], radios["gain_db"], radios["state"] = 0.02, -15, state
+        self.model.cells.margin[0] = margin  # the default is the least that is ever learned
+        self.reach_km = reach_km
+        self.off = set()  # they send nothing, and so are not known to be listening
+        self.liars = {}  # receiver: the place that it pretends to hear every message from
+
+    def ranges_km(self, place):
+        sites = self.model.sites.places[["x", "y", "z"]].tolist()
+        return np.array([distance_m(to_point(*place, HEIGHT_M), site) / 1000 for site in sites])
+
+    def nearest(self, place, count):
+        return np.argsort(self.ranges_km(place))[:count].tolist()
+
+    def send(self, t, claim, truth, _by, flags=0):
+        body = position_body(11, *claim, HEIGHT_M, int(2 * t) % 2)
+        heard = {r: km for r, km in enumerate(self.ranges_km(truth)) if km < self.reach_km}
+        heard |= {r: self.ranges_km(place)[r] for r, place in self.liars.items()}
+        for receiver in heard.keys() - self.off:
+            signal = round(255 * 10 ** ((-15 - 10 * math.log10(heard[receiver] / 100)) / 20))
+            self._rows.append((0, T0 + t + 0.01, 0, body, HEAD, receiver, 0, signal, flags))
+
+    def batches(self):
+        listening = sorted(set(range(len(self.model.radios))) - self.off)
+        for now, batch in super().batches():
+            beats = np.array([(T0 - 9, now - 0.1, receiver) for receiver in listening], BEAT)
+            yield now, batch._replace(beats=beats)
+
+
+def states(crowd):
+    return [change.state for change in crowd.incidents if change.state != "updated"]
+
+
+def north(km):
+    return partial(cruise, north_km=km)
+
+
+def test_an_honest_flight_is_clean_but_only_coarsely():
+    verdicts = Crowd().fly(0, 90).run()
+    assert kinds(verdicts, 0, 4) == {"insufficient_coverage"}
+    assert kinds(verdicts, 10) == {"clean"}
+    assert {v["resolution_km"] for v in first(verdicts, 10)} <= {50, 100}
+
+
+def test_a_new_model_asks_for_more_before_it_says_clean():
+    settled, new = (Crowd(margin=margin).fly(0, 240).run() for margin in (1.5, FIRST_MARGIN))
+    cleans = [sum(v["verdict"] == "clean" for v in verdicts) for verdicts in (settled, new)]
+    assert cleans[0] > cleans[1] > 0
+
+
+@pytest.mark.parametrize("km", [100, 150, 200, 300])
+@pytest.mark.parametrize("bearing", [0.3, 2.0, 4.4])
+def test_a_claim_100_km_out_from_the_start_is_never_clean(km, bearing):
+    claim = partial(cruise, east_km=km * math.sin(bearing), north_km=km * math.cos(bearing))
+    assert "clean" not in kinds(Crowd().fly(0, 60, claim=claim).run())
+
+
+@pytest.mark.parametrize("km", [450, 3000], ids=["among other receivers", "far from any"])
+def test_heard_where_it_cannot_be_is_suspect_and_located(km):
+    crowd = Crowd().fly(0, 30, claim=north(km))
+    assert kinds(crowd.run(), 10) == {"suspect"}
+    (alert,) = crowd.incidents
+    miss_m = distance_m(to_point(alert.true_lat, alert.true_lon, 0), to_point(*cruise(4), 0))
+    assert miss_m / 1000 < alert.true_radius_km < 200
+    assert "Out of reach" in alert.evidence
+
+
+def test_receivers_that_nothing_has_vouched_for_can_still_convict_a_gross_spoof():
+    crowd = Crowd(state=RadioState.LEARNING).fly(0, 30, claim=north(3000))
+    assert kinds(crowd.run(), 10) == {"suspect"}
+
+
+@pytest.mark.parametrize(("km", "by_s"), [(120, 10), (300, 3)])
+def test_a_jump_is_alerted_and_none_of_it_is_clean(km, by_s):
+    crowd = Crowd().fly(0, 30).fly(30, 60, claim=north(km))
+    verdicts = crowd.run()
+    assert "clean" not in kinds(verdicts, 30)
+    assert states(crowd) == ["opened"]
+    assert crowd.incidents[0].issued - T0 < 30 + by_s
+
+
+def test_a_long_jump_is_alerted_at_its_second_message():
+    crowd = Crowd().fly(0, 30).fly(30, 31, claim=north(300))
+    crowd.run()
+    assert states(crowd) == ["opened"]
+
+
+@pytest.mark.parametrize("messages", [1, 3])
+def test_wild_positions_that_agree_on_nothing_are_no_jump(messages):
+    crowd = Crowd().fly(0, 30).fly(30 + messages / 2, 60)
+    for k in range(messages):
+        crowd.fly(30 + k / 2, 30.5 + k / 2, claim=north(150 + 40 * k))
+    assert "suspect" not in kinds(crowd.run())
+
+
+@pytest.mark.parametrize(("km", "alerted"), [(110, True), (40, False)])
+def test_a_jump_that_the_old_track_had_ruled_out_needs_only_the_same_hearers(km, alerted):
+    """Two receivers between the two places cannot tell them apart."""
+    crowd = Crowd().fly(0, 30)
+    crowd.off = set(range(len(GRID))) - set(crowd.nearest(north(km / 2)(30), 2))
+    crowd.fly(30, 32, claim=north(km))
+    crowd.off = set()
+    crowd.run()
+    assert bool(crowd.incidents) == alerted
+
+
+@pytest.mark.parametrize(("flags", "expected"), [(CLOCKED, ["opened"]), (CLOCKED | BACKLOG, [])])
+def test_a_backlog_that_decodes_a_zone_away_for_a_moment_is_no_jump(flags, expected):
+    crowd = Crowd().fly(0, 30).fly(30, 32, claim=north(667), flags=flags).fly(32, 40)
+    crowd.run()
+    assert states(crowd) == expected
+
+
+def test_a_jump_in_a_backlog_is_found_once_it_lasts():
+    crowd = Crowd().fly(0, 30).fly(30, 45, claim=north(667), flags=CLOCKED | BACKLOG)
+    assert "clean" not in kinds(crowd.run(), 30)
+    assert states(crowd) == ["opened"]
+
+
+def test_a_twin_that_appears_nearby_while_the_first_flies_on_is_no_spoof():
+    crowd = Crowd().fly(0, 60).fly(30.25, 60, claim=north(110), truth=north(110))
+    crowd.run()
+    assert not crowd.incidents
+
+
+def test_another_aircraft_that_takes_over_an_address_is_no_spoof():
+    crowd = Crowd().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
+    assert kinds(crowd.run(), 75) == {"clean"}
+    assert not crowd.incidents
+
+
+def test_the_incident_closes_once_the_claim_is_true_again():
+    crowd = Crowd().fly(0, 30, claim=north(600)).fly(30, 110)
+    assert kinds(crowd.run(), 90) == {"clean"}
+    assert states(crowd) == ["opened", "closed"]
+
+
+def test_receivers_that_dropped_out_are_not_counted_as_silent():
+    def missing(dropped_out):
+        crowd = Crowd()
+        crowd.off = set(crowd.nearest(cruise(0), 5))
+        crowd.fly(0, 20)
+        crowd.off = crowd.off if dropped_out else set()
+        crowd.run()
+        return np.concatenate([outcome.verdicts for outcome in crowd.outcomes])["missing"].max()
+
+    assert missing(dropped_out=True) == 0
+    assert missing(dropped_out=False) >= 3
+
+
+def test_silence_alone_never_convicts():
+    """As when a transponder's antenna fails, or interference deafens a whole region."""
+    crowd = Crowd()
+    crowd.off = set(crowd.nearest(cruise(60), 10))
+    crowd.fly(0, 300)
+    crowd.off = set()
+    assert "suspect" not in kinds(crowd.run())
+
+
+def test_two_hearers_never_make_a_claim_clean():
+    crowd = Crowd(sites=[near(0, 20), near(10, -20)]).fly(0, 60)
+    assert kinds(crowd.run()) == {"insufficient_coverage"}
+
+
+@pytest.mark.parametrize("radios", [1, 4])
+def test_one_site_cannot_convict_however_many_receivers_it_has(radios):
+    elsewhere = near(0, 2500)
+    crowd = Crowd(sites=[near(0, 40), near(60, -30), near(-70, 0), *[elsewhere] * radios])
+    crowd.liars = dict.fromkeys(range(3, 3 + radios), elsewhere)
+    assert "suspect" not in kinds(crowd.fly(0, 300).run())
+
+
+def test_one_receiver_cannot_vouch_for_a_false_claim():
+    crowd, claim = Crowd(), north(200)
+    crowd.liars = {crowd.nearest(claim(30), 1)[0]: claim(30)}
+    assert "clean" not in kinds(crowd.fly(0, 120, claim=claim).run())
+
+
+def test_quarantined_receivers_are_no_witnesses():
+    crowd = Crowd(state=RadioState.MISPLACED).fly(0, 30, claim=north(3000))
+    assert kinds(crowd.run()) == {"insufficient_coverage"}
+
+
+@pytest.mark.parametrize(("km", "kind"), [(0, "clean"), (400, "suspect")])
+def test_a_hub_with_hundreds_of_hearers(km, kind):
+    scatter_km = np.random.default_rng(0).normal(0, 60, (300, 2))
+    crowd = Crowd(sites=[*(near(*km) for km in scatter_km), *GRID])
+    assert kinds(crowd.fly(0, 15, claim=north(km)).run(), 10) == {kind}
+
+
+@pytest.mark.parametrize(("km", "kind"), [(0, "clean"), (450, "suspect")])
+def test_across_the_antimeridian(km, kind):
+    def moved(place):
+        return place[0], (place[1] + 172.1 + 180) % 360 - 180
+
+    crowd = Crowd(sites=[moved(site) for site in GRID])
+    crowd.fly(0, 120, claim=lambda t: moved(north(km)(t)), truth=lambda t: moved(cruise(t)))
+    assert kinds(crowd.run(), 10) == {kind}
+
+
+def test_a_few_lucky_hearers_in_a_distant_cluster_do_not_pull_the_aircraft_towards_it():
+    """Scattered receivers, deaf here, take every seat that the cluster's silent might have had."""
+    rng = np.random.default_rng(0)
+    offsets_km = [*rng.normal((0, 390), 5, (400, 2)), *rng.uniform(-300, 300, (200, 2))]
+    crowd = Crowd(sites=[near(*km) for km in offsets_km], reach_km=0)
+    share = crowd.model.cells.coverage["share"]
+    share[:400, -8:] = share[400:] = 0
+    crowd.liars = dict.fromkeys(range(385, 400), cruise(0))
+    assert "suspect" not in kinds(crowd.fly(0, 90).run())
+
+
+def test_one_odd_tally_after_a_gap_does_not_outweigh_a_good_record():
+    crowd = Crowd().fly(0, 60).fly(80, 85, truth=north(200)).fly(85, 120)
+    assert "suspect" in kinds(crowd.run(rules=1))
+    assert "suspect" not in kinds(crowd.run())
+
+
+def test_a_gap_ends_clean_until_there_is_a_new_tally():
+    verdicts = Crowd().fly(0, 60).fly(80, 100).run()
+    assert kinds(verdicts, 80, 84) == {"insufficient_coverage"}
+    assert kinds(verdicts, 90) == {"clean"}
+
+
+def test_a_jump_just_after_a_gap_is_alerted():
+    crowd = Crowd().fly(0, 30).fly(50, 51).fly(51, 70, claim=north(110))
+    assert "clean" not in kinds(crowd.run(), 51)
+    assert states(crowd) == ["opened"]
+
+
+def timed(receivers, seconds, error_s=0.0):
+    """A crowd of which the nearest few timed the flight's first seconds."""
+    crowd = Crowd()
+    crowd.trust_clocks()
+    crowd.clock_errors_s = np.arange(len(GRID)) * error_s
+    for t in np.arange(0, seconds, 0.5):
+        Stage.send(crowd, t, cruise(t), cruise(t), crowd.nearest(cruise(0), receivers))
+    return crowd
+
+
+def test_what_the_clocks_have_just_verified_is_not_convicted_by_one_odd_tally():
+    crowd = timed(6, 10).fly(40, 45, truth=north(200)).fly(45, 60)
+    assert "suspect" in kinds(crowd.run(rules=1))
+    assert "suspect" not in kinds(crowd.run())
+
+
+def test_a_gap_does_not_settle_what_arrival_times_disputed():
+    crowd = timed(2, 5, error_s=1e-4)
+    verdicts = crowd.fly(35, 90).run()
+    assert "clean" not in kinds(verdicts, 0, 60)
+    assert kinds(verdicts, 70) == {"clean"}
+    assert "clean" in kinds(crowd.run(rules=1), 0, 60)

@@ -1,0 +1,204 @@
+"""Every message gets one `seq`, in the order sent, however its copies arrive."""
+
+from itertools import product
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.ordering import AHEAD_S
+from skywatch.core.engine.tables import verdict_table
+from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, empty_batch
+from skywatch.live.scoring.inputs import joined
+from tests.core.engine.stage import (
+    EVERYONE,
+    HEAD,
+    T0,
+    Stage,
+    bodies,
+    cruise,
+    first,
+    kinds,
+    passing_by,
+)
+
+
+def test_each_message_gets_one_seq_and_is_judged_at_once():
+    stage = Stage().fly(0, 20)
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames
+    assert [v["seq"] for v in verdicts] == list(range(1, 41))
+    assert all(v["issued"] - v["time"] < 0.15 for v in first(verdicts, 2))
+    assert verdicts[10]["receptions"] == list(range(80, 88))
+
+
+@pytest.mark.parametrize("rules", [2, 3])
+def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it(rules):
+    stage, engine, verdicts = Stage().fly(0, 30), Engine(), []
+    stage.model.clocks["share"] = 1.0
+    ticks = [*stage.batches()]
+    early = joined(batch for now, batch in ticks if now > T0 + 10)
+    for now, batch in ticks:
+        if now > T0 + 10:
+            batch, early = early, empty_batch()
+        outcome, lessons = engine.tick(batch, stage.model, now, now, rules=rules)
+        assert all(lessons.prompt.messages["claim"]["time"] <= now + AHEAD_S)
+        verdicts += verdict_table(outcome).to_pylist()
+    assert bodies(verdicts) == stage.frames
+    assert (max(v["time"] - v["issued"] for v in verdicts) <= AHEAD_S) == (rules >= 3)
+
+
+@pytest.mark.parametrize("seed", [10, 35, 38])
+def test_a_message_that_a_twin_overtakes_while_it_waits_for_a_witness_gets_no_verdict(seed):
+    stage, twin, rng = Stage(), passing_by(52, 45), np.random.default_rng(seed)
+    stage.model.radios["delay_spread_s"][4:] = 0.6
+    stage.fly(0, 10).fly(0.2, 10, twin, twin)
+    for t, (after_s, path) in product(np.arange(10, 30, 0.5), [(0, cruise), (0.2, twin)]):
+        by, place = rng.choice(8, rng.choice([1] + [2] * 6), replace=False), path(t + after_s)
+        stage.send(t + after_s, place, place, by, late_s=rng.uniform(0, 1.5), clocked=False)
+    seqs = {rules: [v["seq"] for v in first(stage.run(rules))] for rules in (2, 3)}
+    assert 0 in seqs[2] and seqs[3] == list(range(1, len(seqs[3]) + 1))
+
+
+def test_a_message_that_only_a_slow_feed_heard_keeps_its_place():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=2.0).fly(10.5, 20)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_a_message_that_comes_after_a_later_verdict_takes_no_seq():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=6.0).fly(10.5, 20)
+    assert bodies(stage.run()) == stage.frames[:20] + stage.frames[21:]
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_a_stalled_feeds_backlog_is_neither_new_messages_nor_a_jump(clocked):
+    stage = Stage().fly(0, 40, by=range(6))
+    sent = list(stage.frames)
+    for t in range(20, 50):
+        how = {"late_s": 25.2 - t / 2, "clocked": clocked, "flags": BACKLOG}
+        stage.send(t / 2, cruise(t / 2), cruise(t / 2), [6, 7], **how)
+    verdicts = stage.run()
+    assert bodies(verdicts) == sent
+    assert kinds(verdicts, 5) == {"clean"}
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_a_backlog_that_nobody_else_heard_is_judged_in_order(clocked):
+    stage = Stage().fly(0, 10, by=[0])
+    for t in range(20, 50):
+        how = {"late_s": 25.0 - t / 2, "clocked": clocked, "flags": BACKLOG}
+        stage.send(t / 2, cruise(t / 2), cruise(t / 2), [0], **how)
+    stage.fly(25.5, 30, by=[0])
+    assert bodies(stage.run()) == stage.frames
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_identical_bytes_sent_twice_are_two_messages(clocked):
+    stage = Stage()
+    for t in range(40):
+        hearers = [receiver for receiver in EVERYONE if (receiver + t) % 3]
+        stage.send(t / 2, cruise(0), cruise(0), hearers, odd=t // 3 % 2, clocked=clocked)
+    assert bodies(stage.run()) == stage.frames
+
+
+@pytest.mark.parametrize(("flags", "messages"), [(0, 2), (YOUNG, 1)])
+def test_a_new_connections_late_copy_is_not_taken_for_a_repeat(flags, messages):
+    stage = Stage().fly(0, 10, by=range(7))
+    for t in (10, 10.5):  # so that the aircraft is known to repeat itself
+        stage.send(t, cruise(10), cruise(t), by=range(7), odd=0)
+    stage.fly(11, 12.1, by=range(7))
+    frame = stage.frames[-1]
+    stage.hear(T0 + 12.35, int(frame, 16), 7, flags=flags)
+    first = [v["frame"] for v in stage.fly(12.5, 20, by=range(7)).run() if not v["revision"]]
+    assert sum(frame in each for each in first) == messages
+
+
+def test_copies_from_an_ingest_node_that_was_passed_over_take_no_second_seq():
+    stage = Stage().fly(0, 10, by=range(6))
+    stage.run()
+    late = [batch for _, batch in Stage().fly(8, 10, by=[6, 7]).batches()]
+    given = [stage.engine.tick(b, stage.model, T0 + 30, T0 + 30)[0] for b in late]
+    given.append(stage.engine.tick(late[-1], stage.model, T0 + 35, T0 + 35)[0])
+    assert not any(len(outcome.verdicts) for outcome in given)
+
+
+def test_a_receiver_that_reports_a_message_three_times_is_one_witness():
+    stage = Stage().fly(0, 20, by=[2, 2, 2])
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames
+    assert kinds(verdicts) == {"insufficient_coverage"}
+
+
+def test_merged_radios_are_no_witnesses():
+    stage = Stage().fly(0, 20, flags=HEARSAY)
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames
+    assert kinds(verdicts) == {"insufficient_coverage"}
+
+
+def test_a_relayed_mlat_result_is_not_a_message():
+    stage = Stage().fly(0, 10)
+    stage.hear(T0 + 5.25, int(stage.frames[0], 16) ^ 1, 0, clock=0xFF004D4C4154, flags=HEARSAY)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_late_copies_revise_a_verdict_under_the_same_seq():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[0]).fly(10.5, 20)
+    stage.send(10, cruise(10), cruise(10), [1, 2], late_s=2.2)
+    original, revised = (v for v in stage.run() if v["seq"] == 21)
+    assert (original["revision"], original["verdict"]) == (0, "insufficient_coverage")
+    assert (revised["revision"], revised["verdict"]) == (1, "clean")
+    assert (len(original["receptions"]), len(revised["receptions"])) == (1, 3)
+    assert original["id"] != revised["id"]
+
+
+def test_silence_is_reported_once_and_seq_outlasts_it():
+    stage = Stage().fly(0, 5).fly(100, 101).fly(300, 305)
+    assert [v["seq"] for v in stage.run()] == list(range(1, 23))
+    lost = [round(o.issued - T0) for o in stage.outcomes for _ in o.lost]
+    assert lost == [15, 111, 315]
+
+
+def test_a_lone_copy_that_is_far_late_and_has_no_clock_takes_no_seq():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=12.2, clocked=False).fly(10.5, 30)
+    assert bodies(stage.run()) == stage.frames[:20] + stage.frames[21:]
+
+
+def test_late_copies_take_no_second_seq_while_later_messages_wait():
+    stage = Stage().fly(0, 10).fly(11, 11.5).fly(12.5, 20)
+    for receiver in (3, 4):
+        stage.hear(T0 + 11, int(stage.frames[20], 16), receiver, late_s=3.2, clocked=False)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_a_steady_feed_times_a_message_before_an_early_copy_from_a_jittery_one():
+    stage = Stage()
+    stage.model.radios[["delay_s", "delay_spread_s"]][0] = 0.3, 0.4
+    for t in range(20):
+        stage.send(t, cruise(t), cruise(t), range(1, 8), odd=t % 2)
+        stage.hear(T0 + t, int(stage.frames[-1], 16), 0, clocked=False)
+    assert [v["time"] - T0 for v in first(stage.run())] == pytest.approx(range(20), abs=0.05)
+
+
+def test_a_twins_message_goes_before_one_that_waits_for_a_second_witness():
+    stage, sent = Stage(), []
+    for t in range(40):
+        for at, north_km in ((t / 2, 0), (t / 2 + 0.39, 40)):
+            place, last = cruise(at, north_km=north_km), t == 30
+            by = [0] if last and north_km else EVERYONE
+            late_s = 0.55 if last and not north_km else 0.0
+            stage.send(at, place, place, by, odd=t % 2, late_s=late_s)
+            sent.append(stage.frames[-1])
+    assert bodies(stage.run()) == sent
+
+
+def test_rough_times_at_a_tracks_start_hold_no_message_back():
+    stage, rng = Stage(), np.random.default_rng(0)
+    stage.model.radios[["delay_s", "delay_spread_s"]] = 0.3, 0.4
+    for head, t, receiver in product(range(HEAD, HEAD + 300), range(30), range(3)):
+        how = {"late_s": rng.uniform(0, 2), "clocked": False, "head": head}
+        stage.send(t / 2, cruise(t / 2), cruise(t / 2), [receiver], **how)
+    sent = dict(zip(stage.frames[:90:3], T0 + np.arange(30) / 2, strict=True))
+    waits = [v["issued"] - sent[v["frame"][8:22]] for v in first(stage.run())]
+    assert len(waits) > 0.98 * 300 * 30
+    assert max(waits) < 5

@@ -1,0 +1,84 @@
+"""Replay, standbys and resharding all rest on these."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from skywatch.base.errors import FormatError
+from skywatch.base.packing import pack, unpack
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.ledger import ledger_after
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.engine.snapshot import Snapshot
+from skywatch.core.engine.tables import verdict_table
+from tests.core.engine.stage import HEAD, T0, Stage, cruise
+
+
+@pytest.fixture(scope="module")
+def stage():
+    stage = Stage()
+    for k in range(12):
+        honest = partial(cruise, north_km=3 * k)
+        claim = partial(cruise, north_km=3 * k + 4 * (k % 3 == 0))
+        stage.fly(k, 15, honest, honest, range(k % 6, 8), head=HEAD + k)
+        stage.fly(15, 40 - k, claim, honest, range(k % 6, 8), head=HEAD + k, late_s=k / 10)
+    stage.expected = by_id(stage.run())
+    return stage
+
+
+def by_id(verdicts):
+    return {verdict["id"]: verdict for verdict in verdicts}
+
+
+def run(engine, stage, start_s, end_s, keep=None):
+    outcomes = []
+    for now, batch in stage.batches():
+        if start_s <= now - T0 < end_s:
+            if keep:
+                heads = batch.receptions["head"]
+                batch = batch._replace(receptions=batch.receptions[keep(heads & 0xFFFFFF)])
+            outcomes.append(engine.tick(batch, stage.model, now, now)[0])
+    return outcomes
+
+
+def stored(engine):
+    return unpack("snapshot/1", pack("snapshot/1", engine.snapshot()), Snapshot)
+
+
+def in_shard(shard, shards):
+    return lambda addresses: shard_of(addresses, shards) == shard
+
+
+@pytest.mark.parametrize("cut_s", [0, 1.05, 15.35, 22.05, 45])
+def test_two_shards_restored_as_three_give_the_same_verdicts(stage, cut_s):
+    old = [Engine(), Engine()]
+    outcomes = [o for s in range(2) for o in run(old[s], stage, 0, cut_s, in_shard(s, 2))]
+    for shard in range(3):
+        engine = Engine.restore([stored(engine) for engine in old], in_shard(shard, 3))
+        outcomes += run(engine, stage, cut_s, np.inf, in_shard(shard, 3))
+    assert by_id(verdict_table(*outcomes).to_pylist()) == stage.expected
+    assert {c for o in outcomes for c in o.incidents} == set(stage.incidents)
+
+
+def test_another_engine_version_carries_on_seq_and_incidents_from_the_ledger(stage):
+    engine = Engine()
+    before = run(engine, stage, 0, 10)
+    snapshot = stored(engine)._replace(engine="0")
+    with pytest.raises(FormatError, match="engine 0"):
+        Engine.restore([snapshot])
+    ledger = snapshot.ledger
+    for outcome in run(engine, stage, 10, 25):
+        before.append(outcome)
+        ledger = ledger_after(ledger, outcome)
+    after = run(Engine.from_ledger(ledger), stage, 25, np.inf)
+    verdicts = [v for v in verdict_table(*before, *after).to_pylist() if not v["revision"]]
+    for aircraft in {v["aircraft"] for v in verdicts}:
+        seqs = [v["seq"] for v in verdicts if v["aircraft"] == aircraft]
+        assert seqs == list(range(1, len(seqs) + 1))
+    assert {v["incident"] for v in verdicts} == {v["incident"] for v in stage.expected.values()}
+
+
+def test_shards_are_even_for_a_fleets_run_of_addresses():
+    counts = np.bincount(shard_of(np.arange(0x3C0000, 0x3C0000 + 900), 6))
+    assert counts.max() < 1.05 * counts.mean()

@@ -1,0 +1,68 @@
+"""Made-up feeds for tests, built without any of the code under test."""
+
+import numpy as np
+
+from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.records import FRAME, TICK_S, Batch
+from tests.support.data import real_data
+
+START = 1_800_000_000.0
+POSITION = bytes.fromhex("8d40621d58c382d690c8ac2863a7")  # from "The 1090 MHz Riddle"
+HEARTBEAT = b"\x1a\x31" + bytes(9)
+
+
+def with_parity(data):
+    remainder = int.from_bytes(data) << 24
+    while remainder.bit_length() > 24:
+        remainder ^= 0x1FFF409 << (remainder.bit_length() - 25)
+    return data + remainder.to_bytes(3)
+
+
+def position(address, serial=0):
+    return with_parity(b"\x8d" + address.to_bytes(3) + b"\x58\xc3" + serial.to_bytes(5))
+
+
+def beast(data, clock=0, signal=100):
+    kind = {2: b"\x31", 7: b"\x32", 14: b"\x33"}[len(data)]
+    body = clock.to_bytes(6) + bytes([signal]) + data
+    return b"\x1a" + kind + body.replace(b"\x1a", b"\x1a\x1a")
+
+
+def hello(uuid):
+    return b"\x1a\xe4" + uuid.encode() + b"\x1aWO" + HEARTBEAT * 5
+
+
+def real_capture():
+    return real_data("beast/raw_adsb_20260107_080224.bin").read_bytes()
+
+
+def heard_times(seconds, rate=50.0, seed=0):
+    return START + np.sort(np.random.default_rng(seed).uniform(0, seconds, int(seconds * rate)))
+
+
+def counter(heard, uptime_s=5000.0, ppm=40.0):
+    return ((heard - START + uptime_s) * 12e6 * (1 + ppm * 1e-6)).astype(np.int64)
+
+
+def flushed(heard, every_s=0.05):
+    return np.ceil(heard / every_s) * every_s + 0.02
+
+
+def frames_of(server_time, clock, data=POSITION, receiver=0):
+    """In the order that the server saw them. Each `id` is the frame's place in the arguments."""
+    frames = np.zeros(len(server_time), FRAME)
+    frames["id"], frames["server_time"], frames["clock"] = range(len(frames)), server_time, clock
+    frames["receiver"], frames["length"], frames["signal"] = receiver, len(data), 100
+    frames["data"][:, : len(data)] = list(data)
+    return frames[np.argsort(server_time, kind="stable")]
+
+
+def take_all(frames, intake=None):
+    """Tick by tick, as the server would. The receptions come back in the order of their ids."""
+    intake = intake or Intake()
+    ticks = np.ceil(frames["server_time"] / TICK_S)
+    starts = np.flatnonzero(np.diff(ticks, prepend=0))
+    parts = zip(np.split(frames, starts[1:]), ticks[starts], strict=True)
+    batches = [intake.take(part, tick * TICK_S) for part, tick in parts]
+    receptions, beats = (np.concatenate(column) for column in zip(*batches, strict=True))
+    return Batch(receptions[np.argsort(receptions["id"])], beats)

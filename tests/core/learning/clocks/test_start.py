@@ -1,0 +1,158 @@
+"""From nothing to usable clocks, and what is published about them."""
+
+import numpy as np
+import pytest
+
+from skywatch.core.learning.clocks import ClockCalibrator
+from skywatch.core.model.clocks import ClockState
+from skywatch.core.model.sites import Sites
+from tests.core.learning.clocks.world import START, World
+
+
+def test_clocks_are_usable_within_five_seconds():
+    world = World(1)
+    world.run(5)
+    assert world.usable.mean() > 0.95
+    assert world.clocks["island"].max() == 1
+    assert world.errors()[0].max() < 300
+
+
+@pytest.mark.parametrize(
+    "physics", [{}, {"noise": 3}, {"receivers": 30}, {"receivers": 300, "hearing": 0.9}], ids=str
+)
+def test_published_sigmas_are_honest(physics):
+    world = World(2, **physics)
+    world.run(20)
+    sigmas = np.concatenate([world.errors()[1] for _ in world.seconds(30)])
+    assert world.usable.mean() > 0.9
+    assert 0.8 < sigmas.std() < 1.15
+    assert np.mean(np.abs(sigmas) > 4) < 1e-3
+
+
+def test_a_restless_clock_is_followed():
+    world = World(3)
+    world.run(10)
+    world.wander[::10] = 1e-8
+    world.run(60)
+    assert world.usable[::10].mean() >= 0.9
+    assert world.errors()[0].max() < 300
+
+
+def test_a_slow_feed_is_calibrated_from_settled_samples():
+    world = World(4)
+    world.slow[::10] = True
+    world.run(20)
+    assert world.usable[::10].all()
+
+
+def test_groups_that_share_no_aircraft_are_apart_until_they_do():
+    world = World(5, receivers=60, aircraft=600, side_m=1600e3, gap_m=520e3)
+    world.reach_m[:] = 250e3
+    west = world.site_m[:, 0] < 800e3
+
+    def shared_islands():
+        islands = world.clocks["island"]
+        assert world.usable.mean() > 0.9
+        return set(islands[west]) & set(islands[~west]) - {0}
+
+    world.run(15)
+    assert not shared_islands()
+    world.reach_m[:] = 400e3
+    world.height_m[:] = 12e3
+    world.run(20)
+    assert shared_islands()
+    assert world.errors()[0].max() < 300
+    world.reach_m[:] = 250e3
+    world.run(45)
+    assert not shared_islands()
+
+
+def test_clocks_of_an_island_that_has_just_joined_another_count_for_less():
+    world = World(5, receivers=60, aircraft=600, side_m=1600e3, gap_m=520e3)
+    world.reach_m[:] = 250e3
+    world.run(15)
+    world.reach_m[:], world.height_m[:] = 400e3, 12e3
+    worst_m = [np.quantile(world.clocks["bias_m"], 0.8) for _ in world.seconds(60)]
+    assert max(worst_m) > 500
+    assert worst_m[-1] < 60
+
+
+def test_two_aircraft_are_too_few_to_vouch():
+    world = World(6, receivers=12, aircraft=2, side_m=100e3, hearing=0.9)
+    assert not any(world.usable.any() for _ in world.seconds(40))
+    assert (world.clocks["state"] == ClockState.LEARNING).all()
+
+
+def test_clocks_coast_through_a_silence_and_then_lapse():
+    world = World(7)
+    world.run(30)
+    world.hearing = 0
+    world.run(40)
+    assert (world.clocks["state"] == ClockState.COASTING).all()
+    world.hearing = 0.5
+    assert np.abs(world.errors()[1]).max() < 5
+    world.hearing = 0
+    world.run(90)
+    assert (world.clocks["state"] == ClockState.UNHEARD).all()
+    assert not world.usable.any()
+    world.hearing = 0.5
+    world.run(8)
+    assert world.usable.mean() > 0.95
+
+
+@pytest.mark.parametrize(("learned_s", "silence_s"), [(1, 10), (1, 20), (60, 70)])
+def test_lines_that_cannot_bridge_a_silence_do_not_mislead_new_ones(learned_s, silence_s):
+    """After a power cut a new calibrator is first sent the last seconds before it."""
+    world = World(7)
+    world.run(learned_s)
+    world.hearing = 0
+    world.run(silence_s)
+    world.hearing = 0.5
+    world.run(7)
+    assert (world.clocks["state"] == ClockState.CALIBRATED).mean() > 0.95
+    assert world.errors()[0].max() < 300
+
+
+def test_settled_lines_are_kept_through_a_short_silence():
+    world = World(7)
+    world.run(40)
+    world.hearing = 0
+    world.run(8)
+    world.hearing = 0.5
+    assert all(world.usable.mean() > 0.95 for _ in world.seconds(10))
+
+
+def test_island_time_stays_small():
+    world = World(8)
+    world.run(60)
+    assert np.abs(world.clocks["island_s"]).max() < 10
+
+
+def test_sites_may_be_added_while_it_runs():
+    world = World(9, receivers=600, side_m=2000e3)
+    sites = world.sites()
+    world.calibrator = ClockCalibrator(Sites(sites.ids[:500], sites.places[:500]))
+    for second in range(1, 9):
+        world.calibrator.observe(world.half_second())
+        world.calibrator.observe(world.half_second())
+        clocks = world.calibrator.publish(START + second)
+    assert len(clocks) == 500
+    world.calibrator.add_sites(sites)
+    world.run(1)
+    assert world.usable[:500][clocks["island"] > 0].all()
+    world.run(15)
+    assert world.usable[500:].mean() > 0.9
+
+
+def test_samples_wanted_do_not_grow_with_traffic():
+    world = World(10, aircraft=2000)
+    world.run(20)
+    assert len(world.half_second().prompt.copies) < 10 * len(world.site_m)
+
+
+def test_the_same_samples_give_the_same_clocks():
+    one, two = World(11), World(11)
+    one.run(12)
+    two.run(12)
+    assert one.usable.any()
+    assert (one.clocks == two.clocks).all()

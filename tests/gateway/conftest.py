@@ -1,9 +1,0 @@
-import pytest
-
-from tests.gateway.rig import Rig
-
-
-@pytest.fixture
-async def rig():
-    async with Rig.running() as running:
-        yield running

@@ -1,0 +1,76 @@
+"""Hand-made regions and outcomes, for testing everything downstream of the engine."""
+
+import numpy as np
+import shapely
+
+from skywatch.cluster.registry import Operator
+from skywatch.core.engine.outcome import (
+    LOST,
+    VERDICT,
+    IncidentChange,
+    Outcome,
+    Verdict,
+    incident_id,
+    verdict_id,
+)
+
+BEGAN = 1_800_000_000
+WEST, EAST, NOWHERE = (50.0, 5.0), (50.0, 15.0), (0.0, 100.0)
+
+
+def operator(name, *bounds):
+    return Operator(name, shapely.box(*bounds).__geo_interface__)
+
+
+OPERATORS = [operator("west", 0, 40, 10, 60), operator("east", 10, 40, 20, 60)]
+
+
+def verdict(aircraft, at, *, seq=1, heard=None, began=0, time=BEGAN, resolution_km=2.0):
+    row = np.zeros(1, VERDICT)
+    row["head"], row["seq"], row["incident"] = 0x8D << 24 | aircraft, seq, began
+    row["time"], row["used"] = time, 3
+    row["lat"], row["lon"] = row["route_lat"], row["route_lon"] = at
+    row["route_true_lat"], row["route_true_lon"] = heard or (np.nan, np.nan)
+    row["true_lat"], row["true_lon"] = heard or (np.nan, np.nan)
+    row["true_radius_km"] = 3.0 if heard else np.nan
+    row["verdict"] = Verdict.SUSPECT if began else Verdict.CLEAN
+    row["resolution_km"] = np.nan if began else resolution_km
+    return row
+
+
+def lost(aircraft, at):
+    return np.array([(aircraft, *at, np.nan, np.nan)], LOST)
+
+
+def change(aircraft, state, heard, *, at=None, began=BEGAN, issued=BEGAN, seq=1):
+    lat, lon = at or heard
+    return IncidentChange(
+        incident=incident_id(aircraft, began),
+        state=state,
+        aircraft=f"{aircraft:06x}",
+        verdict_id=verdict_id(aircraft, seq, 0, issued),
+        issued=float(issued),
+        time=issued - 0.5,
+        evidence="Heard by 7 receivers that could not hear the claimed position.",
+        lat=lat,
+        lon=lon,
+        true_lat=heard[0],
+        true_lon=heard[1],
+        true_radius_km=3.0,
+        heard_lat=heard[0],
+        heard_lon=heard[1],
+    )
+
+
+def outcome(verdicts=(), changes=(), *, gone=(), issued=BEGAN):
+    rows = np.zeros(len(verdicts), VERDICT)
+    for index, row in enumerate(verdicts):
+        rows[index] = row[0]
+    return Outcome(
+        issued=float(issued),
+        model="m1",
+        verdicts=rows,
+        receptions=np.arange(rows["used"].sum(), dtype="i8"),
+        lost=np.array([row[0] for row in gone], LOST),
+        incidents=list(changes),
+    )

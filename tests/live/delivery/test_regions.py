@@ -1,0 +1,121 @@
+import json
+
+import numpy as np
+import pytest
+import shapely
+
+from skywatch.base.errors import InputError
+from skywatch.cluster.registry import Operator
+from skywatch.core.engine.outcome import LOST
+from skywatch.live.delivery.regions import Regions
+from tests.live.delivery.outcomes import EAST, NOWHERE, OPERATORS, WEST, outcome, verdict
+
+
+def ring(west, south, east, north):
+    return [[west, south], [east, south], [east, north], [west, north], [west, south]]
+
+
+def feature(name, *polygons):
+    geometry = {"type": "MultiPolygon", "coordinates": polygons}
+    return {"type": "Feature", "properties": {"id": name}, "geometry": geometry}
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(*features, encoding="utf-8"):
+        path = tmp_path / "operators.geojson"
+        path.write_text(json.dumps({"type": "FeatureCollection", "features": features}), encoding)
+        return Regions.read(path)
+
+    return read
+
+
+def sent_to(regions, lon, lat):
+    return regions.route(outcome([verdict(1, (lat, lon))])).verdicts.operators
+
+
+def test_overlaps_holes_and_unowned_airspace(read):
+    regions = read(
+        feature("a", [ring(0, 0, 10, 10), ring(2, 2, 4, 4)]), feature(7, [ring(8, 0, 20, 10)])
+    )
+    found = [sent_to(regions, *at) for at in [(1, 1), (3, 3), (9, 5), (15, 5), (30, 5)]]
+    assert found == [["a"], [], ["a", "7"], ["7"], []]
+
+
+@pytest.mark.parametrize(
+    "polygons",
+    [
+        [[ring(170, -10, 180, 10)], [ring(-180, -10, -170, 10)]],
+        [[ring(170, -10, -170, 10)]],
+        [[ring(170, -10, -170, 10)[::-1]]],
+        [[ring(170, -10, 190, 10)]],
+        [[ring(-190, -10, -170, 10)]],
+        [[[[x, -10] for x in (170, 180, -180, -170)] + [[x, 10] for x in (-170, -180, 180, 170)]]],
+    ],
+)
+def test_every_way_of_crossing_the_antimeridian(read, polygons):
+    regions = read(feature("pacific", *polygons))
+    inside = [lon for lon in (165, 175, 180, -180, -175, -165, 0) if sent_to(regions, lon, 0)]
+    assert inside == [175, 180, -180, -175]
+
+
+def test_a_hole_across_the_antimeridian(read):
+    regions = read(feature("pacific", [ring(170, -10, -170, 10), ring(-178, -2, 178, 2)]))
+    assert [lon for lon in (175, 179, -179, -175) if sent_to(regions, lon, 0)] == [175, -175]
+
+
+@pytest.mark.parametrize("bounds", [(-180, -90, 180, 90), (-179, -85, 179, 85), (-130, -9, 60, 70)])
+def test_a_region_wider_than_half_the_globe(read, bounds):
+    assert sent_to(read(feature("wide", [ring(*bounds)])), 0, 0) == ["wide"]
+
+
+def test_a_ring_round_the_pole(read):
+    regions = read(feature("arctic", [[[0, 80], [120, 80], [-120, 80], [0, 80]]]))
+    assert [bool(sent_to(regions, 170, lat)) for lat in (85, 75)] == [True, False]
+
+
+def test_a_file_with_a_byte_order_mark_and_a_region_in_two_features(read):
+    parts = feature("a", [ring(0, 0, 1, 1)]), feature("a", [ring(5, 0, 6, 1)])
+    regions = read(*parts, encoding="utf-8-sig")
+    assert sent_to(regions, 0.5, 0.5) == sent_to(regions, 5.5, 0.5) == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("bad", "cause"),
+    [
+        (feature(None, [ring(0, 0, 1, 1)]), "property `id`"),
+        (feature("b", [ring(10, 100, 20, 110)]), "off the globe"),
+        (feature("b", [[[0, 0], [1, 1]]]), "no area|3 or more"),
+        (feature("b", [[0, 0], [1, 1]]), "3 or more"),
+        ({**feature("b"), "geometry": {"type": "Point", "coordinates": [0, 0]}}, "not Point"),
+    ],
+)
+def test_errors_name_the_feature_and_the_cause(read, bad, cause):
+    with pytest.raises(InputError, match=f"operators.geojson: feature 2: .*({cause})"):
+        read(feature("a", [ring(0, 0, 1, 1)]), bad)
+
+
+def test_a_suspect_goes_once_to_where_it_claims_to_be_and_where_it_is_heard():
+    rows = [
+        verdict(1, WEST, heard=EAST),
+        verdict(2, WEST, heard=WEST),
+        verdict(3, NOWHERE, heard=EAST),
+        verdict(4, (np.nan, np.nan)),
+    ]
+    recipients = Regions(OPERATORS).route(outcome(rows)).verdicts
+    assert recipients.of("west").tolist() == [0, 1]
+    assert recipients.of("east").tolist() == [0, 2]
+    assert Regions([]).route(outcome(rows)).verdicts.operators == []
+
+
+def test_many_regions_agree_with_testing_each_in_turn():
+    rng = np.random.default_rng(1)
+    shapes = shapely.buffer(shapely.points(rng.uniform(-40, 40, (200, 2))), rng.uniform(1, 8, 200))
+    regions = Regions([Operator(str(i), shape.__geo_interface__) for i, shape in enumerate(shapes)])
+    table = np.zeros(3000, LOST)
+    table["route_lon"], table["route_lat"] = rng.uniform(-50, 50, (2, 3000))
+    table["route_true_lat"] = np.nan
+    recipients = regions.recipients(table)
+    for index, shape in enumerate(shapes):
+        inside = shapely.intersects_xy(shape, table["route_lon"], table["route_lat"])
+        assert recipients.of(str(index)).tolist() == np.flatnonzero(inside).tolist()

@@ -1,0 +1,110 @@
+import asyncio
+from itertools import takewhile
+
+import numpy as np
+import pytest
+
+from skywatch.base.errors import FormatError
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.intake.records import BACKLOG, CLOCKED, Batch
+from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry, slices
+from skywatch.live.ingest.cutter import Cutter
+from skywatch.live.ingest.slices import follow_slices, publish_slices
+from skywatch.live.ingest.sweep import Stream
+from tests.core.intake.streams import POSITION, START, beast
+from tests.live.ingest.made_up import random_batch
+from tests.storage.log.fake import simulate
+
+HEADER = Header(1.0, 1.1, 0, 0)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_number_of_shards_reads_its_own_receptions_and_all_beats(seed):
+    random = np.random.default_rng(seed)
+    receptions, beats = batch = random_batch(random, first_id=2**52, since=START)
+    written = int(random.integers(1, 7))
+    payload = encode_entry(HEADER, batch, written)
+    assert decode_header(payload) == HEADER
+    for shards in (1, written, written + 1):
+        for shard in range(shards):
+            own = Batch(receptions[shard_of(receptions["head"], shards) == shard], beats)
+            sources = [payload, slices(payload)[shard]] if shards == written else [payload]
+            for source in sources:
+                assert all(map(np.array_equal, decode_batch(source, shard, shards), own))
+
+
+def test_a_truncated_entry_or_another_shards_slice_is_an_error():
+    payload = encode_entry(HEADER, random_batch(np.random.default_rng(0), 0, START), 2)
+    for wrong in (payload[:-1], payload[:20], b"", slices(payload)[0]):
+        with pytest.raises(FormatError):
+            decode_batch(wrong, 1, 2)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_scorer_gets_every_slice_once_though_the_bus_loses_and_reorders_them(seed):
+    async def scenario(world):
+        store, random = world.store("a"), np.random.default_rng(seed)
+        batches = [random_batch(random, 1000 * i, START) for i in range(60)]
+        writer = await (await store.log("receptions-3")).take_over()
+        world.trouble = 0.1
+
+        async def write():
+            for batch in batches:
+                payload = encode_entry(HEADER, batch, 5)
+                await publish_slices(store.bus, 3, 5, await writer.append(payload), payload)
+                await asyncio.sleep(0.1)
+
+        writing = asyncio.create_task(write())
+        entries, sliced = follow_slices(world.store("b"), 3, 1, 2, 5), 0
+        for number, (receptions, _) in enumerate(batches, 1):
+            entry = await anext(entries)
+            own = receptions[shard_of(receptions["head"], 5) == 2]
+            assert entry.number == number
+            assert np.array_equal(decode_batch(entry.data, 2, 5).receptions, own)
+            sliced += entry.epoch == 0
+        await writing
+        assert 0 < sliced < len(batches)
+
+    simulate(scenario, seed)
+
+
+def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():
+    cutter, flags = Cutter(START), []
+    for now, behind in [(0, False), (15, True), (15.15, True), (15.3, False), (16, False)]:
+        cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind)
+        flags += cutter.cut(START + now + 0.11).batch.receptions["flags"].tolist()
+    assert flags == [0, BACKLOG, BACKLOG, BACKLOG, 0]
+
+
+@pytest.mark.parametrize("sweep_s", [0.1, 0.13, 1.0])
+def test_a_thaw_lasts_without_a_break_until_the_backlog_is_read_however_slowly(sweep_s):
+    cutter, cuts = Cutter(START), []
+    cutter.add(START + 0.01, [], False)
+    cutter.cut(START + 0.11)
+    for sweep in range(30):
+        now = START + 75.01 + sweep * sweep_s
+        cutter.add(now, [(Stream(0), beast(POSITION))] * (sweep <= 20), behind=sweep < 20)
+        cuts += filter(None, [cutter.cut(now + 0.1 * (sweep % 2))])
+    thaw = list(takewhile(lambda cut: cut.thawing, cuts))
+    assert sum(len(cut.batch.receptions) for cut in thaw) == 21 and not cuts[-1].thawing
+
+
+def test_a_flood_cannot_keep_a_node_thawing():
+    cutter = Cutter(START)
+    for now in [0, *np.arange(15, 25, 0.1)]:
+        cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind=True)
+    assert not cutter.is_thawing(START + 25.01)
+
+
+def test_a_thawed_node_keeps_the_lags_that_a_clock_shows():
+    def heard(*seconds):
+        return [(Stream(0), b"".join(beast(POSITION, int(12e6 * (1 + s))) for s in seconds))]
+
+    cutter = Cutter(START)
+    for second in range(5):
+        cutter.add(START + second + 0.01, heard(second), False)
+        cutter.cut(START + second + 0.11)
+    cutter.add(START + 20.01, heard(10, 18, 19), False)
+    receptions = cutter.cut(START + 20.11).batch.receptions
+    assert receptions["lag_s"] == pytest.approx([10, 2, 1], abs=0.02)
+    assert set(receptions["flags"]) == {CLOCKED | BACKLOG}

@@ -1,0 +1,482 @@
+import asyncio
+import contextlib
+import random
+import shutil
+import socket
+from itertools import pairwise
+from unittest import mock
+
+import pytest
+import structlog.testing
+
+from skywatch.cluster.registry import Change, Receiver
+from skywatch.core.intake.records import BACKLOG, CLOCKED, YOUNG
+from skywatch.formats.receptions import decode_batch
+from skywatch.live.ingest import door, peers, recorder, sweep
+from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest.enquiry import ask_about
+from skywatch.live.ingest.sweep import CONNECTIONS_PER_RECEIVER
+from tests.core.intake.streams import beast, hello, position, real_capture
+from tests.live.ingest.rig import Rig, until
+from tests.support.cluster import uuid_of
+
+SO_DETACH_FILTER = 27
+
+
+def messages(serials):
+    return b"".join(beast(position(0x4CA000 + serial % 7, serial)) for serial in serials)
+
+
+async def closed(reader):
+    with contextlib.suppress(ConnectionResetError):
+        async with asyncio.timeout(60):
+            assert await reader.read() == b""
+
+
+async def trickle(writer):
+    for serial in range(10):
+        await asyncio.sleep(0.2)
+        writer.write(messages([serial]))
+    writer.close()
+
+
+def filter_or_skip(sock):
+    try:
+        door.ignore_new_connections(sock)
+    except OSError as error:
+        pytest.skip(f"this kernel allows no socket filter: {error}")
+
+
+@contextlib.contextmanager
+def losing_fins(sock):
+    load, _, *verdicts = door._DROP_SYN
+    with mock.patch.object(door, "_DROP_SYN", (load, (0x45, 0, 1, 0x01), *verdicts)):
+        filter_or_skip(sock)
+    yield
+    sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+
+
+def assert_chained(rig):
+    """Entries cover time without gap or overlap, and ids count up through them."""
+    headers = rig.headers()
+    for before, after in pairwise(headers):
+        assert before.through == after.since < after.through
+        assert before.first_id + before.count == after.first_id
+    for header, entry in zip(headers, rig.world.entries("receptions-0"), strict=True):
+        receptions = decode_batch(entry).receptions
+        assert all(header.since < time <= header.through for time in receptions["server_time"])
+        assert receptions["id"].tolist() == [header.first_id + i for i in range(header.count)]
+
+
+async def test_every_reception_is_recorded_once_in_order_however_the_bytes_arrive():
+    async with Rig() as rig:
+        _, writer = await rig.connect()
+        data, chance = hello(uuid_of("r1")) + messages(range(300)), random.Random(0)
+        while data:
+            size = chance.choice([1, 7, 500])
+            writer.write(data[:size])
+            data = data[size:]
+            await asyncio.sleep(0.02)
+        writer.close()
+        await until(lambda: len(rig.serials(1)) >= 300)
+    assert rig.serials(1) == list(range(300))
+    assert_chained(rig)
+
+
+async def test_only_the_first_second_of_a_connection_is_flagged_young():
+    async with Rig() as rig:
+        _, writer = await rig.connect()
+        writer.write(hello(uuid_of("r0")) + messages([1]))
+        await until(lambda: rig.serials(0) == [1])
+        await until(lambda: rig.headers()[-1].through > rig.receptions()["server_time"][0] + 1.1)
+        writer.write(messages([2]))
+        await until(lambda: rig.serials(0) == [1, 2])
+        writer.close()
+    assert (rig.receptions()["flags"] & YOUNG).tolist() == [YOUNG, 0]
+
+
+@pytest.mark.parametrize(("upgraded", "flags"), [(True, YOUNG), (False, 0)])
+async def test_a_node_that_restarts_while_a_machine_is_down_flags_as_before(upgraded, flags):
+    async def never(_node):
+        await asyncio.Future()
+
+    unanswered = mock.patch.object(ingest, "until_all_have_revision", never)
+    with contextlib.nullcontext() if upgraded else unanswered:
+        rig = Rig()
+        await rig.start()
+        await rig.stop()
+    with unanswered:
+        async with rig:
+            _, writer = await rig.connect()
+            writer.write(hello(uuid_of("r0")) + messages([1]))
+            await until(lambda: rig.serials(0) == [1])
+            writer.close()
+    assert (rig.receptions()["flags"] & YOUNG).tolist() == [flags]
+
+
+async def test_a_thawed_node_reads_its_backlog_only_as_fast_as_the_log_takes_it(monkeypatch):
+    monkeypatch.setattr(recorder, "MOST_WAITING", 300)
+    monkeypatch.setattr(recorder, "_BACKLOG_WAITING", 300)
+    monkeypatch.setattr(sweep, "SWEEP_BYTES", 1)
+    commit = ingest._Ingest._commit
+
+    async def slowly(*arguments):
+        await asyncio.sleep(0.8 * (rig.clock_error_s > 0))
+        await commit(*arguments)
+
+    monkeypatch.setattr(ingest._Ingest, "_commit", slowly)
+    async with (rig := Rig()):
+        reader, writer = await rig.connect("r0")
+        writer.write(messages([0]))
+        await until(lambda: rig.serials(0) == [0])
+        writer.write(messages(range(1, 2_500)))
+        rig.clock_error_s, before = 30.0, len(rig.headers())
+        await until(lambda: len(rig.serials(0)) == 2_500 and not rig.headers()[-1].thawing)
+        assert not reader.at_eof()
+        parts = [header for header in rig.headers()[before:] if header.thawing]
+        writer.close()
+    assert parts[0].count == 0 and sum(part.count for part in parts) == 2_499
+    assert max(part.count for part in parts) < 1_100  # three reads
+    assert rig.serials(0) == list(range(2_500))
+
+
+async def test_the_real_capture_gives_all_its_positions():
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        writer.write(real_capture())
+        await until(lambda: sum(header.count for header in rig.headers()) >= 6673)
+        writer.close()
+    assert len(rig.receptions()) == 6673
+
+
+@pytest.mark.parametrize(
+    ("greeting", "reason"),
+    [
+        (hello(uuid_of("stranger")) + messages([1]), "unknown or revoked UUID"),
+        (messages(range(300)), "no UUID"),
+        (b"MSG,3,1,1,4CA000,1,,,,,,38000,,,60.1,24.9,,,0,0,0,0\r\n" * 100, "not Beast"),
+        (b"\x1a\xe4half a uu", "no UUID"),
+    ],
+)
+async def test_a_feeder_that_does_not_name_a_receiver_is_refused(greeting, reason, monkeypatch):
+    monkeypatch.setattr(door, "HANDSHAKE_S", 1.0)
+    with structlog.testing.capture_logs() as lines:
+        async with Rig() as rig:
+            reader, writer = await rig.connect()
+            writer.write(greeting)
+            await closed(reader)
+    assert len(rig.receptions()) == 0
+    assert any(reason in line.get("reason", "") for line in lines)
+    assert uuid_of("stranger") not in str(lines)
+
+
+async def test_revoking_a_receiver_closes_its_connection_and_no_other():
+    async with Rig() as rig:
+        (reader, _kept_open), (_, other) = await rig.connect("r0"), await rig.connect("r1")
+        await until(lambda: rig.nodes[0].facts.get("feeders") == 2)
+        rig.registry.apply(Change(receivers={0: Receiver("r0", 60, 25, 0, None)}))
+        await closed(reader)
+        assert await ask_about(rig.world.store().bus, 0) is None
+        assert (await ask_about(rig.world.store().bus, 1)).node == "ingest-0"
+        other.write(messages([5]))
+        await until(lambda: rig.serials(1) == [5])
+
+
+async def test_noise_floods_and_idle_connections_harm_no_other_feeder(monkeypatch):
+    monkeypatch.setattr(door, "MOST_HANDSHAKES", 16)
+    async with Rig() as rig:
+        idle = [await rig.connect() for _ in range(40)]
+        floods = [await rig.connect("r0") for _ in range(CONNECTIONS_PER_RECEIVER + 2)]
+        await closed(idle[0][0])
+        await closed(floods[0][0])
+        for _, writer in floods[2:]:
+            writer.write(random.Random(1).randbytes(1 << 20) + b"\x1a" * (16 << 20))
+        _, writer = await rig.connect("r1")
+        writer.write(messages(range(100)))
+        await until(lambda: rig.serials(1) == list(range(100)))
+        assert floods[-1][1].transport.get_write_buffer_size() > 0
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        b"PROXY TCP4 192.0.2.7 192.0.2.1 50000 30004\r\n",
+        b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c" + bytes([192, 0, 2, 7, 192, 0, 2, 1, 1, 2, 3, 4]),
+    ],
+)
+async def test_a_proxy_header_is_required_when_configured_and_names_the_peer(header):
+    with structlog.testing.capture_logs() as lines:
+        async with Rig(proxy_protocol=True) as rig:
+            for greeting in (hello(uuid_of("r2")), header + hello(uuid_of("stranger"))):
+                reader, writer = await rig.connect()
+                writer.write(greeting + messages([1]))
+                await closed(reader)
+            _, writer = await rig.connect()
+            writer.write(header + hello(uuid_of("r2")) + messages([2]))
+            await until(lambda: rig.serials(2) == [2])
+    assert [line["peer"] for line in lines if "peer" in line] == ["127.0.0.1", "192.0.2.7"]
+
+
+async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_recovers():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        writer.write(messages(range(50)))
+        await closed(reader)
+        writer.write(messages(range(50, 60)))  # already on its way
+        assert "cannot record" in rig.nodes[0].problems()[0]
+        with pytest.raises(ConnectionRefusedError):
+            await rig.connect("r0")
+        assert rig.serials(0) == []
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems())
+        _, again = await rig.connect("r0")
+        again.write(messages([60]))
+        await until(lambda: rig.serials(0) == list(range(61)))
+    assert_chained(rig)
+
+
+async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_waiting(monkeypatch):
+    for module in (recorder, ingest):
+        monkeypatch.setattr(module, "STALLED_TICKS", 10_000)
+    async with Rig() as rig:
+        reader, _writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+
+
+async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node_recovers():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems(), timeout_s=50)
+        writer.write(messages(range(10)))
+        await until(lambda: rig.serials(0) == list(range(10)))
+        writer.close()
+
+
+async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_recorded():
+    async with Rig() as rig:
+        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"])) as feeder:
+            feeder.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            feeder.sendall(hello(uuid_of("r0")))
+            await until(lambda: rig.nodes[0].facts.get("feeders"))
+            stopping, written = asyncio.create_task(rig.stop()), []
+            with pytest.raises(ConnectionError):
+                for serial in range(100_000):
+                    feeder.sendall(messages([serial]))
+                    written.append(serial)
+                    await asyncio.sleep(0.01)
+        await stopping
+    assert rig.serials(0) == written
+
+
+async def test_frames_that_the_network_held_past_the_farewell_are_recorded(monkeypatch):
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        await asyncio.sleep(door.CLOSING_S + 1)
+        writer.write(messages(range(10)))
+        writer.close()
+        await until(lambda: rig.nodes[0].facts["feeders"] == 0)
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(0) == list(range(10)))
+
+
+@pytest.mark.parametrize(("others", "trickling"), [(15, "unlucky"), (1, "lucky")])
+async def test_no_feeder_is_reset_if_its_own_path_or_many_are_choked(
+    others, trickling, monkeypatch
+):
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
+    async with Rig() as rig:
+        _, unlucky = await rig.connect("r0")
+        lucky = [await rig.connect(f"r{1 + other % 7}") for other in range(others)]
+        await until(lambda: rig.nodes[0].facts.get("feeders") == 1 + others)
+        with losing_fins(unlucky.get_extra_info("socket")):
+            rig.world.isolate("a")
+            await closed(lucky[0][0])
+            await asyncio.sleep(door.CLOSING_S + 0.5)
+        await trickle(unlucky if trickling == "unlucky" else lucky[0][1])
+        rig.world.cuts.clear()
+        await until(lambda: len(rig.receptions()) == 10)
+
+
+async def test_an_answer_from_an_earlier_outage_does_not_show_that_the_path_is_clear(monkeypatch):
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems())
+        rig.world.isolate("a")
+        await until(lambda: rig.nodes[0].problems())
+        await trickle(writer)
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(0) == list(range(10)))
+
+
+async def test_what_an_old_connection_delivers_after_its_feeder_is_back_is_of_unknown_age():
+    async with Rig() as rig:
+        reader, old = await rig.connect("r0")
+        rig.world.isolate("a")
+        await closed(reader)
+        rig.world.cuts.clear()
+        await until(lambda: not rig.nodes[0].problems())
+        _, new = await rig.connect("r0")
+        new.write(messages([2]))
+        await until(lambda: rig.serials(0) == [2])
+        old.write(messages([1]))
+        await until(lambda: rig.serials(0) == [2, 1])
+        for writer in (old, new):
+            writer.close()
+    live, late = rig.receptions()["flags"]
+    assert not live & BACKLOG and late & (BACKLOG | CLOCKED) == BACKLOG
+
+
+async def test_a_feeder_that_never_reads_is_reset_only_just_after_it_writes():
+    feeders = sweep.Feeders()
+    with (
+        socket.create_server(("127.0.0.1", 0)) as port,
+        socket.create_connection(port.getsockname()) as feeder,
+    ):
+        ours, _ = port.accept()
+        ours.setblocking(False)
+        feeders.add(ours, 0, b"")
+        feeders.send_away([0])
+        assert feeder.recv(1) == b""
+        feeder.sendall(b"frames")
+        await asyncio.sleep(0.2)
+        feeders.reset_writers(within_s=0.1)
+        assert len(feeders) == 1
+        feeders.reset_writers(within_s=60)
+        assert [data for _, data in feeders.sweep()] == [b"frames"]
+        with pytest.raises(ConnectionError):
+            feeder.sendall(b"more")
+
+
+def test_a_backlog_is_read_at_once_from_what_was_saved_and_a_flood_is_held_to_its_rate():
+    feeders, earned = sweep.Feeders(), sweep.MOST_READ_BYTES
+    feeder, ours = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    with feeder:
+        feeders.add(ours, 0, b"")
+        for _ in range(2):
+            feeders.sweep()
+        feeder.sendall(bytes(5 * earned + 1))
+        swept = [(len(feeders.sweep()[0][1]), feeders.behind) for _ in range(4)]
+        feeders.close()
+    assert swept == [(3 * earned, True), (earned, True), (earned, True), (1, False)]
+
+
+async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypatch):
+    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 5)
+    monkeypatch.setattr(ingest, "STOP_SWEEPS", 5)
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        writer.write(messages(range(50_000)))
+        writer.close()
+        await rig.stop()
+    assert len(rig.serials(0)) == 50_000
+
+
+async def test_a_closing_port_makes_no_connection_that_it_will_not_read(monkeypatch):
+    with socket.socket() as probe:
+        filter_or_skip(probe)
+    monkeypatch.setattr(door, "CLOSING_S", 2.0)
+    async with Rig() as rig:
+        reader, _writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        stopping = asyncio.create_task(rig.stop())
+        await closed(reader)
+        with pytest.raises(ConnectionRefusedError):
+            await rig.connect("r1")
+        await stopping
+
+
+async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):
+    monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
+    monkeypatch.setattr(peers, "SETTLED_TICKS", 5)
+    monkeypatch.setattr(peers, "MOVES_A_TICK", 1)
+
+    async def feed(receiver):
+        reader, writer = await rig.connect(f"r{receiver}")
+        await closed(reader)
+        writer.write(messages([1]))  # already on its way
+        writer.close()
+        kept.append((await rig.connect(f"r{receiver}", index=1))[1])
+        await until(lambda: rig.serials(receiver) == [1])
+
+    async with Rig(nodes=2) as rig:
+        kept, feeding = [], [asyncio.create_task(feed(receiver)) for receiver in range(8)]
+        await until(lambda: sum(task.done() for task in feeding) >= 3)
+        await until(lambda: rig.nodes[1].facts["feeders"] >= 3)
+        assert not any(task.exception() for task in feeding if task.done())
+        for task in feeding:
+            task.cancel()
+
+
+async def test_a_feeder_that_names_itself_as_the_others_are_sent_away_loses_nothing():
+    async with Rig() as rig:
+        (early, _staying), (reader, writer) = await rig.connect("r0"), await rig.connect()
+        rig.world.isolate("a")
+        await closed(early)
+        writer.write(hello(uuid_of("r1")))
+        await closed(reader)
+        writer.write(messages(range(10)))  # already on its way
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(1) == list(range(10)))
+
+
+async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothing(tmp_path):
+    async with Rig() as rig:
+        folder = rig.nodes[0].data_dir
+
+        def is_tidy():
+            return list(folder.iterdir()) == [folder / "reserve"]
+
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        writer.write(messages(range(50)))
+        await closed(reader)
+        await until(lambda: list(folder.glob("*.held")))
+        await rig.crash(0)
+        shutil.copytree(folder, tmp_path / "old")
+        rig.world.cuts.clear()
+        await rig.start()
+        await until(lambda: rig.serials(0) == list(range(50)) and is_tidy())
+        await rig.stop()
+        shutil.copytree(tmp_path / "old", folder, dirs_exist_ok=True)
+        (folder / "1.0.held").write_bytes(b"damaged")
+        await rig.start()
+        await until(is_tidy)
+    assert rig.serials(0) == list(range(50))
+    assert_chained(rig)
+
+
+async def test_a_stop_records_all_that_was_sent_and_a_restart_carries_on_the_ids():
+    async with Rig() as rig:
+        for first in (0, 2000):
+            _, writer = await rig.connect("r0")
+            writer.write(messages(range(first, first + 2000)))
+            await rig.stop()
+            assert rig.serials(0) == list(range(first + 2000))
+            await rig.start()
+    assert_chained(rig)
+
+
+async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.clock_error_s = -300
+        writer.write(messages([1]))
+        await closed(reader)
+        assert "behind its log" in rig.nodes[0].problems()[0]
+        rig.clock_error_s = 300
+        await until(lambda: rig.serials(0) == [1] and not rig.nodes[0].problems())
+    assert_chained(rig)

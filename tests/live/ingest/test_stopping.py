@@ -1,0 +1,31 @@
+import os
+import signal
+import socket
+import time
+
+import pyarrow.parquet as pq
+import pytest
+
+from tests.core.intake.streams import hello
+from tests.live.ingest.test_node import messages
+from tests.support.cluster import Cluster, is_gone, uuid_of, wait_until, write_inputs
+
+pytestmark = pytest.mark.cluster
+
+
+def test_a_second_sigterm_does_not_cut_the_farewell_short(tmp_path):
+    """A machine that shuts down signals every process, and then the supervisor does so too."""
+    with Cluster.up(tmp_path / "cluster", *write_inputs(tmp_path)) as cluster:
+        host, port = cluster.status()["feed"][0].rsplit(":", 1)
+        pid = cluster.node("ingest-0")["pid"]
+        with socket.create_connection((host, int(port)), timeout=60) as feeder:
+            feeder.sendall(hello(uuid_of("r0")))
+            wait_until(lambda: cluster.node("ingest-0")["facts"].get("feeders"))
+            os.kill(pid, signal.SIGTERM)
+            assert feeder.recv(1) == b""
+            os.kill(pid, signal.SIGTERM)
+            time.sleep(0.2)
+            feeder.sendall(messages(range(10)))  # already on its way
+        wait_until(lambda: is_gone(pid))
+        cluster.run("export", "receptions", "--out", tmp_path / "export.parquet")
+    assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 10

@@ -1,0 +1,448 @@
+"""Scorers under faults, from one seed each. SKYWATCH_SEEDS=0:500 runs more seeds."""
+
+import asyncio
+import os
+from collections import Counter, defaultdict
+from contextlib import contextmanager
+from itertools import groupby, pairwise
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.logs import CALIBRATION, CELLS
+from skywatch.cluster.registry import Change
+from skywatch.cluster.right_of_way import RightOfWay
+from skywatch.core.engine import engine as engine_module
+from skywatch.core.engine.context import RULES
+from skywatch.core.engine.engine import Engine
+from skywatch.core.model import model as model_module
+from skywatch.live.scoring.models import Models
+from skywatch.live.scoring.replica import Replica
+from skywatch.storage.archive.history import History
+from skywatch.storage.replay.choosing import sample
+from skywatch.storage.replay.running import replay
+from skywatch.testbed.simulator.simulation import START
+from tests.live.scoring.world import SKY, Cluster, receivers, sky
+from tests.storage.log.fake import now, simulate
+
+SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:3").split(":")))
+
+
+def check_promises(cluster):
+    seqs, states = defaultdict(list), defaultdict(list)
+    verdicts = cluster.verdicts().to_pylist()
+    for verdict in verdicts:
+        if verdict["revision"] == 0:
+            seqs[verdict["aircraft"]].append(verdict["seq"])
+    assert len(seqs) >= SKY.aircraft // 2
+    assert all(each == list(range(1, len(each) + 1)) for each in seqs.values()), "seq is broken"
+    assert len({verdict["id"] for verdict in verdicts}) == len(verdicts)
+    used = Counter(used for v in verdicts if v["revision"] == 0 for used in v["receptions"])
+    assert max(used.values()) == 1, "a reception was judged twice"
+
+    for tick in cluster.all_ticks():
+        for change in tick.outcome.incidents:
+            states[change.aircraft].append((change.state, change.incident))
+    assert set(states) <= {f"{episode.aircraft:06x}" for episode in sky()[0].episodes}
+    assert states, "no spoof was caught, so incidents went untested"
+    for changes in states.values():
+        assert [state for state, _ in changes].count("opened") == 1
+        assert len({incident for _, incident in changes}) == 1
+
+    for shard in range(cluster.layout.shards):
+        ticks = [tick.progress for tick in cluster.ticks(shard, cluster.layout.generation)]
+        for before, after in pairwise(ticks):
+            assert before.now <= after.now and before.issued <= after.issued
+        assert ticks[-1].complete_through > START + SKY.duration_s
+
+
+async def check_replay(cluster, size=60):
+    history = History(
+        Config(folder=Path(), layout=cluster.layout, password=""), cluster.world.store()
+    )
+    sampled = await sample(history, cluster.layout.shard_counts, size)
+    assert [each.identical async for each in replay(history, sampled)] == [True] * size
+
+
+@contextmanager
+def scorers_down(cluster):
+    scorers = [node for name, node in cluster.nodes.items() if name.startswith("scorer")]
+    for node in scorers:
+        node.kill()
+    yield
+    for node in scorers:
+        node.revive()
+
+
+def longest_pause_s(ticks, since_s):
+    issued = np.array([tick.progress.issued for tick in ticks]) - START
+    return np.diff(issued[issued > since_s]).max()
+
+
+def first_verdicts(cluster):
+    verdicts = cluster.verdicts().to_pylist()
+    return sorted((v["aircraft"], v["seq"], v["frame"]) for v in verdicts if not v["revision"])
+
+
+@pytest.fixture(scope="module")
+def calm():
+    async def scenario(world):
+        cluster = Cluster(world)
+        await cluster.settle()
+        return cluster
+
+    return simulate(scenario, 0)
+
+
+def test_a_calm_shard_ticks_just_behind_the_clock(calm):
+    check_promises(calm)
+    ticks = [tick.progress for tick in calm.ticks() if tick.progress.issued > START + 5]
+    assert max(tick.issued - tick.now for tick in ticks) < 0.25
+    assert not any(tick.passed_over for tick in ticks)
+    assert len({tick.calibration for tick in ticks}) > 30
+    assert not calm.warnings
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_faults_break_no_promise(seed):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(4)
+        await world.torment(world.nodes, 25)
+        await cluster.settle()
+        check_promises(cluster)
+        assert not cluster.warnings
+        await check_replay(cluster)
+
+    simulate(scenario, seed)
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_the_standby_takes_over_in_about_a_second(fault, calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        victim = cluster.nodes[cluster.active("scorer-0")]
+        getattr(victim, fault)()
+        await asyncio.sleep(10)
+        victim.revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 1)
+    check_promises(cluster)
+    assert 0.9 < longest_pause_s(cluster.ticks(), 5) < 1.5
+    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+
+
+def test_a_stalled_ingest_log_costs_one_pause_and_no_reception():
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        cluster.nodes["ingest-1"].freeze()
+        await asyncio.sleep(15)
+        assert cluster.views["scorer-0a"].problems() == ["passing over ingest 1"]
+        cluster.nodes["ingest-1"].revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 2)
+    check_promises(cluster)
+    ticks = [tick.progress for tick in cluster.ticks()]
+    assert longest_pause_s(cluster.ticks(), 5) < 1.3
+    assert max(t.issued - t.now for t in ticks if 18 < t.issued - START < 30) < 0.25
+
+
+def test_a_slow_ingest_node_is_waited_for_and_costs_no_verdict(calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        cluster.slow_until_s[1] = 20
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 2)
+    assert not any(tick.progress.passed_over for tick in cluster.all_ticks()[100:300])
+    assert first_verdicts(cluster) == first_verdicts(calm)
+
+
+def test_losing_a_writer_and_an_ingest_node_together_costs_one_pause_and_replays():
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(15)
+        for away_s in (3, 4, 5):
+            lost = cluster.nodes[cluster.active("scorer-0")], cluster.nodes["ingest-1"]
+            for node in lost:
+                node.freeze()
+            await asyncio.sleep(away_s)
+            for node in lost:
+                node.revive()
+            await asyncio.sleep(6)
+        await cluster.settle()
+        await check_replay(cluster, len(cluster.verdicts()))
+        return cluster
+
+    cluster = simulate(scenario, 2)
+    check_promises(cluster)
+    assert not cluster.warnings
+    assert longest_pause_s(cluster.ticks(), 5) < 1.5
+    assert any(tick.progress.stalled_at > 0 for tick in cluster.ticks())
+
+
+def test_a_stall_is_not_written_down_while_a_machine_may_run_the_older_release():
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        cluster.nodes["keeper-2"].kill()
+        for _ in range(2):
+            await asyncio.sleep(10)
+            cluster.nodes["ingest-1"].freeze()
+            await asyncio.sleep(3)
+            for name in ("ingest-1", "keeper-2"):
+                cluster.nodes[name].revive()
+        return {tick.progress.stalled_at - START for tick in cluster.ticks()}
+
+    assert [round(since_s) for since_s in simulate(scenario, 2) if since_s > 0] == [23]
+
+
+def test_the_newer_rules_stay_when_scorers_restart_while_a_machine_is_silent():
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        cluster.nodes["keeper-2"].kill()
+        await asyncio.sleep(5)
+        cluster.nodes["keeper-2"].revive()
+        await asyncio.sleep(5)
+        cluster.nodes["keeper-2"].kill()
+        with scorers_down(cluster):
+            await asyncio.sleep(2)
+        await cluster.settle()
+        await check_replay(cluster)
+        return [tick.progress.rules for tick in cluster.ticks()]
+
+    assert [rules for rules, _ in groupby(simulate(scenario, 2))] == [1, RULES]
+
+
+def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(25)
+        with scorers_down(cluster):
+            await asyncio.sleep(30)
+        await cluster.settle()
+        await check_replay(cluster)
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+    assert len([t for t in cluster.ticks() if 26 < t.progress.now - START < 54]) < 100
+    assert not any(tick.progress.passed_over for tick in cluster.ticks()[100:])
+
+
+def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
+    load, lags_s, ticks = Replica.load, [], []
+
+    async def scenario(world):
+        async def noting_the_lag(store, shard, bookmark):
+            if shard.index == 0:
+                lags_s.append(START + now() - cluster.ticks()[-1].progress.now)
+                ticks.append(bookmark.tick)
+            return await load(store, shard, bookmark)
+
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        with scorers_down(cluster):
+            await asyncio.sleep(12)
+            monkeypatch.setattr(Replica, "load", noting_the_lag)
+        await cluster.settle(after_s=30)
+
+    simulate(scenario, 3)
+    assert [lag_s > 2 for lag_s in lags_s] == [True, False]
+    assert ticks[0] < ticks[1]
+
+
+def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypatch):
+    rerun, numbers = Replica.rerun, []
+
+    async def noting_the_entry(replica, progress):
+        numbers.append(replica.number + 1)
+        return await rerun(replica, progress)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(8)
+        cluster.nodes["scorer-0b"].freeze()
+        await asyncio.sleep(25)
+        monkeypatch.setattr(Replica, "rerun", noting_the_entry)
+        missed = len(cluster.ticks())
+        cluster.nodes["scorer-0b"].revive()
+        await asyncio.sleep(4)
+        assert 0 < sum(number <= missed for number in numbers) < 100
+        cluster.nodes["scorer-0a"].kill()
+        await asyncio.sleep(3)
+        cluster.nodes["scorer-0a"].revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    assert not cluster.warnings
+    assert longest_pause_s(cluster.ticks(), 5) < 1.5
+
+
+def test_a_standby_that_is_giving_way_still_takes_over_promptly(monkeypatch):
+    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 10)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        pair = [cluster.nodes[f"scorer-0{each}"] for each in "ab"]
+        await asyncio.sleep(11)
+        for node in pair:
+            node.freeze()
+        await asyncio.sleep(4)
+        for node in pair:
+            node.revive()
+        await asyncio.sleep(3)
+        assert not cluster.views["scorer-0a"].problems()
+        assert cluster.views["scorer-0b"].problems() == ["7 s behind"]
+        pair[0].kill()
+        await asyncio.sleep(5)
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    assert cluster.ticks()[-1].progress.now > START + 22
+    assert longest_pause_s(cluster.ticks(), 16) < 1.5
+
+
+def test_a_standby_keeps_up_on_a_machine_that_is_always_a_little_late(monkeypatch):
+    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 10)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(10)
+        for _ in range(20):
+            await asyncio.sleep(0.5)
+            assert not cluster.views["scorer-0b"].problems()
+
+    simulate(scenario, 3)
+
+
+@pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])
+def test_changing_the_number_of_shards_keeps_order_and_incidents(counts, calm):
+    async def scenario(world):
+        cluster = Cluster(world, counts[0])
+        await asyncio.sleep(20)
+        # One old shard is left behind the others, with input that it has not taken.
+        cluster.nodes["scorer-0a"].kill()
+        cluster.nodes["scorer-0b"].kill()
+        await asyncio.sleep(2)
+        for count in counts[1:]:
+            cluster.reshard(count)
+        await cluster.settle()
+        await check_replay(cluster)
+        return cluster
+
+    cluster = simulate(scenario, 4)
+    check_promises(cluster)
+    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+    for shard in range(counts[0]):
+        seals = [tick.progress.successors for tick in cluster.ticks(shard)]
+        assert seals == [0] * (len(seals) - 1) + [counts[1]]
+
+
+def test_a_newer_engine_carries_on_every_seq_and_incident(monkeypatch):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(27)
+        assert any(tick.outcome.incidents for tick in cluster.all_ticks())
+        for node in world.nodes:
+            node.kill()
+        for module in (engine_module, model_module):
+            monkeypatch.setattr(module, "ENGINE_VERSION", "newer")
+        for node in world.nodes:
+            node.revive()
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 5)
+    check_promises(cluster)
+    assert cluster.warnings
+    assert cluster.ticks()[-1].outcome.model.startswith("enewer")
+
+
+def test_a_standby_that_gets_another_result_says_so_and_recovers(monkeypatch):
+    rerun, wrong = Replica.rerun, []
+
+    async def once_wrong(self, progress):
+        outcome = await rerun(self, progress)
+        if now() > 12 and len(outcome.verdicts) and not wrong:
+            wrong.append(outcome)
+            outcome.verdicts["seq"][0] += 1
+        return outcome
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await cluster.settle()
+        return cluster
+
+    monkeypatch.setattr(Replica, "rerun", once_wrong)
+    cluster = simulate(scenario, 6)
+    check_promises(cluster)
+    assert len(cluster.warnings) == 1
+
+
+def test_the_checks_catch_a_deposed_writer_that_keeps_its_tick(monkeypatch):
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(15)
+        tick = Engine.tick
+
+        def freeze_inside_a_tick(engine, batch, model, at, issued, *more):
+            if issued == START + now() and len(batch.receptions):
+                monkeypatch.setattr(Engine, "tick", tick)
+                cluster.nodes["scorer-0a"].freeze()
+            return tick(engine, batch, model, at, issued, *more)
+
+        monkeypatch.setattr(Engine, "tick", freeze_inside_a_tick)
+        await asyncio.sleep(5)
+        cluster.nodes["scorer-0a"].revive()
+        await cluster.settle()
+        check_promises(cluster)
+        assert not cluster.warnings
+
+    simulate(scenario, 7)
+    never = property(lambda _: False, lambda *_: None)
+    monkeypatch.setattr(Replica, "spoiled", never, raising=False)
+    with pytest.raises(AssertionError):
+        simulate(scenario, 7)
+
+
+def test_scorers_carry_on_without_teachers_and_gains_outlive_them():
+    async def scenario(world):
+        cluster = Cluster(world, known=SKY.receivers - 4)
+        await asyncio.sleep(5)
+        cluster.registry.apply(Change(dict(enumerate(receivers()))))
+        await asyncio.sleep(30)
+        roles = Role.CALIBRATOR, Role.LEARNER
+        teachers = [cluster.nodes[s.name] for s in cluster.layout.nodes if s.role in roles]
+        for node in teachers:
+            node.kill()
+        await asyncio.sleep(5)
+        before, cells = len(world.entries(CALIBRATION)), len(world.entries(CELLS))
+        for node in teachers:
+            node.revive()
+        await cluster.settle()
+        models = Models(world.store())
+        assert len((await models.at(1)).sites.ids) == SKY.receivers - 4
+        old, new = await models.at(before), await models.at(before + 1)
+        assert old.sites.ids == new.sites.ids == sky()[0].ids
+        assert cells > 2 and models.current.cells >= cells - 1
+        learned = np.isfinite(old.radios["delay_spread_s"])
+        assert learned[-4:].any()
+        assert new.radios["gain_db"] == pytest.approx(old.radios["gain_db"], abs=0.5, nan_ok=True)
+        return cluster
+
+    cluster = simulate(scenario, 8)
+    check_promises(cluster)
+    assert longest_pause_s(cluster.ticks(), 5) < 0.3

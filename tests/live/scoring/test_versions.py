@@ -1,0 +1,71 @@
+import numpy as np
+import pytest
+
+from skywatch.base.errors import FormatError
+from skywatch.core.model.clocks import CLOCK, unknown_clocks
+from skywatch.live.scoring.models import read_calibration
+from skywatch.live.scoring.versions import NO_VERSION, Versions, decode_version, next_version
+from tests.storage.log.fake import World
+
+
+def changing_arrays(seed, count):
+    chance = np.random.default_rng(seed)
+    clocks, table = unknown_clocks(50), chance.random((4, 3, 2), np.float32)
+    for step in range(count):
+        clocks = unknown_clocks(len(clocks) + 5) if step == 7 else clocks.copy()
+        clocks["rate"][chance.integers(0, 50, 5)] = chance.random(5)
+        yield {"clocks": clocks, "table": table, "ids": np.array(["a", "bé"][: 1 + step % 2])}
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_any_version_reads_back_bit_for_bit_in_any_order(seed):
+    store = World(seed).store()
+    writer = await (await store.log("model")).take_over()
+    last, written = NO_VERSION, []
+    for arrays in changing_arrays(seed, 14):
+        last, entry = next_version(last, arrays, 5, made=0.0)
+        written.append(
+            {name: (a.dtype, a.shape, bytes(a.view("u1"))) for name, a in arrays.items()}
+        )
+        await writer.append(entry)
+    versions = Versions(store, "model")
+    for index in np.random.default_rng(seed).permutation(14).tolist():
+        arrays = (await versions.at(index + 1)).arrays
+        read = {name: (a.dtype, a.shape, bytes(a.view("u1"))) for name, a in arrays.items()}
+        assert read == written[index]
+
+
+async def test_versions_that_were_read_ahead_need_no_more_reads(monkeypatch):
+    log = await (store := World(0).store()).log("model")
+    writer, written = await log.take_over(), [NO_VERSION]
+    for arrays in changing_arrays(0, 14):
+        version, entry = next_version(written[-1], arrays, 5, made=0.0)
+        written.append(version)
+        await writer.append(entry)
+    versions = Versions(store, "model")
+    await versions.read_ahead(3, 14)
+    await versions.at(3)
+    monkeypatch.setattr(log, "read", None)
+    for number in (4, 4, 5, 9, 14):
+        clocks = (await versions.at(number)).arrays["clocks"]
+        assert bytes(clocks.view("u1")) == bytes(written[number].arrays["clocks"].view("u1"))
+
+
+def test_an_entry_holds_little_more_than_what_changed():
+    noise = np.random.default_rng(0).random(10_000)
+    first, whole = next_version(NO_VERSION, {"a": noise, "b": noise}, 60, made=1.0)
+    changed = noise.copy()
+    changed[5] = 0
+    second, patch = next_version(first, {"a": noise.copy(), "b": changed}, 60, made=0.5)
+    assert len(patch) < len(whole) / 100
+    assert second.stamp.made == 1.0
+    with pytest.raises(FormatError):
+        decode_version(first, 2, patch[:-9])
+
+
+def test_a_part_in_another_layout_reads_as_never_learned():
+    foreign = np.ones(3, [("offset", "f8")])
+    version, _ = next_version(NO_VERSION, {"clocks": foreign, "radios": foreign}, 60, made=0.0)
+    clocks, radios = read_calibration(version)
+    assert clocks.dtype == CLOCK and not clocks["island"].any()
+    assert np.isnan(radios["gain_db"]).all()

@@ -1,1 +1,0 @@
-from tests.log.servers import servers  # noqa: F401

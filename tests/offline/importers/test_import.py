@@ -1,0 +1,69 @@
+import csv
+import json
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from click.testing import CliRunner
+
+from skywatch.cli import main
+from skywatch.core.intake.records import FRAME
+from skywatch.offline.importers.captures import read_capture
+from skywatch.testbed.simulator.beast import encode
+from skywatch.testbed.simulator.earth import apart_m
+from tests.support.data import real_data
+from tests.testbed.simulator.runs import skywatch
+
+
+def scored(folder):
+    receivers = folder / "receivers.csv"
+    skywatch("score", folder / "recording.parquet", "--receivers", receivers, "--out", folder)
+    return pq.read_table(folder / "verdicts.parquet").to_pylist()
+
+
+def test_a_real_capture_keeps_its_frames_and_its_pace(tmp_path):
+    capture = real_data("beast/raw_adsb_20260107_080224.bin")
+    skywatch("import", "beast", capture, "--site", 60.32, 24.83, 50, "--out", tmp_path)
+    times = pq.read_table(tmp_path / "recording.parquet")["server_time"].to_numpy()
+    verdicts = scored(tmp_path)
+
+    assert len(times) == 109_285
+    assert times[-1] - times[0] == pytest.approx(900, abs=2)
+    assert sum(v["revision"] == 0 for v in verdicts) >= 0.99 * 6673
+    assert {v["verdict"] for v in verdicts} == {"insufficient_coverage"}
+
+
+@pytest.mark.parametrize(("gps", "second"), [(False, 12_000_000), (True, 1 << 30)])
+def test_no_time_passes_over_a_restart_or_a_frame_with_no_clock(tmp_path, gps, second):
+    frames = np.zeros(6, FRAME)
+    frames["length"], frames["clock"] = 7, np.array([50, 52, 0, 53, 1, 4]) * second
+    (tmp_path / "capture").write_bytes(encode(frames)[0].tobytes())
+    (read,) = read_capture(tmp_path / "capture", 100.0, gps)
+
+    assert read["server_time"].tolist() == [100, 102, 102, 103, 103, 106]
+
+
+def test_a_text_capture_is_refused_and_leaves_no_recording(tmp_path):
+    (tmp_path / "avr").write_text("*8d40621d58c382d690c8ac2863a7;\n")
+    arguments = ["import", "beast", str(tmp_path / "avr"), "--site", "0", "0", "0"]
+    result = CliRunner().invoke(main, [*arguments, "--out", str(tmp_path / "out")])
+
+    assert result.exit_code == 1 and "no Beast binary frames" in result.output
+    assert not list((tmp_path / "out").iterdir())
+
+
+def test_real_locards_messages_decode_to_their_positions_and_none_is_suspect(tmp_path):
+    folder = real_data("locards")
+    sets = sorted(folder.glob("set_*.csv"))
+    skywatch("import", "locards", *sets, "--sensors", folder / "sensors.csv", "--out", tmp_path)
+    rows = [row for path in sets for row in csv.DictReader(path.read_text().splitlines())]
+    verdicts = scored(tmp_path)
+    real = sorted((v for v in verdicts if len(v["receptions"]) == 5), key=lambda v: v["time"])
+    clocks = pq.read_table(tmp_path / "recording.parquet")["clock"].to_numpy()
+
+    assert len(real) == len(rows) == 1439
+    assert not [v for v in verdicts if v["verdict"] == "suspect"]
+    lat, lon = (np.array([float(row[name]) for row in rows]) for name in ("latitude", "longitude"))
+    assert max(apart_m(v["lat"], v["lon"], lat, lon).min() for v in real) < 10
+    nanoseconds = [copy[1] % 10**9 for copy in json.loads(rows[0]["measurements"])]
+    assert sorted(clocks[real[0]["receptions"]] & 2**30 - 1) == sorted(nanoseconds)

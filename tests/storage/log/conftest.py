@@ -1,0 +1,1 @@
+from tests.storage.log.servers import servers  # noqa: F401

@@ -1,0 +1,115 @@
+"""Three real storage nodes on loopback.
+
+async def test_something(servers):  # from tests.storage.log.servers import servers
+    async with Store.connect(servers.access, "a") as store:
+        ...
+"""
+
+import asyncio
+import pickle
+import random
+import signal
+import socket
+import subprocess
+import sys
+from itertools import islice
+
+import pytest
+
+from skywatch.cluster.planning.ports import is_free
+from skywatch.storage.log import Access, Server, Store
+
+_CLAIMS = []
+_SERVE = """
+import asyncio, pickle, sys
+from skywatch.storage.log.server.storage import serve
+asyncio.run(serve(*pickle.load(sys.stdin.buffer)))
+"""
+
+
+def free_ports(count):
+    """Below those that `up` picks, and those that an outgoing connection could borrow meanwhile."""
+    ports = random.SystemRandom().sample(range(2000, 10_000), 1000)
+    return list(islice(filter(_claim, ports), count))
+
+
+def _claim(port):
+    """Keeps tests in other processes off this port, also while its server is down."""
+    claim = socket.socket(socket.AF_UNIX)
+    _CLAIMS.append(claim)
+    try:
+        claim.bind(f"\0skywatch-test-port-{port}")
+    except OSError:
+        return False
+    return is_free("127.0.0.1", port)
+
+
+class Servers:
+    def __init__(self, folder, machines="abc", tls=None):
+        self.folder = folder
+        ports = iter(free_ports(2 * len(machines)))
+        servers = tuple(Server(name, "127.0.0.1", next(ports), next(ports)) for name in machines)
+        self.access = Access(servers, "a password", tls)
+        self.processes = {}
+
+    def __enter__(self):
+        self.start(*(server.machine for server in self.access.servers))
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.processes)
+
+    def data_dir(self, machine):
+        return self.folder / machine
+
+    def wrapper(self, _machine):
+        return []
+
+    def start(self, *machines):
+        for machine in machines:
+            with (self.folder / f"{machine}.log").open("ab") as output:
+                process = subprocess.Popen(
+                    [*self.wrapper(machine), sys.executable, "-c", _SERVE],
+                    stdin=subprocess.PIPE,
+                    stdout=output,
+                    stderr=output,
+                )
+            with process.stdin:
+                access = self.access._replace(listen=self.access.server(machine).host)
+                pickle.dump((access, machine, self.data_dir(machine)), process.stdin)
+            self.processes[machine] = process
+
+    def kill(self, *machines):
+        processes = [self.processes.pop(machine) for machine in machines]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+
+    def stop(self, machine):
+        """A clean stop, after which the server no longer has recent records in its Raft log too."""
+        process = self.processes.pop(machine)
+        process.terminate()
+        process.wait()
+
+    def freeze(self, machine):
+        self.processes[machine].send_signal(signal.SIGSTOP)
+
+    def thaw(self, machine):
+        self.processes[machine].send_signal(signal.SIGCONT)
+
+    def said(self, machine, words):
+        return words in (self.folder / f"{machine}.log").read_text()
+
+    async def healthy(self, timeout_s=120):
+        async with Store.connect(self.access) as store:
+            deadline = asyncio.get_running_loop().time() + timeout_s
+            while not (health := await store.health()).ok:
+                assert asyncio.get_running_loop().time() < deadline, health.problems
+                await asyncio.sleep(0.2)
+
+
+@pytest.fixture
+def servers(tmp_path):
+    with Servers(tmp_path) as started:
+        yield started

@@ -1,0 +1,186 @@
+"""Who writes, and how long the pauses are, on virtual time."""
+
+import asyncio
+from itertools import groupby, pairwise
+
+import pytest
+
+from skywatch.storage.log import Duty
+from tests.storage.log.fake import now, simulate
+
+
+class Pair:
+    """A preferred node on machine a and its standby on b, writing ten entries a second."""
+
+    def __init__(self, world):
+        self.writes = []
+        self.ready = True
+        self.preferred, self.standby = (world.spawn(machine, self._serve) for machine in "ab")
+
+    async def _serve(self, store):
+        duty = Duty(store.bus, await store.log("x"), "ab".index(store.machine), lambda: self.ready)
+        while True:
+            async with duty.turn() as writer:
+                while True:
+                    await writer.append(b"tick")
+                    self.writes.append((now(), store.machine))
+                    await asyncio.sleep(0.1)
+
+    @classmethod
+    async def settled(cls, world):
+        pair = cls(world)
+        await asyncio.sleep(5)
+        pair.preferred.store.place_leaders("x")
+        return pair
+
+    @property
+    def turns(self):
+        return "".join(machine for machine, _ in groupby(machine for _, machine in self.writes))
+
+    def longest_pause_s(self, since=0):
+        times = [time for time, _ in self.writes] + [now()]
+        return max(later - earlier for earlier, later in pairwise(times) if later > since)
+
+
+def on_many_seeds(scenario):
+    def test():
+        for seed in range(10):
+            simulate(scenario, seed)
+
+    return test
+
+
+@on_many_seeds
+async def test_a_dead_machine_costs_about_a_second_and_its_return_nothing(world):
+    pair = await Pair.settled(world)
+    pair.preferred.kill()
+    world.stopped.add("a")
+    await asyncio.sleep(10)
+    assert pair.turns == "ab"
+    assert pair.longest_pause_s() < 1.3
+
+    returned = now()
+    world.stopped.clear()
+    pair.ready = False
+    pair.preferred.revive()
+    await asyncio.sleep(10)
+    assert pair.turns == "ab"
+    pair.ready = True
+    await asyncio.sleep(5)
+    assert pair.turns == "aba"
+    assert pair.longest_pause_s(returned) < 0.25
+
+
+@on_many_seeds
+async def test_the_death_of_a_lane_leader_costs_one_switch(world):
+    pair = await Pair.settled(world)
+    world.stopped.add(world.random.choice("bc"))
+    await asyncio.sleep(15)
+    assert pair.turns == "a"
+    assert pair.longest_pause_s() < 0.4
+
+
+@on_many_seeds
+async def test_a_standby_that_was_frozen_or_cut_off_does_not_take_over(world):
+    pair = await Pair.settled(world)
+    pair.standby.freeze()
+    await asyncio.sleep(15)
+    pair.standby.revive()
+    await asyncio.sleep(5)
+    world.isolate("b")
+    await asyncio.sleep(15)
+    world.cuts.clear()
+    await asyncio.sleep(5)
+    assert pair.turns == "a"
+
+
+@on_many_seeds
+async def test_a_broken_link_between_the_two_causes_no_takeover(world):
+    pair = await Pair.settled(world)
+    world.cuts.add(world.random.choice([("a", "b"), ("b", "a")]))
+    await asyncio.sleep(30)
+    assert pair.turns == "a"
+    assert pair.longest_pause_s() < 0.4
+
+
+@on_many_seeds
+async def test_a_writer_that_wakes_from_a_freeze_waits_its_turn(world):
+    pair = await Pair.settled(world)
+    pair.preferred.freeze()
+    await asyncio.sleep(15)
+    pair.preferred.revive()
+    await asyncio.sleep(2)
+    assert pair.writes[-1][1] == "b"
+    await asyncio.sleep(2.5)
+    assert pair.writes[-1][1] == "a"
+    assert pair.longest_pause_s() < 1.3
+
+
+@on_many_seeds
+async def test_a_standby_is_as_quick_the_fifth_time(world):
+    pair = await Pair.settled(world)
+    for _ in range(5):
+        pair.preferred.kill()
+        await asyncio.sleep(3)
+        pair.preferred.revive()
+        await asyncio.sleep(5)
+    assert pair.turns == "ab" * 5 + "a"
+    assert pair.longest_pause_s() < 1.3
+
+
+@on_many_seeds
+async def test_an_outage_of_all_storage_causes_no_takeover(world):
+    pair = await Pair.settled(world)
+    world.stopped.update("abc")
+    await asyncio.sleep(3)
+    world.stopped.discard("a")
+    world.stopped.discard("b")
+    await asyncio.sleep(20)
+    assert pair.turns == "a"
+    assert pair.longest_pause_s(now() - 5) < 0.4
+
+
+@on_many_seeds
+async def test_the_preferred_node_is_first_after_everything_has_stopped(world):
+    pair = await Pair.settled(world)
+    for node in (pair.preferred, pair.standby):
+        node.kill()
+    world.stopped.update("abc")
+    await asyncio.sleep(3)
+    world.stopped.discard("a")
+    world.stopped.discard("b")
+    for stream in world.streams.values():
+        stream.leader = "c"  # so that each waits for an election
+    for node in (pair.preferred, pair.standby):
+        node.revive()
+    await asyncio.sleep(20)
+    assert pair.turns == "a" and pair.longest_pause_s(now() - 5) < 0.4
+
+
+@on_many_seeds
+async def test_a_writer_that_cannot_write_is_relieved(world):
+    pair = await Pair.settled(world)
+    for lane in (await pair.preferred.store.log("x")).writer.lanes:
+        lane.append = lambda *_: asyncio.sleep(1, False)
+    await asyncio.sleep(7)
+    assert pair.turns == "ab"
+
+
+@on_many_seeds
+async def test_rivals_that_cannot_hear_each_other_take_long_turns(world):
+    pair = await Pair.settled(world)
+    for node in (pair.preferred, pair.standby):
+        node.store.bus.publish = lambda *_, **__: asyncio.sleep(0)
+    await asyncio.sleep(120)
+    assert len(pair.turns) < 25
+    assert pair.longest_pause_s() < 0.5
+
+
+def test_the_bodys_own_timeout_is_not_swallowed():
+    async def scenario(world):
+        store = world.store()
+        async with Duty(store.bus, await store.log("x"), 0).turn():
+            raise TimeoutError
+
+    with pytest.raises(TimeoutError):
+        simulate(scenario, 0)

@@ -1,0 +1,47 @@
+"""When a keeper asks for votes, on a virtual clock."""
+
+import asyncio
+from collections import defaultdict
+from contextlib import suppress
+from itertools import pairwise
+from types import SimpleNamespace
+
+from skywatch.storage.log.server import elections
+from tests.storage.log.fake import now, simulate
+
+
+def requests_by_group(monkeypatch, terms):
+    """`terms` gives the groups that have no leader at a time."""
+    asked = defaultdict(list)
+
+    async def vacancies(*_):
+        return terms(now())
+
+    async def publish(subject, *_, **__):
+        asked[subject.rpartition(".")[2]].append(now())
+
+    async def scenario(_world):
+        with suppress(TimeoutError):
+            async with asyncio.timeout(30):
+                client, links = SimpleNamespace(publish=publish), SimpleNamespace(all={})
+                await elections._watch(client, links, "a")
+
+    monkeypatch.setattr(elections, "_vacancies", vacancies)
+    simulate(scenario, 0)
+    return asked
+
+
+def test_a_group_that_opens_late_does_not_wait_for_anothers_campaign(monkeypatch):
+    asked = requests_by_group(monkeypatch, lambda t: {"early": 1} | ({"late": 1} if t > 5 else {}))
+    assert 5 < asked["late"][0] < 5.5
+
+
+def test_each_campaign_gets_longer_than_the_last(monkeypatch):
+    asked = requests_by_group(monkeypatch, lambda _: {"slow": 1})["slow"]
+    lengths = [after - before for before, after in pairwise(asked)]
+    assert len(lengths) > 2 and lengths[0] > 1
+    assert all(after > 1.5 * before for before, after in pairwise(lengths))
+
+
+def test_an_election_under_way_is_left_alone(monkeypatch):
+    assert not requests_by_group(monkeypatch, lambda t: {"busy": int(10 * t)})

@@ -1,0 +1,106 @@
+"""What callers of logs and ledgers rely on, with no faults."""
+
+import asyncio
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skywatch.base.errors import FormatError
+from skywatch.storage.log import Conflict, Fenced, Inbox, Message, Trimmed
+from skywatch.storage.log.bus import INBOX_MESSAGES
+from skywatch.storage.log.records import Record, decode
+from tests.storage.log.fake import World, now, simulate
+
+COUNTS = st.integers(0, 2**64 - 1)
+PARTS = st.integers(0, 2**16 - 1)
+RECORDS = st.builds(
+    Record, COUNTS, COUNTS, PARTS, PARTS, COUNTS, COUNTS, st.booleans(), st.binary()
+)
+
+
+@settings(derandomize=True, deadline=None)
+@given(RECORDS, st.integers(0), st.integers(1, 255))
+def test_a_record_survives_storage_and_any_damage_shows(record, place, flip):
+    raw = bytearray(record.encode())
+    assert decode(bytes(raw)) == record
+    place %= len(raw)
+    raw[place] ^= flip
+    for damaged in (raw, record.encode()[:place]):
+        with pytest.raises(FormatError):
+            decode(bytes(damaged))
+
+
+async def filled(world, count):
+    log = await world.store().log("x")
+    writer = await log.take_over()
+    for number in range(1, count + 1):
+        await writer.append(b"%d" % number)
+    return log, writer
+
+
+async def test_trimming_keeps_the_last_entry_and_the_fence():
+    log, old = await filled(World(0), 5)
+    await log.take_over()
+    await log.trim(100)
+    assert (await log.first(), (await log.latest()).data) == (5, b"5")
+    with pytest.raises(Trimmed) as trimmed:
+        await log.get(4)
+    assert trimmed.value.first == 5
+    with pytest.raises(Fenced):
+        await old.append(b"late")
+
+
+async def test_a_cancelled_append_ends_its_writer():
+    _, writer = await filled(World(0), 1)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(writer.append(b"maybe"), 0.0001)
+    with pytest.raises(Fenced):
+        await writer.append(b"another under the same number")
+
+
+async def test_a_restored_log_begins_where_it_is_told():
+    log = await World(0).store().log("x")
+    for _ in range(2):
+        await log.begin_at(70)
+    assert await log.latest() is None
+    assert await (await log.take_over()).append(b"first") == 70 == await log.first()
+    assert (await log.get(70)).data == b"first"
+
+
+async def test_a_reader_refuses_a_fork():
+    world = World(0)
+    log, _ = await filled(world, 2)
+    records = world.streams["x", "a"].records
+    records[-1] = decode(records[-1])._replace(parent=12345).encode()
+    with pytest.raises(FormatError, match="forked before entry 2"):
+        [entry async for entry in log.read(1, 2)]
+
+
+async def test_one_of_several_appends_after_the_same_entry_wins():
+    world = World(0)
+    ledgers = [await world.store(machine).ledger("x") for machine in "abc"]
+    appends = (ledger.append(b"mine", after=0) for ledger in ledgers)
+    results = await asyncio.gather(*appends, return_exceptions=True)
+    assert [result for result in results if not isinstance(result, Conflict)] == [1]
+    assert world.entries("x") == [b"mine"]
+
+
+def test_a_writer_that_never_pauses_can_be_deposed():
+    async def scenario(world):
+        _, writer = await filled(world, 1)
+        rival = asyncio.create_task((await world.store("b").log("x")).take_over())
+        with pytest.raises(Fenced):
+            while now() < 2:
+                await writer.append(b"more")
+        assert (await rival).last >= writer.last
+
+    for seed in range(20):
+        simulate(scenario, seed)
+
+
+def test_a_full_inbox_drops_the_oldest():
+    inbox = Inbox()
+    for number in range(INBOX_MESSAGES + 2):
+        inbox.put(Message(str(number), b""))
+    assert [int(message.subject) for message in inbox.drain()] == [*range(2, INBOX_MESSAGES + 2)]

@@ -1,0 +1,68 @@
+"""Replicas move between machines while a log is being written."""
+
+import shutil
+from collections import Counter
+
+import pytest
+
+from skywatch.storage.log.access import SYSTEM
+from skywatch.storage.log.jetstream.connection import connection
+from skywatch.storage.log.jetstream.health import lane_groups
+from skywatch.storage.log.jetstream.system import raft_states
+from skywatch.storage.log.server import moving
+from skywatch.storage.log.server.disk import META
+from tests.storage.log.servers import Servers
+from tests.storage.log.traffic import background, traffic
+
+
+def test_added_machines_get_their_share_of_every_kind_of_log():
+    machines = "abcdef"
+    lanes = [f"{kind}-{index}_a" for kind in ("receptions", "shard", "idle") for index in range(8)]
+    holders = {lane: set("abc") for lane in lanes}
+
+    def held(machine, kind=""):
+        return sum(machine in each for lane, each in holders.items() if lane.startswith(kind))
+
+    while move := moving.next_move(holders, machines):
+        lane, source = move
+        holders[lane] ^= {source, min(sorted(set(machines) - holders[lane]), key=held)}
+    assert {held(machine) for machine in machines} == {12}
+    assert all(3 <= held(m, kind) <= 5 for m in machines for kind in ("receptions", "shard"))
+
+
+@pytest.mark.cluster
+async def test_replicas_move_off_a_live_server_back_to_it_and_off_a_dead_one(tmp_path):
+    with Servers(tmp_path, "abcd") as servers:
+        await servers.healthy()
+        async with traffic(servers) as flow, background(flow.flow()):
+            links = flow.store.links
+
+            async def counts():
+                groups = await lane_groups(links)
+                return Counter(machine for group in groups.values() for machine in group.members)
+
+            async def restart(machine):
+                servers.kill(machine)
+                await flow.advance()
+                servers.start(machine)
+                await servers.healthy()
+
+            await flow.store.ledger("empty")
+            await flow.store.log("y")
+            await flow.advance()
+            await restart("d")
+            await moving.vacate(links, "d", print)
+            assert await counts() == dict.fromkeys("abc", 5)
+            await restart("c")  # its gate must not wait for what d held when it started
+            await moving.balance(links, print)
+            assert sorted((await counts()).values()) == [3, 4, 4, 4]
+
+            servers.kill("b")
+            shutil.rmtree(servers.data_dir("b"))
+            await moving.vacate(links, "b", print)
+            await moving.expel(servers.access, "b", through="a")
+            await flow.advance()
+            await flow.check("acd")
+            async with connection(servers.access, servers.access.server("a"), SYSTEM) as client:
+                states, _ = await raft_states(client, "a")
+            assert {peer.name for peer in states[META].peers.values()} - {"a"} == {"c", "d"}

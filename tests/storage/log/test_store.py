@@ -1,0 +1,103 @@
+"""The store and the storage node, on real servers."""
+
+import asyncio
+import random
+
+import pytest
+
+from skywatch.storage.log import Fenced, Store, Trimmed
+from skywatch.storage.log.access import SYSTEM
+from skywatch.storage.log.jetstream.connection import connection
+from skywatch.storage.log.jetstream.system import lanes_held, raft_states
+from skywatch.storage.log.server.disk import META, Disk
+from skywatch.storage.log.server.gate import pass_gate
+from skywatch.storage.log.server.storage import find_server
+from tests.storage.log.servers import Servers
+from tests.storage.log.traffic import background, traffic
+
+
+@pytest.mark.cluster
+async def test_large_entries_fencing_and_trimming(servers):
+    async with traffic(servers) as flow, Store.connect(servers.access, "b") as other:
+        await flow.write(3)
+        await flow.write(1, size=20_000_000)
+        await flow.write(1, size=0)
+        await flow.check()
+        log = await other.log("x")
+        assert (await log.take_over()).last == 5
+        with pytest.raises(Fenced):
+            await flow.write(1)
+        await log.trim(4)
+        assert (await flow.log.get(4)).data == flow.written[3]
+        with pytest.raises(Trimmed):
+            await flow.log.get(3)
+        assert await (await other.ledger("notes")).append(b"one", after=0) == 1
+        assert await flow.store.names() == (["x"], ["notes"])
+
+
+@pytest.mark.cluster
+async def test_the_bus_gets_round_a_frozen_local_server(servers):
+    await servers.healthy()
+    async with Store.connect(servers.access, "a") as one, Store.connect(servers.access, "a") as two:
+
+        async def echo():
+            async with two.bus.subscribe("echo.*") as inbox:
+                async for message in inbox:
+                    await two.bus.publish(message.reply, message.data)
+
+        async def ask(data):
+            while True:
+                try:
+                    return await one.bus.request("echo.x", data, 0.2)
+                except TimeoutError:
+                    await one.bus.publish("ballast", bytes(4 << 20))  # must never block
+
+        async with asyncio.timeout(20), background(echo()):
+            assert await ask(b"before") == b"before"
+            servers.freeze("a")
+            assert await ask(b"after") == b"after"
+            assert one.bus.connected
+
+
+@pytest.mark.cluster
+async def test_the_gate_reads_a_disk_as_its_server_does(servers):
+    async with traffic(servers) as flow:
+        await flow.write(10)
+        await servers.healthy()
+    servers.kill("b", "c")  # so that nothing more is written
+    async with connection(servers.access, servers.access.server("a"), SYSTEM) as client:
+        states, _ = await raft_states(client, "a")
+        assert await lanes_held(client, "a") == {"x_a", "x_b"}
+    disk = Disk(servers.data_dir("a"))
+    assert disk.positions() == {name: (state.pterm, state.pindex) for name, state in states.items()}
+    assert sorted(disk.lanes().values()) == [META, "x_a", "x_b"]
+    servers.stop("a")
+    assert disk.inspect() == []
+    for snapshot in disk.folder.rglob("snap.*"):
+        data = bytearray(snapshot.read_bytes())
+        data[random.Random(0).randrange(len(data))] ^= 1
+        snapshot.write_bytes(data)
+    assert disk.inspect() == [META, "x_a", "x_b"]
+
+
+async def test_the_last_to_reach_the_gate_does_not_leave_the_others_behind(tmp_path):
+    servers = Servers(tmp_path)  # none is started, so a gate that has closed answers nobody
+
+    async def arrive(machine, after_s):
+        await asyncio.sleep(after_s)
+        servers.data_dir(machine).mkdir()
+        await pass_gate(servers.access, machine, Disk(servers.data_dir(machine)))
+
+    async with asyncio.timeout(20):
+        await asyncio.gather(arrive("a", 0), arrive("b", 0.1), arrive("c", 1))
+
+
+@pytest.mark.parametrize(
+    ("version", "used"), [("2.10.27", False), ("2.15.0", False), ("2.15.1", True), ("3.0.0", True)]
+)
+def test_a_server_on_the_path_is_used_unless_it_is_too_old(tmp_path, monkeypatch, version, used):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    bundled, program = find_server(), tmp_path / "nats-server"
+    program.write_text(f"#!/bin/sh\necho nats-server: v{version}")
+    program.chmod(0o755)
+    assert find_server() == (str(program) if used else bundled)

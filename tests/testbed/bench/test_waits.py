@@ -1,0 +1,58 @@
+import numpy as np
+
+from skywatch.testbed.bench.plan import frame_keys, message_keys
+from skywatch.testbed.bench.waits import alert_waits, verdict_waits
+
+
+def columns(names, *rows):
+    return dict(zip(names.split(), map(np.array, zip(*rows, strict=True)), strict=True))
+
+
+SENT = columns(
+    "key time aircraft timed",
+    (1, 10.0, 7, True),
+    (2, 10.5, 7, True),  # its verdict never comes
+    (3, 11.0, 7, True),  # its only copy comes after the next message is judged
+    (4, 11.5, 7, True),
+    (5, 12.0, 7, True),  # unheard
+    (6, 10.0, 8, True),  # the same bytes twice
+    (6, 10.5, 8, True),
+)
+COPIES = columns(
+    "key written machines",
+    *((1, 10.3, 1), (1, 10.1, 4), (2, 10.6, 2), (3, 13.5, 1), (4, 11.6, 1), (6, 10.1, 1)),
+)
+COPIES["machines"] = COPIES["machines"].astype(np.uint64)
+VERDICTS = columns(
+    "operator key aircraft seq revision issued arrived verdict",
+    (0, 1, 7, 1, 0, 10.2, 10.25, "clean"),
+    (1, 1, 7, 1, 0, 10.2, 10.5, "clean"),  # to a second operator
+    (0, 1, 7, 1, 1, 12.0, 12.0, "suspect"),
+    (0, 4, 7, 2, 0, 11.7, 11.75, "suspect"),
+    (0, 1, 7, 90, 0, 70.0, 70.1, "insufficient_coverage"),  # a copy that came a minute late
+)
+
+
+def test_a_wait_runs_from_transmission_to_the_last_operator_and_a_missing_one_is_infinite():
+    waits = verdict_waits(SENT, COPIES, VERDICTS)
+    assert waits.time.tolist() == [10.0, 10.5, 11.0, 11.5]
+    assert waits.wait_s.tolist() == [0.5, np.inf, np.inf, 0.25]
+    assert waits.overtaken.tolist() == waits.slow_feed.tolist() == [False, False, True, False]
+    assert waits.verdict.tolist() == ["clean", "", "", "suspect"]
+    assert waits.twice.tolist() == [True, False, False, False]
+    assert waits.machines.tolist() == [5, 2, 1, 1]
+
+
+def test_an_alert_is_timed_from_the_message_that_opened_it():
+    alerts = columns(
+        "operator state verdict_id arrived",
+        (0, "opened", "000007-2-0-11", 12.5),
+        (1, "opened", "000007-2-0-11", 40.0),  # the aircraft entered its region later
+        (0, "closed", "000007-1-0-9", 50),
+    )
+    assert [each.tolist() for each in alert_waits(SENT, VERDICTS, alerts)] == [[11.5], [1.0]]
+
+
+def test_a_frame_has_the_key_of_its_message():
+    frame = np.frombuffer(bytes.fromhex("8d40621d58c382d690c8ac2863a7"), np.uint8).reshape(1, 14)
+    assert frame_keys(frame) == message_keys(np.array([0x8D40621D]), np.array([0x58C382D690C8AC]))
