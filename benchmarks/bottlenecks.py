@@ -75,19 +75,19 @@ def entries(simulation: Simulation, layout: Layout, calibrating_s: list[float]) 
     for now, frames in ticks(simulation):
         batches, owners = [], frames["receiver"] % len(intakes)
         for ingest, intake in enumerate(intakes):
-            receptions, beats = intake.take(frames.compress(owners == ingest), now)
-            batches.append(Batch(numbered(receptions, next_ids[ingest]), beats))
+            receptions, uptimes = intake.take(frames.compress(owners == ingest), now)
+            batches.append(Batch(numbered(receptions, next_ids[ingest]), uptimes))
             header = Header(now - TICK_S, now, next_ids[ingest], len(receptions))
             next_ids[ingest] += len(receptions)
             yield now, logs.reception_log(ingest), encode_entry(header, batches[-1], layout.shards)
-        outcome, lessons = engine.tick(joined(batches), model, now, now)
+        outcome, training = engine.tick(joined(batches), model, now, now)
         for shard in range(layout.shards):
             ours = shard_of(outcome.verdicts["head"], layout.shards) == shard
             share = with_verdicts(outcome, np.flatnonzero(ours))
             tick = Tick(Progress(now, now, {}, 0, Bookmark(0, 0)), share, Regions([]).route(share))
             yield now, logs.shard_log(0, shard), encode_tick(tick)
         began = time.process_time()
-        calibrator.observe(lessons, engine.listening.spans, model)
+        calibrator.observe(training, engine.listening.spans, model)
         if due := now >= calibrator.due:
             parts = calibrator.publish(now)
             model = model.with_parts(**parts)

@@ -93,7 +93,7 @@ class _Node:
         self.newest = through if len(receptions) else self.newest
         begins = receptions["server_time"].min(initial=through)
         self.entries.append(
-            Cut(len(self.recorded), begins, through, Batch(receptions, batch.beats), thawing)
+            Cut(len(self.recorded), begins, through, Batch(receptions, batch.uptimes), thawing)
         )
 
     def close(self):
@@ -125,10 +125,10 @@ class _Shard:
         while step := self.pacer.step(clock):
             batch = joined(cut.batch for cut in step.cuts)
             times = step.now, clock, step.stalled_at
-            outcome, lessons = self._engine.tick(batch, self._model, *times)
+            outcome, training = self._engine.tick(batch, self._model, *times)
             self.outcomes.append(outcome)
             for teacher in self._teachers:
-                teacher.observe(lessons, self._engine.listening.spans, self._model)
+                teacher.observe(training, self._engine.listening.spans, self._model)
                 if step.now >= teacher.due:
                     self._model = self._model.with_parts(**teacher.publish(step.now))
 

@@ -15,7 +15,7 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.intake.records import BEAT, RECEPTION, Batch
+from skywatch.core.intake.records import RECEPTION, UPTIME, Batch
 
 FORMAT: Final = "receptions/1"
 _COUNTER_BITS: Final = 44  # five years at 100,000 a second, for each of 512 ingest nodes
@@ -35,7 +35,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
     header: Header
-    beats: memoryview
+    uptimes: memoryview
     parts: list[memoryview | None]  # by shard; None where a slice leaves one out
 
 
@@ -54,7 +54,7 @@ def encode_entry(header: Header, batch: Batch, shards: int) -> bytes:
     """The batch's receptions must be `numbered`."""
     shard = shard_of(batch.receptions["head"], shards)
     parts = [_squeeze(batch.receptions.compress(shard == each)) for each in range(shards)]
-    return pack(FORMAT, _Stored(header, _squeeze(batch.beats), list(parts)))
+    return pack(FORMAT, _Stored(header, _squeeze(batch.uptimes), list(parts)))
 
 
 def decode_header(payload: bytes) -> Header:
@@ -63,26 +63,26 @@ def decode_header(payload: bytes) -> Header:
 
 
 def decode_batch(payload: bytes, shard: int = 0, shards: int = 1) -> Batch:
-    """One shard's receptions in the order of their ids, and all beats. By default, everything."""
+    """One shard's receptions in the order of their ids, and all uptimes. By default, everything."""
     stored = unpack(FORMAT, payload, _Stored)
     if len(stored.parts) == shards:
-        return Batch(_expand(stored.parts[shard], RECEPTION), _expand(stored.beats, BEAT))
+        return Batch(_expand(stored.parts[shard], RECEPTION), _expand(stored.uptimes, UPTIME))
     return decode_aircraft(payload, lambda addresses: shard_of(addresses, shards) == shard)
 
 
 def decode_aircraft(payload: bytes, keep: Callable[[Array], Array] | None) -> Batch:
     """The receptions of the addresses that `keep` picks, or of all, in the order of their ids."""
-    parts, beats = decode_parts(payload)
+    parts, uptimes = decode_parts(payload)
     receptions = join(parts)
     if keep:
         receptions = receptions.compress(keep(receptions["head"] & 0xFFFFFF))
-    return Batch(receptions.take(np.argsort(receptions["id"], kind="stable")), beats)
+    return Batch(receptions.take(np.argsort(receptions["id"], kind="stable")), uptimes)
 
 
 def decode_parts(payload: bytes) -> tuple[list[Array], Array]:
-    """Each shard's receptions, and the beats."""
+    """Each shard's receptions, and the uptimes."""
     stored = unpack(FORMAT, payload, _Stored)
-    return [_expand(part, RECEPTION) for part in stored.parts], _expand(stored.beats, BEAT)
+    return [_expand(part, RECEPTION) for part in stored.parts], _expand(stored.uptimes, UPTIME)
 
 
 def slices(payload: bytes) -> list[bytes]:
@@ -90,7 +90,7 @@ def slices(payload: bytes) -> list[bytes]:
     stored = unpack(FORMAT, payload, _Stored)
     shards = range(len(stored.parts))
     kept = ([stored.parts[each] if each == shard else None for each in shards] for shard in shards)
-    return [pack(FORMAT, _Stored(stored.header, stored.beats, parts)) for parts in kept]
+    return [pack(FORMAT, _Stored(stored.header, stored.uptimes, parts)) for parts in kept]
 
 
 def _squeeze(records: Array) -> memoryview:

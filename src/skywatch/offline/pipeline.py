@@ -10,7 +10,7 @@ from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import FRAME, TICK_S
 from skywatch.core.learning.teacher import Calibrator, Learner
@@ -24,7 +24,7 @@ class Pipeline:
         self.model = model
         self._intake, self._engine = Intake(), Engine()
         self._calibrator, self._learner = Calibrator(model), Learner(model)
-        self._unstudied: list[Lessons] = []
+        self._unstudied: list[Training] = []
         self._published: dict[str, Any] = {}
         self._tick = -1
 
@@ -49,22 +49,22 @@ class Pipeline:
 
     def _step(self, tick: int, frames: Array) -> Outcome:
         self._tick, now = tick, round(tick * TICK_S, 3)
-        outcome, lessons = self._engine.tick(self._intake.take(frames, now), self.model, now, now)
+        outcome, training = self._engine.tick(self._intake.take(frames, now), self.model, now, now)
         # In the cluster a version must be saved before use, so it misses the next tick. Here too.
         if self._published:
             self.model, self._published = self.model.with_parts(**self._published), {}
-        self._unstudied.append(lessons)
+        self._unstudied.append(training)
         if now >= self._calibrator.due:
             self._published |= self._calibrate(now)
-        self._learner.observe(lessons, self._engine.listening.spans, self.model)
+        self._learner.observe(training, self._engine.listening.spans, self.model)
         if now >= self._learner.due:
             self._published |= self._learner.publish(now)
         return outcome
 
     def _calibrate(self, now: float) -> dict[str, Any]:
-        """A second's lessons are studied together, while the calibrator's tables are in cache."""
-        for lessons in self._unstudied:
-            self._calibrator.observe(lessons, self._engine.listening.spans, self.model)
+        """A second's samples are studied together, while the calibrator's tables are in cache."""
+        for training in self._unstudied:
+            self._calibrator.observe(training, self._engine.listening.spans, self.model)
         self._unstudied.clear()
         return self._calibrator.publish(now)
 

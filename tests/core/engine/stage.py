@@ -8,7 +8,7 @@ from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
 from skywatch.core.engine.context import RULES
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, BEAT, CLOCKED, RECEPTION, Batch
+from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, UPTIME, Batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.testbed.simulator.squitter import position_body
@@ -106,7 +106,7 @@ class Stage:
         ticks = np.ceil(rows["server_time"] * 10).astype(int)
         for tick in np.unique(np.unique(ticks)[:, None] + np.arange(130)):
             first, last = np.searchsorted(ticks, [tick, tick + 1])
-            yield tick / 10, Batch(rows[first:last], np.zeros(0, BEAT))
+            yield tick / 10, Batch(rows[first:last], np.zeros(0, UPTIME))
 
     def run(self, rules=RULES):
         self.engine = Engine()

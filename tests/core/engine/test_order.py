@@ -41,8 +41,8 @@ def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it(rules):
     for now, batch in ticks:
         if now > T0 + 10:
             batch, early = early, empty_batch()
-        outcome, lessons = engine.tick(batch, stage.model, now, now, rules=rules)
-        assert all(lessons.prompt.messages["claim"]["time"] <= now + AHEAD_S)
+        outcome, training = engine.tick(batch, stage.model, now, now, rules=rules)
+        assert all(training.prompt.messages["claim"]["time"] <= now + AHEAD_S)
         verdicts += verdict_table(outcome).to_pylist()
     assert bodies(verdicts) == stage.frames
     assert (max(v["time"] - v["issued"] for v in verdicts) <= AHEAD_S) == (rules >= 3)

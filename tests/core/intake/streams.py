@@ -64,5 +64,5 @@ def take_all(frames, intake=None):
     starts = np.flatnonzero(np.diff(ticks, prepend=0))
     parts = zip(np.split(frames, starts[1:]), ticks[starts], strict=True)
     batches = [intake.take(part, tick * TICK_S) for part, tick in parts]
-    receptions, beats = (np.concatenate(column) for column in zip(*batches, strict=True))
-    return Batch(receptions[np.argsort(receptions["id"])], beats)
+    receptions, uptimes = (np.concatenate(column) for column in zip(*batches, strict=True))
+    return Batch(receptions[np.argsort(receptions["id"])], uptimes)

@@ -67,9 +67,9 @@ def test_merged_radios_are_hearsay_within_seconds_and_stay_so(uptimes_s):
     heard = heard_times(120)
     clock = counter(heard, np.random.default_rng(1).choice(uptimes_s, len(heard)))
     intake = Intake()
-    receptions, beats = take_all(frames_of(flushed(heard), clock), intake)
+    receptions, uptimes = take_all(frames_of(flushed(heard), clock), intake)
     assert np.all(receptions["flags"][heard > START + 4] == HEARSAY)
-    assert np.all(beats["through"] < START + 4)
+    assert np.all(uptimes["through"] < START + 4)
     assert intake.is_merged(0, heard[-1])
 
 

@@ -19,15 +19,15 @@ HEADER = Header(1.0, 1.1, 0, 0)
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_any_number_of_shards_reads_its_own_receptions_and_all_beats(seed):
+def test_any_number_of_shards_reads_its_own_receptions_and_all_uptimes(seed):
     random = np.random.default_rng(seed)
-    receptions, beats = batch = random_batch(random, first_id=2**52, since=START)
+    receptions, uptimes = batch = random_batch(random, first_id=2**52, since=START)
     written = int(random.integers(1, 7))
     payload = encode_entry(HEADER, batch, written)
     assert decode_header(payload) == HEADER
     for shards in (1, written, written + 1):
         for shard in range(shards):
-            own = Batch(receptions[shard_of(receptions["head"], shards) == shard], beats)
+            own = Batch(receptions[shard_of(receptions["head"], shards) == shard], uptimes)
             sources = [payload, slices(payload)[shard]] if shards == written else [payload]
             for source in sources:
                 assert all(map(np.array_equal, decode_batch(source, shard, shards), own))

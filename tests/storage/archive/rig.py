@@ -54,8 +54,8 @@ def random_outcome(random, issued, suspect):
 def meaning(log, data):
     """What an entry says, comparable with ==."""
     if log.startswith("receptions"):
-        receptions, beats = decode_batch(data)
-        return decode_header(data), receptions.tolist(), sorted(beats.tolist())
+        receptions, uptimes = decode_batch(data)
+        return decode_header(data), receptions.tolist(), sorted(uptimes.tolist())
     if log.startswith("shard"):
         tick = decode_tick(data)
         outcome, routes = tick.outcome, tick.routes

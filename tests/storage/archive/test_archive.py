@@ -234,12 +234,12 @@ def test_a_replay_gets_each_ticks_input_for_its_aircraft_in_any_order(run, monke
                 taken = await past.taken(ticks[hop], ticks[hop + 1])
                 for ingest, batch in zip((0, 1), taken, strict=True):
                     number = ticks[hop + 1].consumed[ingest].number
-                    rows, beats = decode_batch(
+                    rows, uptimes = decode_batch(
                         rig.world.entries(f"receptions-{ingest}")[number - 1]
                     )
                     wanted = rows[np.isin(rows["head"] & 0xFFFFFF, AIRCRAFT[:2])]
                     assert batch.receptions.tolist() == wanted.tolist()
-                    assert sorted(batch.beats.tolist()) == sorted(beats.tolist())
+                    assert sorted(batch.uptimes.tolist()) == sorted(uptimes.tolist())
 
     run(story)
 
@@ -291,7 +291,7 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
             )
             suspects = was.receptions[was.receptions["head"] & 0xFFFFFF == AIRCRAFT[0]]
             assert np.array_equal(kept.receptions, suspects)
-            assert sorted(kept.beats.tolist()) == sorted(was.beats.tolist())
+            assert sorted(kept.uptimes.tolist()) == sorted(was.uptimes.tolist())
         calibration = await history.log("calibration")
         whole = decode_stamp((await calibration.get(bookmark.tick)).data).whole
         assert len([entry async for entry in calibration.read(whole, ended)]) == ended - whole + 1

@@ -17,7 +17,7 @@ from skywatch.core.engine.grouping import group
 from skywatch.core.engine.listening import Listening
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.roster import Roster
-from skywatch.core.engine.samples import Lessons, Samples
+from skywatch.core.engine.samples import Samples, Training
 from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.engine.state import MAX_COPIES
 from skywatch.core.engine.visit import visit
@@ -52,14 +52,14 @@ class Engine:
         issued: float,
         stalled_at: float = -math.inf,
         rules: int = RULES,
-    ) -> tuple[Outcome, Lessons]:
+    ) -> tuple[Outcome, Training]:
         """Take in a batch and judge what is ready.
 
         All input up to `now` has been given, but for stalled feeds. `issued` is the wall clock.
         If a whole ingest node has stalled, `stalled_at` is where its input ends.
         """
         self._use(model)
-        self.listening.update(batch.beats, len(model.clocks))
+        self.listening.update(batch.uptimes, len(model.clocks))
         self._group(batch.receptions, now)
         self._make_room()
         tick = Tick(
@@ -130,11 +130,11 @@ class Engine:
             self._out = new_output(*sizes)
         self._out.counts.fill(0)
 
-    def _collect(self, model: Model, issued: float) -> tuple[Outcome, Lessons]:
+    def _collect(self, model: Model, issued: float) -> tuple[Outcome, Training]:
         verdicts, receptions, lost, changes, *samples, tallies = (
             join([rows[:count]])
             for rows, count in zip(self._out[:-1], self._out.counts[0].tolist(), strict=True)
         )
         incidents = [describe(row, issued) for row in changes]
         outcome = Outcome(issued, model.version, verdicts, receptions, lost, incidents)
-        return outcome, Lessons(Samples(*samples[:2]), Samples(*samples[2:]), tallies)
+        return outcome, Training(Samples(*samples[:2]), Samples(*samples[2:]), tallies)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.intake.records import BEAT
+from skywatch.core.intake.records import UPTIME
 
 SPAN = np.dtype([("since", "f8"), ("through", "f8")], align=True)
 
@@ -14,27 +14,27 @@ class Listening:
     def __init__(self) -> None:
         self.spans: Array = np.zeros(0, SPAN)
 
-    def update(self, beats: Array, receivers: int) -> None:
-        """Take in beats, and make room for at least this many receivers."""
-        missing = max(receivers, int(beats["receiver"].max(initial=-1)) + 1) - len(self.spans)
+    def update(self, uptimes: Array, receivers: int) -> None:
+        """Take in uptimes, and make room for at least this many receivers."""
+        missing = max(receivers, int(uptimes["receiver"].max(initial=-1)) + 1) - len(self.spans)
         if missing > 0:
             self.spans = np.append(self.spans, np.zeros(missing, SPAN))
-        _extend(self.spans, beats)
+        _extend(self.spans, uptimes)
 
     def merge(self, spans: Array) -> None:
         """Take in another table."""
-        beats = np.zeros(len(spans), BEAT)
-        beats["since"], beats["through"] = spans["since"], spans["through"]
-        beats["receiver"] = np.arange(len(spans))
-        self.update(beats, len(spans))
+        uptimes = np.zeros(len(spans), UPTIME)
+        uptimes["since"], uptimes["through"] = spans["since"], spans["through"]
+        uptimes["receiver"] = np.arange(len(spans))
+        self.update(uptimes, len(spans))
 
 
 @kernel
-def _extend(spans: Array, beats: Array) -> None:
-    for beat in beats:
-        span = spans[beat.receiver]
-        if beat.through >= span.through:
-            span.since, span.through = beat.since, beat.through
+def _extend(spans: Array, uptimes: Array) -> None:
+    for uptime in uptimes:
+        span = spans[uptime.receiver]
+        if uptime.through >= span.through:
+            span.since, span.through = uptime.since, uptime.through
 
 
 @inner

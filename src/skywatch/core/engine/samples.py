@@ -30,7 +30,7 @@ class Samples(NamedTuple):
     copies: Array  # COPY
 
 
-class Lessons(NamedTuple):
+class Training(NamedTuple):
     """One tick's samples."""
 
     prompt: Samples  # sent with the first verdict, and thinned to each clock's `share`

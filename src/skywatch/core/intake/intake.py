@@ -11,11 +11,11 @@ from skywatch.core.intake.frames import big_endian, is_position_message
 from skywatch.core.intake.lag import LIVE_S, NO_EPOCH, TRACK, follow, is_racing, lag_of
 from skywatch.core.intake.records import (
     BACKLOG,
-    BEAT,
     CLOCKED,
     GPS_CLOCK,
     HEARSAY,
     RECEPTION,
+    UPTIME,
     Batch,
 )
 from skywatch.core.intake.spans import (
@@ -44,14 +44,14 @@ class Intake:
         self._make_room(int(frames["receiver"].max(initial=-1)) + 1)
         epochs = np.empty(len(frames), np.int32)
         receptions = np.zeros(len(frames), RECEPTION)
-        beats = np.zeros(len(self._paces), BEAT)
+        uptimes = np.zeros(len(self._paces), UPTIME)
         # Two passes, since the last frame of a flush shows how long the first one waited.
         _follow_streams(frames, self._tracks, self._paces, epochs)
         picked = _pick_receptions(frames, self._tracks, self._paces, epochs, receptions)
-        told = _tell_spans(self._tracks, self._paces, float(now), beats)
+        told = _tell_spans(self._tracks, self._paces, float(now), uptimes)
         receptions.resize(picked, refcheck=False)
-        beats.resize(told, refcheck=False)
-        return Batch(receptions, beats)
+        uptimes.resize(told, refcheck=False)
+        return Batch(receptions, uptimes)
 
     def reconnected(self, receiver: int) -> None:
         """Start a new span. The clock is kept until it proves new, so a resent backlog shows."""

@@ -50,14 +50,14 @@ HEARSAY: Final = 8
 YOUNG: Final = 16
 """Its connection is new, and may have sent no prompt frame yet, so `lag_s` may be too short."""
 
-BEAT = np.dtype([("since", "f8"), ("through", "f8"), ("receiver", "i4")], align=True)
+UPTIME = np.dtype([("since", "f8"), ("through", "f8"), ("receiver", "i4")], align=True)
 """A receiver listened without a break over this span, and its copies from it are all delivered."""
 
 
 class Batch(NamedTuple):
     receptions: Array  # RECEPTION, each receiver's in the order that it sent them
-    beats: Array  # BEAT
+    uptimes: Array  # UPTIME
 
 
 def empty_batch() -> Batch:
-    return Batch(np.zeros(0, RECEPTION), np.zeros(0, BEAT))
+    return Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME))

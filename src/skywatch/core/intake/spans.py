@@ -11,7 +11,7 @@ STEPS_PER_S: Final = 128.0
 """Lags and spans are whole steps of this size, which keeps them small when stored."""
 
 _BURST_S, _BURST_FRAMES = 1.0, 700  # either; one read of a busy feed holds under a second
-_BEAT_EVERY_S = 0.45  # five ticks, with room for rounding
+_UPTIME_EVERY_S = 0.45  # five ticks, with room for rounding
 _BREAK_GAPS = 12.0  # by chance, one gap in 160,000 is this many times the mean
 _SHORTEST_BREAK_S, _LONGEST_BREAK_S = 1.5, 10.0
 
@@ -68,15 +68,15 @@ def end_span(pace: Record) -> None:
 
 
 @inner
-def tell_span(pace: Record, disorder_s: float, now: float, beat: Record) -> bool:
-    """Fill in a beat if one is due. It stops short of where frames may yet come out of order."""
-    if pace.since == 0.0 or now - pace.told_at < _BEAT_EVERY_S:
+def tell_span(pace: Record, disorder_s: float, now: float, uptime: Record) -> bool:
+    """Fill in an uptime if one is due. It stops short of where frames may yet come out of order."""
+    if pace.since == 0.0 or now - pace.told_at < _UPTIME_EVERY_S:
         return False
-    beat.since = math.ceil(pace.since * STEPS_PER_S) / STEPS_PER_S
-    beat.through = math.floor((pace.through - disorder_s) * STEPS_PER_S) / STEPS_PER_S
-    if beat.through <= max(beat.since, pace.told_through):
+    uptime.since = math.ceil(pace.since * STEPS_PER_S) / STEPS_PER_S
+    uptime.through = math.floor((pace.through - disorder_s) * STEPS_PER_S) / STEPS_PER_S
+    if uptime.through <= max(uptime.since, pace.told_through):
         return False
-    pace.told_through, pace.told_at = beat.through, now
+    pace.told_through, pace.told_at = uptime.through, now
     return True
 
 

@@ -1,13 +1,13 @@
 """The two teachers of the model. Like the engine, they have no sockets, disks or clocks.
 
-Each is given every shard's lessons, and returns new parts for the model when they are due.
+Each is given every shard's training, and returns new parts for the model when they are due.
 """
 
 import math
 from typing import Any
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.engine.state import SETTLE_S
 from skywatch.core.learning.cells import CellLearner
 from skywatch.core.learning.clocks import ClockCalibrator
@@ -30,9 +30,9 @@ class Calibrator:
         self._clocks.add_sites(sites)
         self._radios.add_sites(sites)
 
-    def observe(self, lessons: Lessons, spans: Array, model: Model) -> None:
-        self._clocks.observe(lessons)
-        self._radios.observe(lessons, spans, model)
+    def observe(self, training: Training, spans: Array, model: Model) -> None:
+        self._clocks.observe(training)
+        self._radios.observe(training, spans, model)
 
     def publish(self, now: float) -> dict[str, Any]:
         self.due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
@@ -50,10 +50,10 @@ class Learner:
     def add_sites(self, sites: Sites) -> None:
         self._cells.add_sites(sites)
 
-    def observe(self, lessons: Lessons, spans: Array, model: Model) -> None:
-        self._cells.observe(lessons, spans, model)
-        if self.due == math.inf and len(lessons.settled.messages):
-            time = float(lessons.settled.messages["claim"]["time"][0])
+    def observe(self, training: Training, spans: Array, model: Model) -> None:
+        self._cells.observe(training, spans, model)
+        if self.due == math.inf and len(training.settled.messages):
+            time = float(training.settled.messages["claim"]["time"][0])
             self._began = min(self._began, time)
             self.due = time + min(max(2.0, (time - self._began) / 5.0), 60.0) + SETTLE_S
 

@@ -121,5 +121,5 @@ class Recorder:
         since, last, thawing = self.recorded.through, cuts[-1], any(cut.thawing for cut in cuts)
         header = Header(since, last.through, first_id, count, last.relayed, thawing)
         receptions = numbered(join([cut.batch.receptions for cut in cuts]), first_id)
-        beats = join([cut.batch.beats for cut in cuts])
-        return header, Batch(receptions, beats)
+        uptimes = join([cut.batch.uptimes for cut in cuts])
+        return header, Batch(receptions, uptimes)

@@ -10,12 +10,12 @@ from typing import Final
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.node import Node
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
 from skywatch.live.scoring import learner
-from skywatch.live.scoring.lessons import FOR_CALIBRATOR, Receiver
 from skywatch.live.scoring.models import Models, Saved, read_cells
+from skywatch.live.scoring.training import FOR_CALIBRATOR, Receiver
 from skywatch.live.scoring.versions import Version, Versions, next_version
 from skywatch.storage.log import Duty, Trimmed, Writer
 
@@ -84,9 +84,9 @@ class _Student:
                     self._node.facts["usable_clocks"] = int(usable.sum())
                     self.revised.set()
 
-    def _study(self, notes: list[tuple[Lessons, Array]]) -> None:
-        for lessons, spans in notes:
-            self._calibrator.observe(lessons, spans, self.model)
+    def _study(self, notes: list[tuple[Training, Array]]) -> None:
+        for training, spans in notes:
+            self._calibrator.observe(training, spans, self.model)
 
     def _revise(self, offered: Version | None, now: float) -> Model:
         model = self.model

@@ -9,13 +9,13 @@ from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.node import Node
 from skywatch.core.engine.listening import SPAN
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.cells import Cells
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites, make_sites
-from skywatch.live.scoring.lessons import FOR_LEARNER, Receiver, no_lessons
 from skywatch.live.scoring.models import Models, cell_arrays, read_cells
+from skywatch.live.scoring.training import FOR_LEARNER, Receiver, no_training
 from skywatch.live.scoring.versions import Version, Versions, next_version
 from skywatch.storage.log import Duty, Trimmed, Writer
 
@@ -28,7 +28,7 @@ _STUDY_EVERY_S: Final = 0.5
 def warm(teacher: type[Calibrator | Learner] = Learner) -> None:
     model = Model.blank(make_sites(["warm"], [0.0], [0.0], [0.0]))
     warming = teacher(model)
-    warming.observe(no_lessons(), np.zeros(1, SPAN), model)
+    warming.observe(no_training(), np.zeros(1, SPAN), model)
     warming.publish(1.0)
 
 
@@ -73,9 +73,9 @@ class _Turn:
         sites, cells = read_cells(self._last)
         learner = Learner(Model.blank(sites).with_parts(cells=cells))
 
-        def study(notes: list[tuple[Lessons, Array]], model: Model) -> None:
-            for lessons, spans in notes:
-                learner.observe(lessons, spans, model)
+        def study(notes: list[tuple[Training, Array]], model: Model) -> None:
+            for training, spans in notes:
+                learner.observe(training, spans, model)
 
         while True:
             await asyncio.sleep(_STUDY_EVERY_S)

@@ -74,9 +74,9 @@ async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint
         await _owed(store, parent, end, progress.consumed)
         for parent, end in zip(parents, ends, strict=True)
     ]
-    receptions, beats = joined(owed)
+    receptions, uptimes = joined(owed)
     snapshot = Engine.restore([end.snapshot for end in ends], keep).snapshot()
-    return Checkpoint(0, progress, snapshot, Batch(receptions[keep(receptions["head"])], beats))
+    return Checkpoint(0, progress, snapshot, Batch(receptions[keep(receptions["head"])], uptimes))
 
 
 async def _seal(store: Store, shard: Shard, counts: Sequence[int]) -> int:

@@ -14,7 +14,7 @@ from skywatch.base.errors import SkywatchError
 from skywatch.core.engine.context import RULES
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.engine.snapshot import Keep
 from skywatch.core.intake.records import Batch, empty_batch
 from skywatch.core.model.model import Model
@@ -82,7 +82,7 @@ class Replica:
         bookmark: Callable[[], Bookmark],
         *,
         upgraded: bool,
-    ) -> tuple[Tick, Lessons]:
+    ) -> tuple[Tick, Training]:
         """Wait until a tick is due, run it and commit it. `upgraded`: every machine is."""
         step = await self.inputs.step(clock)
         self.spoiled = True
@@ -93,22 +93,22 @@ class Replica:
         if rules >= 2:
             progress = replace(progress, stalled_at=step.stalled_at, rules=rules)
 
-        def work(regions: Regions) -> tuple[Tick, Lessons, bytes]:
-            outcome, lessons = self._run(step.cuts, model, progress)
+        def work(regions: Regions) -> tuple[Tick, Training, bytes]:
+            outcome, training = self._run(step.cuts, model, progress)
             tick = Tick(progress, outcome, regions.route(outcome))
-            return tick, lessons, encode_tick(tick)
+            return tick, training, encode_tick(tick)
 
-        tick, lessons, entry = await asyncio.to_thread(work, regions())
+        tick, training, entry = await asyncio.to_thread(work, regions())
         await writer.append(entry)
         self._reach(progress)
-        return tick, lessons
+        return tick, training
 
-    def _run(self, cuts: list[Cut], model: Model, progress: Progress) -> tuple[Outcome, Lessons]:
-        receptions, beats = joined([self._owed, *(cut.batch for cut in cuts)])
+    def _run(self, cuts: list[Cut], model: Model, progress: Progress) -> tuple[Outcome, Training]:
+        receptions, uptimes = joined([self._owed, *(cut.batch for cut in cuts)])
         self._owed = empty_batch()
         if self._keep is not everyone:
             receptions = receptions.compress(self._keep(receptions["head"] & 0xFFFFFF))
-        batch = Batch(receptions, beats)
+        batch = Batch(receptions, uptimes)
         return self.engine.tick(batch, model, *progress.conditions)
 
     def _reach(self, progress: Progress) -> None:

@@ -19,7 +19,7 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.revision import until_all_have_revision
 from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.engine.engine import Engine
-from skywatch.core.intake.records import BEAT, RECEPTION, Batch
+from skywatch.core.intake.records import RECEPTION, UPTIME, Batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.checkpoint import Checkpoint
@@ -27,8 +27,8 @@ from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_ti
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring import recovery
 from skywatch.live.scoring.history import Shard
-from skywatch.live.scoring.lessons import Sender
 from skywatch.live.scoring.replica import Diverged, Replica
+from skywatch.live.scoring.training import Sender
 from skywatch.storage.log import Duty, Log, Trimmed, Writer
 
 CHECKPOINT_EVERY_S: Final = 10.0
@@ -48,7 +48,7 @@ _LAG = Gauge("skywatch_scorer_lag_seconds", "How far the shard's watermark is be
 
 def warm() -> None:
     engine, model = Engine(), Model.blank(make_sites(["warm"], [0.0], [0.0], [0.0]))
-    engine.tick(Batch(np.zeros(1, RECEPTION), np.zeros(1, BEAT)), model, 1.0, 1.0)
+    engine.tick(Batch(np.zeros(1, RECEPTION), np.zeros(1, UPTIME)), model, 1.0, 1.0)
     Engine.restore([engine.snapshot()])
 
 
@@ -231,7 +231,7 @@ class Scorer:
                 ingests = node.newest_layout.with_role(Role.INGEST)
                 replica.inputs.include(ingest.index for ingest in ingests)
                 began = replica.progress.now
-                tick, lessons = await replica.decide(
+                tick, training = await replica.decide(
                     writer,
                     node.now,
                     self._current_regions,
@@ -240,7 +240,9 @@ class Scorer:
                 )
                 _VERDICTS.inc(len(tick.outcome.verdicts))
                 sites = len(replica.models.current.model.clocks)
-                await sender.send(tick.progress.now, sites, lessons, replica.engine.listening.spans)
+                await sender.send(
+                    tick.progress.now, sites, training, replica.engine.listening.spans
+                )
                 due = self._period(began) < self._period(tick.progress.now)
                 if due and (saving is None or saving.done()):
                     saving = tasks.create_task(self._save(replica.checkpoint()))

@@ -1,6 +1,6 @@
 """A part: some entries of some logs, as a few Parquet files that are written and read together.
 
-Receptions, beats and verdicts get tables of their own. The `entries` table has a row for each
+Receptions, uptimes and verdicts get tables of their own. The `entries` table has a row for each
 entry, holding whatever is left of it, so that the entry can be put together again.
 """
 

@@ -18,7 +18,7 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.core.engine.snapshot import Keep
-from skywatch.core.intake.records import BEAT, RECEPTION, Batch
+from skywatch.core.intake.records import RECEPTION, UPTIME, Batch
 from skywatch.formats.receptions import Header, decode_header, decode_parts, encode_entry
 from skywatch.storage.archive.frames import addresses_of, frame_column, heads_and_bodies
 from skywatch.storage.archive.parts import Row, Tables, entries_table, rows_of
@@ -28,7 +28,7 @@ _T = TypeVar("_T")
 
 
 def to_tables(rows: list[Row], receiver_ids: Sequence[str]) -> Tables:
-    parts, beats = zip(*(decode_parts(row.data) for row in rows), strict=True)
+    parts, uptimes = zip(*(decode_parts(row.data) for row in rows), strict=True)
     by_log = defaultdict[str, list[Array]](list)
     for row, each in zip(rows, parts, strict=True):
         by_log[row.log] += each
@@ -38,7 +38,7 @@ def to_tables(rows: list[Row], receiver_ids: Sequence[str]) -> Tables:
     return {
         "entries": entries_table(headers),
         "receptions": _receptions_table(receptions, names),
-        "beats": _beats_table(list(beats), names),
+        "beats": _uptimes_table(list(uptimes), names),
     }
 
 
@@ -47,8 +47,8 @@ def only_aircraft(tables: Tables, addresses: Array) -> Tables:
     kept = kept.filter(np.isin(addresses_of(kept["frame"]), addresses))
     frames = _dictionary(kept["frame"].cast(pa.binary()).combine_chunks())
     kept = kept.set_column(kept.column_names.index("frame"), "frame", frames)
-    beats = tables["beats"] if len(addresses) else tables["beats"].slice(0, 0)
-    return tables | {"receptions": kept, "beats": beats}
+    uptimes = tables["beats"] if len(addresses) else tables["beats"].slice(0, 0)
+    return tables | {"receptions": kept, "beats": uptimes}
 
 
 class OpenReceptions:
@@ -65,13 +65,13 @@ class OpenReceptions:
         self._ids = self._receptions["id"].copy()
         entries = tables["beats"]["entry"].to_numpy()
         order = np.argsort(entries, kind="stable")
-        self._beats, self._entries = _records(tables["beats"], BEAT).take(order), entries[order]
+        self._uptimes, self._entries = _records(tables["beats"], UPTIME).take(order), entries[order]
 
     def batch(self, index: int) -> tuple[Header, Batch]:
         header = unpack(FORMAT, self.rows[index].data, Header)
         ids = np.searchsorted(self._ids, [header.first_id, header.first_id + header.count])
-        beats = np.searchsorted(self._entries, [index, index + 1])
-        return header, Batch(self._receptions[slice(*ids)], self._beats[slice(*beats)])
+        uptimes = np.searchsorted(self._entries, [index, index + 1])
+        return header, Batch(self._receptions[slice(*ids)], self._uptimes[slice(*uptimes)])
 
     def payload(self, index: int) -> bytes:
         return encode_entry(*self.batch(index), shards=1)
@@ -111,13 +111,13 @@ def _receptions_table(receptions: Array, names: pa.Array) -> pa.Table:
     )
 
 
-def _beats_table(each_entrys: list[Array], names: pa.Array) -> pa.Table:
-    beats = join(each_entrys)
+def _uptimes_table(each_entrys: list[Array], names: pa.Array) -> pa.Table:
+    uptimes = join(each_entrys)
     entries = np.repeat(np.arange(len(each_entrys)), list(map(len, each_entrys)))
-    order = _by_receiver(beats, np.arange(len(beats)))
-    beats = beats.take(order)
-    times = {name: beats[name] for name in ("since", "through")}
-    return pa.table({**_receiver_columns(beats, names), **times, "entry": entries[order]})
+    order = _by_receiver(uptimes, np.arange(len(uptimes)))
+    uptimes = uptimes.take(order)
+    times = {name: uptimes[name] for name in ("since", "through")}
+    return pa.table({**_receiver_columns(uptimes, names), **times, "entry": entries[order]})
 
 
 def _by_receiver(records: Array, order: Array) -> Array:

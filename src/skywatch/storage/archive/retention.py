@@ -1,6 +1,6 @@
 """Thins a segment that is past the retention, down to what replays the verdicts of incidents.
 
-An aircraft's verdicts depend only on its own receptions, the beats, the models and a checkpoint.
+An aircraft's verdicts depend only on its own receptions, the uptimes, the models and a checkpoint.
 """
 
 import asyncio

@@ -56,8 +56,8 @@ async def _run(
     engine = Engine.restore([snapshot], keep)
     del snapshot
     async for number, progress in log.progress(first + 1, run[-1].tick):
-        receptions, beats = joined([owed, *await tape.taken(before, progress)])
-        batch = Batch(receptions.compress(keep(receptions["head"] & 0xFFFFFF)), beats)
+        receptions, uptimes = joined([owed, *await tape.taken(before, progress)])
+        batch = Batch(receptions.compress(keep(receptions["head"] & 0xFFFFFF)), uptimes)
         model = await tape.model(progress.calibration)
         outcome, _ = engine.tick(batch, model, *progress.conditions)
         before, owed = progress, empty_batch()

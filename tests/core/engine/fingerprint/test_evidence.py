@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from skywatch.base.geo import distance_m, to_point
-from skywatch.core.intake.records import BACKLOG, BEAT, CLOCKED
+from skywatch.core.intake.records import BACKLOG, CLOCKED, UPTIME
 from skywatch.core.model.cells import FIRST_MARGIN
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState
@@ -52,8 +52,8 @@ class Crowd(Stage):
     def batches(self):
         listening = sorted(set(range(len(self.model.radios))) - self.off)
         for now, batch in super().batches():
-            beats = np.array([(T0 - 9, now - 0.1, receiver) for receiver in listening], BEAT)
-            yield now, batch._replace(beats=beats)
+            uptimes = np.array([(T0 - 9, now - 0.1, receiver) for receiver in listening], UPTIME)
+            yield now, batch._replace(uptimes=uptimes)
 
 
 def states(crowd):

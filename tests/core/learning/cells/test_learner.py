@@ -13,7 +13,7 @@ from skywatch.core.learning.cells.sight import chance_of_sight
 from skywatch.core.model import cells as grid
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
-from skywatch.live.scoring.lessons import no_lessons
+from skywatch.live.scoring.training import no_training
 from skywatch.testbed.simulator.scenario import Attack, Spoof
 from tests.core.engine.stage import near
 from tests.core.learning.clockless import honest, record, score
@@ -71,7 +71,7 @@ def passes_taught(seconds=120, resolution_km=100.0, margin=-5.0, doubted_from_s=
         describe(tally[0], time, (200, -20), (1, 2, 3))
         tally["resolution_km"], tally["doubted"] = resolution_km, time - 1000 >= doubted_from_s
         tally["margin"] = margin
-        learner.observe(no_lessons()._replace(tallies=tally), spans, model)
+        learner.observe(no_training()._replace(tallies=tally), spans, model)
         cells = learner.publish(time)
     stored = cells.experience[0, : 2 * grid.SECTORS * grid.BANDS]
     return np.flatnonzero(stored.reshape(2, grid.SECTORS, grid.BANDS).any(axis=(0, 2))).tolist()
@@ -116,7 +116,7 @@ def test_a_short_range_is_learned_and_not_put_down_to_faint_transponders():
         for tally, km in zip(tallies, rng.uniform(-300, 300, (300, 2)), strict=True):
             hearers = np.flatnonzero(np.hypot(*(sites_km - km).T) < 110)
             describe(tally, time, km, hearers)
-        learner.observe(no_lessons()._replace(tallies=tallies), spans, model)
+        learner.observe(no_training()._replace(tallies=tallies), spans, model)
         shares = np.median(grid.SHARES[learner.publish(time).coverage["share"]], axis=0)
     assert shares[grid.ring_ranges_km() < 95].min() > 0.6
     assert shares[grid.ring_ranges_km() > 150].max() < 0.1

@@ -9,7 +9,7 @@ from scipy.spatial import KDTree
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import SAMPLE, Lessons, Samples
+from skywatch.core.engine.samples import SAMPLE, Samples, Training
 from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.model.sites import make_sites
 
@@ -101,7 +101,7 @@ class World:
         self.velocity[(self.place_m < 0) | (self.place_m > self.side_m)] *= -1
         self.counter_s += 0.5 * (1 + self.rate)
         self.rate += self.wander * self.rng.normal(0, 0.5**0.5, len(self.rate))
-        return Lessons(prompt, self._settling.pop(0), np.zeros(0, TALLY))
+        return Training(prompt, self._settling.pop(0), np.zeros(0, TALLY))
 
     def errors(self):
         """Pairs of usable clocks on the next messages: noiseless error, and error in sigmas."""

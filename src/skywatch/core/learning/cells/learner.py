@@ -15,7 +15,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.fingerprint.crowd import Crowd, ModelParts, crowd_of
 from skywatch.core.engine.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.learning.cells import experience as sums
 from skywatch.core.learning.cells.margins import Margins
 from skywatch.core.learning.cells.reach import shares_by_ring
@@ -57,9 +57,9 @@ class CellLearner:
         self._experience = np.append(self._experience, np.zeros(added, grid.EXPERIENCE))
         self._deaf_s = np.append(self._deaf_s, np.zeros(added))
 
-    def observe(self, lessons: Lessons, spans: Array, model: ModelParts) -> None:
-        if len(lessons.tallies) and lessons.tallies["hearers"].max() >= 2:
-            self._fresh.append(lessons.tallies)
+    def observe(self, training: Training, spans: Array, model: ModelParts) -> None:
+        if len(training.tallies) and training.tallies["hearers"].max() >= 2:
+            self._fresh.append(training.tallies)
         self._latest = model, spans
 
     def publish(self, now: float) -> Cells:

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.learning.clocks import islands
 from skywatch.core.learning.clocks.acquire import acquire, new_scratch
 from skywatch.core.learning.clocks.adjust import TERM, UNKNOWN, adjust
@@ -40,8 +40,8 @@ class ClockCalibrator:
         if capacity(len(self._tracks)) > len(self._window.copies):
             self._open_window(len(self._tracks))
 
-    def observe(self, lessons: Lessons) -> None:
-        for samples, prompt in (lessons.prompt, True), (lessons.settled, False):
+    def observe(self, training: Training) -> None:
+        for samples, prompt in (training.prompt, True), (training.settled, False):
             self._reach(float(samples.messages["claim"]["time"].max(initial=self._newest)))
             store(self._window, self._tracks, *samples, prompt, self._oldest)
 

@@ -1,4 +1,4 @@
-"""Turns each second's lessons into the next `RADIO` array."""
+"""Turns each second's samples into the next `RADIO` array."""
 
 import numpy as np
 
@@ -6,7 +6,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.fingerprint.crowd import ModelParts, crowd_of
 from skywatch.core.engine.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import Lessons
+from skywatch.core.engine.samples import Training
 from skywatch.core.learning.radios import delays, gains, health, steps
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model.cells import PLATEAUS
@@ -35,10 +35,10 @@ class RadioCalibrator:
         self._steps = np.append(self._steps, np.zeros(len(added), steps.STEP))
         self._listening_since = np.append(self._listening_since, np.zeros(len(added)))
 
-    def observe(self, lessons: Lessons, spans: Array, model: ModelParts) -> None:
-        delays.compare(self._delays, *lessons.settled)
-        steps.note(self._steps, *lessons.prompt)
-        self._tallies.append(lessons.tallies)
+    def observe(self, training: Training, spans: Array, model: ModelParts) -> None:
+        delays.compare(self._delays, *training.settled)
+        steps.note(self._steps, *training.prompt)
+        self._tallies.append(training.tallies)
         self._latest = model, spans
 
     def publish(self, now: float) -> Array:

@@ -1,4 +1,4 @@
-"""A beat must never vouch for a moment at which the receiver's copies could be missing."""
+"""An uptime must never vouch for a moment at which the receiver's copies could be missing."""
 
 import numpy as np
 import pytest
@@ -7,28 +7,30 @@ from skywatch.core.intake.intake import Intake
 from tests.core.intake.streams import START, counter, flushed, frames_of, heard_times, take_all
 
 
-def vouches(beats, seconds):
-    return np.any((beats["since"] <= START + seconds) & (START + seconds <= beats["through"]))
+def vouches(uptimes, seconds):
+    return np.any((uptimes["since"] <= START + seconds) & (START + seconds <= uptimes["through"]))
 
 
 @pytest.mark.parametrize("clocked", [True, False])
 @pytest.mark.parametrize("flush_s", [0.05, 0.5])
 def test_frames_of_any_kind_make_one_span_told_about_twice_a_second(clocked, flush_s):
     heard = heard_times(60)
-    beats = take_all(frames_of(flushed(heard, flush_s), counter(heard) * clocked, bytes(7))).beats
-    assert 100 <= len(beats) <= 122
-    assert len(set(beats["since"])) == 1
-    assert vouches(beats, 1) and vouches(beats, 59)
+    uptimes = take_all(
+        frames_of(flushed(heard, flush_s), counter(heard) * clocked, bytes(7))
+    ).uptimes
+    assert 100 <= len(uptimes) <= 122
+    assert len(set(uptimes["since"])) == 1
+    assert vouches(uptimes, 1) and vouches(uptimes, 59)
 
 
 def test_a_quiet_receiver_is_listening_between_its_frames():
     heard = heard_times(600, rate=0.5)
-    beats = take_all(frames_of(flushed(heard), counter(heard))).beats
-    assert np.mean([vouches(beats, second) for second in range(600)]) > 0.9
+    uptimes = take_all(frames_of(flushed(heard), counter(heard))).uptimes
+    assert np.mean([vouches(uptimes, second) for second in range(600)]) > 0.9
 
 
 def test_heartbeats_from_a_silent_decoder_are_not_listening():
-    assert len(take_all(frames_of(heard_times(60, rate=5), 0, bytes(2))).beats) == 0
+    assert len(take_all(frames_of(heard_times(60, rate=5), 0, bytes(2))).uptimes) == 0
 
 
 @pytest.mark.parametrize("clocked", [True, False])
@@ -37,9 +39,9 @@ def test_a_break_is_in_no_span(kind, clocked):
     heard = heard_times(60)
     during = (heard > START + 20) & (heard < START + 28)
     frames = frames_of(np.where(during, START + 28, flushed(heard)), counter(heard) * clocked)
-    beats = take_all(frames[~during] if kind == "dropout" else frames).beats
-    assert vouches(beats, 19) and vouches(beats, 32)
-    assert not any(vouches(beats, second) for second in np.arange(20.2, 25.4, 0.1))
+    uptimes = take_all(frames[~during] if kind == "dropout" else frames).uptimes
+    assert vouches(uptimes, 19) and vouches(uptimes, 32)
+    assert not any(vouches(uptimes, second) for second in np.arange(20.2, 25.4, 0.1))
 
 
 def test_a_reconnection_starts_a_new_span():
@@ -47,14 +49,14 @@ def test_a_reconnection_starts_a_new_span():
     frames = frames_of(flushed(heard), counter(heard))
     take_all(frames[:500], intake)
     intake.reconnected(0)
-    assert np.all(take_all(frames[500:], intake).beats["since"] >= heard[500])
+    assert np.all(take_all(frames[500:], intake).uptimes["since"] >= heard[500])
 
 
-def test_a_beat_waits_for_copies_that_come_out_of_order():
+def test_an_uptime_waits_for_copies_that_come_out_of_order():
     heard, intake = heard_times(60), Intake()
     delay = np.random.default_rng(1).uniform(0, 1, len(heard))
     frames = frames_of(heard + delay, counter(heard))
     early = frames["server_time"] < START + 40
-    through = take_all(frames[early], intake).beats["through"].max()
+    through = take_all(frames[early], intake).uptimes["through"].max()
     later = take_all(frames[~early], intake).receptions
     assert START + 38 < through <= np.min(later["server_time"] - later["lag_s"])

@@ -1,4 +1,4 @@
-"""Carries each tick's lessons from the scorers to the teachers. Any of them may be lost."""
+"""Carries each tick's training samples from the scorers to the teachers. Any may be lost."""
 
 from collections.abc import Iterator
 from typing import Final
@@ -12,30 +12,30 @@ from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.listening import SPAN
-from skywatch.core.engine.samples import SAMPLE, Lessons, Samples
+from skywatch.core.engine.samples import SAMPLE, Samples, Training
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.live.scoring.history import Shard
 from skywatch.storage.log import Bus, Inbox
 from skywatch.storage.log.bus import MESSAGE_BYTES
 
-FOR_CALIBRATOR: Final = "lessons.calibrator"
-FOR_LEARNER: Final = "lessons.learner"
+FOR_CALIBRATOR: Final = "training.calibrator"
+FOR_LEARNER: Final = "training.learner"
 STALE_S: Final = 2.0
-"""Lessons this far behind the newest are dropped: a shard has a backlog, or the teacher has."""
+"""Samples this far behind the newest are dropped: a shard has a backlog, or the teacher has."""
 
-_FORMAT: Final = f"lessons/{ENGINE_VERSION}"
+_FORMAT: Final = f"training/{ENGINE_VERSION}"
 
 
 class _Note(msgspec.Struct, frozen=True, array_like=True):
     now: float
     sites: int  # in the model that the scorer used
-    lessons: Lessons
+    training: Training
     spans: Array | None
 
 
-def no_lessons() -> Lessons:
+def no_training() -> Training:
     nothing = Samples(np.zeros(0, SAMPLE), np.zeros(0, COPY))
-    return Lessons(nothing, nothing, np.zeros(0, TALLY))
+    return Training(nothing, nothing, np.zeros(0, TALLY))
 
 
 class Sender:
@@ -43,12 +43,12 @@ class Sender:
         self._bus, self._shard = bus, shard
         self._second = 0
 
-    async def send(self, now: float, sites: int, lessons: Lessons, spans: Array) -> None:
+    async def send(self, now: float, sites: int, training: Training, spans: Array) -> None:
         # Every shard knows who was listening, so they take turns to say it, one each second.
         told, self._second = self._second, int(now)
         our_turn = self._second != told and self._second % self._shard.count == self._shard.index
-        slow = lessons._replace(prompt=no_lessons().prompt)
-        for subject, part in ((FOR_CALIBRATOR, lessons), (FOR_LEARNER, slow)):
+        slow = training._replace(prompt=no_training().prompt)
+        for subject, part in ((FOR_CALIBRATOR, training), (FOR_LEARNER, slow)):
             note = pack(_FORMAT, _Note(now, sites, part, spans if our_turn else None))
             if len(note) <= MESSAGE_BYTES:
                 await self._bus.publish(subject, note)
@@ -60,7 +60,7 @@ class Receiver:
         self._spans: Array = np.zeros(0, SPAN)
         self.now = 0.0  # the furthest that any shard has got
 
-    def drain(self, sites: int) -> list[tuple[Lessons, Array]]:
+    def drain(self, sites: int) -> list[tuple[Training, Array]]:
         """What has come, with who was listening, for a teacher that knows this many sites."""
         notes = list(self._notes())
         self.now = max([self.now, *(note.now for note in notes)])
@@ -68,7 +68,7 @@ class Receiver:
         self._spans = next((n.spans for n in fresh[::-1] if n.spans is not None), self._spans)
         if len(self._spans) != sites:
             self._spans = np.append(self._spans, np.zeros(sites, SPAN))[:sites]
-        return [(note.lessons, self._spans) for note in fresh]
+        return [(note.training, self._spans) for note in fresh]
 
     def _notes(self) -> Iterator[_Note]:
         for message in self._inbox.drain():
