@@ -1,4 +1,4 @@
-"""A model version: four immutable parts, named by their content and the engine's version."""
+"""A model version: five immutable parts, named by their content and the engine's version."""
 
 import hashlib
 from collections.abc import Mapping
@@ -18,6 +18,7 @@ from skywatch.core.model import cells, radios
 from skywatch.core.model.cells import Cells
 from skywatch.core.model.clocks import unknown_clocks
 from skywatch.core.model.sites import Sites
+from skywatch.core.model.zones import no_zones
 
 ENGINE_VERSION: Final = "1"
 """Raise this with any change that could alter a verdict or the layout of a snapshot."""
@@ -27,8 +28,9 @@ PARTS: Final[Mapping[str, Any]] = {
     "clocks": np.ndarray,
     "radios": np.ndarray,
     "cells": Cells,
+    "zones": np.ndarray,
 }
-_LASTING: Final = ("sites", "radios", "cells")  # clocks mean nothing at another time
+_LASTING: Final = ("sites", "radios", "cells")  # clocks and zones mean nothing at another time
 
 
 def pack_part(name: str, part: object) -> bytes:
@@ -45,6 +47,7 @@ class Model:
     clocks: Array  # CLOCK, by receiver
     radios: Array  # RADIO, by receiver
     cells: Cells
+    zones: Array = field(default_factory=no_zones)  # ZONE, busiest first
     _digests: dict[str, bytes] = field(default_factory=dict, repr=False)
 
     @classmethod
@@ -68,7 +71,7 @@ class Model:
 
     def for_sites(self, sites: Sites) -> Self:
         """What carries over to another list: cells and radios of receivers with the same id and
-        site. Clocks are learned again."""
+        site. Clocks and zones are learned again."""
         rows = {key: row for row, key in enumerate(_identities(self.sites))}
         old_row_of_new = np.array([rows.get(key, -1) for key in _identities(sites)], np.int64)
         return type(self)(

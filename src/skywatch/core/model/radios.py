@@ -9,7 +9,10 @@ from skywatch.base.jit import Array, Record, inner
 
 
 class RadioState(IntEnum):
-    """Every state after TRUSTED is a quarantine: the receiver is no witness for or against."""
+    """Every state after TRUSTED is a quarantine: who heard, and how strongly, is no evidence.
+
+    From UNCORROBORATED on the receiver is set aside altogether. Its copies corroborate nothing.
+    """
 
     LEARNING = 0
     TRUSTED = 1
@@ -17,6 +20,9 @@ class RadioState(IntEnum):
     DEAF = 3
     MISPLACED = 4
     UNCORROBORATED = 5
+    SWAPPED = 6
+    DUPLICATE = 7
+    MERGED = 8
 
 
 ADVICE: Final = {
@@ -31,6 +37,11 @@ ADVICE: Final = {
     "Check the site's latitude and longitude. A moving receiver or a relayed feed cannot be used.",
     RadioState.UNCORROBORATED: "It reports aircraft that none of the receivers near them hear. "
     "Send only live frames from this site's own radio, without aggressive error correction.",
+    RadioState.SWAPPED: "Its latitude and longitude seem to be swapped: the aircraft that it hears "
+    "are around the site with the two exchanged. Correct them in the receivers file.",
+    RadioState.DUPLICATE: "It sends the same radio's frames as another receiver, so only that one "
+    "counts. Give each radio one UUID, even if it feeds two addresses.",
+    RadioState.MERGED: "Its feed mixes several radios. Give each its own UUID and connection.",
 }
 """What each state means, in words for the receiver's volunteer."""
 
@@ -66,3 +77,8 @@ def remap(radios: Array, old_rows: Array) -> Array:
 @inner
 def is_witness(radio: Record) -> bool:
     return bool(radio.state <= RadioState.TRUSTED.value)
+
+
+@inner
+def is_set_aside(radio: Record) -> bool:
+    return bool(radio.state >= RadioState.UNCORROBORATED.value)

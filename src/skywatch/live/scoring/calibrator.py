@@ -105,7 +105,7 @@ async def _publish(node: Node, student: _Student, writer: Writer) -> None:
             await student.revised.wait()
         student.revised.clear()
         if student.cells >= last.stamp.cells:
-            arrays = {"clocks": student.model.clocks, "radios": student.model.radios}
+            arrays = {name: getattr(student.model, name) for name in ("clocks", "radios", "zones")}
             last, entry = await asyncio.to_thread(
                 next_version, last, arrays, WHOLE_EVERY, student.made, student.cells
             )

@@ -1,7 +1,8 @@
 """How a model is stored. Each entry of the calibration log is one model version.
 
-The calibration log holds clocks and radios, and names an entry of the cells log, which holds the
-sites and the cells. A part that another release laid out differently is read as never learned.
+The calibration log holds clocks, radios and zones, and names an entry of the cells log, which holds
+the sites and the cells. A part that another release lacked, or laid out differently, is read as
+never learned.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from skywatch.core.model.clocks import CLOCK, unknown_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, unknown_radios
 from skywatch.core.model.sites import Sites
+from skywatch.core.model.zones import ZONE, no_zones
 from skywatch.live.scoring.history import History
 from skywatch.live.scoring.versions import Version, Versions
 
@@ -56,12 +58,12 @@ class Models:
             await self._adopt(version)
 
     async def _adopt(self, version: Version) -> None:
-        clocks, radios = read_calibration(version)
+        (clocks, radios), zones = read_calibration(version), _read_zones(version)
         if self._last and self._last.cells == version.stamp.cells:
-            model = self._last.model.with_parts(clocks=clocks, radios=radios)
+            model = self._last.model.with_parts(clocks=clocks, radios=radios, zones=zones)
         else:
             sites, cells = read_cells(await self._cells.at(version.stamp.cells))
-            model = Model(sites, clocks, radios, cells)
+            model = Model(sites, clocks, radios, cells, zones)
         await asyncio.to_thread(getattr, model, "version")  # hashing new cells would delay a tick
         self.current = self._last = Saved(version.number, version.stamp.cells, model)
 
@@ -84,6 +86,11 @@ def read_calibration(version: Version) -> tuple[Array, Array]:
         clocks if clocks.dtype == CLOCK else unknown_clocks(len(clocks)),
         radios if radios.dtype == RADIO else unknown_radios(len(radios)),
     )
+
+
+def _read_zones(version: Version) -> Array:
+    zones = version.arrays.get("zones", no_zones())
+    return zones if zones.dtype == ZONE else no_zones()
 
 
 def _layout(arrays: dict[str, Array]) -> dict[str, object]:
