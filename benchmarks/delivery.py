@@ -10,7 +10,7 @@ from functools import partial
 import numpy as np
 import shapely
 
-from skywatch.cluster.registry import Operator
+from skywatch.cluster.registry import Operator, pack_region
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome, Verdict
 from skywatch.formats.tick import Bookmark, Progress, Tick, decode_tick, encode_tick
 from skywatch.live.delivery.dispatch import Dispatcher
@@ -31,7 +31,9 @@ def make_operators(count: int, rng: np.random.Generator) -> list[Operator]:
     seeds = shapely.multipoints(rng.uniform((-30, 20), (50, 70), (count, 2)))
     cells = shapely.intersection(shapely.get_parts(shapely.voronoi_polygons(seeds)), sky)
     grown = shapely.buffer(cells, 0.025 * np.sqrt(shapely.area(cells)), quad_segs=50)
-    return [Operator(f"op{n}", shape.__geo_interface__) for n, shape in enumerate(grown)]
+    return [
+        Operator(f"op{n}", pack_region(shape.__geo_interface__)) for n, shape in enumerate(grown)
+    ]
 
 
 def make_outcome(count: int, copies: int, rng: np.random.Generator) -> Outcome:

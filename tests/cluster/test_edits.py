@@ -3,9 +3,17 @@ import pytest
 from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import edits
-from skywatch.cluster.registry import FORMAT, Change, Operator, Receiver, Registry, uuid_digest
+from skywatch.cluster.registry import (
+    FORMAT,
+    Change,
+    Operator,
+    Receiver,
+    Registry,
+    pack_region,
+    uuid_digest,
+)
 
-REGION = {"type": "Polygon", "coordinates": [[[0, 0], [1, 0], [1, 1], [0, 0]]]}
+REGION = pack_region({"type": "Polygon", "coordinates": [[[0, 0], [1, 0], [1, 1], [0, 0]]]})
 NORTH, SOUTH = Operator("north", REGION), Operator("south", REGION)
 
 

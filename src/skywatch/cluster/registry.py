@@ -36,10 +36,20 @@ class Webhook(msgspec.Struct, frozen=True):
 
 class Operator(msgspec.Struct, frozen=True):
     id: str
-    region: dict[str, Any]  # a GeoJSON Polygon or MultiPolygon
+    region: msgspec.Raw  # from `pack_region`
     resolution_km: float = COARSEST_RESOLUTION_KM  # a coarser `clean` is insufficient coverage
     webhooks: tuple[Webhook, ...] = ()
     revoked: bool = False
+
+    @property
+    def geometry(self) -> dict[str, Any]:
+        """The region as a GeoJSON Polygon or MultiPolygon, decoded afresh on each use."""
+        return msgspec.msgpack.decode(self.region, type=dict)
+
+
+def pack_region(geometry: dict[str, Any]) -> msgspec.Raw:
+    """Every process holds every region. As Python lists they would take seven times the memory."""
+    return msgspec.Raw(msgspec.msgpack.encode(geometry))
 
 
 class Token(msgspec.Struct, frozen=True):
@@ -66,6 +76,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     settings: Settings | None = None
     layout: Layout | None = None
     listed: dict[str, bytes | None] = {}  # see `Registry.listed`; None if it has left its file
+    restored: bool | None = None  # see `Registry.restored`
 
 
 def uuid_digest(uuid: str) -> bytes:
@@ -87,6 +98,7 @@ class Registry:
         self.settings = Settings()
         self.layout: Layout | None = None
         self.listed: dict[str, bytes | None] = {}  # a digest of each item in `up`'s last files
+        self.restored = False  # from a backup, and not yet said to replace the cluster it came from
         self._rows: dict[bytes, int] = {}
         self._listeners: list[Callable[[Change], None]] = []
 
@@ -126,6 +138,8 @@ class Registry:
         self.settings = change.settings or self.settings
         self.layout = change.layout or self.layout
         self.listed.update(change.listed)
+        if change.restored is not None:
+            self.restored = change.restored
         self.version += 1
         for listener in self._listeners:
             listener(change)

@@ -3,7 +3,7 @@
 import numpy as np
 import shapely
 
-from skywatch.cluster.registry import Operator
+from skywatch.cluster.registry import Operator, pack_region
 from skywatch.core.engine.outcome import (
     LOST,
     VERDICT,
@@ -19,7 +19,7 @@ WEST, EAST, NOWHERE = (50.0, 5.0), (50.0, 15.0), (0.0, 100.0)
 
 
 def operator(name, *bounds):
-    return Operator(name, shapely.box(*bounds).__geo_interface__)
+    return Operator(name, pack_region(shapely.box(*bounds).__geo_interface__))
 
 
 OPERATORS = [operator("west", 0, 40, 10, 60), operator("east", 10, 40, 20, 60)]

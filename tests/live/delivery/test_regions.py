@@ -1,12 +1,15 @@
 import json
+import tracemalloc
 
 import numpy as np
 import pytest
 import shapely
 
 from skywatch.base.errors import InputError
-from skywatch.cluster.registry import Operator
+from skywatch.base.packing import pack, unpack
+from skywatch.cluster.registry import FORMAT, Change, Operator, pack_region
 from skywatch.core.engine.outcome import LOST
+from skywatch.live.delivery import operators
 from skywatch.live.delivery.regions import Regions
 from tests.live.delivery.outcomes import EAST, NOWHERE, OPERATORS, WEST, outcome, verdict
 
@@ -64,9 +67,46 @@ def test_a_hole_across_the_antimeridian(read):
     assert [lon for lon in (175, 179, -179, -175) if sent_to(regions, lon, 0)] == [175, -175]
 
 
-@pytest.mark.parametrize("bounds", [(-180, -90, 180, 90), (-179, -85, 179, 85), (-130, -9, 60, 70)])
-def test_a_region_wider_than_half_the_globe(read, bounds):
-    assert sent_to(read(feature("wide", [ring(*bounds)])), 0, 0) == ["wide"]
+@pytest.mark.parametrize("winding", [1, -1], ids=["anticlockwise", "clockwise"])
+@pytest.mark.parametrize(
+    ("bounds", "inside", "outside"),
+    [
+        ((-180, -90, 180, 90), [0, 179, -179], []),
+        ((0, -90, 360, 90), [0, 179, -90], []),
+        ((-179, -85, 179, 85), [0, 170, -170], [180]),
+        ((-179.9, -20, 179.9, 20), [0, 170, -170], [180]),
+        ((-170, -60, 170, 75), [0, 160], [180]),
+        ((-130, -9, 60, 70), [0, -120], [180, 70]),
+        ((100, -60, 290, 60), [110, 180, -80], [10, -60]),
+        ((-260, -60, -70, 60), [110, 180, -80], [10, -60]),
+        ((120, -60, -70, 60), [130, 180, -80], [10, -60]),
+        ((150, -60, -150, 60), [160, 180, -160], [10, 140]),
+        ((350, -10, 10, 10), [0, -5], [180, 20]),
+    ],
+)
+def test_a_wide_box_is_the_same_whichever_way_it_winds(read, bounds, inside, outside, winding):
+    regions = read(feature("wide", [ring(*bounds)[::winding]]))
+    assert [lon for lon in inside + outside if sent_to(regions, lon, 0)] == inside
+
+
+def test_a_detailed_region_stays_small_in_the_registry():
+    circle = shapely.Point(10, 50).buffer(5, quad_segs=12_500).__geo_interface__
+    entry = pack(FORMAT, {"operators": [{"id": "a", "region": circle}]})
+    tracemalloc.start()
+    change = unpack(FORMAT, entry, Change)
+    held, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert held < 25 * 50_000
+    assert sent_to(Regions(change.operators), 10, 50) == ["a"]
+
+
+def test_a_file_beyond_the_limits_is_refused(read, tmp_path, monkeypatch):
+    monkeypatch.setattr(operators, "MAX_VERTICES", 9)
+    with pytest.raises(InputError, match="10 vertices; simplify them to 9"):
+        read(feature("a", [ring(0, 0, 1, 1)]), feature("b", [ring(0, 0, 1, 1)]))
+    (tmp_path / "deep").write_text("[" * 100_000)
+    with pytest.raises(InputError, match="not JSON"):
+        Regions.read(tmp_path / "deep")
 
 
 def test_a_ring_round_the_pole(read):
@@ -111,7 +151,9 @@ def test_a_suspect_goes_once_to_where_it_claims_to_be_and_where_it_is_heard():
 def test_many_regions_agree_with_testing_each_in_turn():
     rng = np.random.default_rng(1)
     shapes = shapely.buffer(shapely.points(rng.uniform(-40, 40, (200, 2))), rng.uniform(1, 8, 200))
-    regions = Regions([Operator(str(i), shape.__geo_interface__) for i, shape in enumerate(shapes)])
+    regions = Regions(
+        [Operator(str(i), pack_region(shape.__geo_interface__)) for i, shape in enumerate(shapes)]
+    )
     table = np.zeros(3000, LOST)
     table["route_lon"], table["route_lat"] = rng.uniform(-50, 50, (2, 3000))
     table["route_true_lat"] = np.nan

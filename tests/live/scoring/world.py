@@ -14,7 +14,7 @@ from skywatch.cluster.config import Config, Machine, Role
 from skywatch.cluster.logs import reception_log, shard_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.planning import plan
-from skywatch.cluster.registry import Change, Operator, Receiver, Registry
+from skywatch.cluster.registry import Change, Operator, Receiver, Registry, pack_region
 from skywatch.cluster.revision import tell_revision
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.intake import Intake
@@ -85,7 +85,7 @@ class Cluster:
         machines = [Machine(name, name, 7400) for name in MACHINES]
         self.layout = plan.plan(machines, SKY.receivers, shards)
         self.registry = Registry()
-        operator = Operator("world", {"type": "Polygon", "coordinates": WORLD})
+        operator = Operator("world", pack_region({"type": "Polygon", "coordinates": WORLD}))
         self.registry.apply(Change(dict(enumerate(receivers()[:known])), [operator]))
         self.start(Role.KEEPER, Role.INGEST, *ROLES)
 

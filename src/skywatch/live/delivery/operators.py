@@ -10,10 +10,13 @@ from shapely.affinity import translate
 from shapely.geometry.base import BaseGeometry
 
 from skywatch.base.errors import InputError
-from skywatch.cluster.registry import COARSEST_RESOLUTION_KM, Operator
+from skywatch.cluster.registry import COARSEST_RESOLUTION_KM, Operator, pack_region
 
 MAX_ID_LENGTH = 100
+MAX_VERTICES = 1_000_000
+"""In one file. Each costs every process 19 bytes."""
 _CONTINENT_DEGREES = 90.0
+_PACIFIC_WEST, _PACIFIC_EAST = 100.0, -65.0
 _WORLD = shapely.box(-180, -90, 180, 90)
 
 
@@ -21,7 +24,7 @@ def read_operators(path: Path) -> list[Operator]:
     """Regions come back split at the antimeridian. Features that share an `id` make one."""
     try:
         document = json.loads(path.read_bytes())
-    except ValueError as error:
+    except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: not JSON: {error}") from error
     if not isinstance(document, dict) or not isinstance(document.get("features"), list):
         raise InputError(f"{path}: expected a GeoJSON FeatureCollection")
@@ -34,8 +37,11 @@ def read_operators(path: Path) -> list[Operator]:
             limits[name] = min(limit_km, limits.get(name, limit_km))
         except InputError as error:
             raise InputError(f"{path}: feature {number}: {error}") from error
+    vertices = sum(shapely.count_coordinates(parts) for parts in shapes.values())
+    if vertices > MAX_VERTICES:
+        raise InputError(f"{path}: {vertices:,} vertices; simplify them to {MAX_VERTICES:,}")
     return [
-        Operator(name, json.loads(shapely.to_geojson(_polygons(parts))), limits[name])
+        Operator(name, pack_region(json.loads(shapely.to_geojson(_polygons(parts)))), limits[name])
         for name, parts in shapes.items()
     ]
 
@@ -89,16 +95,21 @@ def _inside(ring: list[list[float]]) -> BaseGeometry:
 def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
     """Whether edges that span over 180 degrees go the short way, as people who draw them mean.
 
-    RFC 7946 reads them the long way. So do we if they run from one side of the map to the other,
-    or if the ring winds as the RFC asks and even the short way would outgrow a continent.
+    RFC 7946 reads them the long way. Winding cannot settle it, since files wind both ways. So the
+    short way is taken where it makes a plausible region, or the long way makes none.
     """
     steps = np.abs(np.diff(lon))
     if steps.max() <= 180:
         return False
-    as_written = shapely.LinearRing(np.c_[lon, lat])
-    vast = max(np.ptp(np.unwrap(lon, period=360)), np.ptp(lat)) > _CONTINENT_DEGREES
-    meant = (steps[steps > 180] == 360).all() or (vast and as_written.is_ccw)
-    return not (meant and as_written.is_simple)
+    if not shapely.LinearRing(np.c_[lon, lat]).is_simple:
+        return True
+    longest = 360 - steps[steps > 180].min()  # of those edges, going the short way
+    width, height = np.ptp(np.unwrap(lon, period=360)), np.ptp(lat)
+    sliver = height >= 20 * width or height > max(_CONTINENT_DEGREES, 3 * width)
+    if longest == 0 or sliver:  # the ring spans the map, or all but its margins
+        return False
+    pacific = (np.abs(lon) <= 180) & ((lon >= _PACIFIC_WEST) | (lon <= _PACIFIC_EAST))
+    return bool(longest <= _CONTINENT_DEGREES or pacific.all())
 
 
 def _polygons(shapes: list[BaseGeometry]) -> BaseGeometry:

@@ -21,7 +21,7 @@ _ROUTE = np.dtype([(name, "f4") for name in _PLACES])
 class Regions:
     def __init__(self, operators: Collection[Operator]) -> None:
         self._ids = [operator.id for operator in operators]
-        shapes = np.array([shape(operator.region) for operator in operators], object)
+        shapes = np.array([shape(operator.geometry) for operator in operators], object)
         self._polygons, self._owners = shapely.get_parts(shapes, return_index=True)
         shapely.prepare(self._polygons)
         self._bounds = shapely.bounds(self._polygons).astype("f4").T[:, :, None].copy()

@@ -26,7 +26,7 @@ async def operator(request: web.Request) -> web.Response:
     return json_response(
         {
             "id": own.id,
-            "region": own.region,
+            "region": own.geometry,
             "resolution_km": own.resolution_km,
             "gateways": gateway.node.config.api_urls,
         }
