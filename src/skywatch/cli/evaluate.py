@@ -2,12 +2,11 @@ import json
 from pathlib import Path
 
 import click
-import pyarrow.parquet as pq
 import rich
 
 from skywatch.cli._paths import EXISTING_FOLDER
 from skywatch.testbed.evaluation.figures import figures
-from skywatch.testbed.evaluation.grade import VERDICT_COLUMNS, grade
+from skywatch.testbed.evaluation.grade import grade, read_results
 from skywatch.testbed.evaluation.report import report
 from skywatch.testbed.simulator.saving import read_truth
 
@@ -22,9 +21,7 @@ def command(results: Path, truth: Path, as_json: bool) -> None:
     """Grade the RESULTS of `score` against the simulator's truth."""
     if missing := [n for n in ("verdicts.parquet", "alerts.parquet") if not (results / n).exists()]:
         raise click.ClickException(f"{results} has no {missing[0]}; give the --out of `score`")
-    verdicts = pq.read_table(results / "verdicts.parquet", columns=VERDICT_COLUMNS)
-    alerts = pq.read_table(results / "alerts.parquet")
-    result = grade(read_truth(truth), verdicts, alerts)
+    result = grade(read_truth(truth), *read_results(results))
     if result.counts["unmatched_verdicts"] > result.counts["verdicts"]:
         raise click.ClickException(f"the verdicts in {results} are not of the run in {truth}")
     if as_json:

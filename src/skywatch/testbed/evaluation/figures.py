@@ -36,6 +36,7 @@ def figures(grade: Grade) -> dict[str, dict[str, Any]]:
 
     return {
         "attacks": _by_attack(grade.detections),
+        "all_episodes": _by_hearers(grade.detections),
         "incidents": {
             "honest_flight_hours": hours,
             "false": false,
@@ -55,6 +56,10 @@ def figures(grade: Grade) -> dict[str, dict[str, Any]]:
         "clean": {
             "spoofed_clean_beyond_resolution_share": share("false_clean", "spoofed"),
             "clean_100_km_out": counts["gross_clean"],
+            "well_covered_false_suspect_share": share("false_covered_suspect", "false_covered"),
+            "mishap_clean_beyond_resolution": counts["mishap_false_clean"],
+            "lost_fix_clean_or_suspect": counts["lost_fix_decided"],
+            "invented_clean_share": share("invented_clean", "invented"),
             "one_witness_messages": counts["lone"],
             "one_witness_clean_or_suspect": counts["lone_decided"],
         },
@@ -65,12 +70,15 @@ def figures(grade: Grade) -> dict[str, dict[str, Any]]:
         },
         "stream": {
             "heard_messages": counts["heard"],
+            "no_verdict": counts["heard"] - counts["judged"],
             "own_seq_share": share("own_seq", "heard"),
+            "late_verdicts": counts["late"],
+            "late_insufficient_share": share("late_insufficient", "late"),
             "revisions_share": share("revisions", "verdicts"),
             **{name: counts[name] for name in ("order_errors", "duplicate_seqs", "reused_seqs")},
             "verdicts_on_unsent_frames": counts["unmatched_verdicts"],
             **{f"wait_p{p}_s": _percentile(samples["wait_s"], p) for p in (50, 99, 100)},
-            "waits_over_5_s": counts["late_verdicts"],
+            "waits_over_5_s": counts["slow_verdicts"],
         },
         "quarantine": _quarantine(grade),
     }
@@ -78,18 +86,41 @@ def figures(grade: Grade) -> dict[str, dict[str, Any]]:
 
 def _by_attack(detections: list[Detection]) -> dict[str, Any]:
     attacks = sorted({d.attack for d in detections}, key=lambda a: (a.entering, a.kind, a.size))
-    rows = {attack.label: [d for d in detections if d.attack == attack] for attack in attacks}
+    rows = {a.label: [d for d in detections if d.attack.label == a.label] for a in attacks}
     rows |= {name: [d for d in detections if has(d.attack)] for name, has in _GROUPS.items()}
     return {name: _speed(chosen) for name, chosen in rows.items() if chosen}
 
 
 def _speed(detections: list[Detection]) -> dict[str, Any]:
     """The times are those of the well-covered episodes."""
-    delays_s = np.array([d.delay_s for d in detections if d.covered])
+    delays_s = [d.delay_s for d in detections if d.covered]
     return {
         "heard": len(detections),
         "alerted_share": _ratio(sum(d.delay_s < math.inf for d in detections), len(detections)),
         "well_covered": len(delays_s),
+        **_shares_in_time(delays_s),
+    }
+
+
+def _by_hearers(detections: list[Detection]) -> dict[str, Any]:
+    """Every episode that two or more receivers heard, timed from the first message heard."""
+    heard = [d for d in detections if d.hearers >= 2]
+    groups = {"all": heard}
+    groups |= {f"{n} hearers": [d for d in heard if d.hearers == n] for n in (2, 3, 4)}
+    groups["5 or more hearers"] = [d for d in heard if d.hearers >= 5]
+    groups["jumps of 5 km or more"] = [
+        d for d in heard if is_sudden(d.attack) and d.attack.size >= 5
+    ]
+    return {
+        name: {"heard": len(chosen), **_shares_in_time([d.heard_delay_s for d in chosen])}
+        for name, chosen in groups.items()
+        if chosen
+    }
+
+
+def _shares_in_time(delays: list[float]) -> dict[str, Any]:
+    delays_s = np.array(delays)
+    return {
         **{f"in_{s}_s_share": _ratio((delays_s <= s).sum(), len(delays_s)) for s in (2, 5, 10, 30)},
         "in_all_share": _ratio((delays_s < math.inf).sum(), len(delays_s)),
         "median_s": _percentile(delays_s, 50),

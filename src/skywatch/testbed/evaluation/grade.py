@@ -3,15 +3,22 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
 from skywatch.base.jit import Array
-from skywatch.testbed.evaluation.incidents import Detection, grade_incidents, true_position_errors
+from skywatch.testbed.evaluation.incidents import (
+    OUT_KM,
+    Detection,
+    grade_incidents,
+    true_position_errors,
+)
 from skywatch.testbed.evaluation.sent import Judged, Sent
 from skywatch.testbed.simulator.saving import Truth
+from skywatch.testbed.simulator.scenario import Mishap
 
 VERDICT_COLUMNS = ["id", "seq", "revision", "verdict", "resolution_km", "frame", "time", "issued"]
 _SAMPLE = 50_000
@@ -35,8 +42,18 @@ class Grade:
         self.samples[name] = np.sort(values)[picks]
 
 
+def read_results(folder: Path) -> tuple[pa.Table, pa.Table]:
+    """The verdicts, late ones included, and the alerts that `score` wrote."""
+    files = [folder / "verdicts.parquet", *folder.glob("late.parquet")]
+    verdicts = pa.concat_tables(pq.read_table(file, columns=VERDICT_COLUMNS) for file in files)
+    return verdicts, pq.read_table(folder / "alerts.parquet")
+
+
 def grade(truth: Truth, verdicts: pa.Table, alerts: pa.Table) -> Grade:
-    """If the verdicts have a column `received`, waits run until then and not until `issued`."""
+    """Late verdicts are the rows with no `seq`.
+
+    If the verdicts have a column `received`, waits run until then and not until `issued`.
+    """
     sent = Sent(truth)
     judged = Judged(verdicts, sent)
     detections, false_incidents = grade_incidents(truth, sent, alerts)
@@ -70,53 +87,60 @@ def pool(grades: Iterable[Grade]) -> Grade:
 def _grade_stream(result: Grade, sent: Sent, judged: Judged) -> None:
     first = judged["revision"] == 0
     groups = len(judged.group_sizes)
-    seqs = np.bincount(judged.group[first], minlength=groups)
+    verdicts = np.bincount(judged.group[first], minlength=groups)
+    numbered = first & ~judged.late
+    seqs = np.bincount(judged.group[numbered], minlength=groups)
     heard = np.bincount(judged.group_of[sent.heard], minlength=groups)
     result.counts["unmatched_verdicts"] = judged.unmatched
     result.count(
         verdicts=first,
         revisions=~first,
         heard=heard,
+        judged=np.minimum(verdicts, heard),
         own_seq=np.minimum(seqs, heard),
+        late=judged.late,
+        late_insufficient=judged.late & judged.says("insufficient_coverage"),
         duplicate_seqs=np.maximum(seqs - judged.group_sizes, 0),
     )
-    message = judged.message[first]
-    aircraft, seq = sent.aircraft[message].astype(np.int64), judged["seq"][first]
+    message = judged.message[numbered]
+    aircraft, seq = sent.aircraft[message].astype(np.int64), judged.seq[numbered]
     order = np.argsort(aircraft << 32 | seq)
-    single = judged.certain[first] & (seqs == 1)[judged.group[first]]
+    single = judged.certain[numbered] & (seqs == 1)[judged.group[numbered]]
     sure = order[(single & ~sent.shared[message])[order]]
     result.count(
         reused_seqs=(np.diff(aircraft[order]) == 0) & (np.diff(seq[order]) == 0),
         order_errors=(np.diff(aircraft[sure]) == 0) & (np.diff(sent.time[message[sure]]) < 0),
     )
-    until = judged["received" if "received" in judged.table.column_names else "issued"][first]
+    until = judged["received" if "received" in judged.table.column_names else "issued"]
+    paired = first & judged.certain
     told = np.full(len(sent.time), np.inf)
-    np.minimum.at(told, message[judged.certain[first]], until[judged.certain[first]])
+    np.minimum.at(told, judged.message[paired], until[paired])
     waits_s = (told - sent.time)[
         (told < np.inf) & (sent["first_seen"] - sent.time <= _FEED_DELAY_S)
     ]
     result.sample("wait_s", waits_s)
-    result.count(late_verdicts=waits_s > 5)
+    result.count(slow_verdicts=waits_s > 5)
 
 
 def _grade_verdicts(result: Grade, sent: Sent, judged: Judged, trained: float) -> None:
     """A wrong verdict counts in any revision. A right one counts only if it is the last."""
-    clean, suspect = (
-        pc.equal(judged.table["verdict"], word).to_numpy() for word in ("clean", "suspect")
-    )
+    clean, suspect = judged.says("clean"), judged.says("suspect")
     message, resolution_km = judged.message, judged["resolution_km"].astype(float)
-    key = sent.aircraft[message].astype(np.int64) << 40 | judged["seq"] << 8 | judged["revision"]
+    key = sent.aircraft[message].astype(np.int64) << 40 | judged.seq << 8 | judged["revision"]
     order = np.argsort(key)
     last = np.zeros(len(key), bool)
     last[order] = np.diff(key[order] >> 8, append=-1) != 0
+    last |= judged.late
 
     def messages(chosen: Array) -> Array:
         return np.bincount(message[chosen], minlength=1) > 0
 
     honest, spoofed = sent.honest[message], (sent.episode >= 0)[message]
-    settled = last & honest & (sent.time >= trained)[message]
+    settled = last & honest & (sent.time >= trained)[message] & (sent.mishap == 0)[message]
     covered = settled & sent.covered[message]
     error_km = sent.error_km[message]
+    false_covered = last & spoofed & sent.covered[message] & (error_km >= OUT_KM)
+    mishap = sent.mishap[message]
     result.sample("resolution_km", resolution_km[covered & clean])
     result.count(
         honest=settled,
@@ -127,6 +151,12 @@ def _grade_verdicts(result: Grade, sent: Sent, judged: Judged, trained: float) -
         honest_suspect=messages(honest & suspect),
         spoofed=messages(spoofed),
         false_clean=messages(spoofed & clean & (error_km > resolution_km)),
+        false_covered=false_covered,
+        false_covered_suspect=false_covered & suspect,
+        mishap_false_clean=messages((mishap > 0) & clean & (error_km > resolution_km)),
+        lost_fix_decided=messages((mishap == Mishap.LOST_FIX) & (clean | suspect)),
+        invented=messages(sent.invented[message]),
+        invented_clean=messages(sent.invented[message] & clean),
         gross_clean=messages(clean & (error_km >= 100)),
         lone=messages((sent.lone & ~sent.shared)[message] & judged.certain),
         lone_decided=messages(

@@ -15,7 +15,8 @@ from skywatch.testbed.simulator.earth import apart_m
 from skywatch.testbed.simulator.saving import Truth
 from skywatch.testbed.simulator.scenario import Attack, Spoof
 
-_OUT_KM = 0.75
+OUT_KM = 0.75
+_HEARERS_S = 30.0
 _AFTERMATH_S = 30.0  # an incident opened this soon after an attack ends still belongs to it
 
 
@@ -30,6 +31,8 @@ class Detection(NamedTuple):
     delay_s: float  # infinite if it was not alerted while it lasted
     incidents: int
     area_event: str | None
+    hearers: int  # the most copies of one message, in the 30 s from the first that was heard
+    heard_delay_s: float  # from that first message, however well it was covered
 
 
 def is_sudden(attack: Attack) -> bool:
@@ -48,7 +51,7 @@ def grade_incidents(
             opened[int(alert["aircraft"], 16)].setdefault(alert["incident"], _told(alert))
         if alert["area_event"]:
             areas[alert["incident"]] = alert["area_event"]
-    out = np.flatnonzero((sent.episode >= 0) & (sent.error_km >= _OUT_KM))
+    out = np.flatnonzero((sent.episode >= 0) & (sent.error_km >= OUT_KM))
     out = out[np.argsort(sent.episode[out], kind="stable")]
     each = np.split(out, sent.episode[out].searchsorted(np.arange(1, len(truth.episodes) + 1)))
     detections = []
@@ -61,6 +64,8 @@ def grade_incidents(
         }
         if sent.heard[rows].any():
             detections.append(_detection(episode, sent, rows, own, areas))
+    for aircraft in np.unique(sent.aircraft[sent.invented]).tolist():
+        opened.pop(aircraft, None)
     return detections, [incident for incidents in opened.values() for incident in incidents]
 
 
@@ -76,7 +81,7 @@ def _detection(
     alerted = min(own.values(), default=math.inf)
     if alerted > episode.end:  # it may have been the jump back that showed
         alerted = math.inf
-    began = float(sent.time[first])
+    began, heard = float(sent.time[first]), float(sent.time[rows[sent.heard[rows].argmax()]])
     return Detection(
         episode.attack,
         f"{episode.aircraft:06x}",
@@ -86,6 +91,8 @@ def _detection(
         max(alerted - began, 0.0),
         len(own),
         next((areas[incident] for incident in own if incident in areas), None),
+        int(sent.copies[rows[sent.time[rows] <= heard + _HEARERS_S]].max()),
+        max(alerted - heard, 0.0),
     )
 
 

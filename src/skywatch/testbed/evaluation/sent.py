@@ -2,8 +2,10 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from skywatch.base.jit import Array
+from skywatch.testbed.simulator.flight import Forgery
 from skywatch.testbed.simulator.saving import Truth
 
 _RECENT_S = 5.0
@@ -29,7 +31,8 @@ class Sent:
         onsets = np.full(self.flight.max(initial=0) + 1, np.inf)
         spoofed = self.episode >= 0
         np.minimum.at(onsets, self.flight[spoofed], self.time[spoofed])
-        self.honest = self.time < onsets[self.flight]
+        self.mishap, self.invented = self["mishap"], self["forgery"] == Forgery.INVENTED
+        self.honest = (self.time < onsets[self.flight]) & ~self.invented
 
     def __getitem__(self, name: str) -> Array:
         return np.asarray(self._table[name].to_numpy()[self._order])
@@ -89,6 +92,11 @@ class Judged:
         at = self.group[repeated] * 1e6 + (self["time"][repeated] - sent.first)
         self.message[repeated] = rows[_nearest(line, at)]
         self.certain = ~repeated
+        self.late = self.table["seq"].is_null().to_numpy()
+        self.seq = self.table["seq"].fill_null(0).to_numpy().astype(np.int64)
+
+    def says(self, verdict: str) -> Array:
+        return np.asarray(pc.equal(self.table["verdict"], verdict).to_numpy())
 
     def __getitem__(self, name: str) -> Array:
         return np.asarray(self.table[name].to_numpy())

@@ -1,13 +1,14 @@
 """Who is spoofed, when and how."""
 
 import math
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.testbed.simulator.earth import apart_m, towards
-from skywatch.testbed.simulator.scenario import Attack, Jamming, Scenario, Spoof
+from skywatch.testbed.simulator.scenario import Attack, Jamming, Scenario, Siege, Spoof
 from skywatch.testbed.simulator.traffic import Traffic
 from skywatch.testbed.simulator.world import World
 
@@ -31,6 +32,7 @@ class Spoofer:
         self._scenario, self._world, self._traffic = scenario, world, traffic
         self._rng = np.random.default_rng([scenario.seed, 5])
         self._launched = 0
+        self._siege_bearing = np.random.default_rng([scenario.seed, 7]).uniform(0, math.tau)
         self.episodes: list[Episode] = []
         if scenario.spoofed_flight:
             offset_s = traffic.flights["route_offset_s"][-1]
@@ -52,9 +54,28 @@ class Spoofer:
                 at_s, bearing = from_s + rng.random(), rng.uniform(0, math.tau)
                 self._spoof(rng.choice(victims), attack, at_s, scenario.attack_s, bearing)
 
+    def besiege(self, siege: Siege, from_s: int) -> None:
+        """Take the aircraft that have come in reach, and free those that have left it."""
+        scenario, flights = self._scenario, self._traffic.flights
+        left_s = scenario.quiet_s + siege.lasts_s - from_s
+        if from_s < scenario.quiet_s or left_s <= 0:
+            return
+        near = apart_m(*scenario.centre, flights["lat"], flights["lon"]) < siege.radius_km * 1000
+        for slot in np.flatnonzero(~near & (flights["end_s"] > from_s)):
+            episode = self.episodes[number := flights["episode"][slot]]
+            if episode.jammed:
+                flights["end_s"][slot] = from_s
+                self.episodes[number] = episode._replace(end=float(from_s))
+        victims = self._victims()
+        for slot in victims[near[victims] & (flights["key"][victims] % 1000 < 1000 * siege.share)]:
+            attack = replace(siege.attack, entering=not flights["sent"][slot])
+            self._spoof(slot, attack, from_s, left_s, self._siege_bearing, jammed=True)
+            flights["drag_from_s"][slot] = scenario.quiet_s
+
     def _victims(self) -> Array:
         flights = self._traffic.flights
-        return np.flatnonzero((flights["episode"] < 0) & ~flights["twin"] & ~flights["landed"])
+        untouched = (flights["episode"] < 0) & (flights["forgery"] == 0)
+        return np.flatnonzero(untouched & ~flights["twin"] & ~flights["landed"])
 
     def _jam(self, jamming: Jamming, at_s: float) -> None:
         flights, victims = self._traffic.flights, self._victims()
@@ -79,7 +100,10 @@ class Spoofer:
             flight["silent_s"] = 0
         flight["onset_s"], flight["end_s"] = onset_s, onset_s + lasts_s
         flight["spoof"], flight["size"], flight["bearing"] = attack.kind, attack.size, bearing
+        flight["spoofed_code"], flight["drag_from_s"] = attack.type_code, onset_s
         flight["anchor_lat"] = flight["anchor_lon"] = math.nan
+        if attack.kind == Spoof.ALTITUDE and flight["alt_m"] > 1000 * attack.size + 2000:
+            flight["size"] = -attack.size
         if attack.kind == Spoof.AIRPORT:
             lat, lon = self._scenario.centre if jammed else (flight["lat"], flight["lon"])
             flight["anchor_lat"], flight["anchor_lon"] = self._airport(lat, lon, bearing, attack)
@@ -89,10 +113,10 @@ class Spoofer:
         self.episodes.append(Episode(aircraft, attack, onset, onset + float(lasts_s), jammed))
 
     def _airport(self, lat: float, lon: float, bearing: float, attack: Attack) -> tuple[float, ...]:
-        """The airport near the spot aimed at, or the spot itself if there is none."""
+        """The airport near the spot aimed at, or else the spot. With no `size`, the nearest."""
         world, away_m = self._world, attack.size * 1000
         aim = towards(lat, lon, bearing, away_m)
         miss_m = apart_m(*aim, world.airport_lat, world.airport_lon)
         best = miss_m.argmin()
         found = world.airport_lat[best], world.airport_lon[best]
-        return found if miss_m[best] < away_m / 3 else aim
+        return found if miss_m[best] < away_m / 3 or not away_m else aim

@@ -7,7 +7,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.testbed.simulator.chance import keys, log_uniform
-from skywatch.testbed.simulator.earth import RADIUS_M, cartesian, ground_m, towards
+from skywatch.testbed.simulator.earth import RADIUS_M, apart_m, cartesian, ground_m, towards
 from skywatch.testbed.simulator.scenario import Scenario
 from skywatch.testbed.simulator.world import World
 
@@ -31,6 +31,7 @@ class Flaw(IntEnum):
     MERGED = 3  # two radios share the feed
     REPLAYS = 4  # sends what it heard `replay_s` ago as if it were new
     INVENTS = 5  # reports aircraft that it did not hear, and positions that nobody sent
+    FORGES = 6  # honest about most aircraft, and times a few as its accomplices do
 
 
 RADIO = np.dtype(
@@ -51,6 +52,7 @@ RADIO = np.dtype(
         ("skyline", "f4", SECTORS + 1),  # sine of the lowest elevation in view, by direction
         ("pattern_db", "f4", SECTORS + 1),
         ("echo_s", "f4", SECTORS + 1),  # lasting timestamp error from multipath
+        ("counter_hz", "f8"),
         ("drift", "f8"),
         ("noise_s", "f8"),
         ("mistimed", "f8"),  # the share of its timestamps that are far out
@@ -80,6 +82,7 @@ def make_crowd(scenario: Scenario, world: World) -> Array:
         _give_antennas(rng(part), rows, scenario)
         _give_clocks(rng(part + 1), rows, scenario)
     _list_sites(rng(5), radios)
+    _swap_listed(radios, scenario.swapped)
     radios = np.append(radios, extra)
     place(radios, np.arange(len(radios)), radios["lat"], radios["lon"])
     run = np.random.default_rng([scenario.seed, 2])
@@ -110,9 +113,11 @@ def _give_feeds(rng: np.random.Generator, radios: Array) -> None:
 
 def _give_flaws(rng: np.random.Generator, radios: Array, scenario: Scenario) -> None:
     shares = [scenario.misplaced, scenario.moving, scenario.merged, *[scenario.liars / 2] * 2]
-    flaws = np.repeat(list(Flaw)[1:], np.round(np.multiply(shares, len(radios))).astype(int))
+    flaws = np.repeat(list(Flaw)[1:-1], np.round(np.multiply(shares, len(radios))).astype(int))
     radios["flaw"][rng.permutation(len(radios))[: len(flaws)]] = flaws
     radios["replay_s"] = log_uniform(rng, 0.5, 60, len(radios)) * (radios["flaw"] == Flaw.REPLAYS)
+    away_m = apart_m(*scenario.centre, radios["lat"], radios["lon"])
+    radios["flaw"][np.argsort(away_m)[: scenario.forgers]] = Flaw.FORGES
 
 
 def _second_radios(rng: np.random.Generator, radios: Array) -> Array:
@@ -159,6 +164,7 @@ def _give_clocks(rng: np.random.Generator, radios: Array, scenario: Scenario) ->
     gps = rng.random(count) < scenario.gps_clocks
     crystal = rng.random(count) < 0.4  # the rest are temperature-compensated
     ppm = np.where(crystal, rng.normal(0, 45, count), rng.normal(0, 1, count))
+    radios["counter_hz"] = scenario.counter_hz
     radios["drift"] = np.clip(ppm, -140, 140) * 1e-6 * ~gps
     unrest = np.minimum(rng.lognormal(0, 1.2, count) * np.where(crystal, 2.5, 0.7), 40) * ~gps
     radios["wander_s"] = np.outer(unrest, [4e-6, 0.2e-6, 4e-9]) * scenario.clock_wander
@@ -187,3 +193,9 @@ def _list_sites(rng: np.random.Generator, radios: Array) -> None:
     typed = np.where(rounded, np.round([radios["lat"], radios["lon"]]), np.round(listed, 6))
     radios["listed_lat"], radios["listed_lon"] = typed
     radios["listed_alt_m"] = np.round(radios["alt_m"] + 15 * rng.standard_t(3, count))
+
+
+def _swap_listed(radios: Array, share: float) -> None:
+    rows = np.argsort(-radios["lat"])[: round(share * len(radios))]
+    lat, lon = radios["listed_lat"], radios["listed_lon"]
+    lat[rows], lon[rows] = lon[rows], lat[rows]

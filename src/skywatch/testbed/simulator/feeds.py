@@ -9,13 +9,14 @@ from skywatch.core.intake.records import FRAME
 from skywatch.testbed.simulator.chance import heavy, mix, normal, uniform, wobble
 from skywatch.testbed.simulator.crowd import Clock, Flaw
 from skywatch.testbed.simulator.faults import suffer
-from skywatch.testbed.simulator.squitter import write_frame, write_other_frame
+from skywatch.testbed.simulator.squitter import identification_body, write_frame, write_other_frame
 
 _MESSAGE_S = 120e-6
 _SAMPLE_BLOCK_S = 0.0546
 _STALL_WINDOW_S = 30.0
 _SERVER_HZ = 10_000  # how finely the server tells arrivals apart
 _OVERLOAD_DBFS = 8.0
+_VELOCITY_SHARE, _IDENTIFICATION_SHARE = 1 / 6, 1 / 60  # of the frames that are not positions
 
 
 @jit
@@ -68,7 +69,8 @@ def report(
             frame.receiver = radio.receiver
             count += 1
             if not is_position:
-                write_other_frame(frame, 1 + mix(radio.key, key & 7) % 0xFFFFFE, mix(key, 1))
+                latest = heard[max(i - 1, edges[at])].message if end > edges[at] else -1
+                _write_other(frame, messages, latest, radio, key)
                 continue
             _write_position(frame, messages[copy.message], radio, row, key)
             if radio.repeats and uniform(key, 2) < 0.3:
@@ -84,13 +86,27 @@ def _drowns(later: Record, copy: Record) -> bool:
 
 
 @inner
+def _write_other(frame: Record, messages: Array, latest: int, radio: Record, key: int) -> None:
+    """Velocities and callsigns are those of the aircraft that the radio heard last."""
+    kind = uniform(key, 10)
+    if latest < 0 or kind >= _VELOCITY_SHARE + _IDENTIFICATION_SHARE:
+        write_other_frame(frame, 1 + mix(radio.key, key & 7) % 0xFFFFFE, mix(key, 1))
+        return
+    message = messages[latest]
+    head, velocity = int(np.int64(message.head)), int(np.int64(message.velocity))
+    body = velocity if kind < _VELOCITY_SHARE else identification_body(head & 0xFFFFFF)
+    write_frame(frame, head, body, 0)
+
+
+@inner
 def _write_position(frame: Record, message: Record, radio: Record, row: int, key: int) -> None:
     head, body = int(np.int64(message.head)), int(np.int64(message.body))
     if radio.flaw == Flaw.INVENTS and uniform(key, 3) < 0.1:
         write_frame(frame, head, body ^ 1 + mix(key, 4) % (2**34 - 1), 0)
         return
     message.witness = radio.receiver
-    if radio.flaw == Flaw.INVENTS or radio.flaw == Flaw.REPLAYS or radio.receiver != row:
+    lies = radio.flaw == Flaw.FORGES and message.forgery != 0
+    if lies or radio.flaw == Flaw.INVENTS or radio.flaw == Flaw.REPLAYS or radio.receiver != row:
         message.forged += 1
     else:
         message.copies += 1
@@ -120,8 +136,8 @@ def _timestamp(radio: Record, time_s: float, error_s: float, start: float, key: 
     if radio.clock == Clock.GPS:
         day_ns = int((start % 86_400 + time_s + error_s + radio.clock_offset_s) % 86_400 * 1e9)
         return day_ns // 10**9 << 30 | day_ns % 10**9
-    ticks = (time_s * (1 + radio.drift) + error_s) * 12e6
-    return int(math.floor(radio.clock_offset_s * 12e6) + math.floor(ticks)) % 2**48
+    ticks = (time_s * (1 + radio.drift) + error_s) * radio.counter_hz
+    return int(math.floor(radio.clock_offset_s * radio.counter_hz) + math.floor(ticks)) % 2**48
 
 
 @inner

@@ -1,4 +1,4 @@
-"""How an aircraft moves, and what it says about where it is."""
+"""How an aircraft moves."""
 
 import math
 from enum import IntEnum
@@ -6,12 +6,9 @@ from enum import IntEnum
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.testbed.simulator.chance import mix, normal, uniform, wobble
-from skywatch.testbed.simulator.earth import apart_m, east_north_m, shifted, towards
-from skywatch.testbed.simulator.scenario import Spoof
-from skywatch.testbed.simulator.squitter import position_body
-
-_SILENT_GAP_S = 15.0  # a longer gap in a real trajectory is kept as a silence
+from skywatch.testbed.simulator.avionics import speak
+from skywatch.testbed.simulator.chance import mix, normal, uniform
+from skywatch.testbed.simulator.earth import east_north_m, shifted, towards
 
 
 class Craft(IntEnum):
@@ -19,6 +16,16 @@ class Craft(IntEnum):
     LIGHT = 1
     HELICOPTER = 2
 
+
+class Forgery(IntEnum):
+    """What forging receivers do to a flight."""
+
+    NONE = 0
+    FRAMED = 1  # they time it as if it were `FRAMED_M` from where it is
+    INVENTED = 2  # it does not exist, and they time it as if it did
+
+
+FRAMED_M = 8000.0
 
 FLIGHT = np.dtype(
     [
@@ -33,7 +40,10 @@ FLIGHT = np.dtype(
         ("episode", "i8"),  # -1 if it has not been attacked
         *((name, "f8") for name in ("silent_s", "onset_s", "end_s")),  # in that order
         *((name, "f8") for name in ("size", "bearing", "anchor_lat", "anchor_lon")),
-        *((name, "u1") for name in ("spoof", "craft", "antennas")),
+        ("drag_from_s", "f8"),
+        *((name, "f8") for name in ("mishap_s", "mishap_end_s", "mishap_m", "mishap_bearing")),
+        *((name, "u1") for name in ("spoof", "spoofed_code", "mishap", "forgery")),
+        *((name, "u1") for name in ("craft", "antennas")),
         ("twin", "?"),  # it shares its address
         ("landed", "?"),
     ],
@@ -50,10 +60,13 @@ MESSAGE = np.dtype(
         ("flight", "i4"),  # tells apart aircraft that share an address
         ("episode", "i4"),  # row in the run's episodes while it is spoofed, else -1
         *((name, "f8") for name in ("true_lat", "true_lon", "true_alt_m", "lat", "lon")),
-        ("error_m", "f4"),  # along the ground, from the true position to the claim
+        ("error_m", "f4"),  # along the ground from the truth to the claim, or of a spoofed altitude
         ("copies", "u2"),  # receivers that heard it and passed it on, liars aside
         ("forged", "u2"),  # copies from liars, and from the second radio of a merged feed
         ("witness", "i4"),  # one of the receivers that reported it
+        ("mishap", "u1"),  # 0 if none; the claim and its error are NaN while the fix is lost
+        ("forgery", "u1"),
+        ("velocity", "u8"),  # the ME field of the velocity messages sent at about this time
         ("key", "i8"),  # of the flight, for its links' fading
         ("power_db", "f4"),
         ("antenna", "i1"),  # 1 top, -1 bottom
@@ -69,7 +82,7 @@ def transmit(flights: Array, fixes: Array, until_s: float, messages: Array) -> i
     count = 0
     for flight in flights:
         while flight.next_s < until_s and not flight.landed:
-            if _speak(flight, fixes, messages[count]):
+            if speak(flight, fixes, messages[count]):
                 count += 1
             flight.sent += 1
             interval_s = 0.4 + 0.2 * uniform(mix(flight.key, 1), flight.sent)
@@ -129,56 +142,6 @@ def follow(flight: Record, fixes: Array) -> None:
     flight.anchor_lat = a.lat + (b.lat - a.lat) * part if a.spoofed else flight.anchor_lat
     flight.anchor_lon = a.lon + (b.lon - a.lon) * part if a.spoofed else flight.anchor_lon
     flight.landed = part > 1.0
-
-
-@inner
-def _speak(flight: Record, fixes: Array, message: Record) -> bool:
-    now_s = flight.next_s
-    if flight.silent_s <= now_s < flight.onset_s:
-        return False
-    if flight.last_fix and fixes[flight.fix + 1].time_s - fixes[flight.fix].time_s > _SILENT_GAP_S:
-        return False
-    lat, lon = _navigated(flight, now_s)
-    spoofed = flight.onset_s <= now_s < flight.end_s
-    if spoofed:
-        lat, lon = _spoofed(flight, lat, lon, now_s - flight.onset_s)
-    alt_m = flight.alt_m * flight.baro_scale + flight.baro_offset_m
-    odd = mix(mix(flight.key, 4), flight.sent) & 1  # real formats do not take turns
-    message.time, message.first_seen = now_s, math.inf
-    message.head, message.body = flight.head, position_body(flight.type_code, lat, lon, alt_m, odd)
-    message.aircraft, message.flight = flight.head & 0xFFFFFF, flight.number
-    message.episode = flight.episode if spoofed else -1
-    message.true_lat, message.true_lon, message.true_alt_m = flight.lat, flight.lon, flight.alt_m
-    message.lat, message.lon = lat, lon
-    message.error_m = apart_m(flight.lat, flight.lon, lat, lon)
-    message.key, message.power_db = flight.key, flight.power_db
-    message.antenna = 1 if flight.antennas == 2 and flight.sent & 1 else -1
-    return True
-
-
-@inner
-def _navigated(flight: Record, now_s: float) -> tuple[float, float]:
-    """An honest position: a little stale, and a little off."""
-    age_s = flight.latency_s + (now_s + uniform(flight.key, 5)) % flight.fix_period_s
-    behind_m = flight.speed_m_s * age_s
-    east_m = flight.gnss_error_m * wobble(mix(flight.key, 6), now_s / 60)
-    north_m = flight.gnss_error_m * wobble(mix(flight.key, 7), now_s / 60)
-    east_m -= behind_m * math.sin(flight.heading)
-    north_m -= behind_m * math.cos(flight.heading)
-    return shifted(flight.lat, flight.lon, east_m, north_m)
-
-
-@inner
-def _spoofed(flight: Record, lat: float, lon: float, since_s: float) -> tuple[float, float]:
-    if flight.spoof == Spoof.JUMP:
-        return towards(lat, lon, flight.bearing, flight.size * 1000)
-    if flight.spoof == Spoof.DRAG:
-        return towards(lat, lon, flight.bearing, flight.size * since_s)
-    if flight.spoof == Spoof.AIRPORT:  # at 60 kt, as seen in real events
-        return towards(flight.anchor_lat, flight.anchor_lon, flight.bearing + since_s / 80, 2500.0)
-    if flight.spoof == Spoof.FROZEN and math.isnan(flight.anchor_lat):
-        flight.anchor_lat, flight.anchor_lon = lat, lon
-    return flight.anchor_lat, flight.anchor_lon
 
 
 @kernel

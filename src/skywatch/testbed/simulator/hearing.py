@@ -11,8 +11,10 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.testbed.simulator.chance import heavy, mix, normal, uniform, wobble
 from skywatch.testbed.simulator.crowd import SECTORS, Flaw
-from skywatch.testbed.simulator.earth import DEGREE_M, RADIUS_M, cartesian
+from skywatch.testbed.simulator.earth import DEGREE_M, RADIUS_M, cartesian, towards
+from skywatch.testbed.simulator.flight import FRAMED_M, Forgery
 
+_LIGHT_M_S = 299_792_458
 _FURTHEST_M = 560e3
 _HILLTOP_HORIZON_M = 130e3
 _SEARCH_DEGREES = (_FURTHEST_M + 20e3) / DEGREE_M  # with room for a receiver that moves
@@ -89,7 +91,7 @@ def _locate(message: Record, source: Record) -> None:
     alt_m = max(message.true_alt_m, 1.0)
     source.reach_m = min(4300 * math.sqrt(alt_m) + _HILLTOP_HORIZON_M, _FURTHEST_M)
     refractivity = 315e-6 * 7350 / alt_m * (1 - math.exp(-alt_m / 7350))  # mean along the path
-    source.slowness_s_m = (1 + refractivity) / 299_792_458
+    source.slowness_s_m = (1 + refractivity) / _LIGHT_M_S
     source.key = mix(message.key, int(message.time * 1000))
 
 
@@ -147,12 +149,27 @@ def _decoded(
     for path in paths[: count * (radio.flaw != Flaw.INVENTS)]:
         message = messages[path.message]
         path.margin_db += message.power_db + fading_db * _fade(message, row, path.key)
+        if message.forgery:
+            _forge(radio, message, path)
     kept = 0
     for path in paths[:count]:
         paths[kept] = path
         loud = path.margin_db + 0.3 * radio.gain_db >= normal(path.key, 3)
         kept += loud & (path.luck <= _survival(radio, path.margin_db))
     return kept
+
+
+@inner
+def _forge(radio: Record, message: Record, path: Record) -> None:
+    forges = radio.flaw == Flaw.FORGES
+    if message.forgery == Forgery.INVENTED and not forges:
+        path.margin_db = -math.inf
+    elif message.forgery == Forgery.FRAMED and forges:
+        bearing = math.tau * uniform(message.key, 11)
+        lat, lon = towards(message.true_lat, message.true_lon, bearing, FRAMED_M)
+        x, y, z = cartesian(lat, lon, message.true_alt_m)
+        range_m = math.sqrt((x - radio.x) ** 2 + (y - radio.y) ** 2 + (z - radio.z) ** 2)
+        path.echo_s += (range_m - path.range_m) / _LIGHT_M_S
 
 
 @inner

@@ -21,8 +21,11 @@ from skywatch.testbed.simulator.faults import FAULT
 from skywatch.testbed.simulator.flight import MESSAGE
 from skywatch.testbed.simulator.simulation import Simulation
 
-_FORMAT = "truth/1"
-_MESSAGE_COLUMNS = [n for n in MESSAGE.names or () if n not in ("key", "power_db", "antenna")]
+_FORMAT = "truth/2"
+_ADDED = {"truth/1": ("mishap", "forgery"), _FORMAT: ()}
+"""The columns that each readable format lacks, and that are all zero in it."""
+_UNSAVED = ("velocity", "key", "power_db", "antenna")
+_MESSAGE_COLUMNS = [n for n in MESSAGE.names or () if n not in _UNSAVED]
 _RECEIVER_COLUMNS = [
     *("lat", "lon", "alt_m", "flaw", "clock", "drift", "noise_s", "clock_offset_s"),
     *("range_m", "reliability", "floor_dbfs", "compression", "flush_s", "delay_s"),
@@ -83,11 +86,14 @@ def read_truth(folder: Path) -> Truth:
         run = msgspec.json.decode((folder / "run.json").read_bytes(), type=_Run)
     except msgspec.DecodeError as error:
         raise FormatError(f"{folder / 'run.json'} is not {_FORMAT}: {error}") from error
-    if run.format != _FORMAT:
+    if run.format not in _ADDED:
         raise FormatError(f"{folder} is {run.format}, and this release reads {_FORMAT}")
     saved = pq.read_table(folder / "faults.parquet")
     faults = np.zeros(len(saved), FAULT)
     for name in saved.column_names:
         faults[name] = saved[name]
     ids = pq.read_table(folder / "receivers.parquet")["id"].to_pylist()
-    return Truth(pq.read_table(folder / "messages.parquet"), run.episodes, faults, ids, run.trained)
+    messages = pq.read_table(folder / "messages.parquet")
+    for name in _ADDED[run.format]:
+        messages = messages.append_column(name, [np.zeros(len(messages), MESSAGE[name])])
+    return Truth(messages, run.episodes, faults, ids, run.trained)

@@ -24,6 +24,15 @@ class Spoof(IntEnum):
     FROZEN = 3
     DRAG = 4  # an offset that grows by `size` m/s
     RECORDED = 5  # the claims of a really spoofed flight
+    ALTITUDE = 6  # the true position, `size` km too high or too low
+
+
+class Mishap(IntEnum):
+    """What happens to honest avionics. None of these is spoofing."""
+
+    LOST_FIX = 1  # for 2 to 20 s, type code 18 with an altitude and both CPR fields zero
+    INERTIAL = 2  # for minutes, an error of 0.5 to 4 km that the type code declares
+    GLITCH = 3  # for up to a second, one fix that is 1 to 300 km out
 
 
 @dataclass(frozen=True)
@@ -32,12 +41,15 @@ class Attack:
     size: float = 0.0
     entering: bool = False  # spoofed from the first message heard, so there is no jump to see
     gap_s: float = 0.0  # silence before the first spoofed message, as in real spoofing
+    type_code: int = 0  # sent while spoofed, if not the aircraft's usual one
 
     @property
     def label(self) -> str:
-        size = {Spoof.JUMP: f" {self.size:g} km", Spoof.DRAG: f" {self.size:g} m/s"}
+        unit = {Spoof.JUMP: "km", Spoof.ALTITUDE: "km", Spoof.DRAG: "m/s"}.get(self.kind)
+        size = f" {self.size:g} {unit}" if unit else ""
         how = ", entering" if self.entering else ", after a gap" if self.gap_s else ""
-        return self.kind.name.lower() + size.get(self.kind, "") + how
+        code = f", type code {self.type_code}" if self.type_code else ""
+        return self.kind.name.lower() + size + how + code
 
 
 FAR_AIRPORT = Attack(Spoof.AIRPORT, 300)
@@ -51,6 +63,16 @@ MIXED = (
     *(Attack(Spoof.DRAG, m_s) for m_s in (10, 20, 40)),
     *(Attack(Spoof.JUMP, km, entering=True) for km in (2, 20, 200)),
 )
+AFTER_SILENCE = tuple(replace(FAR_AIRPORT, gap_s=gap_s) for gap_s in (15, 30, 60, 120))
+EVERYDAY = (
+    *(Attack(Spoof.JUMP, km) for km in (1, 2, 3, 5, 10, 20, 50, 100, 200)),
+    *(Attack(Spoof.DRAG, m_s) for m_s in (10, 20, 40)),
+    *(Attack(Spoof.JUMP, km, entering=True) for km in (2, 20, 200)),
+    Attack(Spoof.FROZEN),
+    FAR_AIRPORT,
+    replace(FAR_AIRPORT, gap_s=40),
+)
+"""Half jumps, a sixth drags, a sixth spoofed on entering, and the rest frozen or at an airport."""
 
 
 @dataclass(frozen=True)
@@ -65,6 +87,16 @@ class Jamming:
 
 
 @dataclass(frozen=True)
+class Siege:
+    """A spoofer that stays on. It takes aircraft as they come, and frees them as they go."""
+
+    attack: Attack = Attack(Spoof.AIRPORT)
+    radius_km: _Positive = 400.0  # round the world's centre
+    share: _Share = 1.0  # of the aircraft in reach
+    lasts_s: _Positive = 86_400.0  # from the end of `quiet_s`
+
+
+@dataclass(frozen=True)
 class Scenario:
     # The world. Runs that agree on all of this have the same receivers, and can share a model.
     world_seed: _Count = 0
@@ -72,6 +104,7 @@ class Scenario:
     copies: _Positive = 6.0  # the mean for a message outside the hub; it sets the world's area
     reliability: _Share = 0.55  # the chance that a message in range escapes garbling
     centre: tuple[float, float] = (48.0, 10.0)
+    coast_km: _Amount = 0.0  # if set, the receivers stand along this much coast, whatever `copies`
     sites: Path | None = None  # LocaRDS sensors.csv, in place of invented sites
     hub_receivers: _Count = 0  # of `receivers`
     hub_copies: _Positive = 11.0
@@ -82,6 +115,9 @@ class Scenario:
     moving: _Share = 0.0
     merged: _Share = 0.0
     liars: _Share = 0.0  # half replay, half invent
+    swapped: _Share = 0.0  # the northernmost, listed with latitude and longitude swapped
+    forgers: _Count = 0  # neighbours who agree on false timestamps, to frame or invent aircraft
+    counter_hz: _Positive = 12e6  # of every clock but GPS ones
     fading_db: _Amount = 4.0
     timestamp_noise: _Amount = 1.0  # times the usual
     clock_wander: _Amount = 1.0
@@ -100,6 +136,9 @@ class Scenario:
     attacks_per_minute: _Amount = 45.0
     attack_s: _Positive = 120.0
     jamming: Jamming | None = None
+    siege: Siege | None = None
+    mishaps: tuple[Mishap, ...] = tuple(Mishap)  # taken in turn
+    mishaps_per_hour: _Amount = 0.0  # for each aircraft
     routine_faults: bool = True  # autogain, restarts and lost samples, at their real rates
     faults_per_hour: _Amount = 0.0  # for each receiver: extra restarts, clock jumps and gain steps
 
@@ -135,10 +174,25 @@ _PEAK = Scenario(
     attacks=MIXED,
 )
 
+_COAST = Scenario(receivers=14, coast_km=1200, aircraft=160, operators=2, twins=0)
+
 SCENARIOS = {
     "honest": Scenario(),
     "mixed": Scenario(attacks=MIXED),
     "jamming": Scenario(jamming=Jamming()),
+    "everyday": Scenario(attacks=EVERYDAY, mishaps_per_hour=0.2),
+    "mishaps": Scenario(mishaps_per_hour=3),
+    "coast": replace(_COAST, duration_s=1800, quiet_s=300, attacks=EVERYDAY, attacks_per_minute=4),
+    "siege": replace(_COAST, duration_s=3480, quiet_s=600, siege=Siege()),
+    "shifted": Scenario(
+        receivers=60,
+        aircraft=200,
+        twins=0,
+        duration_s=300,
+        quiet_s=0,
+        siege=Siege(Attack(Spoof.JUMP, 3), radius_km=20_000, share=0.9),
+    ),
+    "forgers": Scenario(receivers=100, aircraft=400, forgers=3),
     "sick": Scenario(
         duration_s=840, faults_per_hour=12.5, liars=0.03, misplaced=0.05, moving=0.005, merged=0.01
     ),

@@ -16,6 +16,7 @@ from skywatch.testbed.simulator.earth import towards
 from skywatch.testbed.simulator.faults import plan_faults
 from skywatch.testbed.simulator.flight import MESSAGE
 from skywatch.testbed.simulator.hearing import Channel
+from skywatch.testbed.simulator.mishaps import Mishaps
 from skywatch.testbed.simulator.scenario import Scenario
 from skywatch.testbed.simulator.traffic import Traffic
 from skywatch.testbed.simulator.world import make_world, operator_regions
@@ -58,6 +59,7 @@ class Simulation:
         self._channel = Channel(self._radios, self._rows, scenario.fading_db)
         self._traffic = Traffic(scenario, self._world)
         self._spoofer = Spoofer(scenario, self._world, self._traffic)
+        self._mishaps = Mishaps(scenario, self._traffic)
 
     @property
     def listed(self) -> tuple[list[str], Array, Array, Array]:
@@ -113,6 +115,10 @@ class Simulation:
             centres = radios["lat"][self._moving], radios["lon"][self._moving]
             place(radios, self._moving, *towards(*centres, from_s / 600 % math.tau, 9000.0))
         self._spoofer.second(from_s)
+        self._traffic.replace_landed(from_s)
+        if scenario.siege:
+            self._spoofer.besiege(scenario.siege, from_s)
+        self._mishaps.second(from_s)
         messages = self._traffic.second(from_s)
         frames = feeds.report(
             *self._channel.hear(messages),

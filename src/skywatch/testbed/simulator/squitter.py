@@ -11,6 +11,7 @@ from skywatch.base.jit import Array, Record, inner, kernel
 
 DF17, DF18 = 0x8D, 0x90
 FOOT_M = 0.3048
+_KNOT_M_S = 1852 / 3600
 
 
 def _parity_of_byte(byte: int) -> int:
@@ -42,8 +43,37 @@ def position_body(type_code: int, lat: float, lon: float, alt_m: float, odd: int
     while zones > 1 and sent_lat >= _ZONE_EDGES[59 - zones]:
         zones -= 1
     x = math.floor(2**17 * lon * max(zones - odd, 1) / 360.0 + 0.5)
-    cpr = odd << 34 | (y & 0x1FFFF) << 17 | x & 0x1FFFF
-    return type_code << 51 | _altitude_code(alt_m) << 36 | cpr
+    return unplaced_body(type_code, alt_m, odd) | (y & 0x1FFFF) << 17 | x & 0x1FFFF
+
+
+@inner
+def unplaced_body(type_code: int, alt_m: float, odd: int) -> int:
+    """A position message with both CPR fields zero."""
+    return type_code << 51 | _altitude_code(alt_m) << 36 | odd << 34
+
+
+@inner
+def velocity_body(east_m_s: float, north_m_s: float) -> int:
+    """Speed over the ground, with no vertical rate."""
+    return 0x99 << 48 | _knots(east_m_s) << 32 | _knots(north_m_s) << 21
+
+
+@inner
+def _knots(m_s: float) -> int:
+    return (m_s < 0) << 10 | min(int(abs(m_s) / _KNOT_M_S + 1.5), 1023)
+
+
+def callsign_of(address: int) -> str:
+    return f"SIM{address % 10_000:04d}"
+
+
+@inner
+def identification_body(address: int) -> int:
+    """It spells `callsign_of(address)`."""
+    body = 0x23 << 18 | 19 << 12 | 9 << 6 | 13
+    for unit in (1000, 100, 10, 1):
+        body = body << 6 | 48 + address // unit % 10
+    return body << 6 | 32
 
 
 @inner
@@ -63,15 +93,13 @@ def write_frame(frame: Record, head: int, body: int, overlay: int) -> None:
 @inner
 def write_other_frame(frame: Record, address: int, key: int) -> None:
     """One of the frames that share the channel with positions. Its contents are arbitrary."""
-    choice, bits = key % 10, key >> 8
+    choice, bits = key % 8, key >> 8
     if choice < 3:  # all-call reply
         write_frame(frame, 0x5D << 24 | address, 0, 0)
     elif choice < 6:  # collision avoidance, or altitude reply
         write_frame(frame, (0x02 if choice < 5 else 0x20) << 24 | bits & 0x1FBF | 0x10, 0, address)
     elif choice < 7:  # Comm-B reply
         write_frame(frame, 0xA0 << 24 | bits & 0x1FBF | 0x10, bits, address)
-    elif choice < 9:  # velocity
-        write_frame(frame, DF17 << 24 | address, 0x99 << 48 | bits & 0x05FF_BFE0_0400, 0)
     else:  # operational status
         write_frame(frame, DF17 << 24 | address, 0xF8_2100_0200_49B8, 0)
 

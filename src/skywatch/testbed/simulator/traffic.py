@@ -30,11 +30,13 @@ class Traffic:
         if scenario.spoofed_flight:
             self._put_on_route(self.flights[-1:], self._route_edges[-1], len(self.fixes) - 1)
 
-    def second(self, from_s: int) -> Array:
-        """The MESSAGE rows of one second, in the order sent."""
+    def replace_landed(self, from_s: int) -> None:
         landed = np.flatnonzero(self.flights["landed"])
         if len(landed):
             self._launch(landed, from_s, np.zeros(len(landed)))
+
+    def second(self, from_s: int) -> Array:
+        """The MESSAGE rows of one second, in the order sent."""
         messages = np.zeros(3 * len(self.flights), MESSAGE)
         count = transmit(self.flights, self.fixes, from_s + 1.0, messages)
         return messages.take(np.argsort(messages["time"][:count]))

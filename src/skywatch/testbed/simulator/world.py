@@ -40,6 +40,8 @@ def make_world(scenario: Scenario) -> World:
         town = rng.integers(len(lat), size=towns)
         town_lat, town_lon = _near(rng, lat[town], lon[town], 60e3, towns)
         box = Box(-90.0, 90.0, -180.0, 180.0)
+    elif scenario.coast_km:
+        return _coast(rng, scenario)
     else:
         town_lat, town_lon = box.scatter(rng, towns)
         town = rng.choice(towns, spread, p=size)
@@ -56,6 +58,32 @@ def make_world(scenario: Scenario) -> World:
         ground_m(scenario.world_seed, airports[0], airports[1]),
         np.append(np.zeros(_HUB_AIRPORTS), size),
         np.append(np.full(_HUB_AIRPORTS, 1 / _HUB_AIRPORTS), np.zeros(towns)),
+    )
+
+
+def _coast(rng: np.random.Generator, scenario: Scenario) -> World:
+    """A shore that winds from south to north. Half the airports are on it, and half far off it."""
+    half_m, phase = scenario.coast_km * 500, rng.uniform(0, math.tau)
+
+    def along(count: int, off_m: Array) -> Array:
+        north_m = half_m * ((np.arange(count) + rng.random(count)) * 2 / count - 1)
+        east_m = 60e3 * np.sin(north_m / 170e3 + phase) + off_m
+        return np.array(shifted(*scenario.centre, east_m, north_m))
+
+    lat, lon = along(scenario.receivers, rng.normal(0, 12e3, scenario.receivers))
+    count = max(round(scenario.coast_km / 200), 2)
+    far_m = rng.uniform(200e3, 500e3, count) * (-1) ** np.arange(count)
+    airports = np.hstack([along(count, rng.normal(0, 15e3, count)), along(count, far_m)])
+    size = rng.lognormal(0, 0.8, 2 * count) * np.repeat([2, 1], count)
+    return World(
+        Box.around(*scenario.centre, scenario.coast_km**2),
+        lat,
+        lon,
+        airports[0],
+        airports[1],
+        ground_m(scenario.world_seed, airports[0], airports[1]),
+        size / size.sum(),
+        size / size.sum(),
     )
 
 
