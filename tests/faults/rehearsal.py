@@ -124,8 +124,7 @@ class _Shard:
     def catch_up(self, clock):
         while step := self.pacer.step(clock):
             batch = joined(cut.batch for cut in step.cuts)
-            times = step.now, clock, step.stalled_at
-            outcome, training = self._engine.tick(batch, self._model, *times)
+            outcome, training = self._engine.tick(batch, self._model, step.now, clock)
             self.outcomes.append(outcome)
             for teacher in self._teachers:
                 teacher.observe(training, self._engine.listening.spans, self._model)

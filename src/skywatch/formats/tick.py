@@ -12,7 +12,7 @@ import msgspec
 import zstandard
 
 from skywatch.base.packing import pack, unpack
-from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.outcome import Outcome, upgraded
 from skywatch.formats.routes import Routes
 
 FORMAT: Final = "tick/1"
@@ -48,9 +48,9 @@ class Progress(msgspec.Struct, frozen=True):
     rules: int = 1  # of the engine; they rise once every machine knows the newer ones, and stay
 
     @property
-    def conditions(self) -> tuple[float, float, float, int]:
+    def conditions(self) -> tuple[float, float]:
         """What `Engine.tick` needs besides the batch and the model."""
-        return self.now, self.issued, self.stalled_at, self.rules
+        return self.now, self.issued
 
     @property
     def passed_over(self) -> list[int]:
@@ -83,7 +83,8 @@ def encode_tick(tick: Tick) -> bytes:
 def decode_tick(payload: bytes) -> Tick:
     stored = unpack(FORMAT, payload, _Stored)
     decisions = zstandard.decompress(stored.decisions)
-    return Tick(stored.progress, *unpack(_DECISIONS_FORMAT, decisions, tuple[Outcome, Routes]))
+    outcome, routes = unpack(_DECISIONS_FORMAT, decisions, tuple[Outcome, Routes])
+    return Tick(stored.progress, upgraded(outcome), routes)
 
 
 def decode_progress(payload: bytes) -> Progress:

@@ -5,7 +5,6 @@ import math
 import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
-from skywatch.core.engine.context import RULES
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, UPTIME, Batch
@@ -108,11 +107,10 @@ class Stage:
             first, last = np.searchsorted(ticks, [tick, tick + 1])
             yield tick / 10, Batch(rows[first:last], np.zeros(0, UPTIME))
 
-    def run(self, rules=RULES):
+    def run(self):
         self.engine = Engine()
         self.outcomes = [
-            self.engine.tick(batch, self.model, now, now, rules=rules)[0]
-            for now, batch in self.batches()
+            self.engine.tick(batch, self.model, now, now)[0] for now, batch in self.batches()
         ]
         self.incidents = [change for o in self.outcomes for change in o.incidents]
         return verdict_table(*self.outcomes).to_pylist()

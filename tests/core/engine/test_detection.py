@@ -285,5 +285,4 @@ def test_a_gross_misfit_that_a_small_offset_would_explain_is_not_clean():
     stage, hearers = Stage(), cycle([(4, 6), (2, 3), (2, 4), (6, 3, 4)])
     for t in np.arange(0, 8, 0.5):
         stage.send(t, cruise(t, -100, 20), cruise(t, -210, 50), next(hearers))
-    assert "clean" in kinds(stage.run(rules=1))
     assert "clean" not in kinds(stage.run())

@@ -32,8 +32,7 @@ def test_each_message_gets_one_seq_and_is_judged_at_once():
     assert verdicts[10]["receptions"] == list(range(80, 88))
 
 
-@pytest.mark.parametrize("rules", [2, 3])
-def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it(rules):
+def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it():
     stage, engine, verdicts = Stage().fly(0, 30), Engine(), []
     stage.model.clocks["share"] = 1.0
     ticks = [*stage.batches()]
@@ -41,11 +40,11 @@ def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it(rules):
     for now, batch in ticks:
         if now > T0 + 10:
             batch, early = early, empty_batch()
-        outcome, training = engine.tick(batch, stage.model, now, now, rules=rules)
+        outcome, training = engine.tick(batch, stage.model, now, now)
         assert all(training.prompt.messages["claim"]["time"] <= now + AHEAD_S)
         verdicts += verdict_table(outcome).to_pylist()
     assert bodies(verdicts) == stage.frames
-    assert (max(v["time"] - v["issued"] for v in verdicts) <= AHEAD_S) == (rules >= 3)
+    assert max(v["time"] - v["issued"] for v in verdicts) <= AHEAD_S
 
 
 @pytest.mark.parametrize("seed", [10, 35, 38])
@@ -56,8 +55,8 @@ def test_a_message_that_a_twin_overtakes_while_it_waits_for_a_witness_gets_no_ve
     for t, (after_s, path) in product(np.arange(10, 30, 0.5), [(0, cruise), (0.2, twin)]):
         by, place = rng.choice(8, rng.choice([1] + [2] * 6), replace=False), path(t + after_s)
         stage.send(t + after_s, place, place, by, late_s=rng.uniform(0, 1.5), clocked=False)
-    seqs = {rules: [v["seq"] for v in first(stage.run(rules))] for rules in (2, 3)}
-    assert 0 in seqs[2] and seqs[3] == list(range(1, len(seqs[3]) + 1))
+    seqs = [v["seq"] for v in first(stage.run())]
+    assert seqs == list(range(1, len(seqs) + 1))
 
 
 def test_a_message_that_only_a_slow_feed_heard_keeps_its_place():

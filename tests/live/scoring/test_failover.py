@@ -15,7 +15,6 @@ from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.registry import Change
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.engine import engine as engine_module
-from skywatch.core.engine.context import RULES
 from skywatch.core.engine.engine import Engine
 from skywatch.core.model import model as model_module
 from skywatch.live.scoring.models import Models
@@ -220,7 +219,7 @@ def test_the_newer_rules_stay_when_scorers_restart_while_a_machine_is_silent():
         await check_replay(cluster)
         return [tick.progress.rules for tick in cluster.ticks()]
 
-    assert [rules for rules, _ in groupby(simulate(scenario, 2))] == [1, RULES]
+    assert [rules for rules, _ in groupby(simulate(scenario, 2))] == [1, 3]
 
 
 def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):

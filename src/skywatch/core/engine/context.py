@@ -1,7 +1,7 @@
 """What a tick's compiled code reads and writes besides the sky: model, scratch space and output."""
 
 from enum import IntEnum
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,9 +17,6 @@ from skywatch.core.engine.timing.ranges import MAX_RANGES, RANGE
 from skywatch.core.engine.timing.rivals import DEBT
 from skywatch.core.engine.track_state import TRACK
 from skywatch.core.model.model import Model
-
-RULES: Final = 3
-"""The newest rules. A stored tick names those that it was made by, and is run again by them."""
 
 FEED = np.dtype([(name, "f4") for name in ("delay_s", "spread_s", "share")], align=True)
 
@@ -46,8 +43,6 @@ class Tick(NamedTuple):
     spans: Array
     crowd: Crowd
     scratch: Scratch
-    stalled_at: float
-    rules: int
 
 
 class Work(NamedTuple):

@@ -1,6 +1,5 @@
 """The engine. It has no sockets, disks or clocks: the cluster, `score` and `replay` all run it."""
 
-import math
 from collections.abc import Iterable
 from typing import Self
 
@@ -10,7 +9,7 @@ from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine import snapshot as snapshots
-from skywatch.core.engine.context import RULES, Tick, feeds_of, new_output, new_work
+from skywatch.core.engine.context import Tick, feeds_of, new_output, new_work
 from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.panel import new_scratch
 from skywatch.core.engine.grouping import group
@@ -45,18 +44,12 @@ class Engine:
         self._out = new_output(0, 0, 0)
 
     def tick(
-        self,
-        batch: Batch,
-        model: Model,
-        now: float,
-        issued: float,
-        stalled_at: float = -math.inf,
-        rules: int = RULES,
+        self, batch: Batch, model: Model, now: float, issued: float
     ) -> tuple[Outcome, Training]:
         """Take in a batch and judge what is ready.
 
-        All input up to `now` has been given, but for stalled feeds. `issued` is the wall clock.
-        If a whole ingest node has stalled, `stalled_at` is where its input ends.
+        The input may be of any age. `now` is the time that the prompt part of it has reached, and
+        `issued` is the wall clock.
         """
         self._use(model)
         self.listening.update(batch.uptimes, len(model.clocks))
@@ -64,7 +57,7 @@ class Engine:
         self._make_room()
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
-            self.listening.spans, self._crowd, self._scratch, float(stalled_at), rules,
+            self.listening.spans, self._crowd, self._scratch,
         )  # fmt: skip
         sky = self._roster.sky
         if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):

@@ -66,7 +66,7 @@ def abandon(aircraft: Record, address: int, out: Output) -> None:
         aircraft.incident, Change.ABANDONED.value, aircraft.last_issued, out
     ).verdict
     verdict.head, verdict.seq, verdict.revision = address, aircraft.next_seq - 1, 0
-    verdict.incident, verdict.time = began, aircraft.last_time
+    verdict.incident, verdict.time, verdict.late = began, aircraft.last_time, False
     verdict.lat = verdict.lon = math.nan
     verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
     route = aircraft.route

@@ -8,7 +8,7 @@ from skywatch.core.engine import grouping, jumps, ordering, sampling, standing, 
 from skywatch.core.engine.context import Output, Reason, Tick, Work
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.outcome import Verdict
-from skywatch.core.engine.position import cpr, motion
+from skywatch.core.engine.position import motion
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.state import NONE, Sky
 from skywatch.core.engine.timing import steady
@@ -23,17 +23,10 @@ _PROMPT_S = 4.0
 def judge(
     sky: Sky, slot: int, index: int, count: int, tick: Tick, work: Work, out: Output
 ) -> float:
-    """Issue a message's first verdict, or return a later time at which to try again."""
+    """Issue a placed message's first verdict, or return a later time at which to try again."""
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     claim = message.claim
-    if not message.placed:
-        ordering.fix_time(aircraft, tracks, message, sky.messages, work.open, count)
-        tracking.place(aircraft, tracks, sky.messages, index, tick, work)
-        _note_gross_jump(aircraft, tracks, message, work)
-    if not message.corroborated:
-        wait_until = ordering.gives_up_at(aircraft, tracks, message, tick.stalled_at)
-        if tick.now < wait_until:
-            return wait_until
+    _note_gross_jump(aircraft, tracks, message, work)
     old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value
     if old != NONE and message.corroborated:
         reason, tested = jumps.test(sky, tracks, tracks[old], message, count, tick, work)
@@ -48,19 +41,11 @@ def judge(
         there, radius_m = jumps.expected(tracks[old], message)
         if radius_m < steady.radius_at(track.truth, claim.time):
             steady.note_truth(track.truth, claim, there, radius_m)
-    message.seq = aircraft.next_seq
     if reason and message.track == NONE:
         _issue_undecoded_suspect(aircraft, tracks[old], message, reason, sky.copies, tick, out)
     else:
         issue(aircraft, tracks, message, sky.copies, tick, out)
     _sample_previous(sky, slot, count, tick, work, out)
-    grouping.remember(aircraft, message)
-    aircraft.next_seq += 1
-    aircraft.last_time, aircraft.last_spread_s = claim.time, message.spread_s
-    copy = sky.copies[message.copies]
-    aircraft.last_issued, aircraft.last_heard = tick.issued, copy.heard + copy.lag_s
-    aircraft.last_body[cpr.is_odd(message.body)] = message.body
-    aircraft.last_stamp, aircraft.lost = message.stamp, False
     return 0.0
 
 

@@ -89,21 +89,19 @@ def test(
             continue
         messages, earliest, latest = messages + 1, min(earliest, time), max(latest, time)
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
-        loaded = rg.load(
-            work.ranges, work.heard, witnesses, tick.clocks, time, tick.now, tick.rules
-        )
+        loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time, tick.now)
         chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
         timed += chi2 > _MESSAGE_CHI2
         total_chi2 += chi2
         # Frames from a backlog can pair with others sent long after, and decode a zone away.
-        stale = tick.rules >= 3 and sky.copies[message.copies].flags & BACKLOG
+        stale = sky.copies[message.copies].flags & BACKLOG
         if comparable and witnesses >= 2 and not stale:
             heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
             total_llr += compare(heard, here, there, 1e-3 * near.alt_m, tick.crowd, tick.scratch)
             compared += 1
     if latest - old.motion.time < 3.0 * LEAST_INTERVAL_S:  # the old track has not missed a beat
         return Reason.NONE.value, messages
-    if tick.rules >= 3 and third_at > earliest - LEAST_INTERVAL_S:  # others share the address
+    if third_at > earliest - LEAST_INTERVAL_S:  # others share the address
         return Reason.NONE.value, messages
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         return Reason.JUMP_TIMING.value, messages

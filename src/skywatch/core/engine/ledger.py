@@ -24,7 +24,7 @@ LEDGER = np.dtype(
 
 def ledger_after(ledger: Array, outcome: Outcome) -> Array:
     """Bring a ledger up to date with a committed tick, without running it."""
-    first = outcome.verdicts[outcome.verdicts["revision"] == 0]
+    first = outcome.verdicts[(outcome.verdicts["revision"] == 0) & ~outcome.verdicts["late"]]
     rows = np.zeros(len(first), LEDGER)
     rows["aircraft"], rows["next_seq"] = first["head"] & 0xFFFFFF, first["seq"] + 1
     rows["last_time"], rows["last_issued"] = first["time"], outcome.issued

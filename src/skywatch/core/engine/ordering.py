@@ -21,8 +21,6 @@ _BURST_S = 0.15  # stalled feeds that recover together do so within this
 _OVERTAKING_S = 2.0  # or each new message could go first, and keep the others waiting for ever
 _COMPARED_BY_PLACE = 64  # bounds the cost of a long backlog
 _CROWDED = 256
-_UNSENT_S = 0.7  # how long an ingest node that is cut off goes on reading
-_STALE_S = 1.65  # the 2 s that a fault may cost, less the time that a tick takes
 
 
 @inner
@@ -69,34 +67,23 @@ def fix_time(
 
 
 @inner
-def ready_at(aircraft: Record, message: Record, stalled_at: float, rules: int) -> float:
+def ready_at(aircraft: Record, message: Record) -> float:
     sent: float = message.claim.time
     if aircraft.open > _CROWDED:
         return 0.0
     if sent - aircraft.last_time + message.spread_s + aircraft.last_spread_s > _NO_ROOM_S:
-        waited = min(sent + _GAP_WAIT_S, _deadline(aircraft, sent, stalled_at))
+        waited = sent + _GAP_WAIT_S
         return max(waited, float(message.arrived) + _BURST_S)
-    return sent - AHEAD_S if rules >= 3 else 0.0
+    return sent - AHEAD_S
 
 
 @inner
-def gives_up_at(aircraft: Record, tracks: Array, message: Record, stalled_at: float) -> float:
+def gives_up_at(aircraft: Record, tracks: Array, message: Record) -> float:
     """How long a message waits for a second witness: longer if its track usually gets one."""
     usual = message.track != NONE and tracks[message.track].well_heard > 0.8
     sent: float = message.claim.time
-    waited = min(sent + (_GAP_WAIT_S if usual else 0.6), _deadline(aircraft, sent, stalled_at))
+    waited = sent + (_GAP_WAIT_S if usual else 0.6)
     return 0.0 if aircraft.open > _CROWDED else waited
-
-
-@inner
-def _deadline(aircraft: Record, sent: float, stalled_at: float) -> float:
-    """A message that only a stalled ingest node heard will be overtaken, however long we wait.
-
-    So an aircraft that has had no verdict since the stall gets a newer one within 2 s of it.
-    """
-    unsent_until = stalled_at + _UNSENT_S
-    overdue = aircraft.last_time < unsent_until and sent < unsent_until + _STALE_S
-    return stalled_at + _STALE_S if overdue else math.inf
 
 
 @inner

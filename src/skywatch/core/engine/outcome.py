@@ -1,12 +1,13 @@
 """What one tick of the engine decides."""
 
 from enum import IntEnum
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
 import numpy as np
+from numpy.lib.recfunctions import require_fields
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, Record
 from skywatch.base.records import runs
 
 
@@ -22,8 +23,10 @@ VERDICT = np.dtype(
         ("lat", "f8"),  # NaN until it can be decoded
         ("lon", "f8"),
         ("body", "u8"),
+        ("callsign", "u8"),  # eight characters of six bits, as sent; 0 if unknown
         ("head", "u4"),  # the aircraft is the low 24 bits
-        ("seq", "u4"),
+        ("seq", "u4"),  # if `late`, that of the last message sent before this one, or UNTOLD
+        ("late_number", "u4"),  # counts the aircraft's late verdicts, to give each its own id
         ("incident", "u4"),  # the Unix second in which the open incident began; 0 if none
         ("resolution_km", "f4"),  # NaN unless clean
         ("route_lat", "f4"),  # the claim, or the best guess at it; the same in every revision
@@ -34,6 +37,8 @@ VERDICT = np.dtype(
         ("true_lon", "f4"),
         ("true_radius_km", "f4"),
         ("used", "u2"),  # how many of the outcome's `receptions` are this verdict's
+        ("late", "?"),  # its place in the order had been passed, so it has no seq of its own
+        ("outvoted", "?"),  # one or two receivers' word against a track that the crowd hears
         ("revision", "u1"),
         ("verdict", "u1"),
         ("witnesses", "u1"),  # receivers that heard the track in its last few seconds
@@ -42,6 +47,10 @@ VERDICT = np.dtype(
     ],
     align=True,
 )
+"""Neither a late nor an outvoted verdict replaces its aircraft's standing."""
+
+UNTOLD: Final = 0xFFFF_FFFF
+"""The `seq` of a late verdict whose place in the order cannot be told."""
 
 LOST = np.dtype(
     [("aircraft", "u4")]
@@ -91,9 +100,22 @@ def with_verdicts(outcome: Outcome, rows: Array) -> Outcome:
     )
 
 
-def verdict_id(aircraft: int, seq: int, revision: int, issued: float) -> str:
+def upgraded(outcome: Outcome) -> Outcome:
+    """A stored outcome in today's layout. Fields that its release lacked are zero."""
+    if outcome.verdicts.dtype == VERDICT:
+        return outcome
+    return msgspec.structs.replace(outcome, verdicts=require_fields(outcome.verdicts, VERDICT))
+
+
+def verdict_id(aircraft: int, seq: int | str, revision: int, issued: float) -> str:
     """The second of issue is part of the id, so that `replay` knows where to look."""
     return f"{aircraft:06x}-{seq}-{revision}-{int(issued)}"
+
+
+def id_of(verdict: Record, issued: float) -> str:
+    """A row's id. A late verdict has `late1`, `late2`, ... in place of a seq."""
+    seq = f"late{verdict['late_number']}" if verdict["late"] else int(verdict["seq"])
+    return verdict_id(int(verdict["head"]) & 0xFFFFFF, seq, int(verdict["revision"]), issued)
 
 
 def incident_id(aircraft: int, began: int) -> str:

@@ -31,10 +31,8 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
     if to_time or to_sample or claim.time >= track.fingerprint.rest_until:
         count = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
         if to_time:
-            timed = ranges.load(
-                work.ranges, work.heard, count, tick.clocks, claim.time, tick.now, tick.rules
-            )
-            if steady.weigh(track, message, work.ranges, timed, warned, tick.rules):
+            timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time, tick.now)
+            if steady.weigh(track, message, work.ranges, timed, warned):
                 standing.convict(track, Reason.TIMING.value, claim.time)
         _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
     if message.count > message.count_judged:
@@ -69,5 +67,5 @@ def _weigh_fingerprint(
             standing.convict(track, Reason.FINGERPRINT.value, time)
         elif not warned:
             sampling.send_tally(message, track, out)
-    if verified and tick.rules >= 2:
+    if verified:
         fingerprint.note_verified(track.fingerprint)

@@ -1,4 +1,4 @@
-"""Verdicts as operators see them: the columns of `verdicts.parquet` and of the verdict stream."""
+"""Verdicts as operators see them: the columns of `score`'s files and of the verdict stream."""
 
 import binascii
 
@@ -6,34 +6,42 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
-from skywatch.core.engine.outcome import VERDICT, Outcome, Verdict
+from skywatch.core.engine.callsigns import callsign_column
+from skywatch.core.engine.outcome import UNTOLD, VERDICT, Outcome, Verdict
+from skywatch.core.engine.position import cpr
 from skywatch.core.intake.frames import frame_bytes
 
 _VERDICT_NAMES = pa.array([verdict.name.lower() for verdict in Verdict])
 
 
 def verdict_table(*outcomes: Outcome) -> pa.Table:
-    """Spells ids as `verdict_id` and `incident_id` do, a column at a time."""
+    """Every row, in order. A late verdict has a null `seq`, and only it can have an `after_seq`.
+
+    Spells ids as `id_of` and `incident_id` do, a column at a time.
+    """
     rows = join([o.verdicts for o in outcomes], VERDICT)
     used = join([o.receptions for o in outcomes], np.int64)
     tick = np.repeat(np.arange(len(outcomes)), [len(o.verdicts) for o in outcomes])
     issued = np.array([o.issued for o in outcomes], np.float64)
     frames = frame_bytes(rows["head"], rows["body"])
     aircraft = _hex(frames[:, 1:4])
-    seq, revision = (
-        pa.array(rows["seq"].astype(np.int64)),
-        pa.array(rows["revision"].astype(np.int64)),
+    late, seqs = np.ascontiguousarray(rows["late"]), rows["seq"].astype(np.int64)
+    seq, revision = pa.array(seqs, mask=late), pa.array(rows["revision"].astype(np.int64))
+    late_numbers = pa.array(rows["late_number"][late]).cast(pa.string())
+    labels = pc.replace_with_mask(
+        seq.cast(pa.string()), late, pc.binary_join_element_wise("late", late_numbers, "")
     )
     second = pa.array(issued.astype(np.int64)).cast(pa.string()).take(tick)
     began = pa.array(np.ascontiguousarray(rows["incident"]), mask=rows["incident"] == 0)
     offsets = np.concatenate([[0], np.cumsum(rows["used"], dtype=np.int64)]).astype(np.int32)
     return pa.table(
         {
-            "id": _joined(aircraft, seq, revision, second),
+            "id": _joined(aircraft, labels, revision, second),
             "aircraft": aircraft,
             "seq": seq,
+            "after_seq": pa.array(seqs, mask=~late | (seqs == UNTOLD)),
             "revision": revision,
             "verdict": _VERDICT_NAMES.take(np.ascontiguousarray(rows["verdict"])),
             "resolution_km": _nullable(np.ceil(rows["resolution_km"].astype(float) * 100) / 100),
@@ -48,8 +56,24 @@ def verdict_table(*outcomes: Outcome) -> pa.Table:
             "true_lat": _nullable(rows["true_lat"].astype(float).round(4)),
             "true_lon": _nullable(rows["true_lon"].astype(float).round(4)),
             "true_radius_km": _nullable(rows["true_radius_km"].astype(float).round(2)),
+            "callsign": callsign_column(rows["callsign"]),
+            "altitude_ft": _nullable(altitudes_ft(rows["body"])).cast(pa.int32()),
+            "outvoted": np.ascontiguousarray(rows["outvoted"]),
         }
     )
+
+
+def altitudes_ft(bodies: Array) -> Array:
+    """The altitude that each message gives, in whole feet. NaN if it gives none."""
+    altitudes_m = np.empty(len(bodies))
+    _decode_altitudes(bodies.astype(np.int64), altitudes_m)
+    return np.round(altitudes_m / cpr.FOOT_M)
+
+
+@kernel
+def _decode_altitudes(bodies: Array, altitudes_m: Array) -> None:
+    for row, body in enumerate(bodies):
+        altitudes_m[row] = cpr.altitude_m(body)
 
 
 def _hex(rows: Array) -> pa.Array:

@@ -27,6 +27,8 @@ def begin(message: Record, copies: Array, kind: int, resolution_km: float, out: 
     verdict.verdict, verdict.resolution_km, verdict.revision = kind, resolution_km, message.judged
     verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
     verdict.witnesses = verdict.unexpected = verdict.missing = 0
+    verdict.callsign = verdict.late_number = 0
+    verdict.late = verdict.outvoted = False
     for place in range(message.count):
         out.receptions[counts.receptions + place] = copies[message.copies + place].id
     counts.receptions += message.count

@@ -9,9 +9,11 @@ that, and is tested at once.
 import math
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.engine import incidents, ordering, pools
+from skywatch.core.engine import grouping, incidents, ordering, pools
 from skywatch.core.engine.context import BLOCK, Output, Tick, Work
 from skywatch.core.engine.judging import judge
+from skywatch.core.engine.position import cpr
+from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.settling import settle
 from skywatch.core.engine.state import GONE, NONE, SETTLE_S, Sky, bit_of
 from skywatch.core.engine.warming import warm_visits
@@ -47,21 +49,48 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
         place = ordering.next_to_settle(messages, work.open, count)
         judge_at = math.inf
         if waiting != NONE:
-            judge_at = ordering.ready_at(aircraft, messages[waiting], tick.stalled_at, tick.rules)
+            judge_at = ordering.ready_at(aircraft, messages[waiting])
         settle_at = math.inf if place == NONE else ordering.settles_at(messages[work.open[place]])
         if judge_at <= tick.now and not _settles_first(messages, work.open, place, waiting):
-            judge_at = judge(sky, slot, waiting, count, tick, work, out)
+            judge_at = _take_turn(sky, slot, waiting, count, tick, work, out)
             if judge_at <= tick.now:
                 continue
         elif judge_at <= tick.now:
             settle_at = tick.now
         if settle_at > tick.now:
             break
-        if messages[work.open[place]].judged or tick.rules < 3:
+        if messages[work.open[place]].judged:
             settle(sky, slot, work.open[place], tick, work, out)
         count = _close(sky, aircraft, work.open, count, place)
     settle_at += _LINGER_S
     return min(judge_at, settle_at, _mind_silence(aircraft, sky.addresses[slot], tick.now, out))
+
+
+@inner
+def _take_turn(
+    sky: Sky, slot: int, index: int, count: int, tick: Tick, work: Work, out: Output
+) -> float:
+    """Give the next message its seq and verdict, or return a later time at which to try again."""
+    aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
+    if not message.placed:
+        ordering.fix_time(aircraft, tracks, message, sky.messages, work.open, count)
+        tracking.place(aircraft, tracks, sky.messages, index, tick, work)
+    if not message.corroborated:
+        wait_until = ordering.gives_up_at(aircraft, tracks, message)
+        if tick.now < wait_until:
+            return wait_until
+    message.seq = aircraft.next_seq
+    wait_until = judge(sky, slot, index, count, tick, work, out)
+    if not message.judged:
+        return wait_until
+    grouping.remember(aircraft, message)
+    aircraft.next_seq += 1
+    aircraft.last_time, aircraft.last_spread_s = message.claim.time, message.spread_s
+    copy = sky.copies[message.copies]
+    aircraft.last_issued, aircraft.last_heard = tick.issued, copy.heard + copy.lag_s
+    aircraft.last_body[cpr.is_odd(message.body)] = message.body
+    aircraft.last_stamp, aircraft.lost = message.stamp, False
+    return 0.0
 
 
 @inner

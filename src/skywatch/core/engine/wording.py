@@ -5,7 +5,7 @@ from typing import Literal
 
 from skywatch.base.jit import Record
 from skywatch.core.engine.context import Change, Reason
-from skywatch.core.engine.outcome import IncidentChange, incident_id, verdict_id
+from skywatch.core.engine.outcome import IncidentChange, id_of, incident_id
 
 _STATES: dict[Change, Literal["opened", "updated", "closed"]] = {
     Change.OPENED: "opened",
@@ -44,7 +44,7 @@ def describe(row: Record, issued: float) -> IncidentChange:
         incident=incident_id(aircraft, int(verdict["incident"])),
         state=_STATES[change],
         aircraft=f"{aircraft:06x}",
-        verdict_id=verdict_id(aircraft, verdict["seq"], verdict["revision"], row["verdict_issued"]),
+        verdict_id=id_of(verdict, row["verdict_issued"]),
         issued=issued,
         time=float(verdict["time"]),
         evidence=_ENDINGS.get(change) or _evidence(row),

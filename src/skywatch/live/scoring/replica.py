@@ -11,7 +11,6 @@ from typing import Self
 from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
-from skywatch.core.engine.context import RULES
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
@@ -89,7 +88,7 @@ class Replica:
         calibration, _, model = self.models.current
         issued = max(clock(), step.now, self.progress.issued)
         progress = Progress(step.now, issued, step.consumed, calibration, bookmark())
-        rules = RULES if upgraded else self.progress.rules
+        rules = 3 if upgraded else self.progress.rules
         if rules >= 2:
             progress = replace(progress, stalled_at=step.stalled_at, rules=rules)
 

@@ -240,7 +240,6 @@ def test_a_few_lucky_hearers_in_a_distant_cluster_do_not_pull_the_aircraft_towar
 
 def test_one_odd_tally_after_a_gap_does_not_outweigh_a_good_record():
     crowd = Crowd().fly(0, 60).fly(80, 85, truth=north(200)).fly(85, 120)
-    assert "suspect" in kinds(crowd.run(rules=1))
     assert "suspect" not in kinds(crowd.run())
 
 
@@ -268,7 +267,6 @@ def timed(receivers, seconds, error_s=0.0):
 
 def test_what_the_clocks_have_just_verified_is_not_convicted_by_one_odd_tally():
     crowd = timed(6, 10).fly(40, 45, truth=north(200)).fly(45, 60)
-    assert "suspect" in kinds(crowd.run(rules=1))
     assert "suspect" not in kinds(crowd.run())
 
 
@@ -277,4 +275,3 @@ def test_a_gap_does_not_settle_what_arrival_times_disputed():
     verdicts = crowd.fly(35, 90).run()
     assert "clean" not in kinds(verdicts, 0, 60)
     assert kinds(verdicts, 70) == {"clean"}
-    assert "clean" in kinds(crowd.run(rules=1), 0, 60)

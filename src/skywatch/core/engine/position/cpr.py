@@ -10,7 +10,7 @@ import numpy as np
 
 from skywatch.base.jit import inner
 
-_FOOT_M = 0.3048
+FOOT_M = 0.3048
 _ZONE = 1 / (1 << 17)
 
 # The latitudes above which the count of longitude zones falls below 59, 58, ... 2.
@@ -76,7 +76,7 @@ def altitude_m(body: int) -> float:
     """NaN if the message gives none."""
     code = body >> 36 & 0xFFF
     if code & 0x10:
-        return (((code & 0xFE0) >> 1 | code & 0xF) * 25 - 1000) * _FOOT_M
+        return (((code & 0xFE0) >> 1 | code & 0xF) * 25 - 1000) * FOOT_M
     # Gillham code, C1 A1 C2 A2 C4 A4 B1 Q B2 D2 B4 D4: two Gray codes, of 500 ft and of 100 ft.
     five_hundreds = hundreds = 0
     for bit in (2, 0, 10, 8, 6, 5, 3, 1):
@@ -88,7 +88,7 @@ def altitude_m(body: int) -> float:
     hundreds = min(hundreds, 5)
     if five_hundreds & 1:
         hundreds = 6 - hundreds
-    return (five_hundreds * 500 + hundreds * 100 - 1300) * _FOOT_M
+    return (five_hundreds * 500 + hundreds * 100 - 1300) * FOOT_M
 
 
 @inner

@@ -38,7 +38,7 @@ def place(
     claim = message.claim
     message.placed = True
     which, lat, lon, point = _continued(tracks, message)
-    unproven = tick.rules >= 3 and which != NONE and not tracks[which].clean_since
+    unproven = which != NONE and not tracks[which].clean_since
     if unproven and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
         tracks[which] = work.blank_track[0]
         which, lat, lon, point = _continued(tracks, message)
@@ -52,7 +52,7 @@ def place(
         aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
         if math.isnan(lat):
             return
-        if tick.rules >= 3 and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
+        if pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
             return
         which = 0 if _worth(tracks[0], claim.time) <= _worth(tracks[1], claim.time) else 1
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
@@ -62,7 +62,7 @@ def place(
     elif claim.time - tracks[which].motion.time > GAP_S:
         work.old_track[0] = tracks[which]
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
-        _inherit(tracks[which], work.old_track[0], tick.rules)
+        _inherit(tracks[which], work.old_track[0])
     else:
         message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
@@ -180,13 +180,12 @@ def _restart(
 
 
 @inner
-def _inherit(track: Record, old: Record, rules: int) -> None:
+def _inherit(track: Record, old: Record) -> None:
     """Over so short a gap an error can grow or shrink, but not by the 100 km of a fingerprint."""
     track.alt_m, track.reason = old.alt_m, old.reason
-    if rules >= 2:
-        track.disputed = old.disputed + track.began - old.motion.time  # a gap settles nothing
-        track.corroborated = old.corroborated
-        fingerprint.inherit(track.fingerprint, old.fingerprint)
+    track.disputed = old.disputed + track.began - old.motion.time  # a gap settles nothing
+    track.corroborated = old.corroborated
+    fingerprint.inherit(track.fingerprint, old.fingerprint)
 
 
 @inner

@@ -42,9 +42,7 @@ _HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
 
 
 @inner
-def load(
-    ranges: Array, copies: Array, count: int, clocks: Array, time: float, now: float, rules: int
-) -> int:
+def load(ranges: Array, copies: Array, count: int, clocks: Array, time: float, now: float) -> int:
     """Fill `ranges` from the copies whose clocks are on the commonest island."""
     for index in range(count):
         prefetch(clocks[copies[index].receiver], 0, 2 * LINE)
@@ -60,7 +58,7 @@ def load(
         clock = clocks[copy.receiver]
         if clock.island != island or math.isnan(copy.reading_s) or loaded == MAX_RANGES:
             continue
-        if rules >= 3 and not -_HOLDS_BEFORE_S < time - min(clock.vouched, now) < _HOLDS_AFTER_S:
+        if not -_HOLDS_BEFORE_S < time - min(clock.vouched, now) < _HOLDS_AFTER_S:
             continue
         range_m = arrival_m(clock, copy.reading_s)
         origin_m = origin_m if loaded else range_m

@@ -46,9 +46,7 @@ def is_disputed(track: Record, time: float) -> bool:
 
 
 @inner
-def weigh(
-    track: Record, message: Record, ranges: Array, count: int, warned: bool, rules: int
-) -> bool:
+def weigh(track: Record, message: Record, ranges: Array, count: int, warned: bool) -> bool:
     """Add a settled message to the track's timing evidence. Returns whether that convicts it.
 
     `warned` means that an incident is open, so a misfit needs no time to prove itself.
@@ -66,7 +64,7 @@ def weigh(
     if track.timing_against >= 1.0 or window.is_disputed(track.window):
         track.disputed = claim.time
     # A straight-line fit explains a gross misfit by a fraction of the error behind it.
-    if rules >= 2 and is_disputed(track, claim.time) and track.timing_resolution_m > _LINEAR_M:
+    if is_disputed(track, claim.time) and track.timing_resolution_m > _LINEAR_M:
         track.timing_resolution_m = math.inf
     if track.timing_against < 1.0:
         if track.timing_against < _WAVERING:
