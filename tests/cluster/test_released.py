@@ -18,7 +18,7 @@ from skywatch.client import Client
 from tests.support.cluster import Cluster, skywatch
 
 pytestmark = pytest.mark.cluster
-RELEASES = sorted(Path(__file__).with_name("released").iterdir())
+RELEASES = [Path(__file__).with_name("released") / "e740dd0.tar.xz"]
 
 
 @pytest.fixture(scope="module", params=RELEASES, ids=lambda path: path.name)

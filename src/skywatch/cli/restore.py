@@ -31,3 +31,7 @@ def command(backup: Path, machines: list[Machine], out: Path) -> None:
         copy_folder(backup, out / restore.WAITING)
         folders.whole_folder(out, layout)
         click.echo(f"Now run: skywatch up --dir {out} --receivers FILE --operators FILE")
+    click.echo(
+        "It posts no webhooks until you run `skywatch webhooks resume --dir DIR`, "
+        "which says that it replaces the old cluster."
+    )

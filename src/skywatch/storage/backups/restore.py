@@ -101,4 +101,5 @@ def _whole(registry: Registry, layout: Layout) -> Change:
         settings=registry.settings,
         layout=layout,
         listed=registry.listed,
+        restored=True,
     )
