@@ -75,7 +75,7 @@ def entries(simulation: Simulation, layout: Layout, calibrating_s: list[float]) 
     for now, frames in ticks(simulation):
         batches, owners = [], frames["receiver"] % len(intakes)
         for ingest, intake in enumerate(intakes):
-            receptions, uptimes = intake.take(frames.compress(owners == ingest), now)
+            receptions, uptimes, _ = intake.take(frames.compress(owners == ingest), now)
             batches.append(Batch(numbered(receptions, next_ids[ingest]), uptimes))
             header = Header(now - TICK_S, now, next_ids[ingest], len(receptions))
             next_ids[ingest] += len(receptions)

@@ -1,6 +1,6 @@
 """An entry of a reception log: what one ingest node saw in one tick, or in several if it is behind.
 
-Each shard's receptions are compressed apart, so a scorer decodes only its own.
+Each shard's receptions and squitters are compressed apart, so a scorer decodes only its own.
 """
 
 from collections.abc import Callable
@@ -13,12 +13,14 @@ import zstandard
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.base.records import join
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.intake.records import RECEPTION, UPTIME, Batch
+from skywatch.core.intake.records import RECEPTION, UPTIME, Batch, joined
+from skywatch.formats import reception_columns as columns
 
-FORMAT: Final = "receptions/1"
+FORMAT: Final = "receptions/2"
+_FIRST_FORMAT: Final = "receptions/1"
 _COUNTER_BITS: Final = 44  # five years at 100,000 a second, for each of 512 ingest nodes
+_NO_UPTIMES: Final = np.zeros(0, UPTIME)
 
 
 class Header(msgspec.Struct, frozen=True, array_like=True):
@@ -26,84 +28,137 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
 
     since: float  # the previous entry's `through`
     through: float  # a multiple of TICK_S
-    first_id: int  # ids count up from this, by receiver and then in the order sent
+    first_id: int  # ids count up from this: by shard, by receiver, and then in the order sent
     count: int
     relayed: bytes = b""  # how much of each `skywatch feed` spool the log holds; see relays.py
     thawing: bool = False  # the node was frozen, and its next entry may hold receptions as old
     marks_young: bool = False  # every machine is known to heed the YOUNG flag
 
 
+class _Part(msgspec.Struct, frozen=True, array_like=True):
+    receptions: memoryview
+    squitters: memoryview
+
+
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
     header: Header
     uptimes: memoryview
-    parts: list[memoryview | None]  # by shard; None where a slice leaves one out
+    parts: list[_Part | None]  # by shard; None where a slice leaves one out
+
+
+class _FirstStored(msgspec.Struct, frozen=True, array_like=True):
+    """In `receptions/1`, each array is its records' byte planes, compressed as one."""
+
+    header: Header
+    uptimes: memoryview
+    parts: list[memoryview]
 
 
 def first_id_of(ingest: int) -> int:
     return ingest << _COUNTER_BITS
 
 
-def numbered(receptions: Array, first_id: int) -> Array:
+def numbered(receptions: Array, first_id: int, shards: int = 1) -> Array:
     """The receptions in an entry's order, with their ids."""
-    ordered = receptions.take(np.argsort(receptions["receiver"], kind="stable"))
+    order = np.argsort(receptions["receiver"].astype(np.uint16), kind="stable")  # by radix
+    shard = shard_of(receptions["head"], shards).astype(np.uint16)
+    ordered = receptions.take(order[np.argsort(shard[order], kind="stable")])
     ordered["id"] = np.arange(first_id, first_id + len(ordered))
     return ordered
 
 
 def encode_entry(header: Header, batch: Batch, shards: int) -> bytes:
-    """The batch's receptions must be `numbered`."""
-    shard = shard_of(batch.receptions["head"], shards)
-    parts = [_squeeze(batch.receptions.compress(shard == each)) for each in range(shards)]
-    return pack(FORMAT, _Stored(header, _squeeze(batch.uptimes), list(parts)))
+    """The batch's receptions must be in the order of their ids. `numbered` ones take least room."""
+    each = zip(_by_shard(batch.receptions, shards), _by_shard(batch.squitters, shards), strict=True)
+    parts: list[_Part | None] = [
+        _Part(memoryview(columns.pack_receptions(own)), memoryview(columns.pack_squitters(others)))
+        for own, others in each
+    ]
+    return pack(FORMAT, _Stored(header, memoryview(columns.pack_uptimes(batch.uptimes)), parts))
 
 
 def decode_header(payload: bytes) -> Header:
     """Decompresses nothing."""
-    return unpack(FORMAT, payload, _Stored).header
+    return _open(payload).header
+
+
+def count_parts(payload: bytes) -> int:
+    """The number of shards that the entry was written for."""
+    return len(_open(payload).parts)
+
+
+def decode_uptimes(payload: bytes) -> Array:
+    stored = _open(payload)
+    if isinstance(stored, _FirstStored):
+        return _expand_first(stored.uptimes, UPTIME)
+    return columns.unpack_uptimes(stored.uptimes)
+
+
+def decode_shard(payload: bytes, shard: int, shards: int) -> Batch:
+    """One shard's receptions in the order of their ids, and its squitters. No uptimes."""
+    parts = _open(payload).parts
+    if len(parts) == shards:
+        return _expand(parts[shard])
+    batch = joined(map(_expand, parts))
+    return _by_id(batch.only(lambda addresses: shard_of(addresses, shards) == shard))
 
 
 def decode_batch(payload: bytes, shard: int = 0, shards: int = 1) -> Batch:
-    """One shard's receptions in the order of their ids, and all uptimes. By default, everything."""
-    stored = unpack(FORMAT, payload, _Stored)
-    if len(stored.parts) == shards:
-        return Batch(_expand(stored.parts[shard], RECEPTION), _expand(stored.uptimes, UPTIME))
-    return decode_aircraft(payload, lambda addresses: shard_of(addresses, shards) == shard)
+    """`decode_shard`, with all uptimes. By default, everything."""
+    return decode_shard(payload, shard, shards)._replace(uptimes=decode_uptimes(payload))
 
 
 def decode_aircraft(payload: bytes, keep: Callable[[Array], Array] | None) -> Batch:
-    """The receptions of the addresses that `keep` picks, or of all, in the order of their ids."""
-    parts, uptimes = decode_parts(payload)
-    receptions = join(parts)
-    if keep:
-        receptions = receptions.compress(keep(receptions["head"] & 0xFFFFFF))
-    return Batch(receptions.take(np.argsort(receptions["id"], kind="stable")), uptimes)
+    """The records of the addresses that `keep` picks, or of all, in the order of their ids."""
+    batch = joined(map(_expand, _open(payload).parts))._replace(uptimes=decode_uptimes(payload))
+    return _by_id(batch.only(keep) if keep else batch)
 
 
 def decode_parts(payload: bytes) -> tuple[list[Array], Array]:
     """Each shard's receptions, and the uptimes."""
-    stored = unpack(FORMAT, payload, _Stored)
-    return [_expand(part, RECEPTION) for part in stored.parts], _expand(stored.uptimes, UPTIME)
+    return [_expand(part).receptions for part in _open(payload).parts], decode_uptimes(payload)
 
 
-def slices(payload: bytes) -> list[bytes]:
-    """For each shard, a payload that decodes like the entry, but only for that shard."""
-    stored = unpack(FORMAT, payload, _Stored)
-    shards = range(len(stored.parts))
-    kept = ([stored.parts[each] if each == shard else None for each in shards] for shard in shards)
-    return [pack(FORMAT, _Stored(stored.header, stored.uptimes, parts)) for parts in kept]
+def slice_of(payload: bytes, shard: int, shards: int) -> bytes:
+    """A payload that decodes like the entry, but only for this shard. Decompresses nothing."""
+    stored = _open(payload)
+    if isinstance(stored, _FirstStored) or len(stored.parts) != shards:
+        return payload
+    parts = [part if each == shard else None for each, part in enumerate(stored.parts)]
+    return pack(FORMAT, _Stored(stored.header, stored.uptimes, parts))
 
 
-def _squeeze(records: Array) -> memoryview:
-    """Every record's first byte, then every second byte, and so on: like bytes compress well."""
-    planes = records.view(np.uint8).reshape(-1, records.itemsize).T
-    return memoryview(zstandard.compress(planes.tobytes(), 1))
+def _by_shard(records: Array, shards: int) -> list[Array]:
+    shard = shard_of(records["head"], shards).astype(np.uint16)
+    ordered = records.take(np.argsort(shard, kind="stable"))
+    return np.split(ordered, np.bincount(shard, minlength=shards).cumsum()[:-1])
 
 
-def _expand(part: memoryview | None, dtype: np.dtype[np.void]) -> Array:
+def _by_id(batch: Batch) -> Batch:
+    order = np.argsort(batch.receptions["id"], kind="stable")
+    return batch._replace(receptions=batch.receptions.take(order))
+
+
+def _open(payload: bytes) -> _Stored | _FirstStored:
+    if payload[: len(_FIRST_FORMAT) + 1] == f"{_FIRST_FORMAT}\n".encode():
+        return unpack(_FIRST_FORMAT, payload, _FirstStored)
+    return unpack(FORMAT, payload, _Stored)
+
+
+def _expand(part: _Part | memoryview | None) -> Batch:
     if part is None:
         raise FormatError("this slice of a reception entry is for another shard")
+    if isinstance(part, memoryview):
+        receptions = _expand_first(part, RECEPTION)
+        receptions["connection"] = 0  # these bytes were padding
+        return Batch(receptions, _NO_UPTIMES)
+    receptions = columns.unpack_receptions(part.receptions)
+    return Batch(receptions, _NO_UPTIMES, columns.unpack_squitters(part.squitters))
+
+
+def _expand_first(part: memoryview, dtype: np.dtype[np.void]) -> Array:
     try:
         planes = np.frombuffer(zstandard.decompress(part), np.uint8).reshape(dtype.itemsize, -1)
     except (zstandard.ZstdError, ValueError) as error:
-        raise FormatError(f"damaged {FORMAT}: {error}") from error
+        raise FormatError(f"damaged {_FIRST_FORMAT}: {error}") from error
     return planes.T.copy().reshape(-1).view(dtype)

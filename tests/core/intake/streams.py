@@ -3,7 +3,7 @@
 import numpy as np
 
 from skywatch.core.intake.intake import Intake
-from skywatch.core.intake.records import FRAME, TICK_S, Batch
+from skywatch.core.intake.records import FRAME, TICK_S, joined
 from tests.support.data import real_data
 
 START = 1_800_000_000.0
@@ -64,5 +64,5 @@ def take_all(frames, intake=None):
     starts = np.flatnonzero(np.diff(ticks, prepend=0))
     parts = zip(np.split(frames, starts[1:]), ticks[starts], strict=True)
     batches = [intake.take(part, tick * TICK_S) for part, tick in parts]
-    receptions, uptimes = (np.concatenate(column) for column in zip(*batches, strict=True))
-    return Batch(receptions[np.argsort(receptions["id"])], uptimes)
+    batch = joined(batches)
+    return batch._replace(receptions=batch.receptions[np.argsort(batch.receptions["id"])])

@@ -42,11 +42,11 @@ def test_batching_is_taken_out_of_the_real_capture():
     frames = frames[frames["clock"] > 0]
     heard = START + (frames["clock"] - frames["clock"][0]) / 12e6
     frames["id"], frames["server_time"] = range(len(frames)), flushed(heard, 0.5)
-    receptions, uptimes = take_all(frames)
+    receptions, uptimes, _ = take_all(frames)
     error = receptions["server_time"] - receptions["lag_s"] - heard[receptions["id"]]
     assert np.all(receptions["flags"] == CLOCKED)
     assert np.all(np.abs(error - 0.02) < 0.02)
-    assert len(set(uptimes["since"])) == 1
+    assert np.all(uptimes["since"][1:] < uptimes["through"][:-1])
 
 
 @pytest.mark.parametrize("flush_s", [0.05, 0.5])
@@ -138,7 +138,7 @@ def test_a_useless_clock_gives_no_lag(kind):
     heard = heard_times(60)
     noise = np.random.default_rng(4).integers(1, 2**48, len(heard))
     clock = {"none": 0, "dump file": 2**48 - 1, "random": noise, "stuck": 123_456_789}
-    receptions, _ = take_all(frames_of(flushed(heard), clock.get(kind, counter(heard) // 12)))
+    receptions, *_ = take_all(frames_of(flushed(heard), clock.get(kind, counter(heard) // 12)))
     settled = receptions[heard > START + (7 if kind == "slow" else 0.5)]
     assert not np.any(settled["flags"])
     assert not np.any(settled["lag_s"])

@@ -67,7 +67,7 @@ def test_merged_radios_are_hearsay_within_seconds_and_stay_so(uptimes_s):
     heard = heard_times(120)
     clock = counter(heard, np.random.default_rng(1).choice(uptimes_s, len(heard)))
     intake = Intake()
-    receptions, uptimes = take_all(frames_of(flushed(heard), clock), intake)
+    receptions, uptimes, _ = take_all(frames_of(flushed(heard), clock), intake)
     assert np.all(receptions["flags"][heard > START + 4] == HEARSAY)
     assert np.all(uptimes["through"] < START + 4)
     assert intake.is_merged(0, heard[-1])
@@ -78,3 +78,17 @@ def test_a_stream_counts_again_once_its_second_radio_is_gone():
     second = (heard < START + 20) & (np.arange(len(heard)) % 2 == 0)
     flags = take_all(frames_of(flushed(heard), counter(heard, 5000 + 7e4 * second)))[0]["flags"]
     assert np.all(flags[heard > START + 55] == CLOCKED)
+
+
+def test_an_identification_is_passed_on_every_ten_seconds_and_at_once_when_it_changes():
+    def named(name, times, receiver=0):
+        frame = with_parity(bytes.fromhex("8d4840d620") + name)
+        return frames_of(START + np.array(times), 0, frame, receiver)
+
+    every_5_s = [1.0, 6.0, 11.0, 16.0, 21.0]
+    frames = [named(b"KLM102", every_5_s), named(b"KLM102", every_5_s, 1), named(b"KLM103", [7.0])]
+    frames = np.concatenate(frames)
+    receptions, _, squitters = take_all(frames[np.argsort(frames["server_time"], kind="stable")])
+    assert not len(receptions) and set(squitters["head"]) == {0x8D4840D6}
+    assert (squitters["server_time"] - START).tolist() == [1, 7, 11, 21]
+    assert [body & 0xFF for body in squitters["body"].tolist()] == list(b"2322")

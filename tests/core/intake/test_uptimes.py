@@ -19,7 +19,7 @@ def test_frames_of_any_kind_make_one_span_told_about_twice_a_second(clocked, flu
         frames_of(flushed(heard, flush_s), counter(heard) * clocked, bytes(7))
     ).uptimes
     assert 100 <= len(uptimes) <= 122
-    assert len(set(uptimes["since"])) == 1
+    assert np.all(uptimes["since"][1:] < uptimes["through"][:-1])
     assert vouches(uptimes, 1) and vouches(uptimes, 59)
 
 

@@ -1,13 +1,14 @@
 import asyncio
 from itertools import takewhile
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from skywatch.base.errors import FormatError
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.intake.records import BACKLOG, CLOCKED, Batch
-from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry, slices
+from skywatch.core.intake.records import BACKLOG, CLOCKED, SQUITTER, Batch
+from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry, slice_of
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.slices import follow_slices, publish_slices
 from skywatch.live.ingest.sweep import Stream
@@ -21,21 +22,41 @@ HEADER = Header(1.0, 1.1, 0, 0)
 @pytest.mark.parametrize("seed", range(20))
 def test_any_number_of_shards_reads_its_own_receptions_and_all_uptimes(seed):
     random = np.random.default_rng(seed)
-    receptions, uptimes = batch = random_batch(random, first_id=2**52, since=START)
+    receptions, uptimes, _ = random_batch(random, first_id=2**52, since=START)
+    receptions["connection"] = random.integers(0, 2**16, len(receptions))
+    for name in ("head", "body"):
+        receptions[name][::3] = receptions[name][:1]
+    squitters = np.zeros(len(receptions[:9]), SQUITTER)
+    for name in SQUITTER.names:
+        squitters[name] = receptions[name][:9]
+    batch = Batch(receptions, uptimes, squitters[np.argsort(squitters["head"])])
     written = int(random.integers(1, 7))
     payload = encode_entry(HEADER, batch, written)
     assert decode_header(payload) == HEADER
     for shards in (1, written, written + 1):
         for shard in range(shards):
-            own = Batch(receptions[shard_of(receptions["head"], shards) == shard], uptimes)
-            sources = [payload, slices(payload)[shard]] if shards == written else [payload]
-            for source in sources:
-                assert all(map(np.array_equal, decode_batch(source, shard, shards), own))
+            own = [rows[shard_of(rows["head"], shards) == shard] for rows in batch[::2]]
+            for source in (payload, slice_of(payload, shard, shards)):
+                read = decode_batch(source, shard, shards)
+                assert np.array_equal(read.receptions, own[0])
+                assert np.array_equal(read.uptimes, uptimes)
+                assert sorted(read.squitters.tolist()) == sorted(own[1].tolist())
+
+
+def test_an_entry_of_the_first_format_is_read():
+    payload = (Path(__file__).parent / "receptions-1.bin").read_bytes()
+    assert decode_header(payload).count == 3
+    receptions, uptimes, squitters = decode_batch(slice_of(payload, 0, 2))
+    assert receptions.tolist() == [
+        (7 + i, 1.05, 1000 * i, 0x58C382D690C8AC, 0x8D406200 + i, i, 0.25, 99, CLOCKED, 0)
+        for i in range(3)
+    ]
+    assert uptimes.tolist() == [(0.5, 1.0, 2)] and not len(squitters)
 
 
 def test_a_truncated_entry_or_another_shards_slice_is_an_error():
     payload = encode_entry(HEADER, random_batch(np.random.default_rng(0), 0, START), 2)
-    for wrong in (payload[:-1], payload[:20], b"", slices(payload)[0]):
+    for wrong in (payload[:-1], payload[:20], b"", slice_of(payload, 0, 2)):
         with pytest.raises(FormatError):
             decode_batch(wrong, 1, 2)
 
@@ -56,7 +77,7 @@ def test_a_scorer_gets_every_slice_once_though_the_bus_loses_and_reorders_them(s
 
         writing = asyncio.create_task(write())
         entries, sliced = follow_slices(world.store("b"), 3, 1, 2, 5), 0
-        for number, (receptions, _) in enumerate(batches, 1):
+        for number, (receptions, *_) in enumerate(batches, 1):
             entry = await anext(entries)
             own = receptions[shard_of(receptions["head"], 5) == 2]
             assert entry.number == number

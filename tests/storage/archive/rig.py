@@ -54,7 +54,7 @@ def random_outcome(random, issued, suspect):
 def meaning(log, data):
     """What an entry says, comparable with ==."""
     if log.startswith("receptions"):
-        receptions, uptimes = decode_batch(data)
+        receptions, uptimes, _ = decode_batch(data)
         return decode_header(data), receptions.tolist(), sorted(uptimes.tolist())
     if log.startswith("shard"):
         tick = decode_tick(data)

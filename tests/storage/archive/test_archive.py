@@ -234,7 +234,7 @@ def test_a_replay_gets_each_ticks_input_for_its_aircraft_in_any_order(run, monke
                 taken = await past.taken(ticks[hop], ticks[hop + 1])
                 for ingest, batch in zip((0, 1), taken, strict=True):
                     number = ticks[hop + 1].consumed[ingest].number
-                    rows, uptimes = decode_batch(
+                    rows, uptimes, _ = decode_batch(
                         rig.world.entries(f"receptions-{ingest}")[number - 1]
                     )
                     wanted = rows[np.isin(rows["head"] & 0xFFFFFF, AIRCRAFT[:2])]

@@ -23,11 +23,19 @@ _REMAINDERS = _remainders()
 
 @inner
 def is_position_message(data: Array) -> bool:
+    type_code = data[4] >> 3
+    return bool(9 <= type_code <= 22 and type_code != 19 and _is_squitter(data))
+
+
+@inner
+def is_identification(data: Array) -> bool:
+    return bool(1 <= data[4] >> 3 <= 4 and _is_squitter(data))
+
+
+@inner
+def _is_squitter(data: Array) -> bool:
     """DF17, or DF18 from the aircraft itself (not TIS-B or ADS-R), with a good CRC."""
     if data[0] >> 3 != 17 and data[0] != 18 << 3:
-        return False
-    type_code = data[4] >> 3
-    if not 9 <= type_code <= 22 or type_code == 19:
         return False
     return _parity(data) == big_endian(data, 11, 14)
 
@@ -38,6 +46,12 @@ def big_endian(data: Array, start: int, end: int) -> int:
     for place in range(start, end):
         value = value << 8 | data[place]
     return value
+
+
+@inner
+def hash_of(head: int, body: int) -> int:
+    """64 bits, of which the highest are the best mixed."""
+    return (body ^ head << 31) * 0x2545F4914F6CDD1D
 
 
 @inner

@@ -7,7 +7,7 @@ import numpy as np
 from skywatch.base.cache import LINE, prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake.clock import is_marker, is_time
-from skywatch.core.intake.frames import big_endian, is_position_message
+from skywatch.core.intake.frames import big_endian, hash_of, is_identification, is_position_message
 from skywatch.core.intake.lag import LIVE_S, NO_EPOCH, TRACK, follow, is_racing, lag_of
 from skywatch.core.intake.records import (
     BACKLOG,
@@ -15,6 +15,7 @@ from skywatch.core.intake.records import (
     GPS_CLOCK,
     HEARSAY,
     RECEPTION,
+    SQUITTER,
     UPTIME,
     Batch,
 )
@@ -29,6 +30,9 @@ from skywatch.core.intake.spans import (
 )
 
 _OLDEST_BURST_S = 600.0
+_SQUITTER_EVERY_S = 9.0  # every other one of an aircraft's, since it sends one in about 5 s
+_SQUITTER_BITS = 17  # of the hash that tells them apart. Two that share a place are both told.
+_TOLD = np.dtype([("key", "i8"), ("time", "f8")], align=True)
 _TRACK_BYTES, _PACE_BYTES = TRACK.itemsize + LINE - 1, PACE.itemsize + LINE - 1
 
 
@@ -38,6 +42,7 @@ class Intake:
     def __init__(self) -> None:
         self._tracks: Array = np.zeros(0, TRACK)
         self._paces: Array = np.zeros(0, PACE)
+        self._told: Array = np.zeros(1 << _SQUITTER_BITS, _TOLD)
 
     def take(self, frames: Array, now: float) -> Batch:
         """Take the FRAMEs that the server saw since the last call, in order, up to `now`."""
@@ -49,9 +54,12 @@ class Intake:
         _follow_streams(frames, self._tracks, self._paces, epochs)
         picked = _pick_receptions(frames, self._tracks, self._paces, epochs, receptions)
         told = _tell_spans(self._tracks, self._paces, float(now), uptimes)
+        squitters = np.empty(len(frames), SQUITTER)
+        named = _pick_squitters(frames, self._tracks, self._told, squitters)
+        squitters.resize(named, refcheck=False)
         receptions.resize(picked, refcheck=False)
         uptimes.resize(told, refcheck=False)
-        return Batch(receptions, uptimes)
+        return Batch(receptions, uptimes, squitters)
 
     def reconnected(self, receiver: int) -> None:
         """Start a new span. The clock is kept until it proves new, so a resent backlog shows."""
@@ -121,6 +129,25 @@ def _pick_receptions(frames: Array, tracks: Array, paces: Array, epochs: Array, 
                 extend_span(pace, frame.server_time - lag_s)
         if frame.length == 14 and is_position_message(frame.data):
             _copy(frame, lag_s, flags, out[count])
+            count += 1
+    return count
+
+
+@kernel
+def _pick_squitters(frames: Array, tracks: Array, told: Array, out: Array) -> int:
+    count = 0
+    for frame in frames:
+        if frame.length != 14 or not is_identification(frame.data) or is_marker(frame.clock):
+            continue
+        head, body = big_endian(frame.data, 0, 4), big_endian(frame.data, 4, 11)
+        key, time = hash_of(head, body), frame.server_time
+        last = told[key >> 64 - _SQUITTER_BITS & len(told) - 1]
+        if time < tracks[frame.receiver].merged_until:
+            continue
+        if last.key != key or time - last.time >= _SQUITTER_EVERY_S:
+            last.key, last.time, squitter = key, time, out[count]
+            squitter.server_time, squitter.receiver = time, frame.receiver
+            squitter.head, squitter.body = head, body
             count += 1
     return count
 

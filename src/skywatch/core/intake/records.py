@@ -1,10 +1,12 @@
 """The columns that enter the system, and the batch that the engine takes."""
 
+from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 
 TICK_S: Final = 0.1
 """Ingest cuts batches at whole multiples of this, and the engine advances by it."""
@@ -34,10 +36,16 @@ RECEPTION = np.dtype(
         ("lag_s", "f4"),  # how much longer than its feed's fastest this copy took; 0 if unknown
         ("signal", "u1"),
         ("flags", "u1"),
+        ("connection", "u2"),  # tells one receiver's connections apart; 0 in a recording
     ],
     align=True,
 )
-"""One receiver's copy of an airborne position message."""
+"""One receiver's copy of an airborne position message.
+
+A receiver may send it on several connections, and each is recorded. Rows with equal `receiver`,
+`clock`, `head` and `body` are one reception. Where there is no counter, a repeat on the same
+`connection` is a new transmission.
+"""
 
 CLOCKED: Final = 1
 """`clock` runs steadily against server time, so `lag_s` is known."""
@@ -49,15 +57,38 @@ HEARSAY: Final = 8
 """Not this site's own radio: an MLAT or UAT marker, or one of several merged radios."""
 YOUNG: Final = 16
 """Its connection is new, and may have sent no prompt frame yet, so `lag_s` may be too short."""
+EXCESS: Final = 32
+"""Beyond its feeder's limits on floods. It is recorded, and not judged."""
+
+SQUITTER = np.dtype(
+    [("server_time", "f8"), ("body", "u8"), ("head", "u4"), ("receiver", "i4")], align=True
+)
+"""An identification squitter. Each ingest node passes equal ones on only every few seconds."""
 
 UPTIME = np.dtype([("since", "f8"), ("through", "f8"), ("receiver", "i4")], align=True)
-"""A receiver listened without a break over this span, and its copies from it are all delivered."""
+"""A receiver listened without a break over this span, and its copies from it are all delivered.
+
+A long span is told in overlapping pieces.
+"""
 
 
 class Batch(NamedTuple):
     receptions: Array  # RECEPTION, each receiver's in the order that it sent them
     uptimes: Array  # UPTIME
+    squitters: Array = np.zeros(0, SQUITTER)
+
+    def only(self, keep: Callable[[Array], Array]) -> "Batch":
+        """The records of the addresses that `keep` picks, and all uptimes."""
+        receptions, squitters = (
+            records.compress(keep(records["head"] & 0xFFFFFF))
+            for records in (self.receptions, self.squitters)
+        )
+        return Batch(receptions, self.uptimes, squitters)
 
 
 def empty_batch() -> Batch:
     return Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME))
+
+
+def joined(batches: Iterable[Batch]) -> Batch:
+    return Batch(*(join(list(arrays)) for arrays in zip(empty_batch(), *batches, strict=True)))

@@ -9,6 +9,8 @@ from skywatch.base.jit import Record, inner
 
 STEPS_PER_S: Final = 128.0
 """Lags and spans are whole steps of this size, which keeps them small when stored."""
+LONGEST_UPTIME_S: Final = 16.0
+"""More than any gap within a span. Most uptimes are this long, so their starts take no room."""
 
 _BURST_S, _BURST_FRAMES = 1.0, 700  # either; one read of a busy feed holds under a second
 _UPTIME_EVERY_S = 0.45  # five ticks, with room for rounding
@@ -72,8 +74,9 @@ def tell_span(pace: Record, disorder_s: float, now: float, uptime: Record) -> bo
     """Fill in an uptime if one is due. It stops short of where frames may yet come out of order."""
     if pace.since == 0.0 or now - pace.told_at < _UPTIME_EVERY_S:
         return False
-    uptime.since = math.ceil(pace.since * STEPS_PER_S) / STEPS_PER_S
     uptime.through = math.floor((pace.through - disorder_s) * STEPS_PER_S) / STEPS_PER_S
+    since = math.ceil(pace.since * STEPS_PER_S) / STEPS_PER_S
+    uptime.since = max(since, uptime.through - LONGEST_UPTIME_S)
     if uptime.through <= max(uptime.since, pace.told_through):
         return False
     pace.told_through, pace.told_at = uptime.through, now

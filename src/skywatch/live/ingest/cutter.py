@@ -105,7 +105,7 @@ class Cutter:
             old["lag_s"], old["flags"] = old["id"] / 1000, old["flags"] & HEARSAY | BACKLOG
             receptions = join([old, batch.receptions])
             order = np.argsort(receptions["server_time"], kind="stable")
-            batch = Batch(receptions.take(order), batch.uptimes)
+            batch = batch._replace(receptions=receptions.take(order))
         return Cut(through, batch, self._relayed, thawing)
 
     def _watch_for_thaw(self, now: float, has_read: bool, behind: bool) -> None:
@@ -124,7 +124,7 @@ class Cutter:
         unproven = self.intake.are_new(receptions["receiver"], self._thawed)
         receptions["flags"][unproven] &= HEARSAY | BACKLOG  # its newest frames may be unread
         self.intake.interrupted()
-        return Batch(batch.receptions, batch.uptimes[:0])
+        return batch._replace(uptimes=batch.uptimes[:0])
 
 
 def _spooled(receiver: int, piece: Piece, time: float) -> Array:

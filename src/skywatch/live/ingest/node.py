@@ -18,7 +18,7 @@ from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.revision import until_all_have_revision
 from skywatch.core.intake.records import TICK_S, Batch
-from skywatch.formats.receptions import Header, decode_header, encode_entry, first_id_of
+from skywatch.formats.receptions import Header, decode_header, encode_entry, first_id_of, numbered
 from skywatch.live.ingest.cutter import Cutter, tick_before
 from skywatch.live.ingest.door import HANDSHAKE_S, MOST_HANDSHAKES, Door
 from skywatch.live.ingest.enquiry import SUBJECT, ReceiverState
@@ -235,6 +235,7 @@ class _Ingest:
         node = self._node
         shards = node.newest_layout.shards
         header = msgspec.structs.replace(header, marks_young=self._marks_young)
+        batch = batch._replace(receptions=numbered(batch.receptions, header.first_id, shards))
         payload = encode_entry(header, batch, shards)
         number = await self._writer.append(payload)
         self._relays.acknowledge(header.relayed)

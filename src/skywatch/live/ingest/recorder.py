@@ -7,9 +7,8 @@ from typing import Final
 
 from prometheus_client import Counter
 
-from skywatch.base.records import join
-from skywatch.core.intake.records import TICK_S, Batch
-from skywatch.formats.receptions import Header, numbered
+from skywatch.core.intake.records import TICK_S, Batch, joined
+from skywatch.formats.receptions import Header
 from skywatch.live.ingest.cutter import Cut
 from skywatch.live.ingest.holding import Holding
 
@@ -120,6 +119,4 @@ class Recorder:
         first_id = self.recorded.first_id + self.recorded.count
         since, last, thawing = self.recorded.through, cuts[-1], any(cut.thawing for cut in cuts)
         header = Header(since, last.through, first_id, count, last.relayed, thawing)
-        receptions = numbered(join([cut.batch.receptions for cut in cuts]), first_id)
-        uptimes = join([cut.batch.uptimes for cut in cuts])
-        return header, Batch(receptions, uptimes)
+        return header, joined(cut.batch for cut in cuts)

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 from typing import Final
 
 from skywatch.cluster.logs import reception_log
-from skywatch.formats.receptions import slices
+from skywatch.formats.receptions import slice_of
 from skywatch.storage.log import Bus, Entry, Inbox, Store
 from skywatch.storage.log.bus import MESSAGE_BYTES
 
@@ -23,7 +23,8 @@ _NUMBER_BYTES = 8
 async def publish_slices(bus: Bus, ingest: int, shards: int, number: int, payload: bytes) -> None:
     if shards < FEWEST_SLICED_SHARDS:
         return
-    for shard, piece in enumerate(slices(payload)):
+    for shard in range(shards):
+        piece = slice_of(payload, shard, shards)
         if len(message := number.to_bytes(_NUMBER_BYTES) + piece) < MESSAGE_BYTES // 2:
             await bus.publish(_subject(ingest, shard, shards), message)
 

@@ -74,9 +74,8 @@ async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint
         await _owed(store, parent, end, progress.consumed)
         for parent, end in zip(parents, ends, strict=True)
     ]
-    receptions, uptimes = joined(owed)
     snapshot = Engine.restore([end.snapshot for end in ends], keep).snapshot()
-    return Checkpoint(0, progress, snapshot, Batch(receptions[keep(receptions["head"])], uptimes))
+    return Checkpoint(0, progress, snapshot, joined(owed).only(keep))
 
 
 async def _seal(store: Store, shard: Shard, counts: Sequence[int]) -> int:

@@ -15,7 +15,7 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.snapshot import Keep
-from skywatch.core.intake.records import Batch, empty_batch
+from skywatch.core.intake.records import empty_batch
 from skywatch.core.model.model import Model
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
@@ -103,11 +103,10 @@ class Replica:
         return tick, training
 
     def _run(self, cuts: list[Cut], model: Model, progress: Progress) -> tuple[Outcome, Training]:
-        receptions, uptimes = joined([self._owed, *(cut.batch for cut in cuts)])
+        batch = joined([self._owed, *(cut.batch for cut in cuts)])
         self._owed = empty_batch()
         if self._keep is not everyone:
-            receptions = receptions.compress(self._keep(receptions["head"] & 0xFFFFFF))
-        batch = Batch(receptions, uptimes)
+            batch = batch.only(self._keep)
         return self.engine.tick(batch, model, *progress.conditions)
 
     def _reach(self, progress: Progress) -> None:

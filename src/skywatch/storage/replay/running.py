@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.intake.records import Batch, empty_batch
+from skywatch.core.intake.records import empty_batch
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark
 from skywatch.live.scoring.agreement import agree
@@ -56,8 +56,7 @@ async def _run(
     engine = Engine.restore([snapshot], keep)
     del snapshot
     async for number, progress in log.progress(first + 1, run[-1].tick):
-        receptions, uptimes = joined([owed, *await tape.taken(before, progress)])
-        batch = Batch(receptions.compress(keep(receptions["head"] & 0xFFFFFF)), uptimes)
+        batch = joined([owed, *await tape.taken(before, progress)]).only(keep)
         model = await tape.model(progress.calibration)
         outcome, _ = engine.tick(batch, model, *progress.conditions)
         before, owed = progress, empty_batch()
