@@ -77,6 +77,13 @@ class IncidentChange(msgspec.Struct, frozen=True):
     true_radius_km: float | None
     heard_lat: float  # always known: the true position, else the middle of those who heard
     heard_lon: float
+    callsign: str | None = None
+    altitude_ft: int | None = None
+    offset_km: float | None = None  # the least error that the evidence shows; None on closing
+    largest_offset_km: float | None = None  # in the whole incident so far
+    spoofed_from: float | None = None  # when the first message known to be false was sent
+    spoofed_until: float | None = None  # and the latest suspect one
+    ending: Literal["cleared", "unheard"] | None = None  # only on closing
 
 
 class Outcome(msgspec.Struct, frozen=True):
