@@ -1,7 +1,7 @@
-"""An alert as it is saved, sent and tabulated."""
+"""Alerts, and notices of area events, as they are saved, sent and tabulated."""
 
-from collections.abc import Iterable
-from typing import Any, Self
+from collections.abc import Iterable, Mapping
+from typing import Any, Literal, Self
 
 import msgspec
 import pyarrow as pa
@@ -10,7 +10,7 @@ from skywatch.core.engine.outcome import IncidentChange
 
 
 class Alert(IncidentChange, frozen=True):
-    area_event: str | None
+    area_event: str | None = None
 
     @classmethod
     def of(cls, change: IncidentChange, area_event: str | None) -> Self:
@@ -18,6 +18,11 @@ class Alert(IncidentChange, frozen=True):
         lat, lon = round(change.heard_lat, 1), round(change.heard_lon, 1)
         blurred = msgspec.structs.replace(change, heard_lat=lat, heard_lon=lon)
         return cls(**msgspec.structs.asdict(blurred), area_event=area_event)
+
+    @property
+    def last_suspect(self) -> float:
+        """When the aircraft's position was last seen to be false, as far as this alert knows."""
+        return self.spoofed_until or self.time
 
 
 class Delivery(msgspec.Struct, frozen=True):
@@ -31,10 +36,38 @@ class Delivery(msgspec.Struct, frozen=True):
         return {"seq": self.seqs[operator], **msgspec.structs.asdict(self.alert)}
 
 
-_TEXT = ("incident", "state", "aircraft", "verdict_id", "evidence", "area_event")
-_SCHEMA = pa.schema(
-    (name, pa.string() if name in _TEXT else pa.float64()) for name in Alert.__struct_fields__
-)
+class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
+    """One attack on several aircraft, as it stood at `issued`."""
+
+    area_event: str
+    state: Literal["opened", "ended"]
+    issued: float
+    spoofed_from: float
+    spoofed_until: float  # the last time that an alert found one of its aircraft suspect
+    incident_count: int
+    struck_lat: float  # the middle of where the aircraft were when their incidents opened
+    struck_lon: float
+    struck_radius_km: float  # holds 95% of them
+    sent_to_lat: float | None = None  # the one place that most of them claim, if there is one
+    sent_to_lon: float | None = None
+    shift_km: float | None = None  # the one offset that most of them share, if there is one
+    shift_bearing: float | None = None  # from the true position, in degrees from north
+    merged_into: str | None = None  # it ended by turning out to be part of this event
+
+
+class Notice(msgspec.Struct, frozen=True):
+    """An area event opened or ended. Each operator's notices are numbered apart from its alerts."""
+
+    event: AreaEvent
+    seqs: dict[str, int]
+    repeat: bool = False  # it opened earlier, and has now reached these operators
+
+    def for_operator(self, operator: str) -> dict[str, Any]:
+        return {"seq": self.seqs[operator], **msgspec.structs.asdict(self.event)}
+
+
+def next_seqs(last: Mapping[str, int], operators: Iterable[str]) -> dict[str, int]:
+    return {operator: last.get(operator, 0) + 1 for operator in sorted(operators)}
 
 
 def alert_table(deliveries: Iterable[Delivery], *, operators: bool = False) -> pa.Table:
@@ -42,8 +75,21 @@ def alert_table(deliveries: Iterable[Delivery], *, operators: bool = False) -> p
     audiences: dict[Alert, list[str]] = {}
     for delivery in deliveries:
         audiences.setdefault(delivery.alert, []).extend(delivery.seqs)
-    table = pa.Table.from_pylist([*map(msgspec.structs.asdict, audiences)], _SCHEMA)
+    table = _table(Alert, audiences)
     if not operators:
         return table
     column = pa.array([*map(sorted, audiences.values())], pa.list_(pa.string()))
     return table.append_column("operators", column)
+
+
+def event_table(notices: Iterable[Notice]) -> pa.Table:
+    """One row for each opening and each ending of an area event."""
+    return _table(AreaEvent, (notice.event for notice in notices if not notice.repeat))
+
+
+def _table(kind: type[msgspec.Struct], rows: Iterable[msgspec.Struct]) -> pa.Table:
+    numbers = {float: pa.float64(), int: pa.int64()}
+    columns = numbers | {number | None: column for number, column in numbers.items()}
+    fields = msgspec.structs.fields(kind)
+    schema = pa.schema((field.name, columns.get(field.type, pa.string())) for field in fields)
+    return pa.Table.from_pylist([*map(msgspec.structs.asdict, rows)], schema)

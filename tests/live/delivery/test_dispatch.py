@@ -87,8 +87,8 @@ def test_an_event_needs_both_the_same_time_and_the_same_area():
 
 def test_the_first_incident_is_updated_when_an_event_forms_across_the_antimeridian():
     deliveries = run(
-        outcome(changes=[change(1, "opened", (0, 179.7))]),
-        outcome(changes=[change(2, "opened", (0, -179.7))], issued=BEGAN + 1),
+        outcome(changes=[change(1, "opened", (0, 179.7), at=WEST)]),
+        outcome(changes=[change(2, "opened", (0, -179.7), at=WEST)], issued=BEGAN + 1),
     )
     assert [
         (d.alert.aircraft[-1], d.alert.state, bool(d.alert.area_event)) for d in deliveries

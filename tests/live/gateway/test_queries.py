@@ -11,7 +11,6 @@ from skywatch.cluster.registry import Change, Receiver, uuid_digest
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.radios import ADVICE, RadioState
 from skywatch.live.delivery import saved
-from skywatch.live.gateway import incidents
 from skywatch.live.gateway.volunteers import describe
 from skywatch.live.ingest.enquiry import ReceiverState
 from tests.live.delivery.outcomes import EAST, WEST, change, verdict
@@ -29,7 +28,7 @@ class Api:
         return cls(gateway, yaml.safe_load(await (await gateway.get("/v1/openapi.yaml")).read()))
 
     async def ask(self, method, path, token="west", incident=None, **options):
-        url = path.format(incident=incident)
+        url = path.format(incident=incident, area_event=incident)
         reply = await self.gateway.request(method, url, headers=bearer(token), **options)
         if reply.status != 200:
             return reply.status
@@ -73,10 +72,12 @@ async def test_the_picture_has_each_of_the_operators_aircraft_once(rig, api):
     stream, now = await Stream.open(api.gateway, "verdicts"), time.time()
     revised = verdict(1, WEST, seq=2, time=now, began=7, heard=EAST)
     revised["revision"] = 1
+    outvoted, late = verdict(1, WEST, seq=3, time=now), verdict(4, WEST, seq=9, time=now)
+    outvoted["outvoted"] = late["late"] = True
     for rows in (
         [verdict(1, WEST, seq=1, time=now), verdict(1, WEST, seq=2, time=now)],
         [revised, verdict(2, EAST, time=now), verdict(3, WEST, time=now - 11)],
-        [verdict(1, WEST, seq=1, time=now), verdict(4, WEST, time=now)],
+        [verdict(1, WEST, seq=1, time=now), verdict(4, WEST, time=now), outvoted, late],
     ):
         await rig.shards[0].say(rows)
         await stream.next("verdicts")
@@ -105,8 +106,9 @@ async def test_history_comes_from_the_log_in_pages(rig, api, monkeypatch):
     assert [alert["state"] for alert in told["alerts"]] == ["opened", "updated", "closed"]
     assert len((await api.ask("get", "/v1/incidents.geojson"))["features"]) == 4
     assert await api.ask("get", "/v1/incidents", params={"since": "yesterday"}) == 400
-    monkeypatch.setattr(incidents, "MAX_ALERTS", 4)
-    page, since = await states(since=0)
+    page, until = await states(order="newest", limit=2)
+    assert (page, (await states(until=until))[0]) == ({second: "updated"}, {first: "closed"})
+    page, since = await states(since=0, limit=4)
     assert (page[second], (await states(since=since))[0]) == ("opened", {second: "updated"})
 
 

@@ -1,7 +1,13 @@
-"""Area events: open incidents that are heard near one another, directly or through a chain.
+"""Which incidents are one attack.
 
-An event never splits. When events meet, the one with the most open incidents keeps its ID, so an
-incident is renamed at most log2(n) times while an event of n incidents forms.
+Being near one another is not enough, or unrelated spoofs would chain across a busy region. Two
+incidents that are suspect at the same time are linked if either:
+
+- they are heard within a spoofer's reach, and claim one place or are out by one offset; or
+- they are among a burst of incidents that began together in one area.
+
+An incident with no such link still joins an event whose aircraft surround it, but never joins two
+events together.
 """
 
 from collections import Counter
@@ -10,45 +16,82 @@ from collections.abc import Collection, Mapping
 import numpy as np
 import scipy  # its parts load when first used, which spares the nodes that only read alerts
 
-from skywatch.formats.alerts import Alert
+from skywatch.base.jit import Array
+from skywatch.live.delivery.stories import SPOT_KM, Story, heard, length, points, shifts
 
-LINK_KM = 200.0
+QUIET_S = 90.0
+"""A suspect aircraft has an alert each minute, so one with none for this long is not suspect."""
+REACH_KM = 400.0
+"""The radio horizon of an airliner."""
+NEAR_KM = 200.0
 """About as well as who heard an aircraft can place it when no clock is usable."""
+BURST_S, BURST_INCIDENTS = 4.0, 4
+SURROUNDING_INCIDENTS = 4
 
-_LINK_COSINE = np.cos(LINK_KM / 6371.0)
 
+def linked(
+    stories: Mapping[str, Story], events: Mapping[str, str], moved: Collection[str]
+) -> list[list[str]]:
+    """Groups of two or more open incidents, now that those in `moved` have opened or moved.
 
-def regroup(incidents: Mapping[str, Alert], moved: Collection[str]) -> dict[str, str]:
-    """The new event of each incident whose event changes, now that some have opened or moved.
-
-    `incidents` holds the latest alert of every open incident, oldest incident first.
+    `events` names the event of each incident that has one. Its members stay in one group.
     """
-    alerts = list(incidents.values())
-    groups: dict[int, list[Alert]] = {}
-    for alert, label in zip(alerts, _components(alerts, moved), strict=True):
-        groups.setdefault(label, []).append(alert)
-    changes: dict[str, str] = {}
-    for group in groups.values():
-        if len(group) > 1:
-            sizes = Counter(alert.area_event for alert in group if alert.area_event)
-            event = sizes.most_common(1)[0][0] if sizes else f"area-{group[0].incident}"
-            changes |= {alert.incident: event for alert in group if alert.area_event != event}
-    return changes
-
-
-def _components(alerts: list[Alert], moved: Collection[str]) -> list[int]:
-    lat, lon = np.radians([(alert.heard_lat, alert.heard_lon) for alert in alerts]).T
-    up = np.c_[np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
+    names, scene = [*stories], _Scene([*stories.values()])
     firsts: dict[str, int] = {}
-    events = np.array(
-        [firsts.setdefault(a.area_event or a.incident, row) for row, a in enumerate(alerts)]
+    leaders = np.array([firsts.setdefault(events.get(n, n), row) for row, n in enumerate(names)])
+    movers = [row for row, name in enumerate(names) if name in moved]
+    links = {row: leaders[scene.related(row)] for row in movers}
+    labels = _components(leaders, links)
+    alone = np.bincount(labels)[labels] == 1
+    stirred = np.logical_or.reduce([scene.around(row) for row in movers])
+    for row in np.flatnonzero(alone & stirred).tolist():
+        for label, count in Counter(labels[scene.around(row) & ~alone].tolist()).most_common(1):
+            if count >= SURROUNDING_INCIDENTS:
+                labels[row] = label
+    groups: dict[int, list[str]] = {}
+    for name, label in zip(names, labels.tolist(), strict=True):
+        groups.setdefault(label, []).append(name)
+    return [group for group in groups.values() if len(group) > 1]
+
+
+class _Scene:
+    """The open incidents, as columns. A comparison with something unknown is false."""
+
+    def __init__(self, stories: list[Story]) -> None:
+        latest = [story.latest for story in stories]
+        self.began = np.array([story.spoofed_from for story in stories])
+        self.seen = np.array([alert.last_suspect for alert in latest])
+        self.struck = points([heard(story.opened) for story in stories])
+        self.heard = points([*map(heard, latest)])
+        self.claims = points([(alert.lat, alert.lon) for alert in latest])
+        self.radius_km = np.array([alert.true_radius_km for alert in latest], float)
+        self.offset_km = length(self.claims - self.heard)
+        self.shifts = shifts(self.claims, self.heard)
+
+    def around(self, row: int, reach_km: float = NEAR_KM) -> Array:
+        return np.asarray(
+            (length(self.heard - self.heard[row]) <= reach_km)
+            & (abs(self.seen - self.seen[row]) <= QUIET_S)
+        )
+
+    def related(self, row: int) -> Array:
+        offset_km = np.minimum(self.offset_km, self.offset_km[row])
+        # Neighbours that are slightly out claim nearly one place too, so the offset must dwarf it.
+        one_spot = length(self.claims - self.claims[row]) <= np.minimum(SPOT_KM, offset_km / 4)
+        one_shift = (length(self.shifts - self.shifts[row]) <= offset_km / 16) & (
+            np.maximum(self.radius_km, self.radius_km[row]) <= offset_km / 4
+        )
+        burst = (length(self.struck - self.struck[row]) <= NEAR_KM) & (
+            abs(self.began - self.began[row]) <= BURST_S
+        )
+        related = (one_spot | one_shift) & self.around(row, REACH_KM)
+        return np.asarray(related | burst if burst.sum() >= BURST_INCIDENTS else related)
+
+
+def _components(leaders: Array, links: Mapping[int, Array]) -> Array:
+    starts = np.repeat(leaders[[*links]], [*map(len, links.values())])
+    ends = np.concatenate([*links.values()])
+    graph = scipy.sparse.coo_array(
+        (np.ones(len(ends), bool), (starts, ends)), shape=(len(leaders), len(leaders))
     )
-    movers = [row for row, alert in enumerate(alerts) if alert.incident in moved]
-    near = [events[(up * up[row]).sum(axis=1) >= _LINK_COSINE] for row in movers]
-    ends = np.repeat(events[movers], [*map(len, near)]), np.concatenate(near)
-    links = scipy.sparse.coo_array(
-        (np.ones(len(ends[0]), bool), ends), shape=(len(alerts), len(alerts))
-    )
-    return list(
-        scipy.sparse.csgraph.connected_components(links, directed=False)[1][events].tolist()
-    )
+    return np.asarray(scipy.sparse.csgraph.connected_components(graph, directed=False)[1][leaders])

@@ -1,10 +1,11 @@
-"""The pure dispatcher: outcomes in, numbered alerts out.
+"""The pure dispatcher: outcomes in, numbered alerts and notices of area events out.
 
 Its invariants:
 - Each operator's `seq` runs 1, 2, 3, ... with no gap.
 - An operator's first alert of an incident is `opened`, and it gets that once. One who joins later
   gets the original `opened` and then the latest alert. Nothing follows `closed`.
-- The whole state follows from the deliveries, so `apply` can rebuild it from the log.
+- The whole state follows from the deliveries and notices, so `apply` and `areas.note` can rebuild
+  it from the log. Within one step, all its deliveries may be taken before all its notices.
 """
 
 from collections.abc import Iterable
@@ -13,17 +14,16 @@ import msgspec
 from msgspec.structs import replace
 
 from skywatch.core.engine.outcome import IncidentChange, Outcome, incident_id
-from skywatch.formats.alerts import Alert, Delivery
+from skywatch.formats.alerts import Alert, Delivery, Notice, next_seqs
 from skywatch.formats.routes import Routes
-from skywatch.live.delivery.areas import regroup
+from skywatch.live.delivery.area_events import AreaEvents
+from skywatch.live.delivery.stories import Story
 
 REMEMBER_CLOSED_S = 600.0
 """A late revision may still name a closed incident, to an operator who has not heard of it."""
 
 
-class Incident(msgspec.Struct):
-    opened: Alert
-    latest: Alert
+class Incident(Story, kw_only=True):
     operators: list[str]
 
 
@@ -33,6 +33,7 @@ class Dispatcher(msgspec.Struct):
     seqs: dict[str, int] = {}  # each operator's last
     open: dict[str, Incident] = {}  # oldest first
     closed: dict[str, Incident] = {}  # in order of closing
+    areas: AreaEvents = msgspec.field(default_factory=AreaEvents)
 
     def dispatch(self, outcome: Outcome, routes: Routes | None = None) -> list[Delivery]:
         """Each shard's outcomes must come in order. Without routes, alerts go to nobody."""
@@ -47,24 +48,31 @@ class Dispatcher(msgspec.Struct):
                 deliveries += [self._send(alert, joined, repeat=True) for alert in missed]
         return deliveries
 
+    def review(self, through: float) -> list[Notice]:
+        """The notices that are due, now that every shard has been dispatched up to this time."""
+        return self.areas.review(through, self.incidents)
+
     def apply(self, delivery: Delivery) -> None:
         """Take in a delivery that this dispatcher or an earlier one made."""
         alert, name = delivery.alert, delivery.alert.incident
         self.seqs |= delivery.seqs
-        incident = self.find(name)
-        if incident is None:
-            incident = self.open[name] = Incident(alert, alert, [])
+        known = self.find(name)
+        incident = known or self.open.setdefault(name, Incident(alert, alert, operators=[]))
         if alert.state == "opened":
             incident.operators += delivery.seqs
-        if delivery.repeat:
-            return
-        incident.latest = alert
-        if alert.state == "closed":
-            self._forget(before=alert.issued - REMEMBER_CLOSED_S)
-            self.closed[name] = self.open.pop(name)
+        if not delivery.repeat:
+            self.areas.enrol(incident, alert, known.latest.area_event if known else None)
+            incident.take(alert)
+            if alert.state == "closed":
+                self._forget(before=alert.issued - REMEMBER_CLOSED_S)
+                self.closed[name] = self.open.pop(name)
+        self.areas.reach(incident.latest.area_event, delivery.seqs)
 
     def find(self, name: str) -> Incident | None:
         return self.open.get(name) or self.closed.get(name)
+
+    def incidents(self) -> list[Incident]:
+        return [*self.closed.values(), *self.open.values()]
 
     def _alerts(self, outcome: Outcome) -> Iterable[Alert]:
         """The engine's changes, then updates for other incidents whose area event they alter."""
@@ -84,14 +92,17 @@ class Dispatcher(msgspec.Struct):
                 yield replace(latest, state="updated", area_event=event, issued=issued)
 
     def _events(self, changes: list[IncidentChange]) -> dict[str, str]:
-        moved = {change.incident: change for change in changes if change.state != "closed"}
-        if not moved:
-            return {}
-        latest = {name: incident.latest for name, incident in self.open.items()}
-        for name, change in moved.items():
-            event = latest[name].area_event if name in latest else None
-            latest[name] = Alert.of(change, event)
-        return regroup(latest, moved)
+        """The new event of each incident whose event these changes alter."""
+        stories: dict[str, Story] = dict(self.open)
+        moved = {
+            change.incident: Alert.of(change, None)
+            for change in changes
+            if change.incident not in self.closed
+            and change.state == ("updated" if change.incident in self.open else "opened")
+        }
+        for name, alert in moved.items():
+            stories[name] = Story(self.open[name].opened if name in self.open else alert, alert)
+        return self.areas.regroup(stories, moved) if moved else {}
 
     def _audience(self, alert: Alert, audiences: dict[str, set[str]]) -> Iterable[str]:
         if alert.state == "opened":
@@ -99,13 +110,14 @@ class Dispatcher(msgspec.Struct):
         return self.open[alert.incident].operators
 
     def _send(self, alert: Alert, operators: Iterable[str], *, repeat: bool = False) -> Delivery:
-        seqs = {operator: self.seqs.get(operator, 0) + 1 for operator in sorted(operators)}
-        delivery = Delivery(alert, seqs, repeat)
+        delivery = Delivery(alert, next_seqs(self.seqs, operators), repeat)
         self.apply(delivery)
         return delivery
 
     def _forget(self, before: float) -> None:
         while self.closed and (oldest := next(iter(self.closed.values()))).latest.issued < before:
+            if (event := self.areas.going_on(oldest.latest.area_event)) and not event.open:
+                return  # `review` has yet to sum the event up
             del self.closed[oldest.latest.incident]
 
 

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 from collections import defaultdict, deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import Callable
 from itertools import islice
 from typing import Self
 
-from skywatch.formats.alerts import Delivery
+from skywatch.formats.alerts import Delivery, Notice
 from skywatch.live.delivery.dispatch import REMEMBER_CLOSED_S, Dispatcher, Incident
-from skywatch.live.delivery.steps import Step, decode_step, recover
+from skywatch.live.delivery.steps import Step, advance, decode_step, recover
 from skywatch.storage.log import Log
 from skywatch.storage.log.search import bisect_log
 
@@ -23,10 +23,11 @@ class SavedAlerts:
     """Never ahead of the log, but it may be behind. `catch_up` ends that doubt."""
 
     def __init__(self, log: Log, number: int, state: Dispatcher, time: float) -> None:
-        self._log, self._number = log, number
-        self._state = state
+        self.log, self.number = log, number
+        self.state = state
         self.time = time  # of the newest step
         self._recent: dict[str, deque[Delivery]] = defaultdict(lambda: deque(maxlen=RECENT_ALERTS))
+        self._notices: dict[str, Notice] = {}  # each operator's newest
         self._grown = asyncio.Event()
 
     @classmethod
@@ -36,34 +37,37 @@ class SavedAlerts:
         return cls(log, number, state, step.time if step else 0.0)
 
     async def follow(self) -> None:
-        async for entry in self._log.follow(self._number + 1):
+        async for entry in self.log.follow(self.number + 1):
             step = decode_step(entry.data)
+            advance(self.state, step)
+            for notice in step.notices:
+                for operator in notice.seqs:
+                    self._notices[operator] = notice
             for delivery in step.deliveries:
-                self._state.apply(delivery)
                 for operator in delivery.seqs:
                     self._recent[operator].append(delivery)
-            self._number, self.time = entry.number, step.time
+            self.number, self.time = entry.number, step.time
             grown, self._grown = self._grown, asyncio.Event()
             grown.set()
 
     async def catch_up(self) -> None:
         """Return once everything that was saved before the call is known here."""
-        last = await self._log.last()
-        while self._number < last:
+        last = await self.log.last()
+        while self.number < last:
             await self._grown.wait()
 
     def last_seq(self, operator: str) -> int:
-        return self._state.seqs.get(operator, 0)
+        return self.state.seqs.get(operator, 0)
 
     def current(self, operator: str) -> dict[str, Incident]:
         """The operator's incidents that are open, or that closed in the last few minutes."""
         since = self.time - REMEMBER_CLOSED_S
         closed = {
-            name: each for name, each in self._state.closed.items() if each.latest.issued > since
+            name: each for name, each in self.state.closed.items() if each.latest.issued > since
         }
         return {
             name: each
-            for name, each in (closed | self._state.open).items()
+            for name, each in (closed | self.state.open).items()
             if operator in each.operators
         }
 
@@ -76,8 +80,8 @@ class SavedAlerts:
             return list(islice(recent, skip, skip + BATCH_ALERTS))
         first = await self._first_step(lambda step: step.seqs.get(operator, 0) > seq)
         found: list[Delivery] = []
-        last = min(first + _SCAN_STEPS, self._number)
-        async with contextlib.aclosing(self._log.read(first, last)) as entries:
+        last = min(first + _SCAN_STEPS, self.number)
+        async with contextlib.aclosing(self.log.read(first, last)) as entries:
             async for entry in entries:
                 found += (
                     d for d in decode_step(entry.data).deliveries if d.seqs.get(operator, 0) > seq
@@ -86,23 +90,18 @@ class SavedAlerts:
                     break
         return found
 
-    async def between(
-        self, operator: str, since: float, until: float
-    ) -> AsyncGenerator[Delivery, None]:
-        """The alerts that were saved from `since` up to `until`, in cluster time."""
-        seq, last = [await self._seq_before(operator, time) for time in (since, until)]
-        while seq < last:
-            for delivery in (await self.after(operator, seq))[: last - seq]:
-                seq += 1
-                yield delivery
+    def last_notice(self, operator: str) -> int:
+        return self.state.areas.seqs.get(operator, 0)
 
-    async def _seq_before(self, operator: str, time: float) -> int:
-        if time > self.time:
-            return self.last_seq(operator)
-        number = await self._first_step(lambda step: step.time >= time) - 1
-        return (
-            decode_step((await self._log.get(number)).data).seqs.get(operator, 0) if number else 0
-        )
+    async def notices_after(self, operator: str, seq: int) -> list[Notice]:
+        """The next few notices of area events, from `seq + 1` on. Waits until there is one."""
+        while self.last_notice(operator) <= seq:
+            await self._grown.wait()
+        if (newest := self._notices.get(operator)) and newest.seqs[operator] == seq + 1:
+            return [newest]
+        number = await self._first_step(lambda step: step.notice_seqs.get(operator, 0) > seq)
+        notices = decode_step((await self.log.get(number)).data).notices
+        return [notice for notice in notices if notice.seqs.get(operator, 0) > seq]
 
     async def _first_step(self, reached: Callable[[Step], bool]) -> int:
-        return await bisect_log(self._log.get, 1, self._number, lambda d: reached(decode_step(d)))
+        return await bisect_log(self.log.get, 1, self.number, lambda d: reached(decode_step(d)))

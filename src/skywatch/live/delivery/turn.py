@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from prometheus_client import Counter
 
-from skywatch.formats.alerts import Delivery
+from skywatch.formats.alerts import Delivery, Notice
 from skywatch.formats.tick import Tick
 from skywatch.live.delivery.shards import Position, read_generation
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
@@ -24,6 +24,8 @@ class Turn:
     def __init__(self, store: Store, now: Callable[[], float]) -> None:
         self._store, self._now = store, now
         self._unsaved: list[Delivery] = []
+        self._notices: list[Notice] = []
+        self._reached: dict[int, float] = {}  # by shard, the time of the last tick taken
         self._news, self._room = asyncio.Event(), asyncio.Event()
         self.issued = 0.0  # of the newest tick read
 
@@ -38,6 +40,7 @@ class Turn:
     async def _read(self) -> None:
         while True:
             self._position = await read_generation(self._store, self._position, self._take)
+            self._reached.clear()
 
     async def _take(self, shard: int, number: int, tick: Tick) -> None:
         while len(self._unsaved) >= MAX_UNSAVED:
@@ -46,7 +49,10 @@ class Turn:
         self._unsaved += self._state.dispatch(tick.outcome, tick.routes)
         self._position.numbers[shard] = number
         self.issued = max(self.issued, tick.progress.issued)
-        if self._unsaved:
+        self._reached[shard] = tick.progress.issued
+        if len(self._reached) == len(self._position.numbers):
+            self._notices += self._state.review(min(self._reached.values()))
+        if self._unsaved or self._notices:
             self._news.set()
 
     async def _save(self, writer: Writer, time: float) -> None:
@@ -54,9 +60,12 @@ class Turn:
         while True:
             # Nothing is awaited between these lines, so state, position and alerts agree.
             deliveries, self._unsaved = self._unsaved, []
+            notices, self._notices = self._notices, []
             time = max(time, self._now())
             state = None if (number + 1) % CHECKPOINT_STEPS else self._state
-            data = encode_step(Step(time, self._position, deliveries, self._state.seqs, state))
+            seqs, notice_seqs = self._state.seqs, self._state.areas.seqs
+            step = Step(time, self._position, deliveries, seqs, state, notices, notice_seqs)
+            data = encode_step(step)
             self._news.clear()
             self._room.set()
             number = await writer.append(data)

@@ -5,7 +5,15 @@ from pathlib import Path
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from skywatch.live.gateway import incidents, picture, streams, volunteers
+from skywatch.live.gateway import (
+    area_events,
+    incidents,
+    index,
+    picture,
+    replays,
+    streams,
+    volunteers,
+)
 from skywatch.live.gateway.gateway import GATEWAY, Gateway
 
 MAX_BODY_BYTES = 256 << 10
@@ -32,7 +40,9 @@ def make_app(gateway: Gateway) -> web.Application:
     app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_preflight])
     app[GATEWAY] = gateway
     app[volunteers.CALIBRATED] = volunteers.Calibration(gateway.node.store)
-    for module in (streams, picture, incidents, volunteers):
+    app[replays.QUEUE] = replays.Queue()
+    app.cleanup_ctx.append(index.keep)
+    for module in (streams, picture, incidents, replays, area_events, volunteers):
         app.add_routes(module.routes)
     app.add_routes([*(web.get(path, _page) for path in _PAGES), web.static("/console", _CONSOLE)])
     app.on_response_prepare.append(_add_headers)

@@ -31,6 +31,7 @@ async def read_evidence(
                 await asyncio.sleep(0)  # the streams come first
                 rows = tick.outcome.verdicts
                 rows = rows[(rows["head"] & 0xFFFFFF == aircraft) & (rows["revision"] == 0)]
+                rows = rows[~(rows["late"] | rows["outvoted"])]
                 for time, verdict, heard, unexpected, missing in rows[_FIELDS].tolist():
                     samples[int(time)] = {
                         "time": int(time),

@@ -1,10 +1,13 @@
-"""Verdicts and incidents as GeoJSON: a point for each claim, and one for each true position."""
+"""Verdicts, incidents and area events as GeoJSON. The property `position` says what each is."""
 
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+import numpy as np
+import shapely
 from aiohttp import web
 
+from skywatch.live.delivery.stories import EARTH_KM
 from skywatch.live.gateway.gateway import json_response
 
 
@@ -15,6 +18,13 @@ def response(head: dict[str, Any], records: Iterable[dict[str, Any]]) -> web.Res
 
 
 def _features(record: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    if "struck_lat" in record:
+        area = _circle(record["struck_lat"], record["struck_lon"], record["struck_radius_km"])
+        yield {"type": "Feature", "geometry": area, "properties": record | {"position": "struck"}}
+        if record["sent_to_lat"] is not None:
+            spot = record["sent_to_lon"], record["sent_to_lat"]
+            yield _point(*spot, record | {"position": "sent_to"})
+        return
     yield _point(record["lon"], record["lat"], record | {"position": "claimed"})
     if record.get("true_lat") is not None:
         yield _point(record["true_lon"], record["true_lat"], record | {"position": "true"})
@@ -23,3 +33,15 @@ def _features(record: dict[str, Any]) -> Iterator[dict[str, Any]]:
 def _point(lon: float | None, lat: float | None, properties: dict[str, Any]) -> dict[str, Any]:
     geometry = None if lat is None else {"type": "Point", "coordinates": [lon, lat]}
     return {"type": "Feature", "geometry": geometry, "properties": properties}
+
+
+def _circle(lat: float, lon: float, radius_km: float) -> dict[str, Any]:
+    """Anticlockwise, and cut at the antimeridian, as RFC 7946 asks."""
+    turn = np.linspace(0, 2 * np.pi, 48, endpoint=False)
+    degrees = np.degrees(max(radius_km, 1.0) / EARTH_KM)
+    lats = np.clip(lat + degrees * np.sin(turn), -89.9, 89.9)
+    lons = lon + np.clip(degrees * np.cos(turn) / np.cos(np.radians(lats)), -180, 180)
+    ring, world = np.column_stack([lons, lats]).round(4), shapely.box(-180, -90, 180, 90)
+    copies = [shapely.Polygon(ring + np.array([shift, 0])).buffer(0) for shift in (-360, 0, 360)]
+    area = shapely.orient_polygons(shapely.union_all(copies).intersection(world))
+    return dict(area.__geo_interface__)

@@ -1,14 +1,18 @@
 """People's acknowledgements and dismissals of incidents. They never move a delivery cursor."""
 
 import asyncio
+import contextlib
 from typing import Final, Literal, TypeAlias
 
 import msgspec
 
 from skywatch.base.packing import pack, unpack
-from skywatch.storage.log import Ledger
+from skywatch.storage.log import Conflict, Entry, Ledger, Trimmed
 
 FORMAT: Final = "mark/1"
+WHOLE_FORMAT: Final = "marks/1"
+LEAST_TO_COMPACT = 256 << 10
+"""The ledger is cut back to one entry once the changes outweigh both that entry and this."""
 
 Mark: TypeAlias = Literal["acknowledged", "dismissed"] | None
 
@@ -18,32 +22,61 @@ class Marking(msgspec.Struct, frozen=True):
     mark: Mark  # None takes a mark back
 
 
+_Whole: TypeAlias = dict[str, dict[str, Mark]]  # by operator and incident
+
+
 class Marks:
-    """People make few, so every gateway holds them all."""
+    """An incident has one mark for each operator at most, so every gateway holds them all."""
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
-        self._marks: dict[tuple[str, str], Mark] = {}
+        self._marks: _Whole = {}
         self._number = 0
+        self._whole_bytes = self._change_bytes = 0
         self._grown = asyncio.Condition()
+        self._putting = asyncio.Lock()  # or a flood of marks would keep compaction out
 
     def get(self, operator: str, incident: str) -> Mark:
-        return self._marks.get((operator, incident))
+        return self._marks.get(operator, {}).get(incident)
 
     async def put(self, operator: str, marking: Marking, time: float) -> None:
         """Returns once it is saved, and `get` shows it."""
-        await self._reach(await self._ledger.append(pack(FORMAT, (operator, marking, time))))
+        once = Marking([*dict.fromkeys(marking.incidents)], marking.mark)
+        async with self._putting:
+            await self._reach(await self._ledger.append(pack(FORMAT, (operator, once, time))))
+            if self._change_bytes > max(self._whole_bytes, LEAST_TO_COMPACT):
+                await self._compact()
 
     async def loaded(self) -> None:
         await self._reach(await self._ledger.last_hint())
 
     async def follow(self) -> None:
-        async for entry in self._ledger.follow(1):
+        first = 1
+        while True:
+            try:
+                async for entry in self._ledger.follow(first):
+                    self._take(entry)
+                    async with self._grown:
+                        self._grown.notify_all()
+            except Trimmed as trimmed:
+                first = trimmed.first  # an entry that holds every mark
+
+    def _take(self, entry: Entry) -> None:
+        if entry.data.startswith(WHOLE_FORMAT.encode()):
+            self._marks = unpack(WHOLE_FORMAT, entry.data, _Whole)
+            self._whole_bytes, self._change_bytes = len(entry.data), 0
+        else:
             operator, marking, _ = unpack(FORMAT, entry.data, tuple[str, Marking, float])
-            self._marks |= {(operator, incident): marking.mark for incident in marking.incidents}
-            async with self._grown:
-                self._number = entry.number
-                self._grown.notify_all()
+            own = self._marks.setdefault(operator, {})
+            own |= dict.fromkeys(marking.incidents, marking.mark)
+            self._change_bytes += len(entry.data)
+        self._number = entry.number
+
+    async def _compact(self) -> None:
+        """If another mark comes in between, a later `put` tries again."""
+        with contextlib.suppress(Conflict):
+            whole = pack(WHOLE_FORMAT, self._marks)
+            await self._ledger.trim(await self._ledger.append(whole, after=self._number))
 
     async def _reach(self, number: int) -> None:
         async with self._grown:

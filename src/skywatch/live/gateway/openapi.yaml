@@ -72,11 +72,15 @@ paths:
     get:
       summary: Incidents, current or past
       description: >
-        With no window, those that are open or lately closed. With one, those that had an alert in
-        it, each as its last such alert left it.
-      parameters:
+        With no query, those that are open or lately closed. With one, those that match it and had
+        an alert in its window, each as its last alert in the page left it.
+      parameters: &search
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Order"
+        - $ref: "#/components/parameters/Limit"
+        - { name: aircraft, in: query, description: An address or a callsign., schema: { type: string } }
+        - { name: area_event, in: query, schema: { type: string } }
       responses:
         "200":
           description: The incidents.
@@ -87,16 +91,12 @@ paths:
                 required: [incidents]
                 properties:
                   incidents: { type: array, items: { $ref: "#/components/schemas/Incident" } }
-                  next:
-                    type: [number, "null"]
-                    description: If the window holds more, the `since` to ask with next.
+                  next: { $ref: "#/components/schemas/Next" }
         default: { $ref: "#/components/responses/Error" }
   /v1/incidents.geojson:
     get:
       summary: Incidents as GeoJSON
-      parameters:
-        - $ref: "#/components/parameters/Since"
-        - $ref: "#/components/parameters/Until"
+      parameters: *search
       responses:
         "200": { $ref: "#/components/responses/GeoJson" }
         default: { $ref: "#/components/responses/Error" }
@@ -152,6 +152,61 @@ paths:
                   identical: { type: boolean }
                   verdict: { $ref: "#/components/schemas/Verdict" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/area-events:
+    get:
+      summary: Area events, current or past
+      description: >
+        With no query, those of the current incidents. With one, those that opened or ended in its
+        window.
+      parameters: &window
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Order"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: The area events.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Dated"
+                required: [area_events]
+                properties:
+                  area_events: { type: array, items: { $ref: "#/components/schemas/AreaEvent" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/area-events.geojson:
+    get:
+      summary: Area events as GeoJSON
+      parameters: *window
+      responses:
+        "200": { $ref: "#/components/responses/GeoJson" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/area-events/{area_event}:
+    parameters: [{ $ref: "#/components/parameters/AreaEvent" }]
+    get:
+      summary: One area event, with this operator's incidents in it
+      description: >
+        The incidents are the first page of `/v1/incidents?area_event=ID&order=newest`.
+      responses:
+        "200":
+          description: The area event.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/AreaEvent"
+                required: [incidents]
+                properties:
+                  incidents: { type: array, items: { $ref: "#/components/schemas/Incident" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/area-events/{area_event}.geojson:
+    parameters: [{ $ref: "#/components/parameters/AreaEvent" }]
+    get:
+      summary: One area event and its incidents as GeoJSON
+      responses:
+        "200": { $ref: "#/components/responses/GeoJson" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/marks:
     post:
       summary: Acknowledge or dismiss current incidents, as a person
@@ -181,6 +236,17 @@ components:
     LastEventId: { name: Last-Event-ID, in: header, schema: { type: string } }
     Since: { name: since, in: query, schema: { type: number, minimum: 0 } }
     Until: { name: until, in: query, schema: { type: number, minimum: 0 } }
+    Order: { name: order, in: query, schema: { enum: [oldest, newest], default: oldest } }
+    Limit:
+      name: limit
+      in: query
+      description: The alerts or notices that a page covers. It never parts those saved together.
+      schema: { type: integer, minimum: 1, maximum: 5000, default: 5000 }
+    AreaEvent:
+      name: area_event
+      in: path
+      required: true
+      schema: { type: string, pattern: "^area-[0-9a-f]{6}-[0-9]{1,10}$" }
     Incident:
       name: incident
       in: path
@@ -193,7 +259,8 @@ components:
     GeoJson:
       description: >
         A point for each claim and one for each known true position. The property `position` is
-        `claimed` or `true`, and the other properties are the JSON answer's.
+        `claimed` or `true`, and the other properties are the JSON answer's. An area event gives
+        the area `struck` and, if there is one, the point `sent_to`.
       content:
         application/geo+json:
           schema:
@@ -205,7 +272,7 @@ components:
     Error:
       description: >
         400 a bad request, 401 a bad token, 404 not this operator's, 410 an event id that is too
-        old, 429 too many streams, 503 try another gateway.
+        old, 429 too many streams or replays, 503 try another gateway.
       content: { text/plain: { schema: { type: string } } }
   schemas:
     Maybe: { type: [number, "null"] }
@@ -268,6 +335,37 @@ components:
         heard_lat: { type: number }
         heard_lon: { type: number }
         area_event: { type: [string, "null"] }
+        callsign: { type: [string, "null"] }
+        altitude_ft: { type: [integer, "null"] }
+        offset_km: { $ref: "#/components/schemas/Maybe" }
+        largest_offset_km: { $ref: "#/components/schemas/Maybe" }
+        spoofed_from: { $ref: "#/components/schemas/Maybe" }
+        spoofed_until: { $ref: "#/components/schemas/Maybe" }
+        ending: { enum: [cleared, unheard, null] }
+    Next:
+      type: [number, "null"]
+      description: If the window holds more, the `since` to ask with next; with `order=newest`, the `until`.
+    AreaEvent:
+      type: object
+      required:
+        [area_event, state, issued, spoofed_from, spoofed_until, incident_count, struck_lat,
+         struck_lon, struck_radius_km, sent_to_lat, sent_to_lon, shift_km, shift_bearing, merged_into]
+      properties:
+        seq: { type: integer, description: Only in webhooks. }
+        area_event: { type: string }
+        state: { enum: [opened, ended] }
+        issued: { type: number }
+        spoofed_from: { type: number }
+        spoofed_until: { type: number }
+        incident_count: { type: integer, description: Of all operators. }
+        struck_lat: { type: number }
+        struck_lon: { type: number }
+        struck_radius_km: { type: number }
+        sent_to_lat: { $ref: "#/components/schemas/Maybe" }
+        sent_to_lon: { $ref: "#/components/schemas/Maybe" }
+        shift_km: { $ref: "#/components/schemas/Maybe" }
+        shift_bearing: { $ref: "#/components/schemas/Maybe" }
+        merged_into: { type: [string, "null"] }
     Mark: { enum: [acknowledged, dismissed, null] }
     Marking:
       type: object
@@ -276,10 +374,15 @@ components:
         incidents: { type: array, items: { type: string } }
         mark: { $ref: "#/components/schemas/Mark" }
     Incident:
-      description: Its latest alert, with what a person made of it.
+      description: Its latest alert, with its story and what a person made of it.
       $ref: "#/components/schemas/Alert"
-      required: [began, mark]
+      required: [began, mark, why, worst]
       properties:
+        why: { type: string, description: The evidence that opened it. }
+        worst:
+          type: object
+          description: The time and positions of its alert with the largest offset.
+          required: [time, lat, lon, true_lat, true_lon, true_radius_km, heard_lat, heard_lon]
         began: { type: integer }
         mark: { $ref: "#/components/schemas/Mark" }
     Sample:

@@ -48,12 +48,14 @@ async def traffic(request: web.Request) -> web.Response:
 
 
 def _latest(pages: list[Page], audience: Audience, since: float) -> list[dict[str, Any]]:
-    """Each aircraft's newest verdict. Only the rows that could be one are encoded."""
+    """Each aircraft's newest verdict that is neither late nor outvoted."""
     newest: dict[int, int] = {}
     parts = []
     for page in reversed(pages):
         rows = page.tick.routes.verdicts.of(audience.operator)[::-1]
         verdicts = page.tick.outcome.verdicts[rows]
+        stands = ~(verdicts["late"] | verdicts["outvoted"])
+        rows, verdicts = rows[stands], verdicts[stands]
         keep = np.zeros(len(rows), bool)
         for index, (head, seq, time) in enumerate(verdicts[["head", "seq", "time"]].tolist()):
             if time >= since and seq > newest.get(head & 0xFFFFFF, -1):

@@ -1,0 +1,73 @@
+"""`/v1/area-events`: attacks on several aircraft at once.
+
+An event is described from all its aircraft, but an operator is shown only its own incidents.
+"""
+
+from typing import Any
+
+from aiohttp import web
+from msgspec.structs import asdict, replace
+
+from skywatch.formats.alerts import AreaEvent
+from skywatch.live.delivery.stories import summarise
+from skywatch.live.gateway import geojson
+from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, patience, read_query
+from skywatch.live.gateway.history import Search, Window
+from skywatch.live.gateway.incidents import GEOJSON, dated, summary
+from skywatch.live.gateway.index import INDEX
+
+routes = web.RouteTableDef()
+
+
+@routes.get("/v1/area-events" + GEOJSON)
+async def area_events(request: web.Request) -> web.Response:
+    gateway = request.app[GATEWAY]
+    operator, window = (await gateway.operator(request)).id, read_query(request, Window)
+    head = dated(gateway)
+    found = _current(gateway, operator)
+    if request.query:
+        async with patience():
+            past, head["next"] = await request.app[INDEX].ask(lambda h: h.events(operator, window))
+        found = {each.area_event: found.get(each.area_event, each) for each in past}
+    events = [*map(asdict, found.values())]
+    if request.match_info["geojson"]:
+        return geojson.response(head, events)
+    return json_response(head | {"area_events": events})
+
+
+@routes.get(r"/v1/area-events/{area_event:area-[0-9a-f]{6}-[0-9]{1,10}}" + GEOJSON)
+async def area_event(request: web.Request) -> web.Response:
+    gateway, index = request.app[GATEWAY], request.app[INDEX]
+    operator, name = (await gateway.operator(request)).id, request.match_info["area_event"]
+    search = Search(area_event=name, order="newest")
+    async with patience():
+        stories, more = await index.ask(lambda history: history.incidents(operator, search))
+        if not stories:
+            await gateway.alerts.catch_up()
+            stories, more = await index.ask(lambda history: history.incidents(operator, search))
+        if not stories:
+            raise web.HTTPNotFound(text="this operator was sent no such area event")
+        state, now = gateway.alerts.state, gateway.node.now()
+        if name in state.areas.events:
+            event = state.areas.describe(name, state.incidents(), now)
+        elif noticed := await index.ask(lambda history: history.event(name)):
+            event = noticed
+        else:  # it was saved as alerts/1, which has no notices
+            event = replace(summarise(name, stories, now), state="ended")
+    head: dict[str, Any] = dated(gateway) | {"next": more}
+    incidents = [summary(gateway, operator, story) for story in stories]
+    if request.match_info["geojson"]:
+        return geojson.response(head, [asdict(event), *incidents])
+    return json_response(head | asdict(event) | {"incidents": incidents})
+
+
+def _current(gateway: Gateway, operator: str) -> dict[str, AreaEvent]:
+    """The events of the operator's current incidents."""
+    state, now = gateway.alerts.state, gateway.node.now()
+    names = {each.latest.area_event for each in gateway.alerts.current(operator).values()}
+    stories = state.incidents()
+    return {
+        name: state.areas.describe(name, stories, now)
+        for name in state.areas.events
+        if name in names
+    }

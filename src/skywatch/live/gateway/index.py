@@ -1,0 +1,120 @@
+"""Keeps this gateway's `History` level with the alert log, and queries it off the event loop."""
+
+import asyncio
+import functools
+import sqlite3
+import tempfile
+import zlib
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import structlog
+from aiohttp import web
+
+from skywatch.formats.alerts import Delivery
+from skywatch.live.delivery.saved import BATCH_ALERTS, SavedAlerts
+from skywatch.live.gateway.gateway import GATEWAY
+from skywatch.live.gateway.history import FILE, History
+from skywatch.storage.log import Entry
+
+_BATCH_ENTRIES, _BATCH_BYTES = 4096, 1 << 20
+_DAMAGE = (sqlite3.DatabaseError, msgspec.DecodeError)
+
+_T = TypeVar("_T")
+
+
+class _Unusable(Exception):
+    """The file is damaged, or is a copy of some other log."""
+
+
+class Index:
+    def __init__(self, alerts: SavedAlerts, folder: Path) -> None:
+        self._alerts, self._log, self._path = alerts, alerts.log, folder / FILE
+        self._thread = ThreadPoolExecutor(1, "history")
+        self._number = -1  # of the last step taken in; -1 while there is no usable file
+        self._grown, self._damaged = asyncio.Condition(), asyncio.Event()
+
+    async def ask(self, question: Callable[[History], _T]) -> _T:
+        """Waits until the history holds every alert that this gateway has seen."""
+        number = self._alerts.number
+        while True:
+            async with self._grown:
+                await self._grown.wait_for(lambda: self._number >= number)
+            try:
+                return await self._call(lambda: question(self._history))
+            except _DAMAGE:
+                self._number = -1
+                self._damaged.set()
+
+    async def after(self, operator: str, seq: int) -> list[Delivery]:
+        """The next few alerts from `seq + 1` on, if there are any."""
+        return await self.ask(lambda history: history.after(operator, seq, BATCH_ALERTS))
+
+    async def run(self) -> None:
+        with self._thread:
+            while True:
+                try:
+                    await self._use_file()
+                except* Exception as errors:  # nothing here is worth ending the streams for
+                    why = repr(errors.exceptions[0])
+                    structlog.get_logger().warning("rebuilding the history", why=why)
+                    for path in self._path.parent.glob(f"{FILE}*"):
+                        path.unlink()
+                await asyncio.sleep(1)  # the disk may be full
+
+    async def _use_file(self) -> None:
+        self._history = await self._call(lambda: History(str(self._path)))
+        try:
+            number, checksum = await self._call(self._history.progress)
+            if number and (
+                number > await self._log.last()
+                or checksum != zlib.crc32((await self._log.get(number)).data)
+            ):
+                raise _Unusable("it is not a copy of this cluster's alert log")
+            self._damaged.clear()
+            await self._reach(number)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._follow(number + 1 if number else await self._log.first()))
+                await self._damaged.wait()
+                raise _Unusable("a query met damage")
+        finally:
+            self._number = -1
+            self._thread.submit(self._history.close)
+
+    async def _follow(self, first: int) -> None:
+        batch: list[Entry] = []
+        size = 0
+        async for entry in self._log.follow(first):
+            batch.append(entry)
+            size += len(entry.data)
+            full = len(batch) >= _BATCH_ENTRIES or size >= _BATCH_BYTES
+            if full or entry.number >= self._alerts.number:
+                await self._call(functools.partial(self._history.add, batch))
+                await self._reach(entry.number)
+                batch, size = [], 0
+
+    async def _reach(self, number: int) -> None:
+        async with self._grown:
+            self._number = number
+            self._grown.notify_all()
+
+    async def _call(self, work: Callable[[], _T]) -> _T:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+
+INDEX = web.AppKey("index", Index)
+
+
+async def keep(app: web.Application) -> AsyncIterator[None]:
+    """Runs the index for as long as the application runs."""
+    gateway = app[GATEWAY]
+    with tempfile.TemporaryDirectory() as scratch:  # for a node that has no folder of its own
+        folder = gateway.node.config.data_dir(gateway.node.spec) or Path(scratch)
+        app[INDEX] = Index(gateway.alerts, folder)
+        task = asyncio.create_task(app[INDEX].run())
+        yield
+        task.cancel()
+        await asyncio.wait([task])

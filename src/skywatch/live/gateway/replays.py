@@ -1,0 +1,75 @@
+"""`POST /v1/incidents/ID/replay`. Each runs in a process of its own, to spare the streams."""
+
+import asyncio
+import contextlib
+import sys
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import web
+
+from skywatch.live.gateway.gateway import json_response, patience, read_body
+from skywatch.live.gateway.incidents import INCIDENT, find
+
+REPLAY_S = 120.0
+AT_ONCE = 2
+MAX_WAITING = 8
+"""For each operator."""
+
+routes = web.RouteTableDef()
+
+
+class Queue:
+    """Operators take turns, and none runs two at once, so one alone never fills every place."""
+
+    def __init__(self) -> None:
+        self._places = asyncio.Semaphore(AT_ONCE)
+        self._own: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._waiting: Counter[str] = Counter()
+
+    @contextlib.asynccontextmanager
+    async def turn(self, operator: str) -> AsyncIterator[None]:
+        if self._waiting[operator] >= MAX_WAITING:
+            reason = f"this operator already has {MAX_WAITING} replays waiting"
+            raise web.HTTPTooManyRequests(text=reason, headers={"Retry-After": "5"})
+        self._waiting[operator] += 1
+        try:
+            async with self._own[operator], self._places:
+                yield
+        finally:
+            self._waiting[operator] -= 1
+
+
+QUEUE = web.AppKey("replays", Queue)
+
+
+class _Replay(msgspec.Struct):
+    verdict_id: str
+
+
+@routes.post(INCIDENT + "/replay")
+async def replay(request: web.Request) -> web.Response:
+    gateway, operator, _, alerts = await find(request)
+    verdict_id = (await read_body(request, _Replay)).verdict_id
+    if verdict_id not in {alert.verdict_id for alert in alerts}:
+        raise web.HTTPNotFound(text="none of this incident's alerts names that verdict")
+    async with patience(REPLAY_S), request.app[QUEUE].turn(operator):
+        identical, output = await run_replay(str(gateway.node.config.folder), verdict_id)
+    if not output:
+        reason = "the replay could not run; the gateway's log says why"
+        raise web.HTTPServiceUnavailable(text=reason)
+    return json_response({"identical": identical, "verdict": msgspec.Raw(output)})
+
+
+async def run_replay(folder: str, verdict_id: str) -> tuple[bool, bytes]:
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "skywatch", "replay", "--dir", folder, verdict_id),
+        stdout=asyncio.subprocess.PIPE,
+    )
+    try:
+        output, _ = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    return process.returncode == 0, output

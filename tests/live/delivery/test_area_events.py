@@ -1,0 +1,108 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from skywatch.base.packing import pack, unpack
+from skywatch.formats.alerts import event_table
+from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.shards import Position
+from skywatch.live.delivery.steps import Step, advance
+from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict
+from tests.live.delivery.test_dispatch import REGIONS
+
+AIRPORT = (44.0, 3.0)
+
+
+class Run:
+    """Also rebuilds the dispatcher from what it saves, as a successor would."""
+
+    def __init__(self):
+        self.state, self.rebuilt, self.notices = Dispatcher(), Dispatcher(), []
+
+    def at(self, second, *changes, verdicts=()):
+        now = BEGAN + second
+        told = [replace(each, issued=float(now), time=now - 0.5) for each in changes]
+        decided = outcome(verdicts, told, issued=now)
+        deliveries = self.state.dispatch(decided, REGIONS.route(decided))
+        notices = self.state.review(now)
+        step = Step(now, Position(0, []), deliveries, {}, None, notices)
+        advance(self.rebuilt, unpack("test/1", pack("test/1", step), Step))
+        assert self.rebuilt == self.state
+        self.notices += notices
+        return [(each.event.state, each.seqs) for each in notices]
+
+    def events(self):
+        return [each.latest.area_event for each in self.state.incidents()]
+
+
+def ring(count, state, centre=WEST, first=1, at=lambda _: AIRPORT):
+    """Aircraft 111 km from the centre."""
+    turns = np.linspace(0, 2 * np.pi, count, endpoint=False)
+    places = np.add(centre, np.c_[np.sin(turns), np.cos(turns) / np.cos(np.radians(50))]).tolist()
+    return [change(first + n, state, tuple(p), at=at(p)) for n, p in enumerate(places)]
+
+
+def test_an_event_is_announced_once_and_says_where_it_strikes_and_sends():
+    run = Run()
+    assert run.at(0, *ring(12, "opened")) == []
+    assert run.at(5) == [("opened", {"west": 1})]
+    assert run.at(60, *ring(12, "updated")) == run.at(140) == []
+    event = run.notices[0].event
+    assert (event.sent_to_lat, event.sent_to_lon, event.shift_km) == (*AIRPORT, None)
+    assert (event.struck_lat, event.struck_lon) == pytest.approx(WEST, abs=0.02)
+    assert (event.struck_radius_km, event.incident_count) == (pytest.approx(111, abs=2), 12)
+    assert run.at(141, *ring(12, "closed")) == [("ended", {"west": 2})]
+    assert run.at(142) == []
+    assert event_table(run.notices)["state"].to_pylist() == ["opened", "ended"]
+
+
+def test_an_event_ends_though_its_incidents_stay_open_unheard():
+    run = Run()
+    run.at(0, *ring(3, "opened"))
+    run.at(5)
+    assert run.at(91) == [("ended", {"west": 2})]
+    run.at(600, *ring(2, "opened", first=10))
+    assert len(set(run.events())) == 2
+
+
+def test_an_operator_whom_an_event_reaches_later_is_told_then():
+    run = Run()
+    run.at(0, *ring(3, "opened"))
+    run.at(5)
+    assert run.at(9, verdicts=[verdict(1, EAST, began=BEGAN)]) == [("opened", {"east": 1})]
+    assert run.at(40, *ring(3, "closed")) == [("ended", {"east": 2, "west": 2})]
+    assert len(event_table(run.notices)) == 2
+
+
+def test_neighbours_with_nothing_in_common_do_not_chain():
+    run = Run()
+    for n in range(26):
+        here = 50 + n / 30, 5.0
+        claim = here + 0.02 * 3 ** (n % 5) * np.array([np.sin(2.4 * n), np.cos(2.4 * n)])
+        run.at(20 * n, change(n, "opened", here, at=tuple(claim.tolist())))
+    assert set(run.events()) == {None}
+
+
+def test_one_offset_makes_an_event_of_aircraft_struck_at_different_times():
+    run = Run()
+    for n, opened in enumerate(ring(4, "opened", at=lambda p: (p[0] + 0.27, p[1]))):
+        run.at(20 * n, opened)
+    event = run.state.areas.describe(*set(run.events()), run.state.incidents(), BEGAN)
+    assert (event.shift_km, event.shift_bearing, event.sent_to_lat) == (30, 0, None)
+
+
+def test_a_burst_is_one_event_whatever_it_claims_and_takes_in_whom_it_surrounds():
+    run, rng = Run(), np.random.default_rng(0)
+    run.at(0, *ring(12, "opened", at=lambda p: tuple((p + rng.normal(0, 1, 2)).tolist())))
+    run.at(40, change(99, "opened", WEST, at=EAST))
+    assert set(run.events()) == {run.notices[0].event.area_event}
+
+
+def test_of_two_announced_events_that_meet_the_smaller_ends_as_merged():
+    run = Run()
+    run.at(0, *ring(3, "opened", (50, 1)), *ring(5, "opened", (50, 11), first=10))
+    run.at(5)
+    run.at(30, change(99, "opened", (50, 6), at=AIRPORT))
+    small, large, ended = (each.event for each in run.notices)
+    assert (ended.area_event, ended.merged_into) == (small.area_event, large.area_event)
+    assert set(run.events()) == {large.area_event}
