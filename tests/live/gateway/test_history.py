@@ -120,7 +120,7 @@ def test_the_released_alerts_and_marks_open(tmp_path):
     with SavedLogs.reading(tmp_path / "backup") as logs:
         history.add([Entry(n, logs.get(ALERTS, n), 0) for n in logs.span(ALERTS)])
         kept._take(Entry(1, logs.get(MARKS, 1), 0))
-    operator = "op0"
+    ((operator,),) = history._db.execute("SELECT DISTINCT operator FROM sent")
     alerts = [each.for_operator(operator) for each in history.after(operator, 0, 100)]
     assert alerts
     for alert, then in zip(alerts, received["alerts"], strict=False):
