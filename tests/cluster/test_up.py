@@ -164,6 +164,15 @@ def test_no_process_outlives_up_and_it_carries_on_afterwards(cluster):
     assert stop_with(cluster, signal.SIGINT) == 0
 
 
+def test_up_names_the_receivers_that_a_shorter_file_revokes(cluster):
+    cluster.stop()
+    write_receivers(cluster.folder.parent / "receivers.csv", ["r0"])
+    cluster.launch()
+    cluster.wait_ready()
+    (line,) = {line for line in cluster.log_text().splitlines() if "revoking" in line}
+    assert "revoking 2 receivers" in line and "r1 r2" in line
+
+
 def test_status_of_a_folder_with_no_cluster_is_still_json(tmp_path):
     done = skywatch("status", "--json", "--dir", tmp_path, check=False)
     assert done.returncode == 1

@@ -10,6 +10,7 @@ from skywatch.offline.files.receivers import Receivers, write_receivers
 from skywatch.offline.files.writer import recording_writer
 from skywatch.offline.importers.captures import read_capture
 from skywatch.offline.importers.locards import read_sensors, read_sets
+from skywatch.offline.importers.merging import merge_captures
 
 _out_option = click.option(
     "--out",
@@ -31,29 +32,38 @@ def command() -> None:
 
 
 @command.command()
-@click.argument("capture", type=EXISTING_FILE)
+@click.argument("captures", type=EXISTING_FILE, nargs=-1, required=True)
 @click.option(
     "--site",
+    "sites",
+    multiple=True,
     type=(click.FloatRange(-90, 90), click.FloatRange(-180, 180), click.FloatRange(-500, 9000)),
     required=True,
     metavar="LAT LON ALT_M",
-    help="Where the receiver was.",
+    help="Where the receiver was. Give one for each capture, in their order.",
 )
-@click.option("--receiver", help="Its id. The default is the file's name.")
+@click.option(
+    "--receiver", "ids", multiple=True, help="Its id, likewise. The default is the file's name."
+)
 @click.option("--gps-clock", is_flag=True, help="The timestamps are a Radarcape's GPS times.")
 @_start_option
 @_out_option
 def beast(
-    capture: Path,
-    site: tuple[float, float, float],
-    receiver: str | None,
+    captures: tuple[Path, ...],
+    sites: tuple[tuple[float, float, float], ...],
+    ids: tuple[str, ...],
     gps_clock: bool,
     start: float,
     out: Path,
 ) -> None:
-    """Import a CAPTURE of one receiver's Beast binary output."""
-    receivers = Receivers(make_sites([receiver or capture.stem], *site), [None])
-    _write(out, receivers, read_capture(capture, start, gps_clock))
+    """Import CAPTURES of Beast binary output, one for each receiver, and merge them."""
+    names = list(ids) or [capture.stem for capture in captures]
+    if len(sites) != len(captures) or len(set(names)) != len(captures) or len(names) != len(sites):
+        raise click.UsageError("give each capture one --site, and its own name or --receiver")
+    receivers = Receivers(make_sites(names, *zip(*sites, strict=True)), [None] * len(names))
+    _write(
+        out, receivers, merge_captures(captures, lambda path: read_capture(path, start, gps_clock))
+    )
 
 
 @command.command()

@@ -1,6 +1,7 @@
 from pathlib import Path
 
 import click
+import structlog
 from msgspec.structs import replace
 
 from skywatch.base.log_format import configure_logging
@@ -39,6 +40,18 @@ def command(
 
         def proposal(registry: Registry) -> Change:
             change = edits.from_files(registry, receivers, operators)
+            _tell_revoked(registry, change)
             return change if registry.layout else replace(change, layout=config.layout)
 
         run_host(config, proposal, restart=restart)
+
+
+def _tell_revoked(registry: Registry, change: Change) -> None:
+    feeding = {row.id for row in registry.receivers if row.uuid_digest}
+    changed = {row.id for row in change.receivers.values()}
+    kept = {row.id for row in change.receivers.values() if row.uuid_digest}
+    operators = [operator.id for operator in change.operators if operator.revoked]
+    for kind, ids in ("receivers", sorted(feeding & changed - kept)), ("operators", operators):
+        if ids:
+            why = f"revoking {len(ids)} {kind} that their file no longer enrols"
+            structlog.get_logger().warning(why, ids=" ".join(ids))

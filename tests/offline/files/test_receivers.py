@@ -73,3 +73,19 @@ def test_an_error_names_the_file_row_and_cause_but_no_secret(tmp_path, text, cau
 def test_another_encoding_is_refused_with_the_remedy(tmp_path, encoding):
     with pytest.raises(InputError, match="CSV UTF-8"):
         read(tmp_path, CLEAN, encoding)
+
+
+@pytest.mark.parametrize(("rows", "closed_in"), [(100, None), (100, 60), (12, None), (5000, None)])
+def test_an_unclosed_quote_in_another_column_is_refused_and_hides_no_row(tmp_path, rows, closed_in):
+    notes = {10: '"on the roof', closed_in: 'mast of 12"'}
+    lines = [f"r{n},,47.{n},8.5,400,{notes.get(n, '')}\n" for n in range(rows)]
+    with pytest.raises(InputError, match="row 12 has a quotation mark"):
+        read(tmp_path, "id,uuid,lat,lon,alt_m,notes\n" + "".join(lines))
+
+
+@pytest.mark.parametrize("secret", [UUID, UUID.upper(), UUID.replace("-", "")])
+@pytest.mark.parametrize("row", ["a,47.2,{},8.5,400", "a,,47.2,8.5,{}", "{0},,1,2,3\n{0},,1,2,3"])
+def test_a_uuid_in_the_wrong_column_is_not_shown(tmp_path, row, secret):
+    with pytest.raises(InputError, match=r"\(a UUID\)") as error:
+        read(tmp_path, f"id,uuid,lat,lon,alt_m\n{row.format(secret)}\n")
+    assert "5555" not in str(error.value)

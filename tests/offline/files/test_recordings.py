@@ -142,3 +142,13 @@ def test_an_interrupted_write_leaves_the_old_file(tmp_path):
     with pytest.raises(KeyboardInterrupt), recording_writer(path, []):
         raise KeyboardInterrupt
     assert list(tmp_path.iterdir()) == [path] and read(path) == EXPECTED
+
+
+@pytest.mark.parametrize("kind", ["f4", "f8"])
+def test_times_that_were_saved_as_float32_are_refused(tmp_path, kind):
+    columns = {key: values[:1] * 500 for key, values in COLUMNS.items()}
+    columns["server_time"] = (1.79e9 + np.arange(500)).astype("f4").astype(kind)
+    pq.write_table(pa.table(columns), tmp_path / "r.parquet")
+
+    with pytest.raises(InputError, match="server_time was saved as float32"):
+        read(tmp_path / "r.parquet")

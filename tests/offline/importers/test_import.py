@@ -1,5 +1,6 @@
 import csv
 import json
+from dataclasses import replace
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -11,8 +12,9 @@ from skywatch.core.intake.records import FRAME
 from skywatch.offline.importers.captures import read_capture
 from skywatch.testbed.simulator.beast import encode
 from skywatch.testbed.simulator.earth import apart_m
+from skywatch.testbed.simulator.simulation import START
 from tests.support.data import real_data
-from tests.testbed.simulator.runs import skywatch
+from tests.testbed.simulator.runs import SMALL, run, skywatch
 
 
 def scored(folder):
@@ -67,3 +69,33 @@ def test_real_locards_messages_decode_to_their_positions_and_none_is_suspect(tmp
     assert max(apart_m(v["lat"], v["lon"], lat, lon).min() for v in real) < 10
     nanoseconds = [copy[1] % 10**9 for copy in json.loads(rows[0]["measurements"])]
     assert sorted(clocks[real[0]["receptions"]] & 2**30 - 1) == sorted(nanoseconds)
+
+
+def test_captures_that_began_at_different_times_merge_into_one_recording(tmp_path):
+    simulation, frames, _ = run(replace(SMALL, receivers=6, copies=20, gps_clocks=0, misplaced=0))
+    arguments = []
+    for row, name in enumerate(simulation.ids):
+        own = frames[(frames["receiver"] == row) & (frames["server_time"] > START + 2 * row)]
+        (tmp_path / name).write_bytes(encode(own)[0].tobytes())
+        arguments += [tmp_path / name, "--site", *(column[row] for column in simulation.listed[1:])]
+    skywatch("import", "beast", *arguments, "--out", tmp_path)
+    merged = pq.read_table(tmp_path / "recording.parquet")
+    times = merged["server_time"].to_numpy()
+    verdicts = [v for v in scored(tmp_path) if not v["revision"]]
+
+    assert len(merged) == (frames["server_time"] > START + 2 * frames["receiver"]).sum()
+    assert (np.diff(times) >= 0).all()
+    spreads_s = [np.ptp(times[v["receptions"]]) for v in verdicts if len(v["receptions"]) > 1]
+    assert len(spreads_s) > 500 and np.percentile(spreads_s, 99) < 0.01
+    assert "suspect" not in {v["verdict"] for v in verdicts}
+
+
+def test_a_capture_that_shares_nothing_is_refused(tmp_path):
+    arguments = ["import", "beast", "--out", str(tmp_path)]
+    for seed in (1, 2):
+        frames = run(replace(SMALL, receivers=1, duration_s=5, seed=seed)).frames
+        (tmp_path / f"r{seed}").write_bytes(encode(frames)[0].tobytes())
+        arguments += [str(tmp_path / f"r{seed}"), "--site", "48", "10", "0"]
+    result = CliRunner().invoke(main, arguments)
+
+    assert result.exit_code == 1 and "r2 shares 0 messages" in result.output

@@ -17,6 +17,7 @@ from skywatch.offline.files.tables import Rows, is_parquet, is_text, read_csv, r
 
 COLUMNS = ("receiver", "server_time", "clock", "signal", "frame")
 _DISORDER_S = 10.0
+_ROUNDED_ROWS = 100
 _LAST_TIME = 1e10  # in the year 2286, so milliseconds are refused
 _HEX_DIGITS = np.array(["0123456789abcdef".find(chr(byte).lower()) for byte in range(256)])
 _ROUNDED = r"^[^.,]*[1-9][^.,]*([.,]\d{0,9})?[eE]"
@@ -106,6 +107,7 @@ def _frames(
     raw = raw.fill_null(b"")
     _, offsets, data = raw.buffers()
     times = _frozen(rows.numbers("server_time", 0, _LAST_TIME))
+    _refuse_single_precision(rows, times)
     usable = _fill(
         frames,
         first_id,
@@ -124,6 +126,18 @@ def _frames(
         )
         raise InputError(rows.describe(early, "server_time", cause))
     return frames, usable, latest
+
+
+def _refuse_single_precision(rows: Rows, times: Array) -> None:
+    """Also where the times were widened again. Then many must show it, as a few may by chance."""
+    last = np.float32(times[-1])
+    step_s = float(np.spacing(last))
+    if step_s <= 0.01 or float(last) != times[-1]:
+        return
+    widened = len(times) >= _ROUNDED_ROWS and step_s > 1 and (times.astype("f4") == times).all()
+    if rows.columns["server_time"].type == pa.float32() or (widened and np.ptp(times)):
+        cause = f"was saved as float32, which rounds it to steps of {step_s:g} s; use float64"
+        raise InputError(f"{rows.path}: server_time {cause}")
 
 
 def _frozen(array: Array) -> Array:

@@ -19,8 +19,11 @@ from skywatch.base.jit import Array
 _BATCH_ROWS = 1 << 16
 _TITLE_ROWS = 50
 _NUMBER = r"^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$"
+_DIGITS = re.compile(r"[\s\"]*[-+\N{MINUS SIGN}]?\d[\d.,]*[\s\"]*")
+_UNCLOSED = 'has a quotation mark (") that is not closed, and so hides the rows after it'
 _MISSING = ["", "null", "none", "nan", "na", "n/a"]
 _DECIMAL_COMMA = re.compile(r"(?![-+]?[1-9]\d{0,2},\d{3}$)[-+]?\d+,\d+")  # 1,234 proves nothing
+_SECRET = re.compile(r"[0-9a-f]{4,}(-[0-9a-f]+){2,}|[0-9a-f]{32}", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -35,7 +38,8 @@ class Rows:
 
     def describe(self, index: int, name: str, cause: str) -> str:
         value = self.columns[name][index].as_py()
-        shown = "is empty" if value in (None, "") else f"{value!r:.60} {cause}"
+        hidden = _SECRET.sub("(a UUID)", repr(value))
+        shown = "is empty" if value in (None, "") else f"{hidden:.60} {cause}"
         return f"{self.path}, row {self.numbering[index]}: {name} {shown}"
 
     def refuse(self, bad: Array, name: str, cause: str) -> None:
@@ -147,11 +151,25 @@ def _filled_rows(
     path: Path, file: TextIO, line: int, separator: str, width: int
 ) -> Iterator[tuple[int, *tuple[str, ...]]]:
     reader = csv.reader(file, delimiter=separator, skipinitialspace=True)
-    for number, cells in enumerate(reader, line + 1):
-        if len(cells) != width:
-            if "".join(cells[width:]).strip():
-                cause = f"has {len(cells)} values, but the header has {width}"
-                raise InputError(f"{path}, row {number} {cause}")
-            cells = (cells + [""] * width)[:width]
-        if cells[0].strip() or "".join(cells).strip():
-            yield number, *cells
+    number, lines_read = line, 0
+    try:
+        for number, cells in enumerate(reader, line + 1):
+            lines_read += 1
+            if reader.line_num > lines_read and _holds_a_row(cells, separator):
+                raise InputError(f"{path}, row {number} {_UNCLOSED}")
+            lines_read = reader.line_num
+            if len(cells) != width:
+                if "".join(cells[width:]).strip():
+                    cause = f"has {len(cells)} values, but the header has {width}"
+                    raise InputError(f"{path}, row {number} {cause}")
+                cells = (cells + [""] * width)[:width]
+            if cells[0].strip() or "".join(cells).strip():
+                yield number, *cells
+    except csv.Error as error:  # a value of over 128 kB
+        raise InputError(f"{path}, row {number + 1} {_UNCLOSED}") from error
+
+
+def _holds_a_row(cells: list[str], separator: str) -> bool:
+    """Whether a quoted value of several lines has taken in a line of this table's numbers."""
+    lines = (text for cell in cells for text in cell.splitlines()[1:])
+    return any(sum(map(bool, map(_DIGITS.fullmatch, x.split(separator)))) >= 2 for x in lines)
