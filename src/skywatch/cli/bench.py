@@ -14,7 +14,8 @@ from skywatch.testbed.simulator.saving import write_world
 from skywatch.testbed.simulator.scenario import SCENARIOS, changed
 from skywatch.testbed.simulator.simulation import Simulation
 
-_DEFAULTS = ("duration_s=100", "quiet_s=40")
+_DEFAULTS = ("duration_s=130", "quiet_s=40", "attack_s=40")
+_ATTACKED_A_MINUTE = 0.01  # of the aircraft, so that a short run times enough alerts
 
 
 @click.command()
@@ -49,11 +50,12 @@ def command(
     part: tuple[int, int],
     failed: tuple[int, float] | None,
 ) -> None:
-    """Load a cluster, and time each verdict from its message's transmission to the operator.
+    """Load a cluster, and time each alert and each verdict all the way to the operator.
 
     Exits 1 if any answer was wrong. See docs/performance.md.
     """
-    chosen = changed(SCENARIOS[scenario], [*_DEFAULTS, *changes])
+    attacks = _ATTACKED_A_MINUTE * changed(SCENARIOS[scenario], changes).aircraft
+    chosen = changed(SCENARIOS[scenario], [*_DEFAULTS, f"attacks_per_minute={attacks}", *changes])
     if chosen.quiet_s >= chosen.duration_s:
         raise click.UsageError("duration_s must be more than quiet_s, which is not measured")
     if only and (start is None or (folder is None and only != "report")):
@@ -74,10 +76,11 @@ def command(
 
 def _report(out: Path, found: Figures) -> None:
     (out / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(found)))
-    for period in found.pop("periods"):
-        click.echo(_line(period))
+    periods = found.pop("periods")
     for name, value in found.items():
         click.echo(f"{name}: {_line(value)}")
+    for period in periods:
+        click.echo(_line(period))
     if any(found["wrong"].values()):
         raise click.ClickException("some answers were wrong")
 

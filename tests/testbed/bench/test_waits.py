@@ -1,7 +1,7 @@
 import numpy as np
 
-from skywatch.testbed.bench.plan import frame_keys, message_keys
-from skywatch.testbed.bench.waits import alert_waits, verdict_waits
+from skywatch.testbed.bench.plan import LATE, frame_keys, message_keys
+from skywatch.testbed.bench.waits import onset_waits, verdict_waits
 
 
 def columns(names, *rows):
@@ -29,6 +29,7 @@ VERDICTS = columns(
     (1, 1, 7, 1, 0, 10.2, 10.5, "clean"),  # to a second operator
     (0, 1, 7, 1, 1, 12.0, 12.0, "suspect"),
     (0, 4, 7, 2, 0, 11.7, 11.75, "suspect"),
+    (0, 3, 7, LATE, 0, 13.6, 13.75, "insufficient_coverage"),
     (0, 1, 7, 90, 0, 70.0, 70.1, "insufficient_coverage"),  # a copy that came a minute late
 )
 
@@ -36,21 +37,27 @@ VERDICTS = columns(
 def test_a_wait_runs_from_transmission_to_the_last_operator_and_a_missing_one_is_infinite():
     waits = verdict_waits(SENT, COPIES, VERDICTS)
     assert waits.time.tolist() == [10.0, 10.5, 11.0, 11.5]
-    assert waits.wait_s.tolist() == [0.5, np.inf, np.inf, 0.25]
-    assert waits.overtaken.tolist() == waits.slow_feed.tolist() == [False, False, True, False]
-    assert waits.verdict.tolist() == ["clean", "", "", "suspect"]
+    assert waits.wait_s.tolist() == [0.5, np.inf, 2.75, 0.25]
+    assert waits.late.tolist() == waits.slow_feed.tolist() == [False, False, True, False]
+    assert waits.verdict.tolist() == ["clean", "", "insufficient_coverage", "suspect"]
     assert waits.twice.tolist() == [True, False, False, False]
     assert waits.machines.tolist() == [5, 2, 1, 1]
 
 
-def test_an_alert_is_timed_from_the_message_that_opened_it():
-    alerts = columns(
-        "operator state verdict_id arrived",
-        (0, "opened", "000007-2-0-11", 12.5),
-        (1, "opened", "000007-2-0-11", 40.0),  # the aircraft entered its region later
-        (0, "closed", "000007-1-0-9", 50),
+def test_an_alert_is_timed_from_the_first_false_message_that_was_heard():
+    sent = columns(
+        "key time aircraft episode error_m",
+        *((1, 9.0, 7, 0, 500), (2, 9.5, 7, 0, 800), (3, 10.0, 7, 0, 900), (4, 20.0, 7, 0, 900)),
+        *((5, 10.0, 8, 1, 900), (6, 20.0, 8, 1, 900)),  # alerted only when it jumped back
+        (7, 10.0, 9, 2, 900),  # one receiver hears it
     )
-    assert [each.tolist() for each in alert_waits(SENT, VERDICTS, alerts)] == [[11.5], [1.0]]
+    copies = columns("key count", (1, 2), (3, 1), (4, 1), (4, 1), (5, 3), (6, 3), (7, 1))
+    alerts = columns(
+        "aircraft state arrived",
+        *(("000007", "opened", 12.5), ("000007", "opened", 18.0), ("000008", "opened", 21.0)),
+    )
+    onsets, waits_s = onset_waits(sent, copies, alerts)
+    assert (onsets.tolist(), waits_s.tolist()) == ([10.0, 10.0], [2.5, np.inf])
 
 
 def test_a_frame_has_the_key_of_its_message():

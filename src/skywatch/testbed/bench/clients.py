@@ -16,14 +16,14 @@ from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, Registry
 from skywatch.offline.files.writer import table_writer
-from skywatch.testbed.bench.plan import LINGER_S, Part, Plan, frame_keys
+from skywatch.testbed.bench.plan import LATE, LINGER_S, Part, Plan, frame_keys
 
 _FLUSH_S: Final = 1.0
 
 
 class _Verdict(msgspec.Struct, gc=False):
     aircraft: str
-    seq: int
+    seq: int | None
     revision: int
     verdict: str
     frame: str
@@ -47,7 +47,12 @@ _ALERTS = pa.schema(
         "arrived": pa.float64(),
     }
 )
-_STATUSES = pa.schema({"arrived": pa.float64(), "delayed": pa.bool_(), "lag_s": pa.float64()})
+_STATUSES = pa.schema(
+    {
+        **dict.fromkeys(("arrived", "lag_s"), pa.float64()),
+        **dict.fromkeys(("delayed", "partial"), pa.bool_()),
+    }
+)
 
 
 class _Notes:
@@ -60,7 +65,7 @@ class _Notes:
     async def hear_verdicts(self, client: Client, operator: int) -> None:
         async for event in client.verdicts():
             now = time.time()
-            if event.kind == "verdicts":
+            if event.kind in ("verdicts", "late"):
                 self._verdicts += [
                     (operator, now, verdict)
                     for verdict in _DECODE(event.raw)
@@ -79,7 +84,7 @@ class _Notes:
         frames = bytes.fromhex("".join(verdict.frame for _, _, verdict in held))
         keys = frame_keys(np.frombuffer(frames, np.uint8).reshape(-1, 14))
         rows = [
-            (operator, int(v.aircraft, 16), v.seq, v.revision, arrived, v.issued, v.verdict)
+            (operator, int(v.aircraft, 16), v.seq or LATE, v.revision, arrived, v.issued, v.verdict)
             for operator, arrived, v in held
         ]
         if rows:

@@ -21,7 +21,9 @@ HUB_DEG: Final = 1.0
 _POSITION_TYPES: Final = np.isin(np.arange(256) >> 3, [*range(9, 19), *range(20, 23)])
 _SQUITTERS: Final = np.isin(np.arange(256), [*range(17 << 3, 18 << 3), 18 << 3])
 
-_COPIES = pa.schema({"key": pa.uint64(), "written": pa.float64(), "machines": pa.uint64()})
+_COPIES = pa.schema(
+    {"key": pa.uint64(), "written": pa.float64(), "machines": pa.uint64(), "count": pa.int64()}
+)
 _SECONDS = pa.schema(
     {
         **dict.fromkeys(("until", "late_p99_s", "late_max_s"), pa.float64()),
@@ -51,12 +53,15 @@ def run_load(plan: Plan, layout: Layout, part: Part) -> None:
             is_position = _SQUITTERS[data[:, 0]] & _POSITION_TYPES[data[:, 4]]
             rows = np.flatnonzero(is_position & (fed.connection >= 0))
             addresses = np.ascontiguousarray(data[rows, :4]).view(">u4")[:, 0] & 0xFFFFFF
-            copies(_copies(fed, rows[addresses % plan.one_in == 0], np.array(bit_of, np.uint64)))
+            messages = fed.second.messages
+            spoofed = np.isin(addresses, messages["aircraft"][messages["episode"] >= 0])
+            noted = rows[spoofed | (addresses % plan.one_in == 0)]
+            copies(_copies(fed, noted, np.array(bit_of, np.uint64)))
             seconds(
                 _second(fed, np.bincount(shard_of(addresses, layout.shards), None, layout.shards))
             )
             if first:
-                sent(_sent(plan, fed.second.messages))
+                sent(_sent(plan, messages))
 
 
 def _copies(fed: Fed, rows: Array, bit_of: Array) -> pa.Table:
@@ -65,7 +70,9 @@ def _copies(fed: Fed, rows: Array, bit_of: Array) -> pa.Table:
     keys, firsts, groups = np.unique(keys, return_index=True, return_inverse=True)
     machines = np.zeros(len(keys), np.uint64)
     np.bitwise_or.at(machines, groups, bit_of[fed.connection[rows]])
-    return pa.table([keys, fed.written[rows[firsts]], machines], schema=_COPIES)
+    return pa.table(
+        [keys, fed.written[rows[firsts]], machines, np.bincount(groups)], schema=_COPIES
+    )
 
 
 def _second(fed: Fed, by_shard: Array) -> pa.Table:

@@ -1,19 +1,26 @@
-"""Notes the processor time and memory of every process of one folder's nodes."""
+"""Notes the processor time, memory and bytes of every process of one folder's nodes."""
 
 import contextlib
+import re
+import socket
 import time
+from collections import Counter
 from typing import Final
 
 import psutil
 import pyarrow as pa
+from prometheus_client.parser import text_string_to_metric_families
 
 from skywatch.cluster.config import Config
-from skywatch.cluster.supervision.control import read_status
+from skywatch.cluster.supervision.control import ask, read_status
 from skywatch.offline.files.writer import table_writer
 from skywatch.testbed.bench.plan import Plan
 
 EVERY_S: Final = 5.0
+SENT: Final = "sent"
+WRITTEN: Final = "written"
 
+_BYTES = pa.schema({"name": pa.string(), "per_s": pa.float64()})
 _USAGE = pa.schema(
     {
         **dict.fromkeys(("node", "role"), pa.string()),
@@ -25,10 +32,13 @@ _USAGE = pa.schema(
 def run_meter(plan: Plan, config: Config) -> None:
     """`cpu_s` is what was used since the reading before. Shared pages count once."""
     before: dict[int, float] = {}
+    first: tuple[float, Counter[str]] | None = None
     with table_writer(plan.path("usage", config.own_machine.name), _USAGE) as write:
         for reading in range(int(plan.scenario.duration_s / EVERY_S) + 1):
             at = plan.start + reading * EVERY_S
             time.sleep(max(at - time.time(), 0.0))
+            if first is None and at >= plan.measured_from:
+                first = time.time(), _bytes_so_far(config)
             rows = []
             for pid, (node, role) in _processes(config).items():
                 with contextlib.suppress(psutil.Error):
@@ -41,6 +51,37 @@ def run_meter(plan: Plan, config: Config) -> None:
                     [dict(zip(_USAGE.names, r, strict=True)) for r in rows], _USAGE
                 )
             )
+    began, counts = first or (plan.start, Counter())
+    grown, span_s = _bytes_so_far(config) - counts, time.time() - began
+    with table_writer(plan.path("bytes", config.own_machine.name), _BYTES) as write:
+        write(pa.table([list(grown), [count / span_s for count in grown.values()]], schema=_BYTES))
+
+
+def _bytes_so_far(config: Config) -> Counter[str]:
+    """Written to disk, sent from the machine's own address, and each metric that counts bytes.
+
+    A node that restarts counts from zero again, so these mean little in a run with a failure.
+    """
+    counts: Counter[str] = Counter()
+    for pid, (_, role) in _processes(config).items():
+        with contextlib.suppress(psutil.Error):
+            written = psutil.Process(pid).io_counters().write_bytes
+            counts.update({WRITTEN: written, f"{WRITTEN} by {role}": written})
+    address, sent = (
+        socket.gethostbyname(config.own_machine.host),
+        psutil.net_io_counters(pernic=True),
+    )
+    for interface, addresses in psutil.net_if_addrs().items():
+        if any(each.address == address for each in addresses):
+            counts[SENT] += sent[interface].bytes_sent
+    page = ask(config, "GET", "/metrics", 10 * EVERY_S).decode()
+    for family in text_string_to_metric_families(page):
+        for sample in family.samples:
+            if sample.name.endswith("bytes_total"):
+                labels = (re.sub(r"[-._]?\d\w*", "", value) for value in sample.labels.values())
+                name = sample.name.removeprefix("skywatch_").removesuffix("_bytes_total")
+                counts[" ".join([name, *labels])] += int(sample.value)
+    return counts
 
 
 def _processes(config: Config) -> dict[int, tuple[str, str]]:

@@ -18,6 +18,9 @@ TIMED_MESSAGES: Final = 500_000
 LINGER_S: Final = 10.0
 """How long clients go on listening after the last message."""
 
+LATE: Final = 0
+"""In the `seq` column, for a late verdict."""
+
 Part = tuple[int, int]
 
 

@@ -5,9 +5,10 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.testbed.bench.cost import cost, traffic
 from skywatch.testbed.bench.meter import EVERY_S
-from skywatch.testbed.bench.plan import Plan
-from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, alert_waits, verdict_waits
+from skywatch.testbed.bench.plan import LATE, Plan
+from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, onset_waits, verdict_waits
 
 DEADLINE_S: Final = 5.0
 AFTER_FAILURE_S: Final = 20.0
@@ -24,38 +25,44 @@ class Failure(NamedTuple):
 
 def figures(plan: Plan, failure: Failure | None = None) -> Figures:
     sent, verdicts, alerts = map(plan.read, ("sent", "verdicts", "alerts"))
-    waits = verdict_waits(sent, plan.read("copies"), verdicts)
-    alert_times, alert_waits_s = alert_waits(sent, verdicts, alerts)
+    copies = plan.read("copies")
+    waits = verdict_waits(sent, copies, verdicts)
+    onsets, onset_waits_s = onset_waits(sent, copies, alerts)
     measured = waits.time >= plan.measured_from
     stranded = _stranded(plan, waits, failure)
-    owed = measured & ~waits.slow_feed & ~waits.overtaken & ~stranded
+    owed = measured & ~waits.slow_feed & ~stranded
     usage, statuses = plan.read("usage"), plan.read("statuses")
     told = _within(statuses["arrived"], plan.measured_from, plan.end)
     result = {
-        "load": _load(plan),
+        "onset_to_alert_s": _alerting(onset_waits_s),
+        "load": (load := _load(plan)),
         "verdict_wait_s": _spread(waits.wait_s[owed]),
         "hub_wait_s": _spread(waits.wait_s[owed & waits.sent["hub"]]),
         "elsewhere_wait_s": _spread(waits.wait_s[owed & ~waits.sent["hub"]]),
-        "alert_wait_s": _spread(alert_waits_s),
+        "late_verdicts": {
+            "share": _mean(waits.late[measured], 6),
+            "insufficient_share": _mean(waits.verdict[waits.late] == "insufficient_coverage"),
+        },
         "left_out": {
             "slow_feed": int((measured & waits.slow_feed).sum()),
-            "overtaken": int((measured & waits.overtaken & ~waits.slow_feed).sum()),
             "heard_only_by_failed_machine": int(stranded.sum()),
+            "of_which_no_verdict": int((stranded & np.isinf(waits.wait_s)).sum()),
         },
-        "judged_twice": int(waits.twice.sum()),
         "delayed_share": _mean(statuses["delayed"][told]),
+        "partial_share": _mean(statuses["partial"][told]),
         "lag_s": _spread(statuses["lag_s"][told]),
         "detection": _detection(sent, waits, measured, alerts),
-        "wrong": _wrong(waits, verdicts, alerts),
-        "cost": _cost(plan, usage),
+        "wrong": _wrong(waits, stranded, verdicts, alerts),
+        "cost": cost(plan, usage),
+        "bytes_a_reception": traffic(plan, load["receptions_per_s"]),
         "periods": _periods(plan, waits.time[owed], waits.wait_s[owed], usage),
     }
     if failure:
         began = plan.start + failure.after_s
         after = owed & _within(waits.time, began, began + AFTER_FAILURE_S)
         result["after_failure_verdict_wait_s"] = _spread(waits.wait_s[after])
-        after = _within(alert_times, began, began + AFTER_FAILURE_S)
-        result["after_failure_alert_wait_s"] = _spread(alert_waits_s[after])
+        after = _within(onsets, began, began + AFTER_FAILURE_S)
+        result["after_failure_onset_to_alert_s"] = _alerting(onset_waits_s[after])
     return result
 
 
@@ -73,8 +80,16 @@ def _spread(waits_s: Array) -> Figures:
     return {
         "count": len(waits_s),
         **dict(zip(("p50", "p99", "p99.9", "max"), quantiles, strict=True)),
-        "late": int((waits_s > DEADLINE_S).sum()),
+        "over_5_s": int((waits_s > DEADLINE_S).sum()),
         "missing": int(np.isinf(waits_s).sum()),
+    }
+
+
+def _alerting(waits_s: Array) -> Figures:
+    return {
+        "attacks": len(waits_s),
+        "median": round(float(np.median(waits_s)), 3) if len(waits_s) else None,
+        **{f"share_in_{s}_s": _mean(waits_s <= s) for s in (2, 5, 30)},
     }
 
 
@@ -104,14 +119,16 @@ def _detection(sent: Columns, waits: Waits, measured: Array, alerts: Columns) ->
     }
 
 
-def _wrong(waits: Waits, verdicts: Columns, alerts: Columns) -> Figures:
+def _wrong(waits: Waits, stranded: Array, verdicts: Columns, alerts: Columns) -> Figures:
     """Each count should be 0."""
-    first = verdicts["revision"] == 0
+    first = (verdicts["revision"] == 0) & (verdicts["seq"] != LATE)
     streams = (verdicts["operator"] << 24 | verdicts["aircraft"])[first]
     gross = waits.sent["error_m"] >= GROSS_M
     opened = alerts["state"] == "opened"
     openings = list(zip(alerts["operator"][opened], alerts["incident"][opened], strict=True))
     return {
+        "messages_with_no_verdict": int((np.isinf(waits.wait_s) & ~stranded).sum()),
+        "messages_judged_twice": int(waits.twice.sum()),
         "verdicts_out_of_order": int((_steps(streams, verdicts["seq"][first]) <= 0).sum()),
         "gross_spoofs_clean": int((gross & (waits.verdict == "clean")).sum()),
         "alert_seq_breaks": int((_steps(alerts["operator"], alerts["seq"]) != 1).sum()),
@@ -125,30 +142,8 @@ def _steps(streams: Array, numbers: Array) -> Array:
     return np.asarray(np.diff(numbers[order])[np.diff(streams[order]) == 0])
 
 
-def _cost(plan: Plan, usage: Columns) -> Figures:
-    rows = usage["time"] >= plan.measured_from + EVERY_S
-    times, readings = np.unique(usage["time"][rows], return_inverse=True)
-    cores = usage["cpu_s"] * rows / max(len(times) * EVERY_S, 1.0)
-
-    gib = usage["memory_bytes"] * (usage["time"] == usage["time"].max()) / 2**30
-    roles = np.unique(usage["role"])
-
-    def by(column: str, among: Array) -> Figures:
-        names = np.unique(usage[column][among])
-        return {name: round(float(cores[usage[column] == name].sum()), 2) for name in names}
-
-    memory = np.bincount(readings, usage["memory_bytes"][rows]).max(initial=0)
-    return {
-        "cores": round(float(cores.sum()), 2),
-        "memory_gib": round(float(memory) / 2**30, 2),
-        "gib_by_role": {role: round(float(gib[usage["role"] == role].sum()), 2) for role in roles},
-        "cores_by_role": by("role", rows),
-        "cores_by_scorer": by("node", usage["role"] == "scorer"),
-    }
-
-
 def _periods(plan: Plan, times: Array, waits_s: Array, usage: Columns) -> list[Figures]:
-    span_s = EVERY_S * np.ceil((plan.end - plan.measured_from) / PERIODS / EVERY_S)
+    span_s = min(EVERY_S * np.ceil((plan.end - plan.measured_from) / PERIODS / EVERY_S), 60.0)
     periods = []
     for began in np.arange(plan.measured_from, plan.end, span_s).tolist():
         rows = (usage["time"] > began) & (usage["time"] <= began + span_s)
@@ -168,5 +163,5 @@ def _within(times: Array, began: float, ended: float) -> Array:
     return (times >= began) & (times < ended)
 
 
-def _mean(flags: Array) -> float | None:
-    return round(float(flags.mean()), 4) if len(flags) else None
+def _mean(flags: Array, digits: int = 4) -> float | None:
+    return round(float(flags.mean()), digits) if len(flags) else None

@@ -5,10 +5,11 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.testbed.bench.plan import LATE
+from skywatch.testbed.evaluation.incidents import OUT_KM
 
 Columns = dict[str, Array]
 
-SLACK_S: Final = 0.25
 FEED_DELAY_S: Final = 2.0
 """A message whose first copy takes longer than this to leave its feeder is promised no deadline."""
 
@@ -21,8 +22,8 @@ class Waits(NamedTuple):
     verdict: Array  # of revision 0, or ""
     machines: Array  # a bit for each machine that a copy went to
     slow_feed: Array
-    overtaken: Array  # no verdict, rightly: a later message had one before its first copy came
-    twice: Array  # a very late copy was taken for another message, and given a second `seq`
+    late: Array  # it has a late verdict, and no `seq`
+    twice: Array  # a further copy was taken for another message, and given a second verdict
     sent: Columns
 
 
@@ -50,48 +51,45 @@ def verdict_waits(sent: Columns, copies: Columns, verdicts: Columns) -> Waits:
 
     verdicts = _take(verdicts, np.flatnonzero(verdicts["revision"] == 0))
     arrived, issued = np.full(count, -np.inf), np.full(count, np.inf)
-    verdict = np.full(count, "", object)
+    verdict, seq = np.full(count, "", object), np.full(count, -1)
     rows, messages = look_up(sent["key"], verdicts["key"])
-    first_seq = np.full(count, np.iinfo(np.int64).max)
-    np.minimum.at(first_seq, messages, verdicts["seq"][rows])
-    first = verdicts["seq"][rows] == first_seq[messages]
+    np.minimum.at(issued, messages, verdicts["issued"][rows])
+    first = verdicts["issued"][rows] == issued[messages]
+    seq[messages[first]] = verdicts["seq"][rows[first]]
+    first &= verdicts["seq"][rows] == seq[messages]
     twice = np.isin(np.arange(count), messages[~first])
     rows, messages = rows[first], messages[first]
     np.maximum.at(arrived, messages, verdicts["arrived"][rows])  # at the last of its operators
-    issued[messages], verdict[messages] = verdicts["issued"][rows], verdicts["verdict"][rows]
+    verdict[messages] = verdicts["verdict"][rows]
 
-    missing = np.isinf(issued)
-    wait_s = np.where(missing, np.inf, arrived - sent["time"])
-    overtaken = missing & (written > _first_issued_later(sent, issued) - SLACK_S)
+    wait_s = np.where(np.isinf(issued), np.inf, arrived - sent["time"])
     slow_feed = written - sent["time"] > FEED_DELAY_S
     heard = np.flatnonzero(sent["timed"] & np.isfinite(written))
-    columns = sent["time"], wait_s, verdict, machines, slow_feed, overtaken, twice
+    columns = sent["time"], wait_s, verdict, machines, slow_feed, seq == LATE, twice
     return Waits._make([*(column[heard] for column in columns), _take(sent, heard)])
 
 
-def alert_waits(sent: Columns, verdicts: Columns, alerts: Columns) -> tuple[Array, Array]:
-    """For each `opened`: when the message that caused it was sent, and the wait.
+def onset_waits(sent: Columns, copies: Columns, alerts: Columns) -> tuple[Array, Array]:
+    """For each attack that two receivers heard: when it began, and the wait for its first alert.
 
-    An operator whose region the aircraft entered only later was not owed the alert until then.
+    It begins with the first message heard that is 0.75 km out. The wait is infinite if no
+    operator was alerted while it lasted.
     """
-    alerts = _take(alerts, np.flatnonzero(alerts["state"] == "opened"))
-    causes = [name.split("-") for name in alerts["verdict_id"]]
-    wanted = np.array([int(cause[0], 16) << 24 | int(cause[1]) for cause in causes], np.int64)
-    given = verdicts["operator"] << 48 | verdicts["aircraft"] << 24 | verdicts["seq"]
-    names, firsts = np.unique(given, return_index=True)
-    rows, places = look_up(names, alerts["operator"] << 48 | wanted)
-    sent = _take(sent, unique_rows(sent["key"]))
-    known, messages = look_up(sent["key"], verdicts["key"][firsts[places]])
-    return sent["time"][messages], alerts["arrived"][rows[known]] - sent["time"][messages]
-
-
-def _first_issued_later(sent: Columns, issued: Array) -> Array:
-    """For each message, when the first verdict on it or a later one of its aircraft was issued."""
-    order = np.lexsort((sent["time"], sent["aircraft"]))
-    first = np.empty(len(order))
-    for rows in np.split(order, np.flatnonzero(np.diff(sent["aircraft"][order])) + 1):
-        first[rows] = np.minimum.accumulate(issued[rows][::-1])[::-1]
-    return first
+    sent = _take(sent, np.flatnonzero((sent["episode"] >= 0) & (sent["error_m"] >= 1000 * OUT_KM)))
+    keys, groups = np.unique(copies["key"], return_inverse=True)
+    rows, places = look_up(keys, sent["key"])
+    counts = np.bincount(groups, copies["count"])[places]
+    sent = _take(sent, rows)
+    opened = _take(alerts, np.flatnonzero(alerts["state"] == "opened"))
+    alerted = np.array([int(aircraft, 16) for aircraft in opened["aircraft"]])
+    onsets, waits_s = [], []
+    for episode in np.unique(sent["episode"][counts >= 2]):
+        own = np.flatnonzero(sent["episode"] == episode)
+        times = sent["time"][own]
+        told = opened["arrived"][alerted == sent["aircraft"][own[0]]].min(initial=np.inf)
+        onsets.append(times.min())
+        waits_s.append(max(told - times.min(), 0.0) if told <= times.max() else np.inf)
+    return np.array(onsets), np.array(waits_s)
 
 
 def _take(columns: Columns, rows: Array) -> Columns:

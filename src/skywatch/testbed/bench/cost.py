@@ -1,0 +1,48 @@
+"""What the cluster used during the measured part of a run: cores, memory and bytes."""
+
+from typing import Any
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.testbed.bench.meter import EVERY_S, SENT, WRITTEN
+from skywatch.testbed.bench.plan import Plan
+from skywatch.testbed.bench.waits import Columns
+
+Figures = dict[str, Any]
+_BUSIEST = 6
+
+
+def cost(plan: Plan, usage: Columns) -> Figures:
+    rows = usage["time"] >= plan.measured_from + EVERY_S
+    times, readings = np.unique(usage["time"][rows], return_inverse=True)
+    cores = usage["cpu_s"] * rows / max(len(times) * EVERY_S, 1.0)
+
+    gib = usage["memory_bytes"] * (usage["time"] == usage["time"].max()) / 2**30
+    roles = np.unique(usage["role"])
+
+    def by(column: str, among: Array) -> Figures:
+        names = np.unique(usage[column][among])
+        return {name: round(float(cores[usage[column] == name].sum()), 2) for name in names}
+
+    memory = np.bincount(readings, usage["memory_bytes"][rows]).max(initial=0)
+    return {
+        "cores": round(float(cores.sum()), 2),
+        "memory_gib": round(float(memory) / 2**30, 2),
+        "gib_by_role": {role: round(float(gib[usage["role"] == role].sum()), 2) for role in roles},
+        "cores_by_role": by("role", rows),
+        "busiest_nodes": dict(sorted(by("node", rows).items(), key=lambda n: -n[1])[:_BUSIEST]),
+    }
+
+
+def traffic(plan: Plan, receptions_per_s: float) -> Figures:
+    """Each of the meter's counts of bytes, over all machines, for each reception."""
+    counted = plan.read("bytes")
+    figures = {}
+    for name in np.unique(counted["name"]):
+        rates = counted["per_s"][counted["name"] == name]
+        if (each := rates.sum() / max(receptions_per_s, 1)) >= 0.05:
+            figures[name] = round(float(each), 1)
+            if name in (SENT, WRITTEN):
+                figures[f"{name}, busiest machine over mean"] = round(rates.max() / rates.mean(), 2)
+    return figures
