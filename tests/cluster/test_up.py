@@ -164,12 +164,12 @@ def test_no_process_outlives_up_and_it_carries_on_afterwards(cluster):
     assert stop_with(cluster, signal.SIGINT) == 0
 
 
-def test_up_names_the_receivers_that_a_shorter_file_revokes(cluster):
-    cluster.stop()
-    write_receivers(cluster.folder.parent / "receivers.csv", ["r0"])
-    cluster.launch()
-    cluster.wait_ready()
-    (line,) = {line for line in cluster.log_text().splitlines() if "revoking" in line}
+def test_up_names_the_receivers_that_a_shorter_file_revokes(running):
+    running.stop()
+    write_receivers(running.folder.parent / "receivers.csv", ["r0"])
+    running.launch()
+    running.wait_ready()
+    (line,) = {line for line in running.log_text().splitlines() if "revoking" in line}
     assert "revoking 2 receivers" in line and "r1 r2" in line
 
 

@@ -44,5 +44,7 @@ def traffic(plan: Plan, receptions_per_s: float) -> Figures:
         if (each := rates.sum() / max(receptions_per_s, 1)) >= 0.05:
             figures[name] = round(float(each), 1)
             if name in (SENT, WRITTEN):
-                figures[f"{name}, busiest machine over mean"] = round(rates.max() / rates.mean(), 2)
+                figures[f"{name}, busiest machine over mean"] = round(
+                    float(rates.max() / rates.mean()), 2
+                )
     return figures

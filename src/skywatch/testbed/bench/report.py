@@ -49,7 +49,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
             "of_which_no_verdict": int((stranded & np.isinf(waits.wait_s)).sum()),
         },
         "delayed_share": _mean(statuses["delayed"][told]),
-        "partial_share": _mean(statuses["partial"][told]),
+        "partial_share": _mean(statuses["partial"][told].astype(bool)),
         "lag_s": _spread(statuses["lag_s"][told]),
         "detection": _detection(sent, waits, measured, alerts),
         "wrong": _wrong(waits, stranded, verdicts, alerts),
