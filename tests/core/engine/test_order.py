@@ -41,7 +41,7 @@ def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it():
         if now > T0 + 10:
             batch, early = early, empty_batch()
         outcome, training = engine.tick(batch, stage.model, now, now)
-        assert all(training.prompt.messages["claim"]["time"] <= now + AHEAD_S)
+        assert all(training.prompt.messages["time"] <= now + AHEAD_S)
         verdicts += verdict_table(outcome).to_pylist()
     assert bodies(verdicts) == stage.frames
     assert max(v["time"] - v["issued"] for v in verdicts) <= AHEAD_S

@@ -11,7 +11,7 @@ from skywatch.core.engine.fingerprint.crowd import Crowd
 from skywatch.core.engine.fingerprint.panel import Scratch
 from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.outcome import LOST, VERDICT
-from skywatch.core.engine.samples import SAMPLE
+from skywatch.core.engine.samples import SAMPLE, SAMPLED_COPY
 from skywatch.core.engine.state import MAX_COPIES, MAX_OPEN
 from skywatch.core.engine.timing.ranges import MAX_RANGES, RANGE
 from skywatch.core.engine.timing.rivals import DEBT
@@ -125,9 +125,9 @@ def new_output(aircraft: int, messages: int, copies: int) -> Output:
         np.zeros(aircraft, LOST),
         np.zeros(2 * messages + aircraft, CHANGE),
         np.zeros(messages, SAMPLE),
-        np.zeros(copies, COPY),
+        np.zeros(copies, SAMPLED_COPY),
         np.zeros(messages, SAMPLE),
-        np.zeros(copies, COPY),
+        np.zeros(copies, SAMPLED_COPY),
         np.zeros(messages, TALLY),
         np.zeros(1, [(name, "i8") for name in Output._fields[:-1]]),
     )

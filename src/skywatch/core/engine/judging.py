@@ -4,7 +4,7 @@ import math
 
 from skywatch.base.geo import distance_m, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import grouping, jumps, ordering, sampling, standing, verdicts
+from skywatch.core.engine import jumps, ordering, sampling, standing, verdicts
 from skywatch.core.engine.context import Output, Reason, Tick, Work
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.outcome import Verdict
@@ -116,9 +116,8 @@ def _sample_previous(sky: Sky, slot: int, count: int, tick: Tick, work: Work, ou
         if message.judged and message.seq + 1 == aircraft.next_seq:
             which = tracking.track_of(tracks, message)
             age_s = tick.now - message.claim.time
-            fresh = message.corroborated and -ordering.AHEAD_S <= age_s < _PROMPT_S
-            if which != NONE and fresh and message.share > sampling.draw(message):
-                heard = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
-                track, warned = tracks[which], aircraft.incident.began != 0
-                sampling.send_prompt(message, track, warned, work.heard, heard, tick.feeds, out)
+            fresh = -ordering.AHEAD_S <= age_s < _PROMPT_S
+            if which != NONE and fresh:
+                warned = aircraft.incident.began != 0
+                sampling.send_prompt(message, tracks, which, warned, sky.copies, tick.feeds, out)
             return

@@ -1,38 +1,66 @@
-"""The traffic that scorers pass to learning. It can be lost at no cost to any verdict."""
+"""The traffic that scorers pass to learning. It can be lost at no cost to any verdict.
 
-from typing import NamedTuple
+Its rows cross the network, so they are narrow: half a metre is fine enough for a position.
+"""
+
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.copies import CLAIM
+from skywatch.core.engine.fingerprint.tally import TALLY
+
+DOUBTED: Final = 1
+"""Its claim must not be believed: it began with a jump, or there is evidence against it."""
+SUSPECT: Final = 2
+JUMPED: Final = 4
+"""Its track began with a jump within the last minute, has lasted, and has not been cleared."""
+VERIFIED: Final = 8
+"""Arrival times confirm its claim."""
 
 SAMPLE = np.dtype(
     [
-        ("claim", CLAIM),
+        ("time", "f8"),
+        *((name, "f4") for name in ("x", "y", "z")),  # the claim, ECEF metres
+        *((name, "f4") for name in ("true_x", "true_y", "true_z")),  # the best guess at the truth
+        ("true_radius_m", "f4"),  # infinite if there is none
         ("aircraft", "u4"),
         ("first", "i4"),  # its copies are `copies[first : first + count]`
-        ("count", "i4"),
-        ("velocity", "f4", 3),  # of the claimed track, ECEF metres a second
-        ("steady_s", "f4"),  # how long the track has run without a jump
-        ("clean_s", "f4"),  # how long it has been clean; 0 if it is not
-        ("resolution_km", "f4"),  # infinite unless clean
-        ("doubted", "?"),  # it began with a jump, has evidence against it, or has an incident
+        ("velocity", "i2", 3),  # of the claimed track, ECEF metres a second
+        ("count", "u2"),
+        ("hearers", "u2"),  # copies that were no hearsay, sampled or not
+        ("standing", "u2"),  # the flags above
+    ],
+    align=True,
+)
+
+SAMPLED_COPY = np.dtype(
+    [
+        ("reading_s", "f8"),  # the receiver's clock; NaN if it has none
+        ("receiver", "i4"),
+        ("late_ms", "i2"),  # `server_time - lag_s`, less the time of sending
+        ("signal", "u1"),
+        ("flags", "u1"),  # a reception's. Hearsay is sampled too, so that it can earn its return.
     ],
     align=True,
 )
 
 
 class Samples(NamedTuple):
-    """Decoded messages with two or more copies, from aircraft with no incident or `doubted`."""
+    """Decoded messages, with about as many copies as each receiver's `share` asks for."""
 
     messages: Array  # SAMPLE
-    copies: Array  # COPY
+    copies: Array  # SAMPLED_COPY
 
 
 class Training(NamedTuple):
     """One tick's samples."""
 
-    prompt: Samples  # sent with the first verdict, and thinned to each clock's `share`
-    settled: Samples  # sent once late copies are in, with every copy: a few for each aircraft
+    prompt: Samples  # sent with the next message's verdict
+    settled: Samples  # a fifth as many, sent once late copies are in
     tallies: Array  # TALLY: who heard a track and who did not, over a few seconds
+
+
+def no_training() -> Training:
+    nothing = Samples(np.zeros(0, SAMPLE), np.zeros(0, SAMPLED_COPY))
+    return Training(nothing, nothing, np.zeros(0, TALLY))

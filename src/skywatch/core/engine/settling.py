@@ -12,7 +12,6 @@ from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S, Sky
 from skywatch.core.engine.timing import ranges, steady
 
 _VERIFIED_KM = 10.0
-_SETTLED_SAMPLE_EVERY = 5
 
 
 @inner
@@ -26,9 +25,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
     track, claim, warned = tracks[which], message.claim, aircraft.incident.began != 0
     track.well_heard += 0.1 * (message.corroborated - track.well_heard)
     to_time = warned or steady.is_wanted(track, claim.time)
-    to_sample = message.seq % _SETTLED_SAMPLE_EVERY == 0 and message.corroborated and not warned
-    count = 0
-    if to_time or to_sample or claim.time >= track.fingerprint.rest_until:
+    if to_time or claim.time >= track.fingerprint.rest_until:
         count = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
         if to_time:
             timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time, tick.now)
@@ -37,8 +34,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
         _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
     if message.count > message.count_judged:
         issue(aircraft, tracks, message, sky.copies, tick, out)
-    if to_sample and not aircraft.incident.began:
-        sampling.send_settled(message, track, work.heard, count, out)
+    sampling.send_settled(message, tracks, which, warned, sky.copies, tick.feeds, out)
 
 
 @inner

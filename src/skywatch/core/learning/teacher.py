@@ -12,6 +12,7 @@ from skywatch.core.engine.state import SETTLE_S
 from skywatch.core.learning.cells import CellLearner
 from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.learning.radios import RadioCalibrator
+from skywatch.core.learning.screening import screen
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites
 
@@ -31,6 +32,8 @@ class Calibrator:
         self._radios.add_sites(sites)
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
+        for samples in (training.prompt, training.settled):
+            screen(*samples, model.radios)
         self._clocks.observe(training)
         self._radios.observe(training, spans, model)
 
@@ -40,7 +43,7 @@ class Calibrator:
 
 
 class Learner:
-    """Cells: every few seconds at first, when there is most to learn, then once a minute."""
+    """Cells: at once and often at first, when there is most to learn, then once a minute."""
 
     def __init__(self, model: Model) -> None:
         self._cells = CellLearner(model.sites, model.cells)
@@ -52,10 +55,10 @@ class Learner:
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
         self._cells.observe(training, spans, model)
-        if self.due == math.inf and len(training.settled.messages):
-            time = float(training.settled.messages["claim"]["time"][0])
+        if self.due == math.inf and len(training.tallies):
+            time = float(training.tallies["end"][0])
             self._began = min(self._began, time)
-            self.due = time + min(max(2.0, (time - self._began) / 5.0), 60.0) + SETTLE_S
+            self.due = time + min((time - self._began) / 5.0, 60.0) + SETTLE_S
 
     def publish(self, now: float) -> dict[str, Any]:
         self.due = math.inf

@@ -9,13 +9,13 @@ from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.node import Node
 from skywatch.core.engine.listening import SPAN
-from skywatch.core.engine.samples import Training
+from skywatch.core.engine.samples import Training, no_training
 from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.cells import Cells
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites, make_sites
 from skywatch.live.scoring.models import Models, cell_arrays, read_cells
-from skywatch.live.scoring.training import FOR_LEARNER, Receiver, no_training
+from skywatch.live.scoring.training import FOR_LEARNER, Receiver
 from skywatch.live.scoring.versions import Version, Versions, next_version
 from skywatch.storage.log import Duty, Trimmed, Writer
 

@@ -9,10 +9,8 @@ import numpy as np
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.core.engine.copies import COPY
-from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.listening import SPAN
-from skywatch.core.engine.samples import SAMPLE, Samples, Training
+from skywatch.core.engine.samples import Training, no_training
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.live.scoring.history import Shard
 from skywatch.storage.log import Bus, Inbox
@@ -33,11 +31,6 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
     spans: Array | None
 
 
-def no_training() -> Training:
-    nothing = Samples(np.zeros(0, SAMPLE), np.zeros(0, COPY))
-    return Training(nothing, nothing, np.zeros(0, TALLY))
-
-
 class Sender:
     def __init__(self, bus: Bus, shard: Shard) -> None:
         self._bus, self._shard = bus, shard
@@ -47,7 +40,7 @@ class Sender:
         # Every shard knows who was listening, so they take turns to say it, one each second.
         told, self._second = self._second, int(now)
         our_turn = self._second != told and self._second % self._shard.count == self._shard.index
-        slow = training._replace(prompt=no_training().prompt)
+        slow = no_training()._replace(tallies=training.tallies)
         for subject, part in ((FOR_CALIBRATOR, training), (FOR_LEARNER, slow)):
             note = pack(_FORMAT, _Note(now, sites, part, spans if our_turn else None))
             if len(note) <= MESSAGE_BYTES:

@@ -7,13 +7,13 @@ from skywatch.base.geo import to_point
 from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.listening import SPAN
 from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.samples import no_training
 from skywatch.core.learning.cells import CellLearner
 from skywatch.core.learning.cells.reach import shares_by_ring
 from skywatch.core.learning.cells.sight import chance_of_sight
 from skywatch.core.model import cells as grid
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
-from skywatch.live.scoring.training import no_training
 from skywatch.testbed.simulator.scenario import Attack, Spoof
 from tests.core.engine.stage import near
 from tests.core.learning.clockless import honest, record, score

@@ -7,9 +7,8 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from skywatch.base.geo import LIGHT_M_S
-from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import SAMPLE, Samples, Training
+from skywatch.core.engine.samples import SAMPLE, SAMPLED_COPY, Samples, Training
 from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.model.sites import make_sites
 
@@ -61,7 +60,7 @@ class World:
         self.spoof_m = np.zeros((aircraft, 2))
         self.calibrator = ClockCalibrator(self.sites())
         self.clocks = self.calibrator.publish(START)
-        self._settling = [Samples(np.zeros(0, SAMPLE), np.zeros(0, COPY))] * 4
+        self._settling = [Samples(np.zeros(0, SAMPLE), np.zeros(0, SAMPLED_COPY))] * 4
 
     def sites(self):
         lon, lat = self.listed_m.T / DEGREE_M
@@ -142,14 +141,15 @@ class World:
 
     def _samples(self, sender, receiver, sent_s, reading_s):
         aircraft, first, count = np.unique(sender, return_index=True, return_counts=True)
-        messages, copies = np.zeros(len(aircraft), SAMPLE), np.zeros(len(sender), COPY)
+        messages, copies = np.zeros(len(aircraft), SAMPLE), np.zeros(len(sender), SAMPLED_COPY)
         flown_m = self.velocity * (sent_s - self.elapsed_s)[:, None]
         claimed_m = (self.place_m + flown_m + self.error_m + self.spoof_m)[aircraft]
         height_m = (self.height_m + self.height_error_m)[aircraft]
         claim = points(claimed_m, height_m)
-        messages["claim"]["x"], messages["claim"]["y"], messages["claim"]["z"] = claim.T
-        messages["claim"]["time"] = START + sent_s[aircraft]
+        messages["x"], messages["y"], messages["z"] = claim.T
+        messages["time"] = START + sent_s[aircraft]
         messages["velocity"] = points(claimed_m + self.velocity[aircraft], height_m) - claim
         messages["aircraft"], messages["first"], messages["count"] = aircraft + 1, first, count
+        messages["hearers"] = count
         copies["receiver"], copies["reading_s"] = receiver, reading_s
         return Samples(messages[count >= 2], copies)

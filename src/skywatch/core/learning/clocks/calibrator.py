@@ -42,7 +42,7 @@ class ClockCalibrator:
 
     def observe(self, training: Training) -> None:
         for samples, prompt in (training.prompt, True), (training.settled, False):
-            self._reach(float(samples.messages["claim"]["time"].max(initial=self._newest)))
+            self._reach(float(samples.messages["time"].max(initial=self._newest)))
             store(self._window, self._tracks, *samples, prompt, self._oldest)
 
     def publish(self, now: float) -> Array:

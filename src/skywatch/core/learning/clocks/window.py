@@ -6,6 +6,8 @@ import numpy as np
 
 from skywatch.base.geo import Point, dot, east_north_up
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine.samples import DOUBTED, SUSPECT
+from skywatch.core.intake.records import HEARSAY
 
 MAX_COPIES: Final = 16
 """A message with more copies is dealt into several, which bounds the cost of a robust fit."""
@@ -14,6 +16,7 @@ DISORDER_S: Final = 3.0
 """Samples come out of order by less than this."""
 
 _COPIES_PER_RECEIVER: Final = 256
+_LOCATED_M: Final = 3000.0
 
 MESSAGE = np.dtype(
     [
@@ -94,6 +97,8 @@ def store(
     A settled message is kept only for a receiver that prompt ones leave short, as a slow feed is.
     """
     for sample in samples:
+        if sample.standing & SUSPECT and sample.true_radius_m > _LOCATED_M:
+            continue
         parts = (sample.count + MAX_COPIES - 1) // MAX_COPIES
         for part in range(parts):
             dealt = copies[sample.first + part : sample.first + sample.count : parts]
@@ -104,25 +109,29 @@ def store(
                 if _is_timed(copy, tracks):
                     timed += 1
                     wanted |= tracks[copy.receiver].share >= 1.0
-            if wanted and timed >= 2 and sample.claim.time >= oldest:
+            if wanted and timed >= 2 and sample.time >= oldest:
                 _store_message(window, sample, timed)
-                _store_copies(window, tracks, dealt, sample.claim.time)
+                _store_copies(window, tracks, dealt, sample.time)
 
 
 @inner
 def _is_timed(copy: Record, tracks: Array) -> bool:
-    return bool(np.isfinite(copy.reading_s) and copy.receiver < len(tracks))
+    return bool(
+        np.isfinite(copy.reading_s) and copy.receiver < len(tracks) and not copy.flags & HEARSAY
+    )
 
 
 @inner
 def _store_message(window: Window, sample: Record, count: int) -> None:
-    cursor, claim = window.written[0], sample.claim
+    cursor = window.written[0]
     message = message_at(window, cursor.messages)
     cursor.messages += 1
-    message.time, message.x, message.y, message.z = claim.time, claim.x, claim.y, claim.z
+    message.time, message.x, message.y, message.z = sample.time, sample.x, sample.y, sample.z
+    if sample.standing & SUSPECT:
+        message.x, message.y, message.z = sample.true_x, sample.true_y, sample.true_z
     message.first, message.count = cursor.copies, count
-    message.aircraft, message.doubted = sample.aircraft, sample.doubted
-    east, north, _ = east_north_up(point_of(claim))
+    message.aircraft, message.doubted = sample.aircraft, sample.standing & DOUBTED
+    east, north, _ = east_north_up(point_of(message))
     velocity = sample.velocity[0], sample.velocity[1], sample.velocity[2]
     message.east_m_s, message.north_m_s = dot(velocity, east), dot(velocity, north)
 

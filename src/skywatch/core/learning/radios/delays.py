@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, kernel
-from skywatch.core.intake.records import BACKLOG
+from skywatch.core.intake.records import BACKLOG, HEARSAY
 
 DELAY: Final = np.dtype(
     [(name, "f8") for name in ("delay_s", "spread_s", "copies", "rounds")]
@@ -16,6 +16,7 @@ DELAY: Final = np.dtype(
 _FASTEST_S: Final = 0.03
 """Only differences can be measured, so the fastest feeds are taken to be this late."""
 _ENOUGH_COPIES: Final = 6
+_UNUSABLE: Final = BACKLOG | HEARSAY
 
 
 def start(radios: Array) -> Array:
@@ -49,14 +50,14 @@ def compare(delays: Array, messages: Array, copies: Array) -> None:
         total = weighted_s = 0.0
         for copy in own:
             feed = delays[copy.receiver]
-            weight = (not copy.flags & BACKLOG) / (feed.spread_s * feed.spread_s + 0.001)
+            weight = (not copy.flags & _UNUSABLE) / (feed.spread_s * feed.spread_s + 0.001)
             total += weight
-            weighted_s += weight * (copy.heard - message.claim.time - feed.delay_s)
+            weighted_s += weight * (1e-3 * copy.late_ms - feed.delay_s)
         for copy in own:
             feed = delays[copy.receiver]
             others = 1 - 1 / (feed.spread_s * feed.spread_s + 0.001) / total
-            if others > 0.01 and not copy.flags & BACKLOG:
-                error_s = copy.heard - message.claim.time - feed.delay_s - weighted_s / total
+            if others > 0.01 and not copy.flags & _UNUSABLE:
+                error_s = 1e-3 * copy.late_ms - feed.delay_s - weighted_s / total
                 limit_s = 3 * feed.spread_s + 0.05  # a stall must not move the estimate far
                 error_s = min(max(error_s, -limit_s), limit_s)
                 feed.new_copies += 1

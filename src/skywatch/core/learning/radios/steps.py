@@ -11,6 +11,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.fingerprint.tally import LEVEL_DB
+from skywatch.core.intake.records import HEARSAY
 
 _LINKS: Final = 61
 """Aircraft followed at each receiver. One whose address falls in a taken slot is passed over."""
@@ -52,13 +53,13 @@ STEP: Final = np.dtype(
 @kernel
 def note(steps: Array, messages: Array, copies: Array) -> None:
     for message in messages:
-        slot, time = message.aircraft % _LINKS, message.claim.time
+        slot, time = message.aircraft % _LINKS, message.time
         for copy in copies[message.first : message.first + message.count]:
             radio = steps[copy.receiver]
             link = radio.links[slot]
             if time - link.seen > _LINK_LIFE_S:
                 link.aircraft, link.copies = message.aircraft, 0
-            if link.aircraft == message.aircraft and copy.signal:
+            if link.aircraft == message.aircraft and copy.signal and not copy.flags & HEARSAY:
                 _compare(radio, slot, LEVEL_DB[copy.signal], time)
 
 
