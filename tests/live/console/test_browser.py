@@ -1,5 +1,8 @@
 """The console in a real Chromium, against real gateways."""
 
+import asyncio
+import itertools
+import json
 import shutil
 import time
 
@@ -7,34 +10,65 @@ import pytest
 from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
+from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
+from skywatch.live.gateway.node import warm
 from tests.live.delivery.outcomes import WEST, change, lost, verdict
-from tests.live.gateway.rig import WAIT_S, Rig
+from tests.live.delivery.test_area_events import AIRPORT, ring
+from tests.live.gateway.rig import WAIT_S, Rig, until
 
+NOW = int(time.time())
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
 expect.set_options(timeout=WAIT_S * 1000)
 
 
 @pytest.fixture
-async def opened():
-    """Fails on any script error, and on any request that leaves the gateway."""
+async def opened(monkeypatch):
+    """Fails on any script error, and on any request that leaves the gateways."""
+    warm()
     async with Rig.running() as rig, async_playwright() as playwright:
-        address, problems = str((await rig.gateway()).make_url("/")), []
+        rig.gateways, problems = [await rig.gateway(machine) for machine in "ab"], []
+        addresses = tuple(str(gateway.make_url("/")) for gateway in rig.gateways)
+        monkeypatch.setattr(Config, "api_urls", addresses)
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
-        page = await browser.new_page(base_url=address)
+        page = await browser.new_page(base_url=addresses[0])
         page.on("pageerror", lambda error: problems.append(error))
-        page.on("request", lambda r: r.url.startswith(address) or problems.append(r.url))
+        page.on("request", lambda r: r.url.startswith(addresses) or problems.append(r.url))
         yield rig, page
         await browser.close()
         assert not problems
 
 
+async def say(rig, *changes):
+    now = time.time()
+    await rig.shards[0].say(changes=[replace(each, issued=now, time=now) for each in changes])
+
+
+def lone(address=0xABCDEF, state="opened", **fields):
+    heard = (58 - address % 7 * 3, 1)
+    return replace(change(address, state, heard, at=(heard[0], 1.02), began=NOW), **fields)
+
+
+def fly(rig, rows):
+    """Keeps sending `rows(seq)`."""
+
+    async def send():
+        for seq in itertools.count(1):
+            fresh = rows(seq)
+            for row in fresh:
+                row["time"] = time.time()
+            await rig.shards[0].say(fresh)
+            await asyncio.sleep(0.3)
+
+    return rig.create_task(send())
+
+
 async def test_traffic_goes_out_of_date_and_a_stall_shows_as_a_banner(opened):
     rig, page = opened
     await page.goto("/#token=west")
-    await expect(page.locator("#link")).to_contain_text("Live")
-    assert "token" not in page.url
+    await expect(page.locator("#clock")).to_contain_text(time.strftime("%Y-", time.gmtime()))
+    await expect(page.get_by_role("alert")).to_contain_text("No aircraft is being heard")
     rows = [verdict(n, (41 + n % 50 / 3, n / 201), time=time.time()) for n in range(2000)]
     await rig.shards[0].say(rows, gone=[lost(0, WEST)])
     await expect(page.locator("#count-clean")).to_have_text("1999")
@@ -43,38 +77,168 @@ async def test_traffic_goes_out_of_date_and_a_stall_shows_as_a_banner(opened):
     await expect(page.get_by_role("alert")).to_contain_text("delayed")
     await expect(page.get_by_text("under suspicion")).to_be_hidden()
     await expect(page.locator("#count-stale")).to_have_text("2000")
-    rig.shards[0].paused = False
-    await expect(page.get_by_role("alert")).to_be_hidden()
+
+    rig.shards[0].paused = False  # and now every receiver is gone
+    await expect(page.get_by_role("alert")).to_contain_text("No aircraft is being heard")
+    await expect(page.locator("#link")).to_have_text("Not live")
+    await expect(page.get_by_text("under suspicion")).to_be_hidden()
 
 
-async def test_an_area_event_is_one_item_and_an_incident_has_a_page(opened):
-    rig, page = opened
-    began, markup = int(time.time()), "<img src=x>"
-    crowd = [change(n, "opened", (45 + n / 100, 5), began=began, issued=began) for n in range(300)]
-    lone = change(0xABCDEF, "opened", (58, 2), at=WEST, began=began, issued=began)
-    row = verdict(0xABCDEF, WEST, began=began, time=began)
-    row["witnesses"] = 5
-    await rig.shards[0].say([row], [*crowd, replace(lone, evidence=markup)])
-    await rig.shards[1].say([row])
-
-    await page.goto("/")
-    await page.get_by_label("token").fill("west")
+async def test_partial_is_a_mild_notice_and_a_late_verdict_replaces_nothing(opened):
+    _, page = opened
+    now = time.time()
+    clean = {"aircraft": "000001", "seq": 5, "revision": 0, "verdict": "clean", "time": now + 60}
+    clean |= {"lat": 50, "lon": 5, "resolution_km": 2, "callsign": "DLH4AB", "receptions": [1]}
+    other = clean | {"verdict": "insufficient_coverage", "altitude_ft": 35_000}
+    events = {
+        "verdicts": [clean | {"altitude_ft": 35_000}, other | {"seq": 6, "outvoted": True}],
+        "late": [other | {"seq": None, "after_seq": 9}],
+        "status": {"delayed": False, "partial": True, "lag_s": 0.2, "time": now},
+    }
+    body = "".join(f"event: {k}\nid: 1\ndata: {json.dumps(v)}\n\n" for k, v in events.items())
+    await page.route("**/v1/verdicts", lambda route: route.fulfill(body=body))
+    await page.goto("/#token=west")
+    await expect(page.locator("#notice")).to_contain_text("may come late")
+    await expect(page.locator("#link")).to_contain_text("Live")
+    await page.get_by_label("Find a callsign").fill("dlh")
+    await expect(page.locator("#found li")).to_have_text("DLH4AB000001clean to 2.0 km")
     await page.keyboard.press("Enter")
-    await expect(page.locator("article")).to_have_count(2)
-    event = page.locator("article", has_text="300 aircraft")
-    await event.get_by_role("button", name="Acknowledge").click()
-    await expect(event.locator("h3")).to_contain_text("acknowledged")
+    await expect(page.locator("#aircraft")).to_contain_text("rules out an error of 2.0 km")
+    await expect(page.locator("#aircraft")).to_contain_text("35,000 ft")
 
-    await page.get_by_role("link", name="ABCDEF").click()
-    await page.reload()
-    details = page.locator("#incident")
+
+async def test_an_area_event_is_one_item_that_stays_acknowledged(opened):
+    rig, page = opened
+    await say(rig, *ring(300, "opened"))
+    await page.goto("/#token=west")
+    event = page.locator("article")
+    await expect(event).to_contain_text("300 aircraft, sent to 44.000°N 3.000°E")
+    await event.get_by_role("button", name="Acknowledge").dblclick(delay=150)
+    await expect(event.locator("h3")).to_contain_text("acknowledged")
+    await expect(page.locator("#news")).to_be_empty()
+
+    more = [change(n, "opened", WEST, at=AIRPORT) for n in (1000, 1001)]
+    await say(rig, more[0], replace(more[1], callsign="SAS12"))
+    await expect(event).to_contain_text("2 more since: 0003E8 SAS12")
+    await expect(event.locator("h3")).to_contain_text("acknowledged")
+    await event.get_by_role("link", name="Area event").click()
+    await expect(page.locator("#event")).to_contain_text("is still going on")
+    await expect(page.locator("#event li")).to_have_count(302)
+    async with page.expect_download() as saving:
+        await page.get_by_role("button", name="Save GeoJSON").click()
+    assert len(json.loads((await (await saving.value).path()).read_text())["features"]) == 606
+    await say(rig, *ring(300, "closed"), *(replace(each, state="closed") for each in more))
+    await expect(page.locator("#event")).to_contain_text("is over")
+
+
+async def test_an_incidents_page_is_live_keeps_its_story_and_shows_news(opened):
+    rig, page = opened
+    markup = "<img src=x>"
+    first = replace(change(0xABCDEF, "opened", (50.0126, 5), at=WEST, began=NOW), evidence=markup)
+    await say(rig, first)
+    await page.goto(f"/#token=west&incident={first.incident}")
+    details, present = page.locator("#incident"), page.locator("#present")
     await expect(details).to_contain_text(markup)
-    await expect(details.locator(".chart rect.suspect")).to_have_count(1)
+    await expect(present).to_contain_text("Out by1.4 km")
+    flight = fly(rig, lambda seq: [verdict(0xABCDEF, WEST, seq=seq, heard=(50.1, 5), began=NOW)])
+    await expect(present).to_contain_text("Out by11 km")
+    flight.cancel()
     await details.get_by_role("button", name="Dismiss").click()
     await expect(details.locator("h2")).to_contain_text("dismissed")
-    await details.get_by_role("link", name="All incidents").click()
-    await page.get_by_role("button", name="Last 24 h").click()
-    await expect(page.locator("article.dismissed")).to_have_count(1)
+
+    await say(rig, lone(7, callsign="FIN7"))
+    await expect(page.locator("#news")).to_contain_text("FIN7")
+    await say(rig, replace(first, state="updated", lat=54.15))
+    await say(rig, replace(first, state="closed", evidence="Confirmed.", ending="cleared"))
+    await page.reload()
+    for words in (markup, "Out by460 km", "Cleared"):
+        await expect(details).to_contain_text(words)
+
+
+async def test_the_chart_shows_the_verdicts_round_the_onset(opened):
+    rig, page = opened
+    began = int(time.time())
+    row = verdict(1, WEST, began=began, time=began)
+    row["witnesses"] = 5
+    await rig.shards[0].say([row], [first := change(1, "opened", WEST, began=began, issued=began)])
+    await rig.shards[1].say([row])
+    await page.goto(f"/#token=west&incident={first.incident}")
+    await expect(page.locator(".chart rect.suspect")).to_have_count(1)
+
+
+async def test_history_is_live_and_can_be_searched(opened):
+    rig, page = opened
+    await say(rig, lone(1), lone(1, "closed"))
+    await page.goto("/#token=west")
+    await page.get_by_role("link", name="History").click()
+    await expect(page.locator("article")).to_have_count(1)
+    await page.get_by_label("Callsign or address", exact=True).fill("fin7")
+    await say(rig, lone(7, callsign="FIN7"))
+    await expect(page.locator("article")).to_have_count(2)
+    await page.keyboard.press("Enter")
+    await expect(page.locator("article h3 a")).to_have_text(["FIN7"])
+    await page.get_by_label("To (UTC)").fill("2020-01-01T00:00")
+    await page.get_by_role("button", name="Search").click()
+    await expect(page.get_by_text("No incidents found")).to_be_visible()
+
+
+async def test_redrawing_loses_no_click_and_keeps_the_focus(opened):
+    rig, page = opened
+
+    async def jam():
+        for n in itertools.count(1000):
+            await say(rig, change(n, "opened", WEST, at=AIRPORT))
+            await asyncio.sleep(0.2)
+
+    await say(rig, *ring(20, "opened"))
+    rig.create_task(jam())
+    marks = []
+    page.on("request", lambda request: request.method == "POST" and marks.append(request))
+    await page.goto("/#token=west")
+    button = page.locator("article button").nth(1)
+    await button.hover()
+    await say(rig, lone(7))  # it would sort above the event
+    for _ in range(8):
+        await page.mouse.down()
+        await asyncio.sleep(0.5)
+        await page.mouse.up()
+    await until(lambda: len(marks) == 8)
+    assert all(each.post_data_json["incidents"][0].startswith("area-") for each in marks)
+    await expect(button).to_be_focused()
+
+
+async def test_marks_and_a_reload_move_to_another_gateway(opened):
+    rig, page = opened
+    await say(rig, lone())
+    await page.goto("/#token=west")
+    await page.evaluate("navigator.serviceWorker.ready")
+    server = rig.gateways[0].server
+    server.runner._shutdown_timeout = 0.1
+    await server.close()
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article h3")).to_contain_text("acknowledged")
+    await page.reload()
+    await expect(page.locator("article h3")).to_contain_text("acknowledged")
+
+
+async def test_signing_in_and_out(opened):
+    _, page = opened
+    await page.goto("/")
+    await expect(page.get_by_label("token")).to_be_focused()
+    for _ in range(2):  # Chromium lets a page refuse only the first
+        await page.keyboard.press("Escape")
+    await page.get_by_label("token").fill("wrong")
+    await page.keyboard.press("Enter")
+    await expect(page.locator("#refusal")).to_have_text("The token is unknown or revoked.")
+    await page.get_by_label("token").fill("west")
+    await page.keyboard.press("Enter")
+    await expect(page.locator("#operator")).to_have_text("west")
+    await page.evaluate("location.hash = 'token=east'")
+    await expect(page.locator("#operator")).to_have_text("east")
+    assert "token" not in page.url
+    await page.get_by_role("button", name="Sign out").click()
+    await expect(page.get_by_label("token")).to_be_visible()
+    assert await page.evaluate("sessionStorage.token") is None
 
 
 async def test_a_volunteer_checks_a_receiver_without_the_uuid_entering_the_address(opened):
@@ -84,4 +248,5 @@ async def test_a_volunteer_checks_a_receiver_without_the_uuid_entering_the_addre
     await page.get_by_label("UUID").fill("secret")
     await page.keyboard.press("Enter")
     await expect(page.locator("#status")).to_contain_text("It is not connected")
+    await expect(page.locator("#status h2")).to_have_text("roof is not being used")
     assert "secret" not in page.url

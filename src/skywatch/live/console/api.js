@@ -1,6 +1,7 @@
 // The operator API, through whichever gateway is answering.
 
 const SILENCE_MS = 2000;
+const REQUEST_MS = 5000;
 const RETRY_MS = 300;
 
 export class Refused extends Error {
@@ -14,20 +15,31 @@ export class Api {
   #token;
   #gateways = [new URL(".", location.href).href];
 
-  constructor(token) {
+  constructor(token, gateways = []) {
     this.#token = token;
+    this.addGateways(gateways);
   }
 
   addGateways(urls) {
     this.#gateways = [...new Set([...this.#gateways, ...urls.map((url) => new URL(url).href)])];
   }
 
-  async request(path, { method = "GET", body, timeoutMs = 15000 } = {}) {
-    const signal = AbortSignal.timeout(timeoutMs);
-    return (await this.#fetch(path, { method, signal, body: JSON.stringify(body) })).json();
+  /** Tries each gateway in turn. Every request of the console is safe to make twice. */
+  async request(path, { method = "GET", body, timeoutMs = REQUEST_MS } = {}) {
+    let failure = new Refused(0, "No gateway is answering. Check this computer's connection.");
+    for (const gateway of [...this.#gateways]) {
+      const options = { method, body: JSON.stringify(body), signal: AbortSignal.timeout(timeoutMs) };
+      try {
+        return await (await this.#fetch(gateway, path, options)).json();
+      } catch (error) {
+        if (error.status < 500) throw error;
+        if (error.status) failure = error;
+      }
+    }
+    throw failure;
   }
 
-  /** Calls `onEvent(kind, data)` until the token is refused. A break is a "disconnected" event. */
+  /** Calls `onEvent(kind, data)` until the token is refused. */
   async followVerdicts(onEvent) {
     for (;;) {
       try {
@@ -35,7 +47,6 @@ export class Api {
       } catch (error) {
         if (error.status === 401) throw error;
       }
-      onEvent("disconnected");
       this.#gateways.push(this.#gateways.shift());
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
@@ -47,7 +58,7 @@ export class Api {
     let silence = setTimeout(() => abort.abort(), SILENCE_MS);
     let [rest, stalls] = ["", 0];
     try {
-      const response = await this.#fetch("verdicts", { signal: abort.signal });
+      const response = await this.#fetch(this.#gateways[0], "verdicts", { signal: abort.signal });
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       for (let read; stalls < 8 && !(read = await reader.read()).done;) {
         clearTimeout(silence);
@@ -55,7 +66,8 @@ export class Api {
         const blocks = (rest + read.value).split("\n\n");
         rest = blocks.pop();
         for (const block of blocks) {
-          const [, kind, text] = block.match(/^event: (.*)\nid: .*\ndata: (.*)$/);
+          const [, kind, text] = block.match(/^event: (.*)\nid: .*\ndata: (.*)$/) ?? [];
+          if (!kind) continue;
           const data = JSON.parse(text);
           if (kind === "status") stalls = data.stalled ? stalls + 1 : 0;
           onEvent(kind, data);
@@ -66,10 +78,11 @@ export class Api {
     }
   }
 
-  async #fetch(path, options) {
+  async #fetch(gateway, path, options) {
     const headers = { Authorization: `Bearer ${this.#token}` };
-    const response = await fetch(`${this.#gateways[0]}v1/${path}`, { ...options, headers });
-    if (!response.ok) throw new Refused(response.status, await response.text());
-    return response;
+    const response = await fetch(`${gateway}v1/${path}`, { ...options, headers });
+    if (response.ok) return response;
+    const reason = await response.text();
+    throw new Refused(response.status, `${reason.charAt(0).toUpperCase()}${reason.slice(1)}.`);
   }
 }

@@ -1,6 +1,6 @@
 // Expected against heard, over time, above a strip of the verdicts.
 
-import { html, svg, utc } from "./dom.js";
+import { html, svg, timeOfDay, utc } from "./dom.js";
 
 const [WIDTH, HEIGHT] = [352, 170];
 const [LEFT, RIGHT, TOP, BOTTOM] = [24, 346, 14, 132];
@@ -40,7 +40,7 @@ export function chart(samples, began) {
     ),
     samples.map((each) => stripe(each, x)),
     text(utc(first), { x: LEFT, y: HEIGHT - 4 }),
-    text(utc(last), { x: RIGHT, y: HEIGHT - 4, "text-anchor": "end" }),
+    text(timeOfDay(last), { x: RIGHT, y: HEIGHT - 4, "text-anchor": "end" }),
   );
   const keys = SERIES.map(([name, words]) =>
     html(
@@ -50,7 +50,7 @@ export function chart(samples, began) {
       words,
     ),
   );
-  return html("figure", { className: "chart" }, picture, html("ul", {}, keys));
+  return html("figure", { class: "chart" }, picture, html("ul", {}, keys));
 }
 
 function line(samples, x, y) {

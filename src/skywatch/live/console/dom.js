@@ -1,19 +1,20 @@
-// Building elements and wording values. Text always goes in as text, never as markup.
+// Building the page and wording values. Text always goes in as text, never as markup.
+// Preact changes only what differs, so a redraw keeps the focus and a click in progress.
+
+import { h as html } from "./vendor/preact/preact.module.js";
+
+export { render } from "./vendor/preact/preact.module.js";
+export { html, html as svg };
 
 export const byId = (id) => document.getElementById(id);
 
-export function html(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.flat().filter(Boolean));
-  return element;
-}
+export const quiet = (...words) => html("p", { class: "quiet" }, words);
 
-export function svg(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat());
-  return element;
-}
+export const problem = (words) => words && html("p", { class: "problem" }, words);
+
+/** A link to one of the console's views, such as {incident: id}. */
+export const link = (view, words, properties) =>
+  html("a", { href: `#${new URLSearchParams(view)}`, ...properties }, words);
 
 /** A definition list of [term, value] pairs, without those that have no value. */
 export function facts(pairs) {
@@ -21,22 +22,34 @@ export function facts(pairs) {
   return html(
     "dl",
     {},
-    known.flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)]),
+    known.map(([term, value]) =>
+      html("div", { key: term }, html("dt", {}, term), html("dd", {}, value)),
+    ),
   );
 }
 
-export const utc = (seconds) => `${new Date(seconds * 1000).toISOString().slice(11, 19)}Z`;
+const iso = (seconds) => new Date(seconds * 1000).toISOString();
+
+export const timeOfDay = (seconds) => `${iso(seconds).slice(11, 19)}Z`;
+
+export const utc = (seconds) => `${iso(seconds).slice(0, 10)} ${timeOfDay(seconds)}`;
 
 export const km = (value) => `${value < 10 ? value.toFixed(1) : Math.round(value)} km`;
 
-export function place(lat, lon) {
-  if (lat === null) return null;
+export const feet = (value) => value != null && `${value.toLocaleString("en")} ft`;
+
+/** Controllers know a flight by its callsign. */
+export const nameOf = ({ callsign, aircraft }) => callsign ?? aircraft.toUpperCase();
+
+export function place(lat, lon, radiusKm) {
+  if (lat == null) return null;
   const north = `${Math.abs(lat).toFixed(3)}°${lat < 0 ? "S" : "N"}`;
-  return `${north} ${Math.abs(lon).toFixed(3)}°${lon < 0 ? "W" : "E"}`;
+  const east = `${Math.abs(lon).toFixed(3)}°${lon < 0 ? "W" : "E"}`;
+  return `${north} ${east}${radiusKm ? ` ± ${km(radiusKm)}` : ""}`;
 }
 
-/** How far an alert's claim is from where the crowd hears the aircraft, if both are known. */
+/** How far a claim is from where the crowd hears the aircraft, if both are known. */
 export function offset({ lat, lon, true_lat, true_lon }) {
-  if (lat === null || true_lat === null) return null;
+  if (lat == null || true_lat == null) return null;
   return km(L.latLng(lat, lon).distanceTo([true_lat, true_lon]) / 1000);
 }

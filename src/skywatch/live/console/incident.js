@@ -1,117 +1,130 @@
-// One incident's page: what is claimed, why it is doubted, and a replay to check that.
+// One incident's page: its story, why it is doubted, and a replay to check that.
 
 import { chart } from "./chart.js";
-import { facts, html, km, offset, place, utc } from "./dom.js";
-import { badge, markButtons } from "./list.js";
+import { facts, feet, html, km, link, nameOf, offset, place, problem, quiet, utc } from "./dom.js";
+import { alone, goesOn, lastSuspect, placesOf } from "./items.js";
+import { badge, ending, markButtons } from "./list.js";
+import { Resource } from "./resource.js";
+import { describe } from "./traffic.js";
 
 const REPLAY_MS = 130_000;
-const CHART_MS = 5000;
+const EVIDENCE_MS = 15_000;
 
 export class IncidentPage {
-  #head = html("div", {});
-  #chart = html("div", {}, html("p", { className: "quiet" }, "Reading the verdicts…"));
-  #alerts = html("ol", { className: "alerts" });
-  #content = null;
-  #charted = { at: -Infinity, complete: false };
-  incident = null;
+  #replays = new Map(); // by verdict
 
-  constructor(element, api, id, onMark) {
-    Object.assign(this, { api, id, onMark, path: `incidents/${encodeURIComponent(id)}` });
-    element.replaceChildren(
-      html("a", { href: "#", className: "back" }, "← All incidents"),
-      this.#head,
-      html("h4", {}, "Receivers: expected against heard"),
-      this.#chart,
-      html("h4", {}, "Alerts"),
-      this.#alerts,
-    );
+  constructor(app, id) {
+    Object.assign(this, { app, id, path: `incidents/${encodeURIComponent(id)}` });
+    this.page = new Resource(() => app.api.request(this.path), 2000);
+    const evidence = () => app.api.request(`${this.path}/evidence`, { timeoutMs: EVIDENCE_MS });
+    this.evidence = new Resource(evidence, 5000);
   }
 
-  /** Reading the alerts is costly, so it waits until the incident's `summary` has changed. */
-  async refresh(summary) {
-    const content = JSON.stringify(summary);
-    if (this.incident) this.#refreshChart();
-    if (content === this.#content) return;
-    this.#content = content;
-    try {
-      this.incident = await this.api.request(this.path);
-    } catch (error) {
-      if (error.status !== 404) this.#content = null;
-      if (!this.incident)
-        this.#head.replaceChildren(html("p", { className: "problem" }, error.message));
-      return;
-    }
-    this.#refreshChart();
-    this.#showHead(this.incident);
-    const fresh = this.incident.alerts.slice(this.#alerts.children.length);
-    this.#alerts.append(...fresh.map((alert) => this.#alertRow(alert)));
+  refresh() {
+    this.page.refresh();
+    if (!this.evidence.value?.complete) this.evidence.refresh();
   }
 
-  #showHead(incident) {
-    const radius = incident.true_radius_km !== null && ` ± ${km(incident.true_radius_km)}`;
-    this.#head.replaceChildren(
-      html(
-        "h2",
-        {},
-        html("span", { className: "address" }, incident.aircraft.toUpperCase()),
-        badge([incident]),
-      ),
-      html("p", { className: "evidence" }, incident.evidence),
+  get incident() {
+    return this.app.incidents.get(this.id) ?? this.page.value;
+  }
+
+  /** The map shows where it is while the spoofing goes on, and afterwards its worst. */
+  selected() {
+    const { incident, app } = this;
+    if (!incident) return {};
+    const live = goesOn(incident, app.now());
+    const shown = live ? app.traffic.placed(incident) : { ...incident, ...incident.worst };
+    return { incident: shown, places: placesOf([shown]) };
+  }
+
+  view() {
+    const { incident, app } = this;
+    if (!incident) return problem(this.page.error) || quiet("Reading the incident…");
+    const over = ending(incident, app.now());
+    const { area_event: event, aircraft } = incident;
+    return html(
+      "section",
+      { class: "page", id: "incident" },
+      html("h2", {}, html("span", { class: "address" }, nameOf(incident)), badge(alone(incident))),
+      markButtons(alone(incident), app),
+      html("p", {}, incident.why),
       facts([
-        ["Began", utc(incident.began)],
-        ["Claims", place(incident.lat, incident.lon)],
-        ["Heard at", radius && place(incident.true_lat, incident.true_lon) + radius],
-        ["Out by", offset(incident)],
-        ["As of", utc(incident.time)],
-        ["Incident", html("a", { href: `#incident=${incident.incident}` }, incident.incident)],
-        ["Area event", incident.area_event],
+        ["Address", link({ aircraft }, aircraft.toUpperCase())],
+        ["Began", utc(incident.spoofed_from)],
+        ["Ended", incident.state === "closed" && utc(lastSuspect(incident))],
+        ["Outcome", over],
+        ["Incident", link({ incident: this.id }, this.id)],
+        ["Area event", event && link({ event }, event)],
       ]),
-      html("div", { className: "actions" }, markButtons([incident], this.onMark)),
+      !over && html("div", { class: "page", id: "present" }, this.#present(incident)),
+      html("h4", {}, "At its worst"),
+      facts([
+        ["Out by", incident.largest_offset_km && km(incident.largest_offset_km)],
+        ...positions(incident.worst, "Claimed"),
+      ]),
+      html("h4", {}, "Receivers: expected against heard"),
+      this.#chart(incident),
+      html("h4", {}, "Alerts"),
+      html("ol", { class: "alerts" }, this.page.value?.alerts.map((each) => this.#alertRow(each))),
     );
   }
 
-  async #refreshChart() {
-    if (this.#charted.complete || performance.now() < this.#charted.at + CHART_MS) return;
-    this.#charted.at = Infinity;
-    try {
-      const { samples, complete } = await this.api.request(`${this.path}/evidence`);
-      const none = html(
-        "p",
-        { className: "quiet" },
-        "The verdicts of that time are no longer at hand.",
-      );
-      this.#chart.replaceChildren(samples.length ? chart(samples, this.incident.began) : none);
-      this.#charted.complete = complete;
-    } catch (error) {
-      this.#chart.replaceChildren(html("p", { className: "problem" }, error.message));
-    }
-    this.#charted.at = performance.now();
+  #present(incident) {
+    const { traffic } = this.app;
+    const [verdict, placed] = [traffic.aircraft.get(incident.aircraft), traffic.placed(incident)];
+    return [
+      html("h4", {}, "Now"),
+      facts([
+        ["Verdict", verdict ? describe(verdict, this.app.now()) : "not heard here"],
+        ["Altitude", feet(verdict?.altitude_ft ?? incident.altitude_ft)],
+        ["Out by", offset(placed)],
+        ...positions(placed, "Claims"),
+      ]),
+    ];
+  }
+
+  #chart({ began }) {
+    const { value, error } = this.evidence;
+    if (!value) return problem(error) || quiet("Reading the verdicts…");
+    if (!value.samples.length) return quiet("The verdicts of that time are no longer at hand.");
+    return chart(value.samples, began);
   }
 
   #alertRow({ issued, state, verdict_id }) {
-    const result = html("output", {});
-    const replay = async ({ target }) => {
-      target.disabled = true;
-      Object.assign(result, {
-        className: "quiet",
-        value: "Computing it again from the stored receptions…",
-      });
-      Object.assign(result, await this.#replay(verdict_id));
-      target.disabled = false;
-    };
-    const button = html("button", { onclick: replay, title: verdict_id }, "Replay verdict");
-    return html("li", {}, html("time", {}, utc(issued)), html("span", {}, state), button, result);
+    const { tone, words } = this.#replays.get(verdict_id) ?? {};
+    const busy = tone === "quiet";
+    const onclick = () => busy || this.#replay(verdict_id);
+    return html(
+      "li",
+      {},
+      html("time", {}, utc(issued)),
+      html("span", {}, state),
+      html("button", { onclick, title: verdict_id, "aria-disabled": `${busy}` }, "Replay verdict"),
+      html("output", { class: tone }, words),
+    );
   }
 
   async #replay(verdict_id) {
+    const show = (tone, words) => this.#replays.set(verdict_id, { tone, words });
+    show("quiet", "Computing it again from the stored receptions…");
     try {
       const options = { method: "POST", body: { verdict_id }, timeoutMs: REPLAY_MS };
-      const { identical, verdict } = await this.api.request(`${this.path}/replay`, options);
+      const { identical, verdict } = await this.app.api.request(`${this.path}/replay`, options);
       const words = `${verdict.verdict}, from ${verdict.receptions.length} receptions and model ${verdict.model}`;
-      if (identical) return { className: "good", value: `✓ Identical: ${words}` };
-      return { className: "problem", value: `✗ Different: ${words}` };
+      if (identical) show("good", `✓ Identical: ${words}`);
+      else show("problem", `✗ Different: ${words}`);
     } catch (error) {
-      return { className: "problem", value: error.message };
+      show("problem", error.message);
     }
   }
+}
+
+function positions({ time, lat, lon, true_lat, true_lon, true_radius_km, ...rough }, claims) {
+  const roughly = `roughly ${place(rough.heard_lat, rough.heard_lon)}`;
+  return [
+    [claims, place(lat, lon)],
+    ["Heard at", place(true_lat, true_lon, true_radius_km) ?? roughly],
+    ["As of", utc(time)],
+  ];
 }

@@ -1,127 +1,126 @@
-// The alert list. An area event is one item, however many aircraft it holds.
+// Cards for incidents and area events. A card keeps its height, and its buttons their places.
 
-import { html, offset, utc } from "./dom.js";
+import { html, km, link, nameOf, offset, place, utc } from "./dom.js";
+import { began, goesOn, isOpen, lastSuspect, standing, unseen } from "./items.js";
 
-/** Incidents as {key, area, incidents}, those that need a person first, then the newest. */
-export function group(incidents) {
-  const groups = new Map();
-  for (const incident of incidents) {
-    const key = incident.area_event ?? incident.incident;
-    if (!groups.has(key)) groups.set(key, { key, area: incident.area_event, incidents: [] });
-    groups.get(key).incidents.push(incident);
-  }
-  const order = (a, b) =>
-    urgency(b.incidents) - urgency(a.incidents) || began(b.incidents) - began(a.incidents);
-  return [...groups.values()].sort(order);
+const NAMED = 3;
+
+export function badge(item) {
+  return html("span", { class: `badge ${standing(item)}` }, standing(item));
 }
 
-const FEW = 5; // an event of no more aircraft than this starts unfolded
-const STANDINGS = ["closed", "dismissed", "acknowledged", "new"];
-const standing = ({ state, mark }) => (state === "closed" ? "closed" : (mark ?? "new"));
-const urgency = (incidents) =>
-  Math.max(...incidents.map((each) => STANDINGS.indexOf(standing(each))));
-const began = (incidents) => Math.min(...incidents.map((each) => each.began));
+export const incidentLink = (incident) =>
+  link({ incident: incident.incident }, nameOf(incident), {
+    class: "address",
+    key: incident.incident,
+  });
 
-export function badge(incidents) {
-  const name = STANDINGS[urgency(incidents)];
-  return html("span", { className: `badge ${name}` }, name);
+/** Links to the first few, and a count of the rest. */
+export function named(incidents, most = NAMED) {
+  const rest = incidents.length - most;
+  const links = incidents.slice(0, most).flatMap((each) => [incidentLink(each), " "]);
+  return [...links, rest > 0 && `and ${rest} more`];
 }
 
-/** `onMark(incidents, mark)` saves a person's word on them. */
-export function markButtons(incidents, onMark) {
-  const open = incidents.filter(({ state }) => state !== "closed");
-  const button = (words, mark, chosen) =>
-    chosen.length > 0 && html("button", { onclick: () => onMark(chosen, mark) }, words);
-  return [
-    button(
-      "Acknowledge",
-      "acknowledged",
-      open.filter(({ mark }) => !mark),
-    ),
-    button(
-      "Dismiss",
-      "dismissed",
-      open.filter(({ mark }) => mark !== "dismissed"),
-    ),
-    button(
-      "Restore",
-      null,
-      open.filter(({ mark }) => mark === "dismissed"),
-    ),
-  ];
-}
-
-export class List {
-  #items = new Map();
-
-  constructor(element, actions) {
-    Object.assign(this, { element, actions });
-  }
-
-  /** An item that has not changed keeps its element, and with it the focus. */
-  show(groups, wordsIfEmpty) {
-    const items = new Map();
-    for (const each of groups) {
-      const [before, content] = [this.#items.get(each.key), JSON.stringify(each)];
-      const unfolded =
-        before?.element.querySelector("details")?.open ?? each.incidents.length <= FEW;
-      const element = before?.content === content ? before.element : this.#item(each, unfolded);
-      items.set(each.key, { content, element });
-    }
-    this.#items = items;
-    const elements = [...items.values()].map(({ element }) => element);
-    if (!elements.length) elements.push(html("p", { className: "empty" }, wordsIfEmpty));
-    for (const old of [...this.element.children]) if (!elements.includes(old)) old.remove();
-    elements.forEach((element, index) => {
-      const there = this.element.children[index] ?? null;
-      if (there !== element) this.element.insertBefore(element, there);
-    });
-  }
-
-  #item({ area, incidents }, unfolded) {
-    const many = area && incidents.length > 1;
-    const title = many ? html("span", {}, "Area event") : link(incidents[0]);
-    return html(
-      "article",
-      { className: STANDINGS[urgency(incidents)] },
-      html("h3", {}, title, badge(incidents), html("time", {}, utc(began(incidents)))),
-      many ? members(incidents, unfolded) : summary(incidents[0]),
-      html(
-        "div",
-        { className: "actions" },
-        markButtons(incidents, this.actions.onMark),
-        html("button", { onclick: () => this.actions.onShow(incidents) }, "Show"),
-      ),
-    );
-  }
-}
-
-function link({ incident, aircraft }) {
-  return html("a", { href: `#incident=${incident}`, className: "address" }, aircraft.toUpperCase());
-}
-
-function summary(incident) {
-  return html("p", {}, incident.evidence);
-}
-
-function members(incidents, open) {
-  const standing = incidents.filter(({ state }) => state !== "closed").length;
-  const rows = incidents.map((each) =>
-    html(
-      "li",
-      {},
-      link(each),
-      html("span", {}, offset(each) && `${offset(each)} out`),
-      badge([each]),
-    ),
+export function markButtons(item, app) {
+  const now = standing(item);
+  if (now === "closed" || now === "ended") return null;
+  const [open, fresh] = [item.incidents.filter(isOpen), unseen([item])];
+  const button = (words, mark, incidents, idle) => {
+    const ids = [item.event?.area_event, ...incidents.map(({ incident }) => incident)];
+    // The second click of a double click is not meant for whatever is under it by then.
+    const onclick = ({ detail }) => idle || detail > 1 || app.mark(ids.filter(Boolean), mark);
+    return html("button", { onclick, "aria-disabled": String(Boolean(idle)) }, words);
+  };
+  return html(
+    "div",
+    { class: "actions" },
+    button("Acknowledge", "acknowledged", fresh, now !== "new" && !fresh.length),
+    now === "dismissed" ? button("Restore", null, open) : button("Dismiss", "dismissed", open),
   );
+}
+
+export function ending(incident, now) {
+  if (incident.ending === "cleared") return "Cleared: its position was confirmed again.";
+  if (incident.ending === "unheard") return "Never cleared: it was no longer heard.";
+  if (!isOpen(incident)) return "Closed.";
+  if (!goesOn(incident, now)) return `Last suspect ${utc(lastSuspect(incident))}. Not cleared.`;
+  return null;
+}
+
+export function target({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }) {
+  if (sent_to_lat !== null) return place(sent_to_lat, sent_to_lon);
+  return shift_km !== null && `${km(shift_km)} off, towards ${shift_bearing}°`;
+}
+
+/** Who has joined an event since a person marked it, or else its newest aircraft. */
+export function newcomers(item) {
+  const { event } = item;
+  if (event.state === "ended") return `Ended ${utc(event.spoofed_until)}.`;
+  const fresh = unseen([item]);
+  if (!fresh.length) return "No more since.";
+  return [html("b", {}, event.mark ? `${fresh.length} more since: ` : "Newest: "), named(fresh)];
+}
+
+export function card(item, app) {
+  const [title, ...lines] = item.event ? eventLines(item) : incidentLines(item.incidents[0], app);
+  return html(
+    "article",
+    { key: item.key, class: standing(item) },
+    html("h3", {}, title, badge(item), html("time", {}, utc(began(item)))),
+    lines.map((line) => html("p", { class: "line" }, line)),
+    markButtons(item, app),
+  );
+}
+
+function eventLines(item) {
+  const { event, incidents } = item;
+  const where = target(event) ? `sent ${event.shift_km ? "" : "to "}${target(event)}` : "in one area";
   return [
-    html(
-      "p",
-      {},
-      html("b", {}, `${incidents.length} aircraft`),
-      ` suspected in one area; ${standing} still open.`,
-    ),
-    html("details", { open }, html("summary", {}, "Aircraft"), html("ul", {}, rows)),
+    link({ event: event.area_event }, "Area event"),
+    [html("b", {}, `${incidents.length} aircraft`), `, ${where}`],
+    newcomers(item),
   ];
+}
+
+function incidentLines(incident, app) {
+  const over = ending(incident, app.now());
+  const worst = incident.largest_offset_km && `Out by up to ${km(incident.largest_offset_km)}.`;
+  const present = !over && offset(app.traffic.placed(incident));
+  return [
+    incidentLink(incident),
+    html("b", {}, present ? `Out by ${present}.` : worst || "How far out is not known."),
+    over ?? html("span", { title: incident.why }, incident.why),
+  ];
+}
+
+/** The incidents that stand now. */
+export class ListPage {
+  #order = [];
+
+  constructor(app) {
+    this.app = app;
+  }
+
+  view() {
+    const { app } = this;
+    const items = [...app.items];
+    if (app.pointerInPanel()) {
+      // Cards wait to be sorted until the pointer has left. New ones go last meanwhile.
+      const before = new Map(this.#order.map((key, index) => [key, index]));
+      const rank = ({ key }) => before.get(key) ?? before.size;
+      items.sort((a, b) => rank(a) - rank(b));
+    }
+    this.#order = items.map(({ key }) => key);
+    if (items.length) return items.map((item) => card(item, app));
+    return html("p", { class: "empty" }, this.#allClear());
+  }
+
+  /** An empty list is good news only as far as aircraft are being checked. */
+  #allClear() {
+    const { clean, insufficient_coverage: unknown } = this.app.counts;
+    if (!this.app.isLive() || !clean) return "No incident is known, but nothing is being checked.";
+    const unchecked = unknown ? ` ${unknown} of ${clean + unknown} cannot be checked.` : "";
+    return `No aircraft in this region is under suspicion.${unchecked}`;
+  }
 }

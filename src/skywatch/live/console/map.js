@@ -1,5 +1,7 @@
 // The base map and the operator's region.
 
+export const ATLAS = "console/vendor/world-atlas/countries-50m.json";
+
 /** The same meridian, within half a turn of `centre`. It keeps the Pacific in one piece. */
 export const near = (lon, centre) => lon + 360 * Math.round((centre - lon) / 360);
 
@@ -25,7 +27,7 @@ export function makeMap(element, region) {
 }
 
 async function addLand(map, centre) {
-  const world = await (await fetch("console/vendor/world-atlas/countries-50m.json")).json();
+  const world = await (await fetch(ATLAS)).json();
   const countries = topojson.feature(world, world.objects.countries).features;
   const style = { color: "#2c3b4e", weight: 0.8, fillColor: "#17212e", fillOpacity: 1 };
   for (const polygon of countries.flatMap(({ geometry }) => polygonsOf(geometry))) {

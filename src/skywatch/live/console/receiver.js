@@ -1,30 +1,36 @@
 // The volunteer's page. The UUID travels in a header, never in an address.
 
 import { Api } from "./api.js";
-import { byId, facts, html } from "./dom.js";
+import { byId, facts, html, problem, render } from "./dom.js";
 
-const TONES = { calibrated: "good", connected: "quiet" };
+const PATIENCE_MS = 15_000;
+const USES = {
+  yes: ["good", "is being used"],
+  partly: ["caution", "is partly used"],
+  no: ["problem", "is not being used"],
+};
 
 async function status(uuid) {
   try {
-    const { id, state, why, radio, clock } = await new Api(uuid).request("receiver");
+    const answer = await new Api(uuid).request("receiver", { timeoutMs: PATIENCE_MS });
+    const { id, used, fix, radio, clock } = answer;
+    const [tone, words] = USES[used];
+    const parts = [
+      ["Radio", radio.why],
+      ["Clock", clock.why],
+    ];
     return [
-      html("h2", {}, id, html("span", { className: TONES[state] ?? "problem" }, state)),
-      html("p", {}, why),
-      facts(
-        [
-          ["Radio", radio.why],
-          ["Clock", clock.why],
-        ].filter(([, words]) => words !== why),
-      ),
+      html("h2", { class: tone }, `${id} ${words}`),
+      html("p", {}, fix ? [html("b", {}, "To fix: "), fix] : "There is nothing to fix."),
+      used !== "no" && facts(parts.filter(([, part]) => !fix?.includes(part))),
     ];
   } catch (error) {
-    return [html("p", { className: "problem" }, error.message)];
+    return problem(error.message);
   }
 }
 
 document.forms[0].onsubmit = async (event) => {
   event.preventDefault();
-  byId("status").replaceChildren(...(await status(byId("uuid").value.trim())));
+  render(await status(byId("uuid").value.trim()), byId("status"));
   byId("status").hidden = false;
 };

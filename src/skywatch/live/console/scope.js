@@ -1,21 +1,22 @@
 // Everything that moves, drawn on one canvas above the map: an element for each aircraft is too slow.
 
-import { html, km, offset } from "./dom.js";
+import { nameOf, offset } from "./dom.js";
+import { stands } from "./items.js";
 import { makeMap, near } from "./map.js";
 import { colour, drawSymbol, freshPen, stroke } from "./symbols.js";
-import { CELL_DEGREES, look } from "./traffic.js";
+import { CELL_DEGREES, describe, look } from "./traffic.js";
 
 const LEAST_TO_FIT = 20;
 const PICK_PX = 12;
 const OUTLINE_MARGIN_PX = 14;
 
 export class Scope {
-  #canvas = html("canvas", { className: "scope" });
+  #canvas = Object.assign(document.createElement("canvas"), { className: "scope" });
   #targets = [];
   #pointer = null;
   #moved = false;
 
-  /** `view()` gives what to draw: {traffic, groups, selected, now}. */
+  /** `view()` gives what to draw: {traffic, items, selected, now}. */
   constructor(element, region, view, onPick) {
     Object.assign(this, makeMap(element, region), { view });
     element.append(this.#canvas);
@@ -24,18 +25,12 @@ export class Scope {
     this.map.on("move resize", () => this.draw());
     this.map.on("mousemove", ({ containerPoint }) => (this.#pointer = containerPoint));
     this.map.on("mouseout", () => (this.#pointer = null));
-    this.map.on("click", ({ containerPoint }) => onPick(this.#target(containerPoint)?.incident));
+    this.map.on("click", ({ containerPoint }) => onPick(this.#target(containerPoint)?.view));
   }
 
-  /** Bring incidents into view: both their claims and where they are heard. */
-  show(incidents) {
-    this.#fit(
-      incidents.flatMap((each) => [
-        [each.heard_lat, each.heard_lon],
-        [each.lat, each.lon],
-      ]),
-      120,
-    );
+  /** Bring [lat, lon] pairs into view. */
+  show(places) {
+    this.#fit(places, 90);
   }
 
   /** A region can be far larger than its coverage. Close in once, unless the view has moved. */
@@ -46,7 +41,7 @@ export class Scope {
   }
 
   #fit(places, padding) {
-    const known = places.filter(([lat]) => lat !== null);
+    const known = places.filter(([lat]) => lat != null);
     const bounds = known.map(([lat, lon]) => [lat, near(lon, this.centre)]);
     if (!bounds.length) return;
     this.#moved = true;
@@ -54,27 +49,31 @@ export class Scope {
   }
 
   draw() {
-    const { traffic, groups, selected, now } = this.view();
+    const { traffic, items, selected, now } = this.view();
     const size = this.map.getSize();
     this.pen = freshPen(this.#canvas, size.x, size.y);
     this.#targets = [];
     this.#drawThin(traffic.thinCells(now));
     for (const verdict of traffic.aircraft.values()) this.#drawAircraft(verdict, now);
-    const live = (incident) => current(incident, traffic.aircraft.get(incident.aircraft));
-    const shown = groups.map(({ area, incidents }) => ({
-      area,
-      open: incidents.filter(stands).map(live),
+    const shown = items.map(({ event, incidents }) => ({
+      event,
+      open: incidents.filter((each) => stands(each, now)).map((each) => traffic.placed(each)),
     }));
-    for (const { area, open } of shown) {
-      for (const incident of open) this.#drawOffset(incident, area && open.length > 5 ? 0.16 : 0.8);
+    for (const { open } of shown) {
+      for (const incident of open) this.#drawOffset(incident, open.length > 5 ? 0.16 : 0.8);
     }
-    for (const { area, open } of shown.filter(({ open }) => open.length)) {
-      if (area && open.length > 1) this.#drawArea(open);
+    for (const { event, open } of shown.filter(({ open }) => open.length)) {
+      if (event && open.length > 1) this.#drawArea(open);
       else this.#tag(open[0]);
     }
-    if (selected) {
-      this.#drawOffset(live(selected), 1, 2.2);
-      this.#tag(live(selected));
+    if (selected.event) this.#drawEvent(selected.event);
+    if (selected.incident) {
+      this.#drawOffset(selected.incident, 1, 2.2);
+      this.#tag(selected.incident);
+    }
+    if (selected.verdict?.lat != null) {
+      const { lat, lon } = selected.verdict;
+      this.#label(this.#point(lat, lon), nameOf(selected.verdict), colour.text);
     }
     const pointed = this.#pointer && this.#target(this.#pointer);
     if (pointed) this.#label(pointed.point, pointed.words(), colour.text);
@@ -118,8 +117,9 @@ export class Scope {
     this.pen.globalAlpha = opacity;
     drawSymbol(this.pen, symbol, point, verdict.heading);
     this.pen.globalAlpha = 1;
-    const words = () => `${verdict.aircraft.toUpperCase()}  ${describe(symbol, verdict)}`;
-    this.#targets.push({ point, words, incident: verdict.incident });
+    const words = () => `${nameOf(verdict)}  ${describe(verdict, now)}`;
+    const { incident, aircraft } = verdict;
+    this.#targets.push({ point, words, view: incident ? { incident } : { aircraft } });
   }
 
   #drawOffset(incident, opacity, width = 1.2) {
@@ -135,19 +135,14 @@ export class Scope {
       if (opacity === 1) drawSymbol(pen, "suspect", claim);
     }
     if (incident.true_radius_km && opacity > 0.5) {
-      const edge = this.#point(
-        incident.heard_lat + incident.true_radius_km / 111.2,
-        incident.heard_lon,
-      );
-      pen.beginPath();
-      pen.arc(heard.x, heard.y, heard.distanceTo(edge), 0, 2 * Math.PI);
+      this.#circle(incident.heard_lat, incident.heard_lon, incident.true_radius_km);
       stroke(pen, colour.heard, 0.8, [2, 3]);
     }
     pen.globalAlpha = Math.max(opacity, 0.75);
     drawSymbol(pen, "heard", heard);
     pen.globalAlpha = 1;
-    const words = () => `${incident.aircraft.toUpperCase()}  heard here`;
-    this.#targets.push({ point: heard, words, incident: incident.incident });
+    const words = () => `${nameOf(incident)}  heard here`;
+    this.#targets.push({ point: heard, words, view: { incident: incident.incident } });
   }
 
   #drawArea(incidents) {
@@ -164,8 +159,23 @@ export class Scope {
     this.#label(top, `Area event · ${incidents.length} aircraft`, colour.suspect);
   }
 
+  #drawEvent({ struck_lat, struck_lon, struck_radius_km, sent_to_lat, sent_to_lon }) {
+    this.#circle(struck_lat, struck_lon, struck_radius_km);
+    stroke(this.pen, colour.text, 1.4);
+    this.#label(this.#point(struck_lat, struck_lon), "Struck around here", colour.text);
+    if (sent_to_lat === null) return;
+    drawSymbol(this.pen, "suspect", this.#point(sent_to_lat, sent_to_lon));
+    this.#label(this.#point(sent_to_lat, sent_to_lon), "Sent here", colour.suspect);
+  }
+
+  #circle(lat, lon, radiusKm) {
+    const [north, south] = [1, -1].map((way) => this.#point(lat + (way * radiusKm) / 111.2, lon));
+    this.pen.beginPath();
+    this.pen.arc(north.x, (north.y + south.y) / 2, north.distanceTo(south) / 2, 0, 2 * Math.PI);
+  }
+
   #tag(incident) {
-    const words = [incident.aircraft.toUpperCase(), offset(incident)].filter(Boolean).join(" · ");
+    const words = [nameOf(incident), offset(incident)].filter(Boolean).join(" · ");
     this.#label(this.#point(incident.heard_lat, incident.heard_lon), words, colour.suspect);
   }
 
@@ -180,21 +190,6 @@ export class Scope {
     pen.fillStyle = colour.text;
     pen.fillText(words, x + 15, y - 12);
   }
-}
-
-const stands = (incident) => incident.state !== "closed" && incident.mark !== "dismissed";
-
-/** An alert is up to a minute old. A later verdict that places the aircraft moves it on. */
-function current(incident, verdict) {
-  const placed = verdict?.incident === incident.incident && verdict.true_lat != null;
-  const { lat, lon, true_lat, true_lon, true_radius_km } = placed ? verdict : incident;
-  const heard = true_lat === null ? {} : { heard_lat: true_lat, heard_lon: true_lon };
-  return { ...incident, lat, lon, true_lat, true_lon, true_radius_km, ...heard };
-}
-
-function describe(symbol, verdict) {
-  if (symbol === "clean") return `clean to ${km(verdict.resolution_km)}`;
-  return { suspect: "suspect", insufficient_coverage: "cannot tell", stale: "out of date" }[symbol];
 }
 
 /** The convex hull, grown by a margin: the outermost point in each of 48 directions. */

@@ -1,6 +1,8 @@
 // Each aircraft's newest verdict, and where verdicts are mostly "cannot tell".
 
-export const FRESH_S = 5;
+import { km } from "./dom.js";
+
+const FRESH_S = 5;
 const STANDS_S = 10;
 const FORGET_S = 30;
 const HEADING_DEGREES = 0.004; // of movement, below which the direction is noise
@@ -11,15 +13,15 @@ const LEAST_VERDICTS = 12;
 
 export class Traffic {
   aircraft = new Map();
-  newest = 0; // the time of the latest message judged
   #cells = new Map();
 
+  /** What one or two feeders say against the crowd is no aircraft's standing. */
   add(verdict) {
+    if (verdict.outvoted) return;
     const known = this.aircraft.get(verdict.aircraft);
     if (known && (verdict.seq - known.seq || verdict.revision - known.revision) < 0) return;
     verdict.lost = known?.lost && known.seq === verdict.seq;
     Object.assign(verdict, course(known, verdict));
-    this.newest = Math.max(this.newest, verdict.time);
     this.aircraft.set(verdict.aircraft, verdict);
     if (verdict.lat !== null && !verdict.incident) this.#tally(verdict);
   }
@@ -27,6 +29,26 @@ export class Traffic {
   lose(address) {
     const known = this.aircraft.get(address);
     if (known) known.lost = true;
+  }
+
+  /** The aircraft whose callsign or address holds this text, exact matches first. */
+  find(text) {
+    const wanted = text.trim().toUpperCase();
+    const names = ({ callsign, aircraft }) => [callsign ?? "", aircraft.toUpperCase()];
+    const exact = (verdict) => names(verdict).includes(wanted);
+    return [...this.aircraft.values()]
+      .filter((verdict) => names(verdict).some((name) => name.includes(wanted)))
+      .sort((a, b) => exact(b) - exact(a) || a.aircraft.localeCompare(b.aircraft));
+  }
+
+  /** An alert is up to a minute old. A later verdict that places the aircraft moves it on. */
+  placed(incident) {
+    const verdict = this.aircraft.get(incident.aircraft);
+    const later = verdict?.incident === incident.incident && verdict.time >= incident.time;
+    if (!later || verdict.true_lat == null) return incident;
+    const { time, lat, lon, true_lat, true_lon, true_radius_km } = verdict;
+    const heard = { true_lat, true_lon, true_radius_km, heard_lat: true_lat, heard_lon: true_lon };
+    return { ...incident, time, lat, lon, ...heard };
   }
 
   /** Forget what is old, and count the rest by how it is shown. */
@@ -63,6 +85,12 @@ export function look(verdict, now) {
   if (verdict.lost || age > STANDS_S) return { symbol: "stale", opacity: 0.7 };
   const faded = Math.max(age - FRESH_S, 0) / (STANDS_S - FRESH_S);
   return { symbol: verdict.verdict, opacity: 1 - 0.7 * faded };
+}
+
+export function describe(verdict, now) {
+  const { symbol } = look(verdict, now);
+  if (symbol === "clean") return `clean to ${km(verdict.resolution_km)}`;
+  return { suspect: "suspect", insufficient_coverage: "cannot tell", stale: "out of date" }[symbol];
 }
 
 const fading = (seconds) => Math.exp(-Math.max(seconds, 0) / COVERAGE_MEMORY_S);

@@ -22,8 +22,10 @@ _CONSOLE = Path(__file__).parents[1] / "console"
 _PAGES = {
     "/": _CONSOLE / "index.html",
     "/receiver": _CONSOLE / "receiver.html",
+    "/worker.js": _CONSOLE / "worker.js",  # a service worker serves only its own folder and below
     "/v1/openapi.yaml": Path(__file__).with_name("openapi.yaml"),
 }
+_KINDS = {".html": "text/html", ".js": "text/javascript", ".yaml": "application/yaml"}
 _HEADERS = {
     "Cache-Control": "no-store",
     "X-Content-Type-Options": "nosniff",
@@ -51,8 +53,7 @@ def make_app(gateway: Gateway) -> web.Application:
 
 async def _page(request: web.Request) -> web.FileResponse:
     page = _PAGES[request.path]
-    kind = "text/html" if page.suffix == ".html" else "application/yaml"
-    return web.FileResponse(page, headers={"Content-Type": kind})
+    return web.FileResponse(page, headers={"Content-Type": _KINDS[page.suffix]})
 
 
 @web.middleware

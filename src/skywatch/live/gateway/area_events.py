@@ -29,7 +29,7 @@ async def area_events(request: web.Request) -> web.Response:
         async with patience():
             past, head["next"] = await request.app[INDEX].ask(lambda h: h.events(operator, window))
         found = {each.area_event: found.get(each.area_event, each) for each in past}
-    events = [*map(asdict, found.values())]
+    events = [_marked(gateway, operator, event) for event in found.values()]
     if request.match_info["geojson"]:
         return geojson.response(head, events)
     return json_response(head | {"area_events": events})
@@ -57,8 +57,12 @@ async def area_event(request: web.Request) -> web.Response:
     head: dict[str, Any] = dated(gateway) | {"next": more}
     incidents = [summary(gateway, operator, story) for story in stories]
     if request.match_info["geojson"]:
-        return geojson.response(head, [asdict(event), *incidents])
-    return json_response(head | asdict(event) | {"incidents": incidents})
+        return geojson.response(head, [_marked(gateway, operator, event), *incidents])
+    return json_response(head | _marked(gateway, operator, event) | {"incidents": incidents})
+
+
+def _marked(gateway: Gateway, operator: str, event: AreaEvent) -> dict[str, Any]:
+    return asdict(event) | {"mark": gateway.marks.get(operator, event.area_event)}
 
 
 def _current(gateway: Gateway, operator: str) -> dict[str, AreaEvent]:

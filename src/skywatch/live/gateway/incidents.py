@@ -73,7 +73,9 @@ async def marks(request: web.Request) -> web.Response:
     operator, marking = (await gateway.operator(request)).id, await read_body(request, Marking)
     async with patience():
         await gateway.alerts.catch_up()
-        if unknown := set(marking.incidents) - gateway.alerts.current(operator).keys():
+        current = gateway.alerts.current(operator)
+        events = (each.latest.area_event for each in current.values())
+        if unknown := set(marking.incidents).difference(current, events):
             raise web.HTTPNotFound(text=f"{min(unknown)} is not one of the current incidents")
         await gateway.marks.put(operator, marking, gateway.node.now())
     return json_response(marking)

@@ -18,7 +18,7 @@ Mark: TypeAlias = Literal["acknowledged", "dismissed"] | None
 
 
 class Marking(msgspec.Struct, frozen=True):
-    incidents: list[str]
+    incidents: list[str]  # an area event's ID marks the event, and none of its incidents
     mark: Mark  # None takes a mark back
 
 

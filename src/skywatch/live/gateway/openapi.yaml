@@ -209,7 +209,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /v1/marks:
     post:
-      summary: Acknowledge or dismiss current incidents, as a person
+      summary: Acknowledge or dismiss current incidents and area events, as a person
       description: Only this operator sees the mark. It moves no cursor and stops no alert.
       requestBody:
         required: true
@@ -366,6 +366,7 @@ components:
         shift_km: { $ref: "#/components/schemas/Maybe" }
         shift_bearing: { $ref: "#/components/schemas/Maybe" }
         merged_into: { type: [string, "null"] }
+        mark: { $ref: "#/components/schemas/Mark" }
     Mark: { enum: [acknowledged, dismissed, null] }
     Marking:
       type: object
@@ -404,9 +405,11 @@ components:
         gateways: { type: array, items: { type: string } }
     Receiver:
       type: object
-      required: [id, state, why, radio, clock]
+      required: [id, used, fix, state, why, radio, clock]
       properties:
         id: { type: string }
+        used: { enum: ["yes", partly, "no"] }
+        fix: { type: [string, "null"], description: What its volunteer should do. }
         state: { enum: [disconnected, connected, calibrated, quarantined] }
         why: { type: string }
         radio: { $ref: "#/components/schemas/Part" }

@@ -56,21 +56,26 @@ async def receiver(request: web.Request) -> web.Response:
 
 
 def describe(link: ReceiverState | None, radio: RadioState, clock: ClockState) -> dict[str, Any]:
+    """Whether a receiver is `used` (yes, partly or no), and what its volunteer should `fix`."""
+    fix: str | None
     if link is None:
-        state, why = "disconnected", _ABSENT
+        used, state, fix = "no", "disconnected", _ABSENT
     elif link.merged:
-        state, why = "quarantined", _MERGED
+        used, state, fix = "no", "quarantined", _MERGED
     elif radio > RadioState.TRUSTED:
-        state, why = "quarantined", ADVICE[radio]
+        used = "no" if radio >= RadioState.UNCORROBORATED else "partly"
+        state, fix = "quarantined", ADVICE[radio]
     elif clock >= ClockState.JUMPED:
-        state, why = "quarantined", f"{clock.reason} What it hears still counts, but not when."
-    elif clock >= ClockState.CALIBRATED:
-        state, why = "calibrated", clock.reason
+        used, state = "partly", "quarantined"
+        fix = f"{clock.reason} What it hears still counts, but not when."
     else:
-        state, why = "connected", clock.reason
+        used, state = "yes", "calibrated" if clock >= ClockState.CALIBRATED else "connected"
+        fix = clock.reason if clock == ClockState.RELOCATED else None
     return {
+        "used": used,
+        "fix": fix,
         "state": state,
-        "why": why,
+        "why": fix or clock.reason,
         "radio": {"state": radio.name.lower(), "why": ADVICE[radio]},
         "clock": {"state": clock.name.lower(), "why": clock.reason},
     }

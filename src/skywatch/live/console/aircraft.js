@@ -1,0 +1,81 @@
+// Finding an aircraft, and reading its verdict.
+
+import { facts, feet, html, km, link, nameOf, place, quiet, utc } from "./dom.js";
+import { describe, look } from "./traffic.js";
+
+const MOST_FOUND = 20;
+const TONES = { clean: "good", suspect: "problem" };
+
+const pastOf = (aircraft) =>
+  html("p", {}, link({ history: "", since: 0, aircraft }, `Past incidents of ${aircraft.toUpperCase()}`));
+
+export function matches(text, app) {
+  const found = app.traffic.find(text);
+  const row = (verdict) =>
+    html(
+      "li",
+      { key: verdict.aircraft },
+      link({ aircraft: verdict.aircraft }, nameOf(verdict), { class: "address" }),
+      html("span", { class: "quiet" }, verdict.aircraft.toUpperCase()),
+      describe(verdict, app.now()),
+    );
+  return html(
+    "section",
+    { class: "page", id: "found" },
+    html("ul", { class: "rows" }, found.slice(0, MOST_FOUND).map(row)),
+    !found.length && quiet("No such aircraft is being heard in this region."),
+    found.length > MOST_FOUND && quiet(`And ${found.length - MOST_FOUND} more.`),
+    pastOf(text.trim()),
+  );
+}
+
+export class AircraftPage {
+  constructor(app, address) {
+    Object.assign(this, { app, address: address.toLowerCase() });
+  }
+
+  selected() {
+    const verdict = this.app.traffic.aircraft.get(this.address);
+    return verdict?.lat == null ? {} : { verdict, places: [[verdict.lat, verdict.lon]] };
+  }
+
+  view() {
+    const verdict = this.app.traffic.aircraft.get(this.address);
+    return html(
+      "section",
+      { class: "page", id: "aircraft" },
+      html("h2", { class: "address" }, nameOf(verdict ?? { aircraft: this.address })),
+      verdict ? this.#standing(verdict) : quiet("It is not being heard in this region."),
+      pastOf(this.address),
+    );
+  }
+
+  #standing(verdict) {
+    const { symbol } = look(verdict, this.app.now());
+    const { incident } = verdict;
+    return [
+      html("h3", { class: TONES[symbol] ?? "quiet" }, describe(verdict, this.app.now())),
+      html("p", {}, meaning(symbol, verdict)),
+      facts([
+        ["Address", verdict.aircraft.toUpperCase()],
+        ["Altitude", feet(verdict.altitude_ft)],
+        ["Claims", place(verdict.lat, verdict.lon)],
+        ["Heard at", place(verdict.true_lat, verdict.true_lon, verdict.true_radius_km)],
+        ["Copies", `${verdict.receptions.length} of its last message`],
+        ["As of", utc(verdict.time)],
+        ["Incident", incident && link({ incident }, incident)],
+      ]),
+    ];
+  }
+}
+
+function meaning(symbol, { resolution_km }) {
+  if (symbol === "clean") {
+    return `This rules out an error of ${km(resolution_km)} or more: at most 1 in 20 aircraft that far out would be called clean. A smaller error is not ruled out.`;
+  }
+  return {
+    suspect: "What the receivers heard does not fit the position that it broadcasts.",
+    insufficient_coverage: "Its position cannot be checked. This rules nothing out.",
+    stale: "Its last verdict no longer stands. This rules nothing out.",
+  }[symbol];
+}

@@ -1,0 +1,192 @@
+// The running console: follows the verdicts and incidents, and keeps the map and the panel current.
+
+import { AircraftPage, matches } from "./aircraft.js";
+import { byId, html, link, problem, render, utc } from "./dom.js";
+import { EventPage } from "./event.js";
+import { HistoryPage } from "./history.js";
+import { IncidentPage } from "./incident.js";
+import { itemsOf, unseen } from "./items.js";
+import { ListPage, named } from "./list.js";
+import { Scope } from "./scope.js";
+import { Traffic } from "./traffic.js";
+
+const FRAME_MS = 200;
+const SETTLE_MS = 1500; // by when nearly every aircraft has had a verdict
+const POLL_MS = 1000;
+const DOUBT_MS = 2500; // without a good answer, after which the page stops claiming to be live
+const NEWS_NAMED = 6;
+const PARTIAL =
+  "One of the network's machines is out of reach or behind. What only it heard may come late.";
+
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+export class App {
+  traffic = new Traffic();
+  counts = this.traffic.sweep(0);
+  incidents = new Map();
+  events = new Map();
+  items = [];
+  #status = null;
+  #started = performance.now();
+  #heard = { status: this.#started, incidents: this.#started };
+  #polls = { sent: 0, shown: 0 };
+  #wanted = ""; // the text in the search box
+  #failure = null;
+  #page = null;
+  #framed = false; // whether the map has been moved to the page's subject
+
+  constructor(api, operator) {
+    this.api = api;
+    const onPick = (view) => view && (location.hash = new URLSearchParams(view));
+    const view = () => ({ ...this, selected: this.#page?.selected?.() ?? {}, now: this.now() });
+    this.scope = new Scope(byId("map"), operator.region, view, onPick);
+    byId("operator").textContent = operator.id;
+  }
+
+  /** Runs until the token is refused. */
+  async run() {
+    addEventListener("hashchange", () => this.#route());
+    this.#route();
+    setInterval(() => this.#frame(), FRAME_MS);
+    setInterval(() => this.scope.showTraffic(), SETTLE_MS);
+    this.#poll();
+    await this.api.followVerdicts((kind, data) => this.#take(kind, data));
+  }
+
+  /** The cluster's time, which runs on through a silence. This computer's clock may be wrong. */
+  now() {
+    if (!this.#status) return Date.now() / 1000;
+    return this.#status.time + (performance.now() - this.#heard.status) / 1000;
+  }
+
+  isLive() {
+    return Boolean(this.#status) && this.#hearing() && !this.#trouble();
+  }
+
+  pointerInPanel() {
+    return byId("panel").matches(":hover");
+  }
+
+  async mark(incidents, mark) {
+    const save = () => this.api.request("marks", { method: "POST", body: { incidents, mark } });
+    if (await this.attempt(save, "That was not saved. ")) await this.#load().catch(() => {});
+  }
+
+  /** Does what a person asked for, and says so on the panel if it fails. */
+  async attempt(work, words = "") {
+    this.#failure = null;
+    return work().catch((error) => void (this.#failure = words + error.message));
+  }
+
+  /** `late` verdicts are of the past, so they change nothing here. */
+  #take(kind, data) {
+    if (kind === "verdicts") for (const verdict of data) this.traffic.add(verdict);
+    if (kind === "lost") for (const address of data) this.traffic.lose(address);
+    if (kind === "status") [this.#status, this.#heard.status] = [data, performance.now()];
+  }
+
+  async #poll() {
+    for (;;) await Promise.all([this.#load().catch(() => {}), pause(POLL_MS)]);
+  }
+
+  async #load() {
+    const poll = ++this.#polls.sent;
+    const [{ incidents, delayed }, { area_events }] = await Promise.all(
+      ["incidents", "area-events"].map((path) => this.api.request(path, { timeoutMs: DOUBT_MS })),
+    );
+    if (poll < this.#polls.shown) return; // it may be from before a mark
+    this.#polls.shown = poll;
+    if (!delayed) this.#heard.incidents = performance.now();
+    this.incidents = new Map(incidents.map((each) => [each.incident, each]));
+    this.events = new Map(area_events.map((each) => [each.area_event, each]));
+    this.items = itemsOf(incidents, this.events);
+    this.#frame(); // a hidden tab's timers are slowed, but its title must not be
+  }
+
+  #route() {
+    const address = new URLSearchParams(location.hash.slice(1));
+    const pages = { incident: IncidentPage, event: EventPage, aircraft: AircraftPage };
+    const kind = Object.keys(pages).find((name) => address.get(name));
+    if (address.has("history")) this.#page = new HistoryPage(this, address);
+    else this.#page = kind ? new pages[kind](this, address.get(kind)) : new ListPage(this);
+    [this.#wanted, this.#failure, this.#framed] = ["", null, false];
+    byId("panel").scrollTop = 0;
+    this.#frame();
+  }
+
+  #hearing() {
+    return Object.entries(this.counts).some(([symbol, count]) => count && symbol !== "stale");
+  }
+
+  #trouble() {
+    const silent = (since) => performance.now() - since > DOUBT_MS;
+    if (silent(this.#heard.status)) {
+      return "Connection lost. The picture is out of date. Trying every gateway…";
+    }
+    if (this.#status?.delayed) {
+      return `Verdicts are delayed by ${Math.round(this.#status.lag_s)} s. No news is not good news.`;
+    }
+    if (silent(this.#heard.incidents)) {
+      return "Alerts are delayed. The incident list may be out of date.";
+    }
+    if (silent(this.#started) && !this.#hearing()) {
+      return "No aircraft is being heard in this region. Its sky is empty, or its receivers are gone.";
+    }
+    return null;
+  }
+
+  #frame() {
+    this.counts = this.traffic.sweep(this.now());
+    const [trouble, live, news] = [this.#trouble(), this.isLive(), unseen(this.items)];
+    show("banner", trouble);
+    show("notice", !trouble && this.#status?.partial && PARTIAL);
+    show("link", live ? `Live · ${this.#status.lag_s.toFixed(1)} s behind` : "Not live");
+    byId("link").className = live ? "live" : "";
+    show("clock", utc(this.now()));
+    for (const [symbol, count] of Object.entries(this.counts)) show(`count-${symbol}`, `${count}`);
+    document.title = news.length ? `(${news.length}) Skywatch` : "Skywatch";
+    if (document.hidden) return;
+    const heading = html("span", { class: "badge new" }, "new");
+    render(news.length ? [heading, named(news, NEWS_NAMED)] : null, byId("news"));
+    this.#page.refresh?.();
+    render(this.#panel(), byId("panel"));
+    const { places } = this.#page.selected?.() ?? {};
+    if (places && !this.#framed) {
+      this.#framed = true;
+      this.scope.show(places);
+    }
+    this.scope.draw();
+  }
+
+  #panel() {
+    const tab = (view, words, kind) =>
+      link(view, words, { "aria-current": `${this.#page instanceof kind}` });
+    const box = html("input", {
+      type: "search",
+      placeholder: "Find a callsign or address",
+      "aria-label": "Find a callsign or address",
+      value: this.#wanted,
+      oninput: ({ target }) => (this.#wanted = target.value),
+      onkeydown: ({ key }) => {
+        const [first] = key === "Enter" && this.#wanted.trim() ? this.traffic.find(this.#wanted) : [];
+        if (first) [location.hash, this.#wanted] = [`aircraft=${first.aircraft}`, ""];
+      },
+    });
+    // A link to the page that is already open changes no address, but still ends the search.
+    const onclick = ({ target }) => void (target.closest("a") && (this.#wanted = ""));
+    return html(
+      "div",
+      { onclick },
+      html("nav", {}, tab({}, "Now", ListPage), tab({ history: "" }, "History", HistoryPage), box),
+      problem(this.#failure),
+      html("div", {}, this.#wanted.trim() ? matches(this.#wanted, this) : this.#page.view()),
+    );
+  }
+}
+
+/** Text is set only when it changes, or a screen reader would say it again. */
+function show(id, words) {
+  const element = byId(id);
+  element.hidden = !words;
+  if (words && element.textContent !== words) element.textContent = words;
+}

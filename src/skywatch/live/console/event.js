@@ -1,0 +1,83 @@
+// One area event's page: where it strikes, where it sends aircraft, and which they are.
+
+import { facts, html, km, link, place, problem, quiet, utc } from "./dom.js";
+import { alone } from "./items.js";
+import { badge, incidentLink, markButtons, newcomers, target } from "./list.js";
+import { Resource } from "./resource.js";
+
+export class EventPage {
+  constructor(app, id) {
+    Object.assign(this, { app, id, path: `area-events/${encodeURIComponent(id)}` });
+    this.page = new Resource(() => app.api.request(this.path), 3000);
+  }
+
+  refresh() {
+    this.page.refresh();
+  }
+
+  get event() {
+    return this.app.events.get(this.id) ?? this.page.value;
+  }
+
+  selected() {
+    const { event } = this;
+    if (!event) return {};
+    const reach = event.struck_radius_km / 111.2;
+    const edges = [reach, -reach].map((north) => [event.struck_lat + north, event.struck_lon]);
+    return { event, places: [...edges, [event.sent_to_lat, event.sent_to_lon]] };
+  }
+
+  view() {
+    const { event, app, id } = this;
+    if (!event) return problem(this.page.error) || quiet("Reading the area event…");
+    const current = [...app.incidents.values()].filter(({ area_event }) => area_event === id);
+    const all = [...(this.page.value?.incidents ?? []), ...current];
+    const incidents = [...new Map(all.map((each) => [each.incident, each])).values()];
+    // Oldest first, so that a new aircraft moves no row.
+    incidents.sort((a, b) => a.began - b.began || a.incident.localeCompare(b.incident));
+    const item = { event, incidents };
+    const struck = `within ${km(event.struck_radius_km)} of ${place(event.struck_lat, event.struck_lon)}`;
+    return html(
+      "section",
+      { class: "page", id: "event" },
+      html("h2", {}, "Area event", badge(item)),
+      markButtons(item, app),
+      html("p", { class: "line" }, newcomers(item)),
+      facts([
+        ["Spoofing", event.state === "ended" ? "is over" : "is still going on"],
+        ["Began", utc(event.spoofed_from)],
+        ["Last seen", utc(event.spoofed_until)],
+        ["Aircraft", `${incidents.length} listed here, of ${event.incident_count} in all regions`],
+        ["Sent to", target(event) || "no one place"],
+        ["Struck", struck],
+        ["Merged into", event.merged_into && link({ event: event.merged_into }, event.merged_into)],
+        ["Event", link({ event: id }, id)],
+      ]),
+      quiet("The middle of where they were struck is the best estimate of the spoofer."),
+      html("div", { class: "actions" }, html("button", { onclick: () => this.#save() }, "Save GeoJSON")),
+      html("h4", {}, "Aircraft"),
+      html("ul", { class: "rows" }, incidents.map(row)),
+      this.page.value?.next && link({ history: "", since: 0, area_event: id }, "Earlier aircraft"),
+    );
+  }
+
+  async #save() {
+    const collection = await this.app.attempt(() => this.app.api.request(`${this.path}.geojson`));
+    if (!collection) return;
+    const file = new Blob([JSON.stringify(collection)], { type: "application/geo+json" });
+    const [href, download] = [URL.createObjectURL(file), `${this.id}.geojson`];
+    Object.assign(document.createElement("a"), { href, download }).click();
+    URL.revokeObjectURL(href);
+  }
+}
+
+function row(incident) {
+  const { largest_offset_km: worst } = incident;
+  return html(
+    "li",
+    { key: incident.incident },
+    incidentLink(incident),
+    html("span", {}, worst && `up to ${km(worst)} out`),
+    badge(alone(incident)),
+  );
+}

@@ -1,0 +1,96 @@
+// Past incidents, newest first, by date, aircraft and area event. The address holds the search.
+
+import { html, link, problem, quiet } from "./dom.js";
+import { itemsOf } from "./items.js";
+import { card } from "./list.js";
+import { Resource } from "./resource.js";
+
+const DAY_S = 86_400;
+const FIELDS = [
+  ["since", "From (UTC)", "datetime-local"],
+  ["until", "To (UTC)", "datetime-local"],
+  ["aircraft", "Callsign or address", "text"],
+  ["area_event", "Area event", "text"],
+];
+
+export class HistoryPage {
+  constructor(app, address) {
+    this.app = app;
+    const given = FIELDS.map(([name]) => [name, address.get(name)]).filter(([, value]) => value);
+    this.search = Object.fromEntries(given);
+    this.page = new Resource(() => this.#load(), 3000);
+  }
+
+  refresh() {
+    this.page.refresh();
+  }
+
+  /** An empty search is for the last 24 hours. */
+  get #lastDay() {
+    return !Object.keys(this.search).length;
+  }
+
+  async #load() {
+    const { aircraft, area_event, ...dates } = this.search;
+    const since = this.#lastDay ? this.app.now() - DAY_S : (dates.since ?? 0);
+    const ask = (path, more) => {
+      const query = new URLSearchParams({ since, order: "newest", ...more });
+      return this.app.api.request(`${path}?${query}`);
+    };
+    // A search for an aircraft or an event lists incidents singly.
+    const [found, { area_events = [] }] = await Promise.all([
+      ask("incidents", this.search),
+      aircraft || area_event ? {} : ask("area-events", dates),
+    ]);
+    return { ...found, since, events: area_events };
+  }
+
+  view() {
+    const { value, error } = this.page;
+    return [
+      this.#form(),
+      problem(error && `${value ? "This list is out of date. " : ""}${error}`),
+      value ? this.#results(value) : !error && quiet("Searching…"),
+    ];
+  }
+
+  #results({ incidents, events, since, next }) {
+    const { app } = this;
+    // A page shows an incident as it then was. One that is not current has closed since.
+    const present = (each) => app.incidents.get(each.incident) ?? { ...each, state: "closed" };
+    const byId = events.map((each) => [each.area_event, app.events.get(each.area_event) ?? each]);
+    const items = itemsOf(incidents.map(present), new Map(byId));
+    const newest = ({ incidents: [first] }) => first.began;
+    const span = this.#lastDay ? "in the last 24 hours" : "found";
+    return [
+      items.sort((a, b) => newest(b) - newest(a)).map((item) => card(item, app)),
+      !items.length && html("p", { class: "empty" }, `No incidents ${span}.`),
+      next && link({ history: "", ...this.search, since, until: next }, "Earlier incidents"),
+    ];
+  }
+
+  #form() {
+    const onsubmit = (event) => {
+      event.preventDefault();
+      const address = new URLSearchParams({ history: "" });
+      for (const [name, , type] of FIELDS) {
+        const text = event.target.elements[name].value.trim();
+        if (text) address.set(name, type === "text" ? text : Date.parse(`${text}Z`) / 1000);
+      }
+      location.hash = address;
+    };
+    const field = ([name, label, type]) => {
+      const value = this.search[name] ?? "";
+      const date = Number(value) ? new Date(value * 1000).toJSON()?.slice(0, 16) : "";
+      const defaultValue = type === "text" ? value : date;
+      return html("label", {}, label, html("input", { name, type, defaultValue }));
+    };
+    return html(
+      "form",
+      { class: "search", onsubmit, key: location.hash },
+      FIELDS.map(field),
+      html("button", {}, "Search"),
+      this.#lastDay && quiet("Showing the last 24 h."),
+    );
+  }
+}

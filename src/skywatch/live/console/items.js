@@ -1,0 +1,53 @@
+// What the list is made of: an area event is one item, however many aircraft it holds.
+
+const QUIET_S = 90; // a suspect aircraft has an alert each minute
+const URGENCY = ["closed", "ended", "dismissed", "acknowledged", "new"];
+
+export const isOpen = ({ state }) => state !== "closed";
+
+export const lastSuspect = ({ spoofed_until, time }) => spoofed_until ?? time;
+
+export const goesOn = (incident, now) => isOpen(incident) && now - lastSuspect(incident) < QUIET_S;
+
+/** Whether an incident belongs on the map. */
+export const stands = (incident, now) => goesOn(incident, now) && incident.mark !== "dismissed";
+
+/** Items as {key, event, incidents}: those that need a person first, then the newest. */
+export function itemsOf(incidents, events) {
+  const items = new Map();
+  for (const incident of incidents) {
+    let event = events.get(incident.area_event);
+    // An aircraft that is spoofed again must not hide in an event that is over.
+    if (event?.state === "ended" && lastSuspect(incident) > event.issued) event = undefined;
+    const key = event?.area_event ?? incident.incident;
+    if (!items.has(key)) items.set(key, { key, event, incidents: [] });
+    items.get(key).incidents.push(incident);
+  }
+  const urgency = (item) => URGENCY.indexOf(standing(item));
+  return [...items.values()].sort((a, b) => urgency(b) - urgency(a) || began(b) - began(a));
+}
+
+export const alone = (incident) => ({ key: incident.incident, incidents: [incident] });
+
+/** An event has a mark of its own, so new members do not make it new again. */
+export function standing({ event, incidents: [first] }) {
+  if (event) return event.state === "ended" ? "ended" : (event.mark ?? "new");
+  return isOpen(first) ? (first.mark ?? "new") : "closed";
+}
+
+export const began = ({ event, incidents }) => (event ?? incidents[0]).spoofed_from;
+
+/** The incidents that nobody has seen to, newest first. */
+export function unseen(items) {
+  return items
+    .filter(({ event }) => event?.state !== "ended")
+    .flatMap(({ incidents }) => incidents.filter((each) => isOpen(each) && !each.mark))
+    .sort((a, b) => b.began - a.began || a.incident.localeCompare(b.incident));
+}
+
+/** Both the claims and where the aircraft are heard. */
+export const placesOf = (incidents) =>
+  incidents.flatMap((each) => [
+    [each.heard_lat, each.heard_lon],
+    [each.lat, each.lon],
+  ]);
