@@ -26,6 +26,8 @@ REACH_KM = 400.0
 NEAR_KM = 200.0
 """About as well as who heard an aircraft can place it when no clock is usable."""
 BURST_S, BURST_INCIDENTS = 4.0, 4
+CREEP_KM, CREEP_S = 10.0, 40.0
+"""Offsets that grow from nothing are noticed while small, and at times that lie this far apart."""
 SURROUNDING_INCIDENTS = 4
 
 
@@ -62,6 +64,8 @@ class _Scene:
         self.began = np.array([story.spoofed_from for story in stories])
         self.seen = np.array([alert.last_suspect for alert in latest])
         self.struck = points([heard(story.opened) for story in stories])
+        first_claims = points([(story.opened.lat, story.opened.lon) for story in stories])
+        self.crept = length(first_claims - self.struck) <= CREEP_KM
         self.heard = points([*map(heard, latest)])
         self.claims = points([(alert.lat, alert.lon) for alert in latest])
         self.radius_km = np.array([alert.true_radius_km for alert in latest], float)
@@ -81,8 +85,9 @@ class _Scene:
         one_shift = (length(self.shifts - self.shifts[row]) <= offset_km / 16) & (
             np.maximum(self.radius_km, self.radius_km[row]) <= offset_km / 4
         )
+        burst_s = np.where(self.crept & self.crept[row], CREEP_S, BURST_S)
         burst = (length(self.struck - self.struck[row]) <= NEAR_KM) & (
-            abs(self.began - self.began[row]) <= BURST_S
+            abs(self.began - self.began[row]) <= burst_s
         )
         related = (one_spot | one_shift) & self.around(row, REACH_KM)
         return np.asarray(related | burst if burst.sum() >= BURST_INCIDENTS else related)
