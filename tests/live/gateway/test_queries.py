@@ -169,3 +169,21 @@ def test_a_volunteer_is_told_what_to_fix(radio, clock, state, why):
     status = describe(ReceiverState("ingest-0", merged=False), radio, clock)
     assert status["state"] == state
     assert why in status["why"]
+
+
+@pytest.mark.parametrize(
+    ("link", "radio", "clock", "used", "fix"),
+    [
+        ({}, RadioState.LEARNING, ClockState.LEARNING, "yes", None),
+        ({}, RadioState.TRUSTED, ClockState.RELOCATED, "yes", "Correct its position"),
+        ({}, RadioState.TRUSTED, ClockState.UNSTABLE, "partly", "Check the power supply"),
+        ({}, RadioState.DUPLICATE, ClockState.CALIBRATED, "no", "one UUID"),
+        ({"silent_s": None}, RadioState.LEARNING, ClockState.UNHEARD, "no", "sends no aircraft"),
+        ({"silent_s": 61}, RadioState.TRUSTED, ClockState.COASTING, "no", "sends no aircraft"),
+        ({"problem": "It floods."}, RadioState.TRUSTED, ClockState.CALIBRATED, "no", "It floods."),
+    ],
+)
+def test_a_volunteer_is_told_whether_the_receiver_is_used(link, radio, clock, used, fix):
+    status = describe(ReceiverState("ingest-0", merged=False, **link), radio, clock)
+    assert status["used"] == used
+    assert fix in status["fix"] if fix else status["fix"] is None

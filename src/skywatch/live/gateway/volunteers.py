@@ -14,6 +14,13 @@ from skywatch.live.scoring.models import read_calibration
 from skywatch.live.scoring.versions import Versions
 from skywatch.storage.log import Store
 
+SILENT_S = 60.0
+"""A connected receiver that has sent no position for this long is not being used."""
+
+_SILENT = (
+    "It is connected, but sends no aircraft's position. Unless its sky is empty, check the "
+    "antenna, that its own map shows aircraft, and that it sends Beast output."
+)
 _ABSENT = "It is not connected. Check that the feeder is running, and its address and UUID."
 _MERGED = "Its stream holds several radios. Give each radio a UUID and a connection of its own."
 
@@ -60,8 +67,10 @@ def describe(link: ReceiverState | None, radio: RadioState, clock: ClockState) -
     fix: str | None
     if link is None:
         used, state, fix = "no", "disconnected", _ABSENT
-    elif link.merged:
-        used, state, fix = "no", "quarantined", _MERGED
+    elif link.problem or link.merged:
+        used, state, fix = "no", "quarantined", link.problem or _MERGED
+    elif link.silent_s is None or link.silent_s > SILENT_S:
+        used, state, fix = "no", "connected", _SILENT
     elif radio > RadioState.TRUSTED:
         used = "no" if radio >= RadioState.UNCORROBORATED else "partly"
         state, fix = "quarantined", ADVICE[radio]
