@@ -34,14 +34,13 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import with_verdicts
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.intake import Intake
-from skywatch.core.intake.records import TICK_S, Batch
+from skywatch.core.intake.records import TICK_S, Batch, joined
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
 from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
 from skywatch.live.delivery.regions import Regions
-from skywatch.live.scoring.inputs import joined
 from skywatch.live.scoring.versions import NO_VERSION, next_version
 from skywatch.storage.archive import node as archiving
 from skywatch.storage.archive.catalogue import Catalogue

@@ -18,7 +18,7 @@ import pyarrow as pa
 from skywatch.base.records import join
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import TICK_S, Batch
+from skywatch.core.intake.records import TICK_S, Batch, joined
 from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
@@ -27,8 +27,7 @@ from skywatch.formats.tick import Consumed
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.door import HANDSHAKE_BYTES
 from skywatch.live.ingest.sweep import Feeders
-from skywatch.live.scoring.inputs import joined
-from skywatch.live.scoring.pacer import Cut, Pacer
+from skywatch.live.scoring.pacer import Pacer, Slice
 from skywatch.testbed.simulator import beast
 from skywatch.testbed.simulator.simulation import START, Simulation
 from tests.faults.promises import PROMISES
@@ -93,7 +92,7 @@ class _Node:
         self.newest = through if len(receptions) else self.newest
         begins = receptions["server_time"].min(initial=through)
         self.entries.append(
-            Cut(len(self.recorded), begins, through, Batch(receptions, batch.uptimes), thawing)
+            Slice(len(self.recorded), begins, through, Batch(receptions, batch.uptimes), thawing)
         )
 
     def close(self):
@@ -122,8 +121,8 @@ class _Shard:
         self._teachers = Calibrator(model), Learner(model)
 
     def catch_up(self, clock):
-        while step := self.pacer.step(clock):
-            batch = joined(cut.batch for cut in step.cuts)
+        while step := self.pacer.step(clock, clock):
+            batch = joined(each.batch for each in step.slices)
             outcome, training = self._engine.tick(batch, self._model, step.now, clock)
             self.outcomes.append(outcome)
             for teacher in self._teachers:
@@ -156,7 +155,6 @@ def rehearse(scenario, mishap):
             if index not in harm.frozen:
                 node.read(now, harm.stalled)
             if index == 0 and 0 <= since_s - mishap.lasts_s < mishap.slow_s:
-                shard.pacer.expect(index, node.newest, now)
                 continue
             while node.entries and index not in harm.cut_off:
                 shard.pacer.offer(index, node.entries.pop(0), now)

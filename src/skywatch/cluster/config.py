@@ -183,7 +183,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return path if path.is_dir() else None
 
     def data_dir(self, node: NodeSpec) -> Path | None:
-        keeps_files = node.role in (Role.STORAGE, Role.ARCHIVER, Role.INGEST)
+        keeps_files = node.role in (Role.STORAGE, Role.ARCHIVER, Role.INGEST, Role.GATEWAY)
         return self.folder / self.data / node.name if keeps_files else None
 
     def probe_socket(self, node: NodeSpec) -> str:

@@ -1,10 +1,7 @@
 """The node that checks and mends the replicas on its machine."""
 
-import asyncio
-
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
-from skywatch.cluster.revision import tell_revision
 from skywatch.storage.log.server.keeper import keep
 
 
@@ -13,6 +10,4 @@ async def run(node: Node) -> None:
     replicas = node.config.data_dir(storage)
     assert replicas
     node.ready()
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(tell_revision(node.store.bus, node.machine))
-        await keep(node.store, node.machine, replicas, node.way.give)
+    await keep(node.store, node.machine, replicas, node.way.give)

@@ -11,10 +11,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final, Self
 
-LATE_S: Final = 0.4
+LATE_S: Final = 0.8
 """Well short of the lag at which operators are told of a delay."""
 PATIENCE_S: Final = 20.0
 _LOOK_S: Final = 0.1
+_CLAIM_S: Final = 0.5
 
 
 class RightOfWay:
@@ -27,14 +28,18 @@ class RightOfWay:
     def on_machine(cls, folder: Path) -> Self:
         return cls(os.open(folder / "run", os.O_RDONLY))  # a full disk could take no new file
 
+    def claim(self, is_late: bool) -> None:
+        """Until it is called again."""
+        self._try(fcntl.LOCK_SH if is_late else fcntl.LOCK_UN)
+
     async def claim_while(self, is_late: Callable[[], bool]) -> None:
         """Runs until it is cancelled."""
         try:
             while self._lock is not None:
-                self._try(fcntl.LOCK_SH if is_late() else fcntl.LOCK_UN)
-                await asyncio.sleep(_LOOK_S)
+                self.claim(is_late())
+                await asyncio.sleep(_CLAIM_S)
         finally:
-            self._try(fcntl.LOCK_UN)
+            self.claim(False)
 
     async def give(
         self, patience_s: float = PATIENCE_S, unless: Callable[[], bool] = lambda: False

@@ -5,7 +5,6 @@ old generation ends with a seal. A reader finishes all of those logs before it s
 generation's from their first entries, and so sees every aircraft's verdicts in order.
 """
 
-import math
 from typing import Final
 
 import msgspec
@@ -15,16 +14,16 @@ from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.outcome import Outcome, upgraded
 from skywatch.formats.routes import Routes
 
-FORMAT: Final = "tick/1"
+FORMAT: Final = "tick/2"
+_FIRST_FORMAT: Final = "tick/1"  # the same, but for the engine that made it and its verdicts' rows
 _DECISIONS_FORMAT: Final = "decisions/1"
-_LONG_ENTRY_S: Final = 1.0  # a live log's next entry may span several ticks, and so come after now
 
 
 class Consumed(msgspec.Struct, frozen=True, array_like=True):
     """How far a shard has read one reception log."""
 
     number: int = 0  # of the last entry taken
-    through: float = 0.0  # every reception that the log holds up to this time has been taken
+    through: float = 0.0  # the log's watermark, which may be later than that entry's if it was idle
 
 
 class Bookmark(msgspec.Struct, frozen=True, array_like=True):
@@ -44,19 +43,7 @@ class Progress(msgspec.Struct, frozen=True):
     calibration: int  # the entry of the calibration log that holds the model used
     checkpoint: Bookmark  # the newest one saved
     successors: int = 0  # on a seal, which decides nothing: the next generation's shards
-    stalled_at: float = -math.inf  # where a log that is being passed over broke off
-    rules: int = 1  # of the engine; they rise once every machine knows the newer ones, and stay
-
-    @property
-    def conditions(self) -> tuple[float, float]:
-        """What `Engine.tick` needs besides the batch and the model."""
-        return self.now, self.issued
-
-    @property
-    def passed_over(self) -> list[int]:
-        """The ingest nodes whose stalled logs the shard is not waiting for."""
-        limit = self.now - _LONG_ENTRY_S
-        return [ingest for ingest, read in self.consumed.items() if read.through < limit]
+    partial: bool = False  # an ingest node is far behind, or has older input still to give
 
     @property
     def complete_through(self) -> float:
@@ -81,7 +68,7 @@ def encode_tick(tick: Tick) -> bytes:
 
 
 def decode_tick(payload: bytes) -> Tick:
-    stored = unpack(FORMAT, payload, _Stored)
+    stored = _stored(payload)
     decisions = zstandard.decompress(stored.decisions)
     outcome, routes = unpack(_DECISIONS_FORMAT, decisions, tuple[Outcome, Routes])
     return Tick(stored.progress, upgraded(outcome), routes)
@@ -89,4 +76,13 @@ def decode_tick(payload: bytes) -> Tick:
 
 def decode_progress(payload: bytes) -> Progress:
     """Much quicker than `decode_tick`."""
-    return unpack(FORMAT, payload, _Stored).progress
+    return _stored(payload).progress
+
+
+def is_first_format(payload: bytes) -> bool:
+    """Such a tick can be read, but only the release that made it can run it again."""
+    return payload.startswith(_FIRST_FORMAT.encode() + b"\n")
+
+
+def _stored(payload: bytes) -> _Stored:
+    return unpack(_FIRST_FORMAT if is_first_format(payload) else FORMAT, payload, _Stored)

@@ -8,8 +8,7 @@ import pytest
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.ordering import AHEAD_S
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, empty_batch
-from skywatch.live.scoring.inputs import joined
+from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, empty_batch, joined
 from tests.core.engine.stage import (
     EVERYONE,
     HEAD,

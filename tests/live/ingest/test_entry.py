@@ -1,4 +1,3 @@
-import asyncio
 from itertools import takewhile
 from pathlib import Path
 
@@ -10,11 +9,9 @@ from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import BACKLOG, CLOCKED, SQUITTER, Batch
 from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry, slice_of
 from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.slices import follow_slices, publish_slices
 from skywatch.live.ingest.sweep import Stream
 from tests.core.intake.streams import POSITION, START, beast
 from tests.live.ingest.made_up import random_batch
-from tests.storage.log.fake import simulate
 
 HEADER = Header(1.0, 1.1, 0, 0)
 
@@ -59,34 +56,6 @@ def test_a_truncated_entry_or_another_shards_slice_is_an_error():
     for wrong in (payload[:-1], payload[:20], b"", slice_of(payload, 0, 2)):
         with pytest.raises(FormatError):
             decode_batch(wrong, 1, 2)
-
-
-@pytest.mark.parametrize("seed", range(10))
-def test_a_scorer_gets_every_slice_once_though_the_bus_loses_and_reorders_them(seed):
-    async def scenario(world):
-        store, random = world.store("a"), np.random.default_rng(seed)
-        batches = [random_batch(random, 1000 * i, START) for i in range(60)]
-        writer = await (await store.log("receptions-3")).take_over()
-        world.trouble = 0.1
-
-        async def write():
-            for batch in batches:
-                payload = encode_entry(HEADER, batch, 5)
-                await publish_slices(store.bus, 3, 5, await writer.append(payload), payload)
-                await asyncio.sleep(0.1)
-
-        writing = asyncio.create_task(write())
-        entries, sliced = follow_slices(world.store("b"), 3, 1, 2, 5), 0
-        for number, (receptions, *_) in enumerate(batches, 1):
-            entry = await anext(entries)
-            own = receptions[shard_of(receptions["head"], 5) == 2]
-            assert entry.number == number
-            assert np.array_equal(decode_batch(entry.data, 2, 5).receptions, own)
-            sliced += entry.epoch == 0
-        await writing
-        assert 0 < sliced < len(batches)
-
-    simulate(scenario, seed)
 
 
 def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():

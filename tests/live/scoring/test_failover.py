@@ -4,7 +4,7 @@ import asyncio
 import os
 from collections import Counter, defaultdict
 from contextlib import contextmanager
-from itertools import groupby, pairwise
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -13,12 +13,14 @@ import pytest
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.registry import Change
-from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.engine import engine as engine_module
 from skywatch.core.engine.engine import Engine
 from skywatch.core.model import model as model_module
+from skywatch.live.scoring import checkpoints
+from skywatch.live.scoring.checkpoints import FEWEST_TICKS
 from skywatch.live.scoring.models import Models
 from skywatch.live.scoring.replica import Replica
+from skywatch.live.scoring.scorer import IDLE_TICK_S
 from skywatch.storage.archive.history import History
 from skywatch.storage.replay.choosing import sample
 from skywatch.storage.replay.running import replay
@@ -33,7 +35,7 @@ def check_promises(cluster):
     seqs, states = defaultdict(list), defaultdict(list)
     verdicts = cluster.verdicts().to_pylist()
     for verdict in verdicts:
-        if verdict["revision"] == 0:
+        if verdict["revision"] == 0 and verdict["seq"] is not None:
             seqs[verdict["aircraft"]].append(verdict["seq"])
     assert len(seqs) >= SKY.aircraft // 2
     assert all(each == list(range(1, len(each) + 1)) for each in seqs.values()), "seq is broken"
@@ -54,7 +56,7 @@ def check_promises(cluster):
         ticks = [tick.progress for tick in cluster.ticks(shard, cluster.layout.generation)]
         for before, after in pairwise(ticks):
             assert before.now <= after.now and before.issued <= after.issued
-        assert ticks[-1].complete_through > START + SKY.duration_s
+        assert ticks[-1].now > START + SKY.duration_s
 
 
 async def check_replay(cluster, size=60):
@@ -76,13 +78,14 @@ def scorers_down(cluster):
 
 
 def longest_pause_s(ticks, since_s):
+    """While there is traffic."""
     issued = np.array([tick.progress.issued for tick in ticks]) - START
-    return np.diff(issued[issued > since_s]).max()
+    return np.diff(issued[(issued > since_s) & (issued < SKY.duration_s)]).max()
 
 
 def first_verdicts(cluster):
     verdicts = cluster.verdicts().to_pylist()
-    return sorted((v["aircraft"], v["seq"], v["frame"]) for v in verdicts if not v["revision"])
+    return sorted((v["aircraft"], v["frame"]) for v in verdicts if not v["revision"])
 
 
 @pytest.fixture(scope="module")
@@ -99,7 +102,7 @@ def test_a_calm_shard_ticks_just_behind_the_clock(calm):
     check_promises(calm)
     ticks = [tick.progress for tick in calm.ticks() if tick.progress.issued > START + 5]
     assert max(tick.issued - tick.now for tick in ticks) < 0.25
-    assert not any(tick.passed_over for tick in ticks)
+    assert not any(tick.partial for tick in ticks)
     assert len({tick.calibration for tick in ticks}) > 30
     assert not calm.warnings
 
@@ -107,6 +110,7 @@ def test_a_calm_shard_ticks_just_behind_the_clock(calm):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_random_faults_break_no_promise(seed):
     async def scenario(world):
+        world.has_every_log = seed % 2 == 0
         cluster = Cluster(world)
         await asyncio.sleep(4)
         await world.torment(world.nodes, 25)
@@ -150,21 +154,32 @@ def test_a_stalled_ingest_log_costs_one_pause_and_no_reception():
     cluster = simulate(scenario, 2)
     check_promises(cluster)
     ticks = [tick.progress for tick in cluster.ticks()]
-    assert longest_pause_s(cluster.ticks(), 5) < 1.3
-    assert max(t.issued - t.now for t in ticks if 18 < t.issued - START < 30) < 0.25
+    assert longest_pause_s(cluster.ticks(), 5) < 0.6
+    assert max(t.issued - t.now for t in ticks if 16 < t.issued - START < 45) < 0.25
+    partial = [tick.now - START for tick in ticks if tick.partial]
+    assert 16.5 < partial[0] < 17.5 and 29.5 < partial[-1] < 33
+    used = {each for tick in cluster.all_ticks() for each in tick.outcome.receptions}
+    assert ticks[-1].consumed[1].number == len(cluster.world.entries("receptions-1"))
+    assert any(each >> 44 == 1 for each in used)
 
 
-def test_a_slow_ingest_node_is_waited_for_and_costs_no_verdict(calm):
+def test_an_idle_shard_commits_seldom_and_is_at_full_strength():
     async def scenario(world):
-        cluster = Cluster(world)
-        await asyncio.sleep(15)
-        cluster.slow_until_s[1] = 20
-        await cluster.settle()
-        return cluster
+        cluster = Cluster(world, 1)
+        await cluster.settle(after_s=240)
+        before = len(cluster.ticks())
+        for _ in range(120):
+            await asyncio.sleep(1)
+            assert not cluster.views["scorer-0a"].problems() + cluster.views["scorer-0b"].problems()
+        assert len(cluster.ticks()) - before == pytest.approx(120 / IDLE_TICK_S, rel=0.1)
+        cluster.nodes["scorer-0a"].kill()
+        await asyncio.sleep(2)
+        assert cluster.active("scorer-0b") and not cluster.views["scorer-0b"].problems()
+        cluster.nodes["ingest-1"].kill()
+        await asyncio.sleep(3)
+        assert cluster.views["scorer-0b"].problems() == ["passing over ingest 1"]
 
-    cluster = simulate(scenario, 2)
-    assert not any(tick.progress.passed_over for tick in cluster.all_ticks()[100:300])
-    assert first_verdicts(cluster) == first_verdicts(calm)
+    simulate(scenario, 2)
 
 
 def test_losing_a_writer_and_an_ingest_node_together_costs_one_pause_and_replays():
@@ -187,39 +202,6 @@ def test_losing_a_writer_and_an_ingest_node_together_costs_one_pause_and_replays
     check_promises(cluster)
     assert not cluster.warnings
     assert longest_pause_s(cluster.ticks(), 5) < 1.5
-    assert any(tick.progress.stalled_at > 0 for tick in cluster.ticks())
-
-
-def test_a_stall_is_not_written_down_while_a_machine_may_run_the_older_release():
-    async def scenario(world):
-        cluster = Cluster(world, 1)
-        cluster.nodes["keeper-2"].kill()
-        for _ in range(2):
-            await asyncio.sleep(10)
-            cluster.nodes["ingest-1"].freeze()
-            await asyncio.sleep(3)
-            for name in ("ingest-1", "keeper-2"):
-                cluster.nodes[name].revive()
-        return {tick.progress.stalled_at - START for tick in cluster.ticks()}
-
-    assert [round(since_s) for since_s in simulate(scenario, 2) if since_s > 0] == [23]
-
-
-def test_the_newer_rules_stay_when_scorers_restart_while_a_machine_is_silent():
-    async def scenario(world):
-        cluster = Cluster(world, 1)
-        cluster.nodes["keeper-2"].kill()
-        await asyncio.sleep(5)
-        cluster.nodes["keeper-2"].revive()
-        await asyncio.sleep(5)
-        cluster.nodes["keeper-2"].kill()
-        with scorers_down(cluster):
-            await asyncio.sleep(2)
-        await cluster.settle()
-        await check_replay(cluster)
-        return [tick.progress.rules for tick in cluster.ticks()]
-
-    assert [rules for rules, _ in groupby(simulate(scenario, 2))] == [1, 3]
 
 
 def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
@@ -236,32 +218,10 @@ def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
     check_promises(cluster)
     assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
     assert len([t for t in cluster.ticks() if 26 < t.progress.now - START < 54]) < 100
-    assert not any(tick.progress.passed_over for tick in cluster.ticks()[100:])
+    assert not any(tick.progress.partial for tick in cluster.ticks())
 
 
-def test_a_standby_loads_nothing_until_the_writer_has_caught_up(monkeypatch):
-    load, lags_s, ticks = Replica.load, [], []
-
-    async def scenario(world):
-        async def noting_the_lag(store, shard, bookmark):
-            if shard.index == 0:
-                lags_s.append(START + now() - cluster.ticks()[-1].progress.now)
-                ticks.append(bookmark.tick)
-            return await load(store, shard, bookmark)
-
-        cluster = Cluster(world)
-        await asyncio.sleep(15)
-        with scorers_down(cluster):
-            await asyncio.sleep(12)
-            monkeypatch.setattr(Replica, "load", noting_the_lag)
-        await cluster.settle(after_s=30)
-
-    simulate(scenario, 3)
-    assert [lag_s > 2 for lag_s in lags_s] == [True, False]
-    assert ticks[0] < ticks[1]
-
-
-def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypatch):
+def test_a_scorer_that_restarts_is_given_a_checkpoint_and_runs_few_ticks_again(monkeypatch):
     rerun, numbers = Replica.rerun, []
 
     async def noting_the_entry(replica, progress):
@@ -271,17 +231,18 @@ def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypa
     async def scenario(world):
         cluster = Cluster(world, 1)
         await asyncio.sleep(8)
-        cluster.nodes["scorer-0b"].freeze()
+        cluster.nodes["scorer-0b"].kill()
         await asyncio.sleep(25)
         monkeypatch.setattr(Replica, "rerun", noting_the_entry)
         missed = len(cluster.ticks())
         cluster.nodes["scorer-0b"].revive()
         await asyncio.sleep(4)
-        assert 0 < sum(number <= missed for number in numbers) < 100
+        assert numbers and min(numbers) > missed - FEWEST_TICKS
         cluster.nodes["scorer-0a"].kill()
         await asyncio.sleep(3)
         cluster.nodes["scorer-0a"].revive()
         await cluster.settle()
+        await check_replay(cluster)
         return cluster
 
     cluster = simulate(scenario, 3)
@@ -290,41 +251,57 @@ def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypa
     assert longest_pause_s(cluster.ticks(), 5) < 1.5
 
 
-def test_a_standby_that_is_giving_way_still_takes_over_promptly(monkeypatch):
-    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 10)
+def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypatch):
+    monkeypatch.setattr(checkpoints, "EVERY_S", 10.0)
+    rerun, numbers = Replica.rerun, []
+
+    async def noting_the_entry(replica, progress):
+        numbers.append(replica.number + 1)
+        await asyncio.sleep(0.02)
+        return await rerun(replica, progress)
 
     async def scenario(world):
         cluster = Cluster(world, 1)
-        pair = [cluster.nodes[f"scorer-0{each}"] for each in "ab"]
-        await asyncio.sleep(11)
-        for node in pair:
-            node.freeze()
         await asyncio.sleep(4)
-        for node in pair:
-            node.revive()
-        await asyncio.sleep(3)
-        assert not cluster.views["scorer-0a"].problems()
-        assert cluster.views["scorer-0b"].problems() == ["7 s behind"]
-        pair[0].kill()
-        await asyncio.sleep(5)
-        return cluster
+        cluster.nodes["scorer-0b"].freeze()
+        frozen_at = len(cluster.ticks())
+        await asyncio.sleep(38)
+        monkeypatch.setattr(Replica, "rerun", noting_the_entry)
+        missed = len(cluster.ticks())
+        cluster.nodes["scorer-0b"].revive()
+        await cluster.settle()
+        assert 0 < sum(number <= missed for number in numbers) < 0.6 * (missed - frozen_at)
+        assert not cluster.warnings
 
-    cluster = simulate(scenario, 3)
-    assert cluster.ticks()[-1].progress.now > START + 22
-    assert longest_pause_s(cluster.ticks(), 16) < 1.5
+    simulate(scenario, 3)
 
 
-def test_a_standby_keeps_up_on_a_machine_that_is_always_a_little_late(monkeypatch):
-    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 10)
+def test_a_writer_that_falls_behind_is_relieved_and_does_not_come_back_at_once(monkeypatch):
+    decide, slow = Replica.decide, set()
+
+    async def slowly(replica, writer, due, *more):
+        if writer.lanes[0].store.machine in slow:
+            await asyncio.sleep(1.5 * (due.now - replica.progress.now))
+        return await decide(replica, writer, due, *more)
 
     async def scenario(world):
         cluster = Cluster(world, 1)
         await asyncio.sleep(10)
-        for _ in range(20):
-            await asyncio.sleep(0.5)
-            assert not cluster.views["scorer-0b"].problems()
+        slow.add(cluster.nodes["scorer-0a"].machine)
+        await asyncio.sleep(5)
+        for _ in range(28):
+            assert cluster.active("scorer") == "scorer-0b"
+            await asyncio.sleep(1)
+        slow.clear()
+        await cluster.settle()
+        assert cluster.active("scorer") == "scorer-0a"
+        return cluster
 
-    simulate(scenario, 3)
+    monkeypatch.setattr(Replica, "decide", slowly)
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    ticks = [tick.progress for tick in cluster.ticks()]
+    assert max(tick.issued - tick.now for tick in ticks if tick.now > START + 5) < 2.5
 
 
 @pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])
@@ -412,7 +389,7 @@ def test_the_checks_catch_a_deposed_writer_that_keeps_its_tick(monkeypatch):
 
     simulate(scenario, 7)
     never = property(lambda _: False, lambda *_: None)
-    monkeypatch.setattr(Replica, "spoiled", never, raising=False)
+    monkeypatch.setattr(Replica, "dirty", never, raising=False)
     with pytest.raises(AssertionError):
         simulate(scenario, 7)
 

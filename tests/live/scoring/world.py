@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import random
 from pathlib import Path
 from types import SimpleNamespace
@@ -15,13 +16,12 @@ from skywatch.cluster.logs import reception_log, shard_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.planning import plan
 from skywatch.cluster.registry import Change, Operator, Receiver, Registry, pack_region
-from skywatch.cluster.revision import tell_revision
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
 from skywatch.formats.tick import decode_tick
-from skywatch.live.ingest.pulse import Pulse, publish_pulse
+from skywatch.live.ingest.slices import SliceServer
 from skywatch.live.scoring import calibrator, learner, scorer
 from skywatch.storage.log import Fenced
 from skywatch.testbed.simulator.scenario import Attack, Jamming, Scenario, Spoof
@@ -54,7 +54,7 @@ def sky():
         batches.append(
             [
                 intake.take(frames[own & (ticks == tick)], START + tick * TICK_S)
-                for tick in range(1, 1500)
+                for tick in range(1, round(150 / TICK_S))
             ]
         )
     return simulation, batches
@@ -62,14 +62,13 @@ def sky():
 
 @functools.cache
 def entries(ingest):
-    first_id, made = first_id_of(ingest), []
+    """Each tick's entry, or None if it has nothing to record."""
+    first_id, since, made = first_id_of(ingest), START, []
     for tick, batch in enumerate(sky()[1][ingest], 1):
-        count = len(batch.receptions)
-        header = Header(START + (tick - 1) * TICK_S, START + tick * TICK_S, first_id, count)
-        made.append(
-            encode_entry(header, batch._replace(receptions=numbered(batch.receptions, first_id)), 2)
-        )
-        first_id += count
+        header = Header(since, START + tick * TICK_S, first_id, len(batch.receptions))
+        batch = batch._replace(receptions=numbered(batch.receptions, first_id, 2))
+        made.append(encode_entry(header, batch, 2) if any(map(len, batch)) else None)
+        first_id, since = first_id + header.count, header.through if made[-1] else since
     return made
 
 
@@ -87,7 +86,7 @@ class Cluster:
         self.registry = Registry()
         operator = Operator("world", pack_region({"type": "Polygon", "coordinates": WORLD}))
         self.registry.apply(Change(dict(enumerate(receivers()[:known])), [operator]))
-        self.start(Role.KEEPER, Role.INGEST, *ROLES)
+        self.start(Role.INGEST, *ROLES)
 
     def start(self, *roles):
         for spec in self.layout.nodes:
@@ -127,8 +126,6 @@ class Cluster:
         raise AssertionError(problems)
 
     async def _run(self, layout, spec, store):
-        if spec.role is Role.KEEPER:
-            return await tell_revision(store.bus, spec.machine)
         if spec.role is Role.INGEST:
             return await _record(store, spec.index, self.slow_until_s)
         config = Config(folder=Path("/nonexistent"), layout=layout, password="")
@@ -144,19 +141,24 @@ class Cluster:
 async def _record(store, ingest, slow_until_s):
     """An ingest node whose feeders resend, so that it writes every entry, however late."""
     log = await store.log(reception_log(ingest))
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(_tell_when_late(store.bus, ingest, log))
-        while True:
-            with contextlib.suppress(Fenced):
-                writer = await log.take_over()
-                for number, entry in enumerate(entries(ingest)[writer.last :], writer.last + 1):
-                    await asyncio.sleep(max(number * TICK_S, slow_until_s[ingest]) - now())
-                    await writer.append(entry)
-                await asyncio.Event().wait()
+    while True:
+        with contextlib.suppress(Fenced):
+            writer = await log.take_over()
+            slices = SliceServer(store, ingest, store.machine, writer.last)
+            serving = asyncio.create_task(slices.serve())
+            try:
+                await _write(writer, slices, ingest, slow_until_s)
+            finally:
+                serving.cancel()
 
 
-async def _tell_when_late(bus, ingest, log):
-    while now() < SKY.duration_s:
-        if log.writer and log.writer.last * TICK_S < now() - 0.3:
-            await publish_pulse(bus, Pulse(ingest, 1, START + now()), late=True)
-        await asyncio.sleep(TICK_S)
+async def _write(writer, slices, ingest, slow_until_s):
+    number, made = 0, entries(ingest)
+    for tick in itertools.count(1):
+        entry = made[tick - 1] if tick <= len(made) else None
+        number += entry is not None
+        await asyncio.sleep(max(tick * TICK_S, slow_until_s[ingest]) - now())
+        if number > writer.last:
+            slices.add(await writer.append(entry), entry)
+        elif entry is None and number == writer.last:
+            await slices.publish_watermark(START + tick * TICK_S)

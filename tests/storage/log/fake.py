@@ -60,6 +60,8 @@ class World:
         self.subscriptions = []
         self.stopped = set()  # machines whose server is dead or frozen
         self.cuts = set()  # (from, to)
+        self.slow = set()  # machines that the keepers call slow
+        self.has_every_log = True  # if not, readers behave as in a cluster of many machines
         self.trouble = 0.0  # the chance that a message is lost, and again that it is seconds late
 
     def store(self, machine="a"):
@@ -291,6 +293,10 @@ class FakeBus(Bus):
     def connected(self):
         return any(len(self.world.peers(server)) > 1 for server in self.store.servers())
 
+    @property
+    def slow(self):
+        return self.store.machine in self.world.slow
+
     async def publish(self, subject, data, *, reply="", redundant=False):
         if self.store.dead:
             return
@@ -316,6 +322,7 @@ class FakeStore:
         self.world, self.machine = world, machine
         self.dead = False
         self.bus = FakeBus(self)
+        self.has_every_log = world.has_every_log
         self._open = {}
 
     def servers(self):

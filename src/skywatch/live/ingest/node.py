@@ -16,7 +16,6 @@ from prometheus_client import Counter, Gauge
 from skywatch.cluster.config import Port
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
-from skywatch.cluster.revision import until_all_have_revision
 from skywatch.core.intake.records import TICK_S, Batch
 from skywatch.formats.receptions import Header, decode_header, encode_entry, first_id_of, numbered
 from skywatch.live.ingest.cutter import Cutter, tick_before
@@ -27,7 +26,7 @@ from skywatch.live.ingest.peers import Peers
 from skywatch.live.ingest.pulse import Pulse, decode_pulse, publish_pulse, subscribe_to_pulses
 from skywatch.live.ingest.recorder import STALLED_TICKS, Recorder
 from skywatch.live.ingest.relays import Relays
-from skywatch.live.ingest.slices import publish_slices
+from skywatch.live.ingest.slices import SliceServer
 from skywatch.live.ingest.sweep import Feeders
 from skywatch.storage.log import Inbox, Writer
 
@@ -68,6 +67,7 @@ class _Ingest:
     def __init__(self, node: Node, writer: Writer, last: Header) -> None:
         self._node = node
         self._writer = writer
+        self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
         self._feeders, self._peers = Feeders(), Peers()
         holding = Holding(node.data_dir)
         held = holding.after(last.through)
@@ -81,7 +81,7 @@ class _Ingest:
         self._door = Door(
             node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
         )
-        self._open, self._marks_young = False, last.marks_young
+        self._open, self._marks_young = False, True
         self._serving: asyncio.Task[None] | None = None
         node.registry.on_change(lambda _change: self._close_revoked())
         FEEDERS.set_function(lambda: len(self._feeders))
@@ -91,7 +91,7 @@ class _Ingest:
             recording = self._recorder.run(), self._recorder.hold_while_slow()
             jobs = self._read(pulses), *recording, self._answer_enquiries()
             work = [group.create_task(job) for job in jobs]
-            group.create_task(self._await_upgrade())
+            group.create_task(self._slices.serve())
             self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
             try:
                 while True:
@@ -100,10 +100,6 @@ class _Ingest:
                 if not any(task.done() for task in work):
                     await self._drain()
                 raise
-
-    async def _await_upgrade(self) -> None:
-        await until_all_have_revision(self._node)
-        self._marks_young = True
 
     def _problem(self) -> str | None:
         if (ahead_s := self._cutter.through - self._node.now()) > 1.0:
@@ -239,7 +235,7 @@ class _Ingest:
         payload = encode_entry(header, batch, shards)
         number = await self._writer.append(payload)
         self._relays.acknowledge(header.relayed)
-        await publish_slices(node.store.bus, node.spec.index, shards, number, payload)
+        self._slices.add(number, payload)
 
     async def _answer_enquiries(self) -> None:
         bus = self._node.store.bus

@@ -1,66 +1,171 @@
-"""Gets each scorer its own shard's receptions without making it download everyone's.
+"""Gets each scorer its own shard's slice of a reception log, and an idle log's watermark.
 
-Once an entry is committed, its writer publishes a slice for each shard on the bus. The bus may lose
-them, so a reader takes whatever it misses from the log.
+Scorers ask the log's writer for their slices from some entry on. One that is behind gets more in
+each answer, so lateness never makes more traffic. They read the log itself only where that is
+local, or while its writer does not answer, and so adds nothing to it.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections import OrderedDict
+from collections.abc import AsyncGenerator
+from contextlib import AbstractAsyncContextManager, aclosing, suppress
 from typing import Final
+
+import msgspec
 
 from skywatch.cluster.logs import reception_log
 from skywatch.formats.receptions import slice_of
-from skywatch.storage.log import Bus, Entry, Inbox, Store
+from skywatch.storage.log import Bus, Entry, Inbox, Message, Store, Trimmed
 from skywatch.storage.log.bus import MESSAGE_BYTES
 
-FEWEST_SLICED_SHARDS: Final = 4
-"""With fewer shards, reading whole entries costs less than the extra messages."""
+ANSWER_BYTES: Final = 1 << 20
+KEPT_ENTRIES: Final = 450
+KEPT_BYTES: Final = 192 << 20
+"""Older entries are read from the log, once for all the scorers that are about as far behind."""
+PATIENCE_S: Final = 5.0
+"""For an answer. It is long, since whole entries would add to whatever is slowing the answer."""
 
-_PATIENCE_S = 0.25
-_NUMBER_BYTES = 8
+_HOLD_S: Final = 2.0  # before a scorer is told that there is no new entry
+_READ_ENTRIES: Final = 25
+_WATERMARKS: Final = "watermarks"
 
 
-async def publish_slices(bus: Bus, ingest: int, shards: int, number: int, payload: bytes) -> None:
-    if shards < FEWEST_SLICED_SHARDS:
-        return
-    for shard in range(shards):
-        piece = slice_of(payload, shard, shards)
-        if len(message := number.to_bytes(_NUMBER_BYTES) + piece) < MESSAGE_BYTES // 2:
-            await bus.publish(_subject(ingest, shard, shards), message)
+class Watermark(msgspec.Struct, frozen=True, array_like=True):
+    """A node has had nothing to record from entry `last` of its log until `through`."""
+
+    ingest: int
+    last: int
+    through: float
+
+
+class _Request(msgspec.Struct, frozen=True, array_like=True):
+    first: int
+    shard: int
+    shards: int
+
+
+class _Answer(msgspec.Struct, frozen=True, array_like=True):
+    machine: str
+    slices: list[bytes]
+
+
+decode_watermark = msgspec.msgpack.Decoder(Watermark).decode
+
+
+class SliceServer:
+    """For the writer of a reception log, whose last entry is `last`."""
+
+    def __init__(self, store: Store, ingest: int, machine: str, last: int) -> None:
+        self._store, self._ingest, self._machine, self._last = store, ingest, machine, last
+        self._entries = OrderedDict[int, bytes]()  # the least recently used first
+        self._bytes = 0
+        self._grown = asyncio.Event()
+        self._reading = asyncio.Lock()
+
+    def add(self, number: int, payload: bytes) -> None:
+        """Call it once the entry is committed."""
+        self._last = number
+        if not self._store.has_every_log:
+            self._keep(number, payload)
+            self._grown.set()
+            self._grown.clear()
+
+    async def publish_watermark(self, through: float) -> None:
+        """In place of an empty entry. All that came before must be committed."""
+        watermark = Watermark(self._ingest, self._last, through)
+        await self._store.bus.publish(_WATERMARKS, msgspec.msgpack.encode(watermark))
+
+    async def serve(self) -> None:
+        async with (
+            self._store.bus.subscribe(_subject(self._ingest)) as requests,
+            asyncio.TaskGroup() as answers,
+        ):
+            async for request in requests:
+                answers.create_task(self._answer(request))
+
+    async def _answer(self, message: Message) -> None:
+        first, shard, shards = msgspec.structs.astuple(
+            msgspec.msgpack.decode(message.data, type=_Request)
+        )
+        try:
+            async with asyncio.timeout(_HOLD_S):
+                while self._last < first:
+                    await self._grown.wait()
+                await self._load(first)
+        except Trimmed:
+            return  # the scorer will find that out from the log
+        except TimeoutError:
+            pass
+        slices: list[bytes] = []
+        size = 0
+        while size < ANSWER_BYTES and (number := first + len(slices)) in self._entries:
+            self._entries.move_to_end(number)
+            slices.append(slice_of(self._entries[number], shard, shards))
+            size += len(slices[-1])
+        if size > MESSAGE_BYTES - ANSWER_BYTES:
+            return  # nor can the bus carry an entry that large
+        answer = msgspec.msgpack.encode(_Answer(self._machine, slices))
+        await self._store.bus.publish(message.reply, answer)
+
+    async def _load(self, first: int) -> None:
+        if first in self._entries:
+            return
+        async with self._reading:
+            if first not in self._entries:
+                log = await self._store.log(reception_log(self._ingest))
+                entries = log.read(first, min(first + _READ_ENTRIES - 1, self._last))
+                async with aclosing(entries):
+                    async for entry in entries:
+                        self._keep(entry.number, entry.data)
+
+    def _keep(self, number: int, payload: bytes) -> None:
+        self._bytes += len(payload) - len(self._entries.pop(number, b""))
+        self._entries[number] = payload
+        while self._bytes > KEPT_BYTES or len(self._entries) > KEPT_ENTRIES:
+            self._bytes -= len(self._entries.popitem(last=False)[1])
+
+
+def subscribe_to_watermarks(bus: Bus) -> AbstractAsyncContextManager[Inbox]:
+    return bus.subscribe(_WATERMARKS)
 
 
 async def follow_slices(
     store: Store, ingest: int, first: int, shard: int, shards: int
-) -> AsyncIterator[Entry]:
+) -> AsyncGenerator[Entry, None]:
     """Like the log's `follow`, but an entry's data may decode only for this shard."""
-    log = await store.log(reception_log(ingest))
-    if shards < FEWEST_SLICED_SHARDS:
-        async for entry in log.follow(first):
-            yield entry
-    async with store.bus.subscribe(_subject(ingest, shard, shards)) as inbox:
+    log, machine = await store.log(reception_log(ingest)), ""
+
+    async def ask() -> list[bytes]:
+        nonlocal machine
+        request = msgspec.msgpack.encode(_Request(first, shard, shards))
+        data = await store.bus.request(_subject(ingest), request, PATIENCE_S, at=machine)
+        answer = msgspec.msgpack.decode(data, type=_Answer)
+        machine = answer.machine
+        return answer.slices
+
+    async def until_served() -> None:
         while True:
-            published = await _next_slice(inbox)
-            missed = published.number - 1 if published else await log.last_hint()
-            if not published and missed >= first and (published := await _next_slice(inbox)):
-                # It was only delayed. Whole entries would add to the congestion that delayed it.
-                missed = published.number - 1
-            if missed >= first:
-                async for entry in log.read(first, missed):
-                    yield entry
-                first = missed + 1
-            if published and published.number == first:
-                yield published
-                first += 1
+            if not store.has_every_log:
+                with suppress(TimeoutError):
+                    await ask()
+                    return
+            await asyncio.sleep(_HOLD_S)
+
+    while True:
+        with suppress(TimeoutError):
+            while not store.has_every_log:
+                for piece in await ask():
+                    yield Entry(first, piece, epoch=0)
+                    first += 1
+        served = asyncio.create_task(until_served())
+        try:
+            async with aclosing(log.follow(first)) as entries:
+                while not served.done():
+                    yield await anext(entries)
+                    first += 1
+        finally:
+            served.cancel()
 
 
-async def _next_slice(inbox: Inbox) -> Entry | None:
-    try:
-        async with asyncio.timeout(_PATIENCE_S):
-            data = (await anext(inbox)).data
-    except TimeoutError:
-        return None
-    return Entry(int.from_bytes(data[:_NUMBER_BYTES]), data[_NUMBER_BYTES:], epoch=0)
-
-
-def _subject(ingest: int, shard: int, shards: int) -> str:
-    return f"slices.{ingest}.{shards}.{shard}"
+def _subject(ingest: int) -> str:
+    return f"slices.{ingest}"

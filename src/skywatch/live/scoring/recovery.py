@@ -20,8 +20,8 @@ from skywatch.core.engine.ledger import ledger_after
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Keep
-from skywatch.core.intake.records import Batch, empty_batch
-from skywatch.formats.checkpoint import Checkpoint, decode_ledger, encode_checkpoint
+from skywatch.core.intake.records import Batch, empty_batch, joined
+from skywatch.formats.checkpoint import Checkpoint, decode_ledger
 from skywatch.formats.tick import (
     Bookmark,
     Consumed,
@@ -32,18 +32,13 @@ from skywatch.formats.tick import (
     encode_tick,
 )
 from skywatch.live.delivery.regions import Regions
+from skywatch.live.scoring.checkpoints import save
 from skywatch.live.scoring.history import Shard
-from skywatch.live.scoring.inputs import joined, read_cut
+from skywatch.live.scoring.inputs import read_slice
 from skywatch.live.scoring.replica import Diverged, Replica
 from skywatch.storage.log import Fenced, Store
 
 _RIVALS_PAUSE_S = 0.5
-
-
-async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: bool) -> Bookmark:
-    entry = await asyncio.to_thread(encode_checkpoint, checkpoint)
-    number = await (await store.ledger(shard.checkpoints)).append(entry)
-    return Bookmark(checkpoint.tick, number, fresh)
 
 
 async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
@@ -126,8 +121,7 @@ def _furthest(ends: list[Progress]) -> Progress:
             if read.number >= consumed.get(ingest, Consumed()).number:
                 consumed[ingest] = read
     now, issued = max(end.now for end in ends), max(end.issued for end in ends)
-    calibration, rules = max(end.calibration for end in ends), max(end.rules for end in ends)
-    return Progress(now, issued, consumed, calibration, Bookmark(0, 0), rules=rules)
+    return Progress(now, issued, consumed, max(end.calibration for end in ends), Bookmark(0, 0))
 
 
 async def _owed(store: Store, shard: Shard, end: Checkpoint, goal: dict[int, Consumed]) -> Batch:
@@ -137,5 +131,5 @@ async def _owed(store: Store, shard: Shard, end: Checkpoint, goal: dict[int, Con
         log = await store.log(reception_log(ingest))
         first = end.progress.consumed.get(ingest, Consumed()).number + 1
         async for entry in log.read(first, last.number):
-            batches.append(read_cut(entry.number, entry.data, shard).batch)
+            batches.append(read_slice(entry.number, entry.data, shard).batch)
     return joined(batches)

@@ -5,26 +5,25 @@ committed tick again on the input that the tick names. Only the writer decides a
 """
 
 import asyncio
-from collections.abc import Callable
 from typing import Self
 
-from msgspec.structs import replace
+import msgspec
 
 from skywatch.base.errors import SkywatchError
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.snapshot import Keep
-from skywatch.core.intake.records import empty_batch
+from skywatch.core.intake.records import empty_batch, joined
 from skywatch.core.model.model import Model
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.agreement import agree, everyone
 from skywatch.live.scoring.history import Shard
-from skywatch.live.scoring.inputs import Inputs, joined
+from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.models import Models
-from skywatch.live.scoring.pacer import Cut
+from skywatch.live.scoring.pacer import Slice, TickInput
 from skywatch.storage.log import Store, Writer
 
 
@@ -36,10 +35,11 @@ class Replica:
     """Holds only the aircraft that `keep` picks. Close it to stop its reading ahead."""
 
     def __init__(
-        self, store: Store, shard: Shard, start: Checkpoint, keep: Keep = everyone
+        self, store: Store, shard: Shard, start: Checkpoint, saved: Bookmark, keep: Keep = everyone
     ) -> None:
         self.number, self.progress = start.tick, start.progress
-        self.spoiled = False  # the engine has taken in something that the log may not hold
+        self.bookmark = saved  # the newest checkpoint that leads to this state
+        self.dirty = False  # the engine has taken in something that the log may not hold
         self.engine = Engine.restore([start.snapshot], keep)
         self.models = Models(store)
         self.inputs = Inputs(store, shard, start.progress)
@@ -51,7 +51,7 @@ class Replica:
     ) -> Self:
         entry = await (await store.ledger(shard.checkpoints)).get(bookmark.number)
         start = await asyncio.to_thread(decode_checkpoint, entry.data)
-        return cls(store, shard, start, keep)
+        return cls(store, shard, start, bookmark, keep)
 
     def close(self) -> None:
         self.inputs.close()
@@ -59,55 +59,56 @@ class Replica:
     def checkpoint(self) -> Checkpoint:
         return Checkpoint(self.number, self.progress, self.engine.snapshot(), self._owed)
 
+    def can_skip(self, due: TickInput) -> bool:
+        """Whether a tick would change nothing."""
+        return not any(any(map(len, each.batch)) for each in due.slices) and (
+            due.now < self.engine.due
+        )
+
     async def rerun(self, progress: Progress) -> Outcome:
         """Run the log's next entry again. It must not be a seal."""
-        self.spoiled = True
-        cuts = await self.inputs.retake(progress.now, progress.consumed)
+        self.dirty = True
+        slices = await self.inputs.retake(progress.now, progress.consumed)
         model = await self.models.at(progress.calibration)
-        outcome, _ = await asyncio.to_thread(self._run, cuts, model, progress)
+        outcome, _ = await asyncio.to_thread(self._run, slices, model, progress)
         self._reach(progress)
         return outcome
 
     async def verify(self, tick: Tick) -> None:
         if not agree(tick.outcome, await self.rerun(tick.progress), self._keep):
-            self.spoiled = True
+            self.dirty = True
             raise Diverged(f"entry {self.number} of {self._shard.log} came out differently")
 
-    async def decide(
-        self,
-        writer: Writer,
-        clock: Callable[[], float],
-        regions: Callable[[], Regions],
-        bookmark: Callable[[], Bookmark],
-        *,
-        upgraded: bool,
-    ) -> tuple[Tick, Training]:
-        """Wait until a tick is due, run it and commit it. `upgraded`: every machine is."""
-        step = await self.inputs.step(clock)
-        self.spoiled = True
-        calibration, _, model = self.models.current
-        issued = max(clock(), step.now, self.progress.issued)
-        progress = Progress(step.now, issued, step.consumed, calibration, bookmark())
-        rules = 3 if upgraded else self.progress.rules
-        if rules >= 2:
-            progress = replace(progress, stalled_at=step.stalled_at, rules=rules)
+    def progress_after(self, due: TickInput, clock: float) -> Progress:
+        issued, calibration = max(clock, due.now, self.progress.issued), self.models.current[0]
+        return Progress(due.now, issued, due.consumed, calibration, self.bookmark, 0, due.partial)
 
-        def work(regions: Regions) -> tuple[Tick, Training, bytes]:
-            outcome, training = self._run(step.cuts, model, progress)
+    async def decide(
+        self, writer: Writer, due: TickInput, clock: float, regions: Regions
+    ) -> tuple[Tick, Training]:
+        """Run a new tick and commit it."""
+        self.dirty = True
+        progress, model = self.progress_after(due, clock), self.models.current.model
+
+        def work() -> tuple[Tick, Training, bytes]:
+            outcome, training = self._run(due.slices, model, progress)
             tick = Tick(progress, outcome, regions.route(outcome))
             return tick, training, encode_tick(tick)
 
-        tick, training, entry = await asyncio.to_thread(work, regions())
+        tick, training, entry = await asyncio.to_thread(work)
         await writer.append(entry)
         self._reach(progress)
         return tick, training
 
-    def _run(self, cuts: list[Cut], model: Model, progress: Progress) -> tuple[Outcome, Training]:
-        batch = joined([self._owed, *(cut.batch for cut in cuts)])
+    def _run(
+        self, slices: list[Slice], model: Model, progress: Progress
+    ) -> tuple[Outcome, Training]:
+        batch = joined([self._owed, *(each.batch for each in slices)])
         self._owed = empty_batch()
         if self._keep is not everyone:
             batch = batch.only(self._keep)
-        return self.engine.tick(batch, model, *progress.conditions)
+        return self.engine.tick(batch, model, progress.now, progress.issued)
 
     def _reach(self, progress: Progress) -> None:
-        self.number, self.progress, self.spoiled = self.number + 1, progress, False
+        self.number, self.progress, self.dirty = self.number + 1, progress, False
+        self.bookmark = max(self.bookmark, progress.checkpoint, key=msgspec.structs.astuple)

@@ -61,6 +61,11 @@ class Bus(ABC):
     def connected(self) -> bool:
         """Whether this process can reach a server that can reach another."""
 
+    @property
+    @abstractmethod
+    def slow(self) -> bool:
+        """Whether this process's machine is much slower than the others."""
+
     @abstractmethod
     async def publish(
         self, subject: str, data: bytes, *, reply: str = "", redundant: bool = False

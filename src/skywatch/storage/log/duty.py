@@ -12,27 +12,40 @@ from skywatch.storage.log.writer import Fenced, Writer
 
 # Time is counted in beats that this process has lived through, not read from a clock, so a standby
 # that wakes from a freeze does not mistake its own absence for the writer's.
-BEAT_S: Final = 0.1
-SILENT_BEATS: Final = 10  # before a standby takes over
-RANK_BEATS: Final = 3  # more for each rank after the first standby's
-SETTLED_BEATS: Final = 30  # ready for this long before taking the duty back
-SECURE_BEATS: Final = 300  # a turn this long shows that the node is fit
+BEAT_S: Final = 0.2
+SILENT_BEATS: Final = 5  # before a standby takes over
+RANK_BEATS: Final = 2  # more for each rank after the first standby's
+SETTLED_BEATS: Final = 15  # ready for this long before taking the duty back
+OUTPACING_BEATS: Final = 5  # more beats ahead of a slow writer than not, before relieving it
+RELIEVED_BEATS: Final = 150  # in place of SETTLED_BEATS, for a node that was too slow
+SECURE_BEATS: Final = 150  # a turn this long shows that the node is fit
 LONGEST_PENALTY: Final = 16
 STALLED_S: Final = 3.0  # a writer that cannot write says so, and counts as silent
 RECOVERY_S: Final = 1.5  # its time to resume once the lanes work, as it may not be at fault
 HEAD_START_S: Final = 1.0
 
-_BEAT: Final = struct.Struct("<QB?")
+_WAITING_S: Final = 0.5  # a writer that has waited this long for storage is not itself slow
+_BEAT: Final = struct.Struct("<QQBf??")
 
 
 class _Beat(NamedTuple):
     epoch: int
+    last: int  # the log's last entry
     rank: int
-    stalled: bool
+    stalled_s: float
+    slow: bool  # its machine is
+    relieving: bool  # it took over because it was quicker than the writer before
+
+    @property
+    def stalled(self) -> bool:
+        return self.stalled_s > STALLED_S
 
 
 class Duty:
     """One node's claim to a log. Rank 0 is preferred, and takes the duty back once it is `ready`.
+
+    A standby that is `ready` also relieves a writer on a slow machine, or one that it `outpaces`.
+    With `hands_back` false, whoever has the duty keeps it while it is well.
 
     while True:
         async with duty.turn() as writer:
@@ -40,12 +53,18 @@ class Duty:
     """
 
     def __init__(
-        self, bus: Bus, log: Log, rank: int, ready: Callable[[], bool] = lambda: True
+        self,
+        bus: Bus,
+        log: Log,
+        rank: int,
+        ready: Callable[[], bool] = lambda: True,
+        outpaces: Callable[[], bool] = lambda: False,
+        hands_back: bool = True,
     ) -> None:
         self._bus = bus
         self._log = log
         self._rank = rank
-        self._ready = ready
+        self._ready, self._outpaces, self._hands_back = ready, outpaces, hands_back
         self._subject = f"duty.{log.name}"
         self._epoch = 0  # the highest heard of
         # Each of these doubles a wait, so that rivals cannot duel.
@@ -53,7 +72,13 @@ class Duty:
         self._short_turns = 0  # in a row
         self._silent = 0
         self._settled = 0
-        self._rival_stalled = False
+        self._outpacing = 0
+        self._rival: _Beat | None = None  # the last heartbeat of another writer
+
+    @property
+    def rival_last(self) -> int | None:
+        """The last entry that another writer has told of, unless it has gone silent."""
+        return self._rival.last if self._rival and self._silent < SILENT_BEATS else None
 
     @asynccontextmanager
     async def turn(self) -> AsyncIterator[Writer]:
@@ -61,10 +86,13 @@ class Duty:
         async with self._bus.subscribe(self._subject, redundant=True) as inbox:
             writer = await self._stand_by(inbox)
             self._epoch = max(self._epoch, writer.epoch)
+            # A machine that is known to be slow says itself when it is well again.
+            relieving = bool(self._rival and not self._rival.slow and self._is_outpacing())
             self._unheard_turns += 1
             self._short_turns += 1
+            self._rival = None
             term = asyncio.timeout(None)
-            beating = asyncio.create_task(self._beat(writer, inbox, term))
+            beating = asyncio.create_task(self._beat(writer, inbox, term, relieving))
             try:
                 async with _until_deposed(term):
                     yield writer
@@ -73,7 +101,7 @@ class Duty:
                 beating.cancel()
 
     async def _stand_by(self, inbox: Inbox) -> Writer:
-        self._silent, self._settled, self._rival_stalled = 0, 0, False
+        self._silent = self._settled = self._outpacing = 0
         attempt: asyncio.Task[Writer] | None = None
         try:
             while not (attempt and attempt.done()):
@@ -94,7 +122,7 @@ class Duty:
     async def _take_over(self) -> Writer:
         # Fencing one lane while the other has no leader would leave the log with no writer at all.
         await self._log.last()
-        if self._rival_stalled:
+        if self._rival and self._rival.stalled:
             await asyncio.sleep(RECOVERY_S)
         elif not self._epoch:  # an election may have used up the preferred node's head start
             await asyncio.sleep(HEAD_START_S * self._rank)
@@ -103,12 +131,15 @@ class Duty:
     def _listen(self, inbox: Inbox) -> None:
         beat = self._newest(inbox)
         if beat and beat.rank != self._rank:
-            self._unheard_turns, self._rival_stalled = 0, beat.stalled
+            self._unheard_turns, self._rival = 0, beat
         excused = (beat and not beat.stalled) or not self._bus.connected
         self._silent = 0 if excused else self._silent + 1
         outranked = beat is not None and beat.rank <= self._rank
-        fit = self._bus.connected and self._ready()
-        self._settled = self._settled + 1 if fit and not outranked else 0
+        fit = self._bus.connected and not self._bus.slow and self._ready()
+        self._settled = self._settled + 1 if fit and self._hands_back and not outranked else 0
+        rival, outpaces = self._rival, self._outpaces()
+        quicker = fit and rival and (rival.slow or (outpaces and rival.stalled_s < _WAITING_S))
+        self._outpacing = self._outpacing + 1 if quicker else max(self._outpacing - 1, 0)
 
     def _newest(self, inbox: Inbox) -> _Beat | None:
         """The latest writer's heartbeat, if one has come. Deposed writers' do not count."""
@@ -124,13 +155,21 @@ class Duty:
         patience = SILENT_BEATS + RANK_BEATS * places
         if self._silent >= patience * _penalty(self._unheard_turns):
             return True
-        settled = self._settled >= SETTLED_BEATS * _penalty(self._short_turns)
-        return settled and self._silent < RANK_BEATS
+        relieved = self._rival is not None and self._rival.relieving
+        penalty = _penalty(self._short_turns)
+        settled = self._settled >= (RELIEVED_BEATS if relieved else SETTLED_BEATS) * penalty
+        return self._is_outpacing() or (settled and self._silent < RANK_BEATS)
 
-    async def _beat(self, writer: Writer, inbox: Inbox, term: asyncio.Timeout) -> None:
+    def _is_outpacing(self) -> bool:
+        return self._outpacing >= OUTPACING_BEATS * _penalty(self._short_turns)
+
+    async def _beat(
+        self, writer: Writer, inbox: Inbox, term: asyncio.Timeout, relieving: bool
+    ) -> None:
         beats = 0
         while not writer.fenced and self._epoch == writer.epoch:
-            heartbeat = _BEAT.pack(writer.epoch, self._rank, writer.stalled_s > STALLED_S)
+            state = writer.stalled_s, self._bus.slow, relieving
+            heartbeat = _BEAT.pack(writer.epoch, writer.last, self._rank, *state)
             await self._bus.publish(self._subject, heartbeat, redundant=True)
             await asyncio.sleep(BEAT_S)
             self._newest(inbox)

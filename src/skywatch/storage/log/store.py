@@ -9,7 +9,7 @@ from typing import Final, Self
 from skywatch.storage.log.access import Access
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.health import Health, survey
-from skywatch.storage.log.jetstream.lanes import NatsBus, NatsLane, lane_names
+from skywatch.storage.log.jetstream.lanes import REPLICAS, NatsBus, NatsLane, lane_names
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import Placer
 from skywatch.storage.log.log import Ledger, Log
@@ -39,6 +39,11 @@ class Store:
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
+
+    @property
+    def has_every_log(self) -> bool:
+        """Whether each machine has a replica of every log, so that reading one is local."""
+        return len(self.links.all) <= REPLICAS
 
     async def log(self, name: str) -> Log:
         """Creates the log if it is new, which may wait for an election. So open logs at start."""

@@ -12,12 +12,11 @@ from typing import NamedTuple
 
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.intake.records import empty_batch
+from skywatch.core.intake.records import empty_batch, joined
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark
 from skywatch.live.scoring.agreement import agree
 from skywatch.live.scoring.history import Shard
-from skywatch.live.scoring.inputs import joined
 from skywatch.storage.archive.history import History
 from skywatch.storage.archive.receptions import merge_by_time
 from skywatch.storage.log import Trimmed
@@ -58,7 +57,7 @@ async def _run(
     async for number, progress in log.progress(first + 1, run[-1].tick):
         batch = joined([owed, *await tape.taken(before, progress)]).only(keep)
         model = await tape.model(progress.calibration)
-        outcome, _ = engine.tick(batch, model, *progress.conditions)
+        outcome, _ = engine.tick(batch, model, progress.now, progress.issued)
         before, owed = progress, empty_batch()
         await asyncio.sleep(0)  # so that reading ahead goes on
         yield progress.issued, [_compare(stored, outcome) for stored in wanted.get(number, [])]

@@ -202,6 +202,10 @@ class NatsBus(Bus):
     def connected(self) -> bool:
         return any(link.linked for link in self._links.all.values())
 
+    @property
+    def slow(self) -> bool:
+        return self._links.machine in self._links.slow
+
     async def publish(
         self, subject: str, data: bytes, *, reply: str = "", redundant: bool = False
     ) -> None:

@@ -139,7 +139,8 @@ class Links:
         names = [server.machine for server in access.servers]
         start = names.index(machine) if machine in names else secrets.randbelow(len(names))
         nearest_first = access.servers[start:] + access.servers[:start]
-        self.access = access
+        self.access, self.machine = access, machine
+        self.slow: frozenset[str] = frozenset()  # machines
         self.all = {server.machine: Link(server) for server in nearest_first}
         self._probes = f"probe.{secrets.token_hex(8)}"
         self._subjects: dict[Handler, tuple[str, int]] = {}

@@ -1,0 +1,147 @@
+"""A scorer that is not its shard's writer runs each committed tick again, ready to take over.
+
+One that cannot get the committed result has diverged, and starts again from a later checkpoint.
+"""
+
+import asyncio
+from collections import deque
+from contextlib import aclosing
+from typing import Final
+
+from prometheus_client import Counter
+
+from skywatch.base.errors import FormatError
+from skywatch.cluster.node import Node
+from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_tick
+from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint
+from skywatch.live.scoring.history import Shard
+from skywatch.live.scoring.replica import Diverged, Replica
+from skywatch.storage.log import Duty, Log, Trimmed
+from skywatch.storage.log.duty import BEAT_S
+
+CAUGHT_UP_TICKS: Final = 5
+OUTPACING_S: Final = 0.8
+"""With this much input that the writer has yet to decide, a standby could do better."""
+_TREND_BEATS: Final = 10
+_RETRY_S: Final = 2.0
+
+_DIVERGENCES = Counter("skywatch_divergences", "Times that committed ticks could not be run again")
+_LOADS = Counter("skywatch_checkpoints_loaded", "Checkpoints that this scorer loaded")
+
+
+class Sealed(Exception):
+    """A later generation of shards has taken this one's aircraft."""
+
+
+def check_open(progress: Progress) -> Progress:
+    if progress.successors:
+        raise Sealed
+    return progress
+
+
+class Standby:
+    def __init__(self, node: Node, shard: Shard, log: Log) -> None:
+        self._node, self._shard, self._log = node, shard, log
+        self.replica: Replica | None = None
+        self.diverged: Diverged | FormatError | None = None
+        rank = node.group.index(node.spec)
+        self.duty = Duty(node.store.bus, log, rank, self._is_caught_up, self._outpaces_writer)
+        self._lags_s = deque[float](maxlen=_TREND_BEATS)
+        self._loaded = Bookmark(0, 0)
+
+    def hold(self, replica: Replica | None) -> None:
+        if self.replica:
+            self.replica.close()
+        self.replica, self.diverged = replica, None
+
+    def stands_at(self, number: int) -> bool:
+        return self.replica is not None and self.replica.number == number and not self.replica.dirty
+
+    def problem(self) -> str | None:
+        if self.diverged:
+            return "got another result than the writer; waiting for a checkpoint"
+        if self.replica is None or not self.replica.number:
+            return "loading its shard"
+        if self.duty.rival_last is None:
+            return "its shard has no writer"
+        if not self._is_caught_up():
+            return f"{self.duty.rival_last - self.replica.number} ticks behind the writer"
+        return None
+
+    async def follow(self) -> None:
+        """Runs until it is cancelled."""
+        while True:
+            try:
+                await self._verify_entries()
+            except Trimmed:
+                self.hold(None)
+                await asyncio.sleep(_RETRY_S)
+            except (Diverged, FormatError) as error:
+                _DIVERGENCES.inc()
+                self._node.log.warning("diverged", cause=str(error))
+                failed_at = self.replica.number if self.replica else 0
+                since = max(failed_at, self._loaded.tick + FEWEST_TICKS)
+                self.hold(None)
+                self.diverged = error.with_traceback(None)
+                while await self._checkpoint(since) == self._loaded:
+                    await asyncio.sleep(_RETRY_S)
+
+    def _is_caught_up(self) -> bool:
+        last = self.duty.rival_last or 0
+        return self.replica is not None and self.replica.number >= last - CAUGHT_UP_TICKS
+
+    def _outpaces_writer(self) -> bool:
+        """Whether it is left idle by a writer that has a backlog, and is not gaining on it."""
+        if (replica := self.replica) is None:
+            return False
+        self._lags_s.append(self._node.now() - replica.progress.now)
+        idle = not replica.dirty and replica.number >= (self.duty.rival_last or 0)
+        gaining = len(self._lags_s) < _TREND_BEATS or self._lags_s[-1] < max(self._lags_s) - BEAT_S
+        return idle and replica.inputs.pacer.ready_s > OUTPACING_S and not gaining
+
+    async def _verify_entries(self) -> None:
+        """Returns when a checkpoint must be loaded, or is the quicker way to catch up."""
+        replica = self.replica
+        if replica is None or replica.dirty:
+            replica = await self._load()
+        async with aclosing(self._log.follow(replica.number + 1)) as entries:
+            async for entry in entries:
+                tick = decode_tick(entry.data)
+                mark = check_open(tick.progress).checkpoint
+                # A writer has started from a state that was not ours.
+                restarted = mark.fresh and mark.tick == replica.number and mark != replica.bookmark
+                if restarted or await self._is_overtaken(replica):
+                    replica.dirty = True
+                    return
+                await replica.verify(tick)
+
+    async def _is_overtaken(self, replica: Replica) -> bool:
+        """Whether a checkpoint lies well ahead. It seldom looks, as that downloads an entry."""
+        worth_it = replica.number + FEWEST_TICKS
+        if (self.duty.rival_last or 0) <= worth_it or replica.number % FEWEST_TICKS:
+            return False
+        return (await self._newest()).checkpoint.tick > worth_it
+
+    async def _load(self) -> Replica:
+        self.hold(None)
+        if self.duty.rival_last is None:
+            await asyncio.sleep(2 * BEAT_S)  # long enough to hear a writer
+        newest = await self._newest()
+        self._loaded = await self._checkpoint(since=(self.duty.rival_last or 0) - FEWEST_TICKS)
+        replica = await Replica.load(self._node.store, self._shard, self._loaded)
+        self.hold(replica)
+        await replica.models.read_ahead(replica.progress.calibration, newest.calibration)
+        _LOADS.inc()
+        self._node.log.info("loaded a checkpoint", after_entry=replica.number)
+        return replica
+
+    async def _checkpoint(self, since: int) -> Bookmark:
+        """The newest. If that is from before this entry, a writer is asked for a newer one."""
+        named = (await self._newest()).checkpoint
+        if named.tick >= since or self.duty.rival_last is None:
+            return named
+        return await ask_for_checkpoint(self._node.store.bus, self._shard, since) or named
+
+    async def _newest(self) -> Progress:
+        entry = await self._log.get(max(await self._log.last_hint(), 1))
+        return check_open(decode_progress(entry.data))

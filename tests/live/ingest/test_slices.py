@@ -1,0 +1,103 @@
+"""A scorer gets its slices, and never makes more traffic by being behind."""
+
+import asyncio
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.intake.records import RECEPTION, empty_batch
+from skywatch.formats.receptions import Header, decode_batch, encode_entry, numbered
+from skywatch.live.ingest import slices
+from skywatch.live.ingest.slices import SliceServer, follow_slices
+from tests.storage.log.fake import simulate
+
+SHARDS, ENTRIES = 5, 100
+
+
+def made(number):
+    receptions = np.zeros(50, RECEPTION)
+    receptions["head"] = 0x8D000000 + np.random.default_rng(number).integers(1 << 24, size=50)
+    receptions["server_time"] = number / 5
+    receptions = numbered(receptions, 50 * number, SHARDS)
+    header = Header((number - 1) / 5, number / 5, 50 * number, 50)
+    return receptions, encode_entry(header, empty_batch()._replace(receptions=receptions), SHARDS)
+
+
+async def ingest(store):
+    writer = await (await store.log("receptions-3")).take_over()
+    server = SliceServer(store, 3, store.machine, writer.last)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(server.serve())
+        for number in range(writer.last + 1, ENTRIES + 1):
+            await asyncio.sleep(0.2)
+            server.add(await writer.append(made(number)[1]), made(number)[1])
+
+
+async def read_all(world):
+    """How many entries came whole, and how many requests were made."""
+    store, counts = world.store("b"), Counter()
+    request = store.bus.request
+
+    async def counting(*arguments, **options):
+        counts["requests"] += 1
+        return await request(*arguments, **options)
+
+    store.bus.request = counting
+    entries = follow_slices(store, 3, 1, 2, SHARDS)
+    for number in range(1, ENTRIES + 1):
+        entry, (receptions, payload) = await anext(entries), made(number)
+        own = receptions[shard_of(receptions["head"], SHARDS) == 2]
+        assert entry.number == number
+        assert decode_batch(entry.data, 2, SHARDS).receptions["id"].tolist() == own["id"].tolist()
+        counts["whole"] += entry.data == payload
+    await entries.aclose()
+    return counts
+
+
+@pytest.mark.parametrize(("behind_s", "most_requests"), [(1, ENTRIES), (30, 1)])
+def test_a_reader_that_is_behind_asks_less_often_and_gets_no_whole_entry(behind_s, most_requests):
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", ingest)
+        await asyncio.sleep(behind_s)
+        return await read_all(world)
+
+    counts = simulate(scenario, 0)
+    assert counts["whole"] == 0 and counts["requests"] <= most_requests
+
+
+def test_entries_that_the_writer_has_forgotten_still_come_as_slices(monkeypatch):
+    monkeypatch.setattr(slices, "KEPT_ENTRIES", 30)
+
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", ingest)
+        await asyncio.sleep(30)
+        return await read_all(world)
+
+    assert simulate(scenario, 0)["whole"] == 0
+
+
+def test_a_dead_writers_entries_are_read_from_the_log_until_it_returns():
+    async def scenario(world):
+        world.has_every_log = False
+        writer = world.spawn("a", ingest)
+        await asyncio.sleep(4)
+        writer.kill()
+        asyncio.get_running_loop().call_later(12, writer.revive)
+        return await read_all(world)
+
+    assert 15 < simulate(scenario, 0)["whole"] < 60
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_every_slice_comes_once_and_in_order_under_faults(seed):
+    async def scenario(world):
+        world.has_every_log = False
+        reading = asyncio.create_task(read_all(world))
+        await world.torment([world.spawn("a", ingest)], 20)
+        await reading
+
+    simulate(scenario, seed)
