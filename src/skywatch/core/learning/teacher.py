@@ -12,7 +12,8 @@ from skywatch.core.engine.state import SETTLE_S
 from skywatch.core.learning.cells import CellLearner
 from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.learning.radios import RadioCalibrator
-from skywatch.core.learning.screening import screen
+from skywatch.core.learning.screening import screen_claims, screen_copies, screen_tallies
+from skywatch.core.learning.zones import ZoneFinder
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites
 
@@ -20,11 +21,12 @@ CALIBRATE_EVERY_S = 1.0
 
 
 class Calibrator:
-    """Clocks and radios, once a second."""
+    """Clocks, radios and zones, once a second."""
 
     def __init__(self, model: Model) -> None:
         self._clocks = ClockCalibrator(model.sites)
         self._radios = RadioCalibrator(model.sites, model.radios)
+        self._zones = ZoneFinder(model.sites)
         self.due = 0.0
 
     def add_sites(self, sites: Sites) -> None:
@@ -32,14 +34,23 @@ class Calibrator:
         self._radios.add_sites(sites)
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
+        """Writes its doubts into `training`."""
         for samples in (training.prompt, training.settled):
-            screen(*samples, model.radios)
+            screen_copies(*samples, model.radios)
+        self._zones.observe(training.prompt, model.sites)
+        for samples in (training.prompt, training.settled):
+            screen_claims(samples.messages, model.zones)
+        screen_tallies(training.tallies, model.zones, model.sites.places)
         self._clocks.observe(training)
         self._radios.observe(training, spans, model)
 
     def publish(self, now: float) -> dict[str, Any]:
         self.due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
-        return {"clocks": self._clocks.publish(now), "radios": self._radios.publish(now)}
+        return {
+            "clocks": self._clocks.publish(now),
+            "radios": self._radios.publish(now),
+            "zones": self._zones.publish(now),
+        }
 
 
 class Learner:
@@ -48,17 +59,19 @@ class Learner:
     def __init__(self, model: Model) -> None:
         self._cells = CellLearner(model.sites, model.cells)
         self._began = math.inf
+        self._least_s = 2.0 if model.cells.outcomes.any() else 0.0
         self.due = math.inf
 
     def add_sites(self, sites: Sites) -> None:
         self._cells.add_sites(sites)
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
+        screen_tallies(training.tallies, model.zones, model.sites.places)
         self._cells.observe(training, spans, model)
         if self.due == math.inf and len(training.tallies):
             time = float(training.tallies["end"][0])
             self._began = min(self._began, time)
-            self.due = time + min((time - self._began) / 5.0, 60.0) + SETTLE_S
+            self.due = time + min(max((time - self._began) / 5.0, self._least_s), 60.0) + SETTLE_S
 
     def publish(self, now: float) -> dict[str, Any]:
         self.due = math.inf

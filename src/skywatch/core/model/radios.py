@@ -1,5 +1,6 @@
 """Each receiver's radio and feed: how strongly it hears, how late it reports, and its health."""
 
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Final
 
@@ -45,6 +46,8 @@ ADVICE: Final = {
 }
 """What each state means, in words for the receiver's volunteer."""
 
+_NAMED: Final = 5
+
 RADIO = np.dtype(
     [
         ("steady_since", "f8"),  # Unix time of its last gain step; 0 if none is recent
@@ -72,6 +75,17 @@ def remap(radios: Array, old_rows: Array) -> Array:
     carried["steady_since"] = 0.0  # the model may be loaded at an earlier time
     carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
     return carried
+
+
+def describe_set_aside(ids: Sequence[str], radios: Array) -> list[str]:
+    """A line for an administrator about each reason for which receivers are not used."""
+    lines = []
+    for state in list(RadioState)[RadioState.UNCORROBORATED :]:
+        if rows := np.flatnonzero(radios["state"] == state).tolist():
+            named = ", ".join(ids[row] for row in rows[:_NAMED]) + ", ..." * (len(rows) > _NAMED)
+            count = f"{len(rows)} of {len(ids)} receivers"
+            lines.append(f"{count} set aside ({named}). {ADVICE[state]}")
+    return lines
 
 
 @inner

@@ -33,8 +33,6 @@ ZONE = np.dtype(
         ("until", "f8"),  # renewed for as long as the spoofing lasts
         *((name, "f4") for name in ("x", "y", "z")),  # its middle, ECEF metres, at sea level
         ("radius_m", "f4"),  # level, at any height
-        *((name, "f4") for name in ("dx", "dy", "dz")),  # true less claimed, if all share that
-        ("offset_radius_m", "f4"),  # 95% radius of that offset; infinite if they share none
         ("aircraft", "i4"),
         ("kind", "i4"),
     ],

@@ -13,6 +13,7 @@ from skywatch.cluster.node import Node
 from skywatch.core.engine.samples import Training
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
+from skywatch.core.model.radios import describe_set_aside
 from skywatch.live.scoring import learner
 from skywatch.live.scoring.models import Models, Saved, read_cells
 from skywatch.live.scoring.training import FOR_CALIBRATOR, Receiver
@@ -82,6 +83,8 @@ class _Student:
                     self.cells, self.made = offered.number if offered else self.cells, receiver.now
                     usable = self.model.clocks["island"] != 0
                     self._node.facts["usable_clocks"] = int(usable.sum())
+                    lines = describe_set_aside(self.model.sites.ids, self.model.radios)
+                    self._node.facts["set_aside"] = " ".join(lines) or 0
                     self.revised.set()
 
     def _study(self, notes: list[tuple[Training, Array]]) -> None:

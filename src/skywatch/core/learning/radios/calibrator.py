@@ -4,12 +4,13 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.base.records import join
-from skywatch.core.engine.fingerprint.crowd import ModelParts, crowd_of
+from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.samples import Training
-from skywatch.core.learning.radios import delays, gains, health, steps
+from skywatch.core.learning.radios import delays, gains, health, identity, steps
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model.cells import PLATEAUS
+from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState, unknown_radios
 from skywatch.core.model.sites import Sites
 
@@ -20,14 +21,17 @@ class RadioCalibrator:
         self._delays = delays.start(radios)
         self._gains = gains.start(radios)
         self._health = health.start(radios)
+        self._identity = identity.start(sites.places[: len(radios)], radios)
         self._steps = np.zeros(len(radios), steps.STEP)
         self._listening_since = np.zeros(len(radios))
         self._tallies: list[Array] = []
-        self._latest: tuple[ModelParts, Array] | None = None
+        self._latest: tuple[Model, Array] | None = None
         self.add_sites(sites)
 
     def add_sites(self, sites: Sites) -> None:
         added = unknown_radios(len(sites.ids) - len(self._radios))
+        identities = identity.start(sites.places[len(self._radios) :], added)
+        self._identity = np.append(self._identity, identities)
         self._radios = np.append(self._radios, added)
         self._delays = np.append(self._delays, delays.start(added))
         self._gains = np.append(self._gains, gains.start(added))
@@ -35,9 +39,10 @@ class RadioCalibrator:
         self._steps = np.append(self._steps, np.zeros(len(added), steps.STEP))
         self._listening_since = np.append(self._listening_since, np.zeros(len(added)))
 
-    def observe(self, training: Training, spans: Array, model: ModelParts) -> None:
+    def observe(self, training: Training, spans: Array, model: Model) -> None:
         delays.compare(self._delays, *training.settled)
         steps.note(self._steps, *training.prompt)
+        identity.note(self._identity, *training.prompt, model.zones)
         self._tallies.append(training.tallies)
         self._latest = model, spans
 
@@ -55,9 +60,10 @@ class RadioCalibrator:
         radios["state"][measuring & (radios["state"] <= RadioState.TRUSTED)] = (
             RadioState.GAIN_CHANGED
         )
+        identity.end_round(self._identity, radios)
         return radios
 
-    def _weigh_tallies(self, model: ModelParts, spans: Array) -> None:
+    def _weigh_tallies(self, model: Model, spans: Array) -> None:
         tallies, self._tallies = join(self._tallies, TALLY), []
         since = spans["since"][: len(self._radios)]
         broken = np.flatnonzero(since != self._listening_since[: len(since)])

@@ -4,6 +4,7 @@ Each charge is a running sum that its kind of fault raises and normal testimony 
 is quarantined when a charge passes its limit, and returns when that charge is back at zero, on
 parole. Each recent offence makes the next return slower. Only aircraft that the other receivers
 agree about can raise a charge, so that spoofed traffic cannot get healthy receivers quarantined.
+An uncorroborated receiver is in no tally while it is set aside, so time lowers that charge.
 """
 
 from typing import Final
@@ -16,7 +17,11 @@ from skywatch.core.model.radios import RadioState
 _CHARGES: Final = (RadioState.DEAF, RadioState.MISPLACED, RadioState.UNCORROBORATED)
 _RELIEF: Final = np.array([2.0, 0.04, 0.4])
 """What one tally that agrees with the others takes off each charge."""
-_RELIEF_IN_QUARANTINE: Final = np.array([2.0, 0.7, 0.7])
+_RELIEF_IN_QUARANTINE: Final = np.array([2.0, 0.7, 0.1])
+"""The last is for each round, not each tally."""
+_FEWEST_UNCORROBORATED: Final = 4
+"""Aircraft. One alone may be spoofed, and heard by nobody else where it really is."""
+_ONE: Final = np.uint64(1)
 _PAROLE, _LIMIT, _HIGHEST = 7.0, 10.0, 12.0
 _FORGIVEN_AFTER: Final = 500.0  # tallies that agree
 
@@ -31,6 +36,7 @@ HEALTH: Final = np.dtype(
     [
         ("charge", "f8", len(_CHARGES)),
         ("guilty", "?", len(_CHARGES)),
+        ("uncorroborated", "u8"),  # a bit for each aircraft behind that charge
         ("offences", "f8"),
         ("agreed", "f8"),
         ("rounds", "f8"),  # since it first agreed
@@ -62,12 +68,19 @@ def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> N
     faults = [
         0.75 * total(missed * np.minimum(-rows["log_silent"], 2.0)),
         4.0 * total(backed & heard & ~above),
-        3.0 * total(alone & heard & above),
+        3.0 * total(alone & heard),
     ]
     mercy = _RELIEF_IN_QUARANTINE / (1 + health["offences"][:, None]) ** 2
-    relief = np.where(health["guilty"], mercy, _RELIEF) * agreed[:, None]
+    served = np.column_stack([agreed, agreed, np.ones(len(health))])
+    relief = np.where(health["guilty"], mercy * served, _RELIEF * agreed[:, None])
     charge = (health["charge"] + np.transpose(faults) - relief).clip(0, _HIGHEST)
     charge[range_unknown, 0] = 0.0
+    lone = rows.compress(alone & heard)
+    health["uncorroborated"] *= health["charge"][:, 2] > 0
+    np.bitwise_or.at(health["uncorroborated"], lone["receiver"], _ONE << lone["aircraft"] % 61)
+    too_few = np.bitwise_count(health["uncorroborated"]) < _FEWEST_UNCORROBORATED
+    too_few &= ~health["guilty"][:, 2]
+    charge[:, 2] = charge[:, 2].clip(max=np.where(too_few, _PAROLE, _HIGHEST))
     freed = health["guilty"] & (charge == 0)
     health["guilty"] = (charge > _LIMIT) | health["guilty"] & ~freed
     health["charge"] = np.where(freed, _PAROLE, charge)

@@ -1,0 +1,133 @@
+"""Whether a feed is what its entry says: one radio, its own, at the listed site.
+
+These tests read every sampled copy, hearsay too, so a receiver that they set aside returns by
+itself once it is mended.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.geo import EQUATOR_RADIUS_M, Point, distance_m, dot
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.model.radios import RadioState
+from skywatch.core.model.sites import make_sites
+from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
+
+_SWAP_SURE, _SWAP_MOST = 3.0, 12.0
+_FAR_APART_M: Final = 1500e3  # then one aircraft near the swapped site is no coincidence
+_RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
+_TWIN_SURE, _TWIN_MOST = 12.0, 20.0
+_MERGED_REPEATS: Final = 0.6
+_REPEAT_MEMORY: Final = 50.0  # copies
+
+IDENTITY: Final = np.dtype(
+    [
+        ("listed", "f8", 3),
+        ("swapped", "f8", 3),  # the site with latitude and longitude exchanged
+        ("reach_m", "f8"),  # what the site's height adds to the horizon
+        ("counted", "i8"),  # a bit for each aircraft that has lately spoken to the site
+        ("counted_at", "f8"),
+        ("swap_case", "f4"),
+        ("twin_case", "f4"),
+        ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
+        ("repeats", "f4"),  # running mean of its further, unequal copies of a message
+        ("last_signal", "i4"),
+        ("state", "i4"),  # the `RadioState` that sets it aside, or 0
+    ],
+    align=True,
+)
+
+
+def start(places: Array, radios: Array) -> Array:
+    """A saved finding stands until traffic contradicts it, but a twin has to be found again."""
+    rows = np.zeros(len(places), IDENTITY)
+    lat = np.where(np.abs(places["lon"]) <= 90, places["lon"], np.nan)
+    swapped = make_sites([""] * len(places), np.nan_to_num(lat), places["lat"], places["alt_m"])
+    for axis, name in enumerate("xyz"):
+        rows["listed"][:, axis] = places[name]
+        rows["swapped"][:, axis] = np.where(np.isnan(lat), places[name], swapped.places[name])
+    rows["reach_m"] = 4120 * np.sqrt(np.maximum(places["alt_m"], 0.0)) + 50e3
+    rows["swap_case"] = _SWAP_SURE * (radios["state"] == RadioState.SWAPPED)
+    return rows
+
+
+@kernel
+def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
+    for message in messages:
+        own = copies[message.first : message.first + message.count]
+        for index in range(len(own)):
+            row = rows[own[index].receiver]
+            _compare_copies(row, own, index)
+            if abs(message.time - row.counted_at) > _RECOUNT_S:
+                row.counted, row.counted_at = 0, message.time
+            if not row.counted >> (message.aircraft % 61) & 1:
+                row.counted |= 1 << (message.aircraft % 61)
+                _compare_sites(row, message, zones)
+
+
+@inner
+def _compare_sites(row: Record, message: Record, zones: Array) -> None:
+    """An aircraft counts if only one of the two sites could have heard it."""
+    claim = float(message.x), float(message.y), float(message.z)
+    listed = row.listed[0], row.listed[1], row.listed[2]
+    swapped = row.swapped[0], row.swapped[1], row.swapped[2]
+    reach_m = row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
+    lean = int(distance_m(claim, swapped) < reach_m) - int(distance_m(claim, listed) < reach_m)
+    if lean > 0 and zone_at(zones, ZoneKind.SPOT.value, claim, message.time) != NO_ZONE:
+        return
+    weight = _SWAP_SURE if distance_m(listed, swapped) > _FAR_APART_M else 1.0
+    case = row.swap_case + weight * (lean if lean > 0 else 2.0 * lean)
+    row.swap_case = min(max(case, -_SWAP_MOST), _SWAP_MOST)
+
+
+@inner
+def _height_m(point: Point) -> float:
+    radius2 = dot(point, point)
+    return math.sqrt(radius2) - EQUATOR_RADIUS_M * (1.0 - 0.003353 * point[2] * point[2] / radius2)
+
+
+@inner
+def _compare_copies(row: Record, copies: Array, index: int) -> None:
+    """Two radios seldom give one message the same level, and never the same counter."""
+    copy, unequal, support = copies[index], 0, -0.25
+    telling = copy.signal != row.last_signal  # some feeds give every frame one level
+    for place in range(len(copies)):
+        other = copies[place]
+        if other.receiver == copy.receiver:
+            if place < index:
+                return
+            unequal += other.signal != copy.signal
+        elif other.receiver < copy.receiver:
+            same_counter, same_level = (
+                other.reading_s == copy.reading_s,
+                other.signal == copy.signal,
+            )
+            if (same_counter or (same_level and telling)) and row.twin_case <= 0.0:
+                row.twin = other.receiver
+            if other.receiver == row.twin:
+                support = 4.0 if same_counter else 1.0 * telling if same_level else -3.0
+    row.twin_case = min(max(row.twin_case + support, 0.0), _TWIN_MOST)
+    row.repeats += (unequal - row.repeats) / _REPEAT_MEMORY
+    row.last_signal = copy.signal
+
+
+@kernel
+def end_round(rows: Array, radios: Array) -> None:
+    """Write each finding over the state in `radios`. It lasts until its case is half gone."""
+    for receiver in range(len(rows)):
+        row, state = rows[receiver], 0
+        if row.twin_case >= _TWIN_SURE * _bar(row, RadioState.DUPLICATE.value):
+            state = RadioState.DUPLICATE.value
+        if row.repeats >= _MERGED_REPEATS * _bar(row, RadioState.MERGED.value):
+            state = RadioState.MERGED.value
+        if row.swap_case >= _SWAP_SURE * _bar(row, RadioState.SWAPPED.value):
+            state = RadioState.SWAPPED.value
+        row.state = state
+        radios[receiver].state = state or radios[receiver].state
+
+
+@inner
+def _bar(row: Record, state: int) -> float:
+    return 0.5 if row.state == state else 1.0

@@ -1,0 +1,82 @@
+"""Places that several aircraft claim at once: a spoofer's false airport, or the circle round it.
+
+Honest aircraft gather too, at airports and in thermals. So only doubted aircraft make a spot, and
+unless they claim nearly one point, only those that are known to be somewhere else.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.learning.zones.circles import Circle, middle_of
+from skywatch.core.learning.zones.sightings import EARTH_M, independent, within
+from skywatch.core.model.zones import FEWEST_AIRCRAFT
+
+_POINT_M: Final = 1_000.0
+_CIRCLE_M: Final = 12_000.0
+_MARGIN_M: Final = 1_500.0
+_SURROUNDINGS_M: Final = 100e3
+_SLOW_M_S: Final = 100.0
+_TOO_MANY_FOR_CHANCE: Final = 5
+_AT_ONCE_S: Final = 4.0
+_LASTS_S: Final = 180.0
+
+
+def follow(spots: list[Circle], doubted: Array, now: float) -> list[Circle]:
+    """Renew and widen the known spots, and add new ones.
+
+    Only a displaced aircraft renews a spot, so that those it convicts cannot keep it alive.
+    """
+    doubted = doubted.compress(doubted["time"] > now - _AT_ONCE_S)
+    for spot in spots:
+        near = within(doubted["claim"], spot.middle, spot.radius_m)
+        for sighting in doubted.compress(near & doubted["displaced"]):
+            _widen(spot, sighting["claim"])
+            spot.until = now + _LASTS_S
+        spot.aircraft = max(int(near.sum()), FEWEST_AIRCRAFT)
+        doubted = doubted.compress(~near)
+    return spots + _find(doubted, now)
+
+
+def _find(doubted: Array, now: float) -> list[Circle]:
+    claims, found = doubted["claim"], []
+    at_point = within(claims, claims, _POINT_M)
+    on_circle = within(claims, claims, _CIRCLE_M) & doubted["displaced"]
+    free = np.ones(len(doubted), bool)
+    for seed in np.flatnonzero((at_point | on_circle).sum(axis=1) >= FEWEST_AIRCRAFT).tolist():
+        members = (at_point[seed] | on_circle[seed]) & free
+        if free[seed] and _is_spot(doubted, seed, members, at_point[seed] & free):
+            middle = middle_of(claims[members])
+            radius_m = _away_m(claims[members], middle).max() + _MARGIN_M
+            found.append(Circle(middle, radius_m, int(members.sum()), now, now + _LASTS_S))
+            free &= ~within(claims, middle, radius_m)
+    return found
+
+
+def _is_spot(doubted: Array, seed: int, members: Array, at_point: Array) -> bool:
+    if independent(doubted[at_point]) >= FEWEST_AIRCRAFT:
+        return True
+    group = doubted[members]
+    count, claims = independent(group), doubted["claim"]
+    if count < FEWEST_AIRCRAFT:
+        return False
+    around = within(claims, claims[seed], _SURROUNDINGS_M) & doubted["displaced"]
+    stands_out = 2 * len(group) > around.sum()
+    lingers = np.median(group["speed_m_s"]) < _SLOW_M_S or count >= _TOO_MANY_FOR_CHANCE
+    # Aircraft that share an offset are as close together as their claims.
+    scattered = _away_m(group["place"], middle_of(group["place"])).max() > 2 * _CIRCLE_M
+    return bool(stands_out and lingers and scattered)
+
+
+def _widen(spot: Circle, claim: Array) -> None:
+    """Grow towards a claim near the edge, so that the spot comes to hold the whole circle."""
+    away_m = float(_away_m(claim, spot.middle))
+    growth_m = min((away_m + _MARGIN_M - spot.radius_m) / 2, _CIRCLE_M - spot.radius_m)
+    if growth_m > 0 and away_m > growth_m:
+        spot.middle = middle_of(spot.middle + (claim - spot.middle) * growth_m / away_m)
+        spot.radius_m += growth_m
+
+
+def _away_m(points: Array, middle: Array) -> Array:
+    return np.asarray(EARTH_M * np.linalg.norm(points - middle, axis=-1))
