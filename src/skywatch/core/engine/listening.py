@@ -9,7 +9,10 @@ SPAN = np.dtype([("since", "f8"), ("through", "f8")], align=True)
 
 
 class Listening:
-    """Each receiver's latest unbroken span of listening, in the time of a copy's `heard`."""
+    """Each receiver's latest unbroken span of listening, in the time of a copy's `heard`.
+
+    It is joined from the overlapping pieces that its connections tell.
+    """
 
     def __init__(self) -> None:
         self.spans: Array = np.zeros(0, SPAN)
@@ -33,7 +36,10 @@ class Listening:
 def _extend(spans: Array, uptimes: Array) -> None:
     for uptime in uptimes:
         span = spans[uptime.receiver]
-        if uptime.through >= span.through:
+        if uptime.since <= span.through and span.since <= uptime.through:
+            span.since = min(span.since, uptime.since)
+            span.through = max(span.through, uptime.through)
+        elif uptime.through > span.through:
             span.since, span.through = uptime.since, uptime.through
 
 
