@@ -17,7 +17,7 @@ from skywatch.core.model.radios import RadioState
 _CHARGES: Final = (RadioState.DEAF, RadioState.MISPLACED, RadioState.UNCORROBORATED)
 _RELIEF: Final = np.array([2.0, 0.04, 0.4])
 """What one tally that agrees with the others takes off each charge."""
-_RELIEF_IN_QUARANTINE: Final = np.array([2.0, 0.7, 0.1])
+_RELIEF_IN_QUARANTINE: Final = np.array([2.0, 0.7, 0.13])
 """The last is for each round, not each tally."""
 _FEWEST_UNCORROBORATED: Final = 4
 """Aircraft. One alone may be spoofed, and heard by nobody else where it really is."""
@@ -68,7 +68,7 @@ def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> N
     faults = [
         0.75 * total(missed * np.minimum(-rows["log_silent"], 2.0)),
         4.0 * total(backed & heard & ~above),
-        3.0 * total(alone & heard),
+        3.0 * total(alone & heard) * ~health["guilty"][:, 2],
     ]
     mercy = _RELIEF_IN_QUARANTINE / (1 + health["offences"][:, None]) ** 2
     served = np.column_stack([agreed, agreed, np.ones(len(health))])
