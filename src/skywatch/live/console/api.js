@@ -34,6 +34,7 @@ export class Api {
       } catch (error) {
         if (error.status < 500) throw error;
         if (error.status) failure = error;
+        this.#demote(gateway);
       }
     }
     throw failure;
@@ -42,23 +43,28 @@ export class Api {
   /** Calls `onEvent(kind, data)` until the token is refused. */
   async followVerdicts(onEvent) {
     for (;;) {
+      const [gateway] = this.#gateways;
       try {
-        await this.#read(onEvent);
+        await this.#read(gateway, onEvent);
       } catch (error) {
         if (error.status === 401) throw error;
       }
-      this.#gateways.push(this.#gateways.shift());
+      this.#demote(gateway);
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
   }
 
+  #demote(gateway) {
+    this.#gateways = [...this.#gateways.filter((each) => each !== gateway), gateway];
+  }
+
   // Each connection starts from now: a map needs the present, not what it missed.
-  async #read(onEvent) {
+  async #read(gateway, onEvent) {
     const abort = new AbortController();
     let silence = setTimeout(() => abort.abort(), SILENCE_MS);
     let [rest, stalls] = ["", 0];
     try {
-      const response = await this.#fetch(this.#gateways[0], "verdicts", { signal: abort.signal });
+      const response = await this.#fetch(gateway, "verdicts", { signal: abort.signal });
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       for (let read; stalls < 8 && !(read = await reader.read()).done;) {
         clearTimeout(silence);

@@ -58,7 +58,7 @@ export class IncidentPage {
         ["Area event", event && link({ event }, event)],
       ]),
       !over && html("div", { class: "page", id: "present" }, this.#present(incident)),
-      html("h4", {}, "At its worst"),
+      html("h4", {}, "At its worst alert"),
       facts([
         ["Out by", incident.largest_offset_km && km(incident.largest_offset_km)],
         ...positions(incident.worst, "Claimed"),

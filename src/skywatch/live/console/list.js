@@ -59,7 +59,8 @@ export function newcomers(item) {
   if (event.state === "ended") return `Ended ${utc(event.spoofed_until)}.`;
   const fresh = unseen([item]);
   if (!fresh.length) return "No more since.";
-  return [html("b", {}, event.mark ? `${fresh.length} more since: ` : "Newest: "), named(fresh)];
+  const words = event.mark ? `${fresh.length} more since: ` : "Newest: ";
+  return [html("b", {}, words), named(fresh.slice(0, NAMED))];
 }
 
 export function card(item, app) {

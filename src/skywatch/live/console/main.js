@@ -6,6 +6,7 @@ import { byId } from "./dom.js";
 import { ATLAS } from "./map.js";
 import { drawLegend } from "./symbols.js";
 
+const CONNECT_MS = 2500;
 const RETRY_MS = 1000;
 
 /** A token in the address is taken out of it, so that links can be shared. Says if it is new. */
@@ -34,7 +35,7 @@ function signIn(refusal = "") {
 async function connect(api) {
   for (;;) {
     try {
-      return await api.request("operator");
+      return await api.request("operator", { timeoutMs: CONNECT_MS });
     } catch (error) {
       if (error.status === 401) throw error;
       Object.assign(byId("banner"), { hidden: false, textContent: `${error.message} Still trying…` });

@@ -7,7 +7,7 @@ incidents that are suspect at the same time are linked if either:
 - they are among a burst of incidents that began together in one area.
 
 An incident with no such link still joins an event whose aircraft surround it, but never joins two
-events together.
+events together. journal/area-events.md has the figures behind each limit.
 """
 
 from collections import Counter
@@ -25,10 +25,10 @@ REACH_KM = 400.0
 """The radio horizon of an airliner."""
 NEAR_KM = 200.0
 """About as well as who heard an aircraft can place it when no clock is usable."""
-BURST_S, BURST_INCIDENTS = 4.0, 4
+BURST_S, BURST_INCIDENTS = 5.0, 4
 CREEP_KM, CREEP_S = 10.0, 40.0
 """Offsets that grow from nothing are noticed while small, and at times that lie this far apart."""
-SURROUNDING_INCIDENTS = 4
+SURROUNDING_INCIDENTS = 8
 
 
 def linked(
@@ -45,7 +45,7 @@ def linked(
     links = {row: leaders[scene.related(row)] for row in movers}
     labels = _components(leaders, links)
     alone = np.bincount(labels)[labels] == 1
-    stirred = np.logical_or.reduce([scene.around(row) for row in movers])
+    stirred = np.logical_or.reduce([*map(scene.around, movers)]) if alone.any() else alone
     for row in np.flatnonzero(alone & stirred).tolist():
         for label, count in Counter(labels[scene.around(row) & ~alone].tolist()).most_common(1):
             if count >= SURROUNDING_INCIDENTS:

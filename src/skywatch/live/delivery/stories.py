@@ -95,7 +95,7 @@ def points(places: Sequence[tuple[float | None, float | None]]) -> Array:
 
 
 def length(vectors: Array) -> Array:
-    return np.asarray(np.linalg.norm(vectors, axis=-1))
+    return np.asarray(np.sqrt(np.einsum("ij,ij->i", vectors, vectors)))
 
 
 def shifts(claims: Array, truths: Array) -> Array:
