@@ -106,3 +106,34 @@ def test_of_two_announced_events_that_meet_the_smaller_ends_as_merged():
     small, large, ended = (each.event for each in run.notices)
     assert (ended.area_event, ended.merged_into) == (small.area_event, large.area_event)
     assert set(run.events()) == {large.area_event}
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 32, 79])
+def test_any_history_gives_each_operator_one_opening_and_one_ending(seed):
+    rng, state, rebuilt = np.random.default_rng(seed), Dispatcher(), Dispatcher()
+    now, flying, step, told = BEGAN, {}, Step(0, Position(0, []), [], {}, None), {}
+    for last in [False] * 300 + [True]:
+        now += 100 if last else int(rng.choice([1, 1, 1, 10, 60, 700]))
+        changes = []
+        for address in [] if last else rng.choice(25, rng.integers(6), replace=False).tolist():
+            word = rng.choice(["updated", "closed"]).item() if address in flying else "opened"
+            heard, at = (50, rng.uniform(0, 20)), (AIRPORT, WEST, EAST)[rng.integers(3)]
+            began = flying.setdefault(address, now)
+            changes.append(change(address, word, heard, at=at, began=began, issued=now))
+            if word == "closed":
+                del flying[address]
+        decided = outcome(changes=changes, issued=now)
+        step.deliveries.extend(state.dispatch(decided, REGIONS.route(decided)))
+        if last or rng.random() < 0.7:  # else some shard is behind
+            step.notices.extend(state.review(now))
+        if last or rng.random() < 0.5:  # else the log is slow
+            advance(rebuilt, step)
+            assert (rebuilt.areas, rebuilt.open) == (state.areas, state.open)
+            for name in rebuilt.areas.events:
+                rebuilt.areas.describe(name, rebuilt.incidents(), now)
+            for notice in step.notices:
+                for operator in notice.seqs:
+                    key = operator, notice.event.area_event
+                    told.setdefault(key, []).append(notice.event.state)
+            step = replace(step, deliveries=[], notices=[])
+    assert {tuple(states) for states in told.values()} == {("opened", "ended")}

@@ -23,7 +23,7 @@ SETTLE_S = 5.0
 class Event(msgspec.Struct):
     """An area event. Once it has `ended` it takes no more incidents."""
 
-    formed: float
+    founder: Alert  # the first to name it
     spoofed_from: float
     incident_count: int = 0
     open: dict[str, float] = {}  # when each of its open incidents was last suspect
@@ -63,7 +63,7 @@ class AreaEvents(msgspec.Struct):
             if max(event.open.values(), default=0.0) < through - QUIET_S:
                 ended = replace(self.describe(name, stories(), through), state="ended")
                 notices.append(self._notify(ended, told))
-            elif through >= event.formed + SETTLE_S and (
+            elif through >= event.founder.issued + SETTLE_S and (
                 event.told is None or len(told) < len(event.operators)
             ):
                 joined = set(event.operators).difference(told)
@@ -77,8 +77,9 @@ class AreaEvents(msgspec.Struct):
         if event.ended:
             return event.ended
         members = [each for each in stories if each.latest.area_event in (name, heir)]
+        # While a backlog is dispatched, they can all be forgotten before the event is reviewed.
         return replace(
-            summarise(name, members, now),
+            summarise(name, members or [Story(event.founder, event.founder)], now),
             spoofed_from=event.spoofed_from,
             incident_count=event.incident_count,
             merged_into=heir if event.merged_into else None,
@@ -92,7 +93,7 @@ class AreaEvents(msgspec.Struct):
         """Keep the events' members in step with an incident's newest alert."""
         name = alert.area_event
         if name and name != before:
-            joined = self.events.setdefault(name, Event(alert.issued, story.spoofed_from))
+            joined = self.events.setdefault(name, Event(alert, story.spoofed_from))
             joined.incident_count += 1
             joined.spoofed_from = min(joined.spoofed_from, story.spoofed_from)
             if left := self.going_on(before):
@@ -116,7 +117,7 @@ class AreaEvents(msgspec.Struct):
             event.told = [*(event.told or []), *notice.seqs]
             return
         # Only the summary is kept, so it does not matter what `enrol` has added meanwhile.
-        self.events[summary.area_event] = Event(event.formed, summary.spoofed_from, ended=summary)
+        self.events[summary.area_event] = Event(event.founder, summary.spoofed_from, ended=summary)
         self.events = {
             name: each
             for name, each in self.events.items()
