@@ -4,7 +4,6 @@ python -m benchmarks.archive_refill [SEGMENTS]
 """
 
 import asyncio
-import hashlib
 import os
 import sys
 import tempfile
@@ -16,26 +15,27 @@ import uvloop
 
 from benchmarks.bottlenecks import archivers, layout_for, tls_servers
 from skywatch.cluster.config import Config
-from skywatch.storage.archive.catalogue import Catalogue, Segment
-from skywatch.storage.archive.parts import File, Manifest, Part, encode_manifest
-from skywatch.storage.archive.shelf import MANIFEST, Shelf, new_name
+from skywatch.storage.archive.catalogue import Catalogue, Segment, name_for
+from skywatch.storage.archive.folder import Folder
+from skywatch.storage.archive.manifest import File, Manifest, Part, encode_manifest
 from skywatch.storage.log import Store
 from tests.storage.log.servers import Servers
 
-PEAK_FILES = [4_800_000, 80_000, 3_000] * 12 + [2_400_000, 60_000] * 18 + [5_000_000] * 3
+PEAK_FILES = [18_000_000, 5_500_000, 150_000] * 3 + [900_000, 30_000, 4_500_000, 900_000]
 """The sizes of one segment's files."""
 
 
-async def list_segments(store: Store, donors: list[Path], count: int) -> None:
+async def list_segments(store: Store, holders: list[Path], count: int) -> None:
     contents = {f"file-{n}": os.urandom(size) for n, size in enumerate(PEAK_FILES)}
-    files = {n: File(n, len(d), hashlib.sha256(d).hexdigest()) for n, d in contents.items()}
-    contents[MANIFEST] = encode_manifest(Manifest([Part("whole", {}, files)]))
+    files = {n: File.of(n, d) for n, d in contents.items()}
+    manifest = encode_manifest(Manifest([Part("whole", {}, files)]))
     catalogue = await Catalogue.open(store)
     for number in range(1, count + 1):
-        await catalogue.add(Segment(number, name := new_name(number, 0)))
-        for shelf in map(Shelf, donors):
-            shelf.stage(name, contents)
-            shelf.promote(name)
+        name, now = name_for(number, 0), time.time()
+        await catalogue.add(Segment(number, name, through=now, due=now + 3600, archived=number))
+        for folder in map(Folder, holders):
+            folder.stage(name, contents)
+            folder.finish(name, manifest)
 
 
 async def commit(store: Store, waits_s: list[float]) -> None:
@@ -55,15 +55,15 @@ def report(when: str, waits_s: list[float]) -> None:
 
 async def main(servers: Servers, segments: str = "30") -> None:
     config = Config(folder=servers.folder, layout=layout_for(0), password="")
-    *donors, empty = (servers.folder / "data" / f"archiver-{machine}" for machine in "abc")
+    *holders, empty = (servers.folder / "data" / f"archiver-{machine}" for machine in "abc")
     count, waits_s = int(segments), list[float]()
     await servers.healthy()
     async with Store.connect(servers.access, "a") as store, asyncio.TaskGroup() as group:
-        await list_segments(store, donors, count)
+        await list_segments(store, holders, count)
         committing = group.create_task(commit(store, waits_s))
         await asyncio.sleep(5)
         report("before", waits_s)
-        async with archivers(servers.access, config, [], segment_s=3600):
+        async with archivers(servers.access, config, []):
             began = time.perf_counter()
             waits_s.clear()
             while len(list(empty.glob("segments/*/*"))) < count:

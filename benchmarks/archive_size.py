@@ -9,15 +9,18 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from skywatch.storage.archive.parts import decode_manifest
+from skywatch.storage.archive.manifest import decode_manifest
 
 
 def main(folder: Path) -> None:
     sizes: Counter[str] = Counter()
     rows: Counter[str] = Counter()
     for path in folder.glob("segments/*/*/manifest.json"):
+        sizes["all"] += path.stat().st_size
         for part in decode_manifest(path.read_bytes()).parts:
-            log = min(part.ranges).partition("-")[0]
+            log = (
+                min(part.ranges, default="").partition("-")[0] if part.kind == "whole" else "ticks"
+            )
             for table, file in part.files.items():
                 sizes[f"entries of {log}" if table == "entries" else table] += file.size
                 group = pq.read_metadata(path.with_name(file.name)).row_group(0)
@@ -27,7 +30,7 @@ def main(folder: Path) -> None:
                 sizes["all"] += file.size
     print(f"{rows['receptions']:,} receptions, {rows['verdicts']:,} verdicts")
     for name, size in sorted(sizes.items()):
-        if (each := size / rows["receptions"]) >= 0.05:
+        if (each := size / rows["receptions"]) >= 0.03:
             print(f"{each:6.2f}  {name}")
 
 

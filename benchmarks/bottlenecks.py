@@ -1,4 +1,4 @@
-"""Headroom of the two jobs that do not grow with the machines: calibrating and archiving.
+"""What calibrating and archiving cost at a load that this machine could not carry live.
 
     python -m benchmarks.bottlenecks [SCENARIO [SECONDS]]
 
@@ -8,6 +8,7 @@ machine that could not carry the whole load can still time these two on it.
 
 import asyncio
 import gc
+import math
 import multiprocessing
 import sys
 import tempfile
@@ -19,10 +20,12 @@ from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 import numpy as np
+import psutil
 import structlog
 import uvloop
 from msgspec import structs
 
+from benchmarks import archive_size
 from skywatch.base.jit import Array
 from skywatch.cluster import logs
 from skywatch.cluster.config import LOOPBACK, Config, Layout, Machine, NodeSpec, Role, Tls
@@ -39,9 +42,10 @@ from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
-from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
+from skywatch.formats.tick import Bookmark, Consumed, Progress, Tick, encode_tick
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.versions import NO_VERSION, next_version
+from skywatch.storage.archive import building
 from skywatch.storage.archive import node as archiving
 from skywatch.storage.archive.catalogue import Catalogue
 from skywatch.storage.log import Access, Store
@@ -50,8 +54,7 @@ from skywatch.testbed.simulator.simulation import Simulation
 from tests.storage.log.servers import Servers
 
 ARCHIVED_S = 30
-"""The last seconds, which make one segment. Before them the calibrator learns its clocks."""
-_LEAD_S = 2.0  # for the archivers to hear one another
+"""The last seconds, which are archived. Before them the calibrator learns its clocks."""
 
 Entries = Iterator[tuple[float, str, bytes]]
 
@@ -71,11 +74,14 @@ def entries(simulation: Simulation, layout: Layout, calibrating_s: list[float]) 
     next_ids = [first_id_of(ingest) for ingest in range(len(intakes))]
     model, engine, version = Model.blank(make_sites(*simulation.listed)), Engine(), NO_VERSION
     calibrator, spent_s = Calibrator(model), 0.0
+    logged, end = 0, simulation.start + simulation.scenario.duration_s
     for now, frames in ticks(simulation):
+        logged += now > end - ARCHIVED_S
+        consumed = dict.fromkeys(range(len(intakes)), Consumed(logged, now))
         batches, owners = [], frames["receiver"] % len(intakes)
         for ingest, intake in enumerate(intakes):
             receptions, uptimes, _ = intake.take(frames.compress(owners == ingest), now)
-            batches.append(Batch(numbered(receptions, next_ids[ingest]), uptimes))
+            batches.append(Batch(numbered(receptions, next_ids[ingest], layout.shards), uptimes))
             header = Header(now - TICK_S, now, next_ids[ingest], len(receptions))
             next_ids[ingest] += len(receptions)
             yield now, logs.reception_log(ingest), encode_entry(header, batches[-1], layout.shards)
@@ -83,7 +89,9 @@ def entries(simulation: Simulation, layout: Layout, calibrating_s: list[float]) 
         for shard in range(layout.shards):
             ours = shard_of(outcome.verdicts["head"], layout.shards) == shard
             share = with_verdicts(outcome, np.flatnonzero(ours))
-            tick = Tick(Progress(now, now, {}, 0, Bookmark(0, 0)), share, Regions([]).route(share))
+            tick = Tick(
+                Progress(now, now, consumed, 0, Bookmark(0, 0)), share, Regions([]).route(share)
+            )
             yield now, logs.shard_log(0, shard), encode_tick(tick)
         began = time.process_time()
         calibrator.observe(training, engine.listening.spans, model)
@@ -118,39 +126,36 @@ def tls_servers(folder: Path) -> Servers:
 
 
 def layout_for(receivers: int) -> Layout:
-    """Of twelve machines, with each archiver beside one of the three storage nodes."""
+    """Of twelve machines, but with only an archiver beside each of the three storage nodes."""
     layout = plan([Machine(f"m{n}", f"m{n}", 7400) for n in range(12)], receivers)
-    for spec in layout.with_role(Role.ARCHIVER):
-        layout.nodes[layout.nodes.index(spec)] = structs.replace(spec, machine=spec.name[-1])
-    return layout
+    nodes = [node for node in layout.nodes if node.role is not Role.ARCHIVER]
+    nodes += [NodeSpec(f"archiver-{name}", Role.ARCHIVER, 0, name, {}) for name in "abc"]
+    return structs.replace(layout, nodes=nodes)
 
 
 def archiver(
-    access: Access, config: Config, spec: NodeSpec, ids: list[str], ready: Barrier, segment_s: float
+    access: Access, config: Config, spec: NodeSpec, ids: list[str], ready: Barrier
 ) -> None:
     async def run() -> None:
         registry = Registry()
         registry.apply(Change(receivers={n: Receiver(i, 0, 0, 0, None) for n, i in enumerate(ids)}))
         async with Store.connect(access, spec.machine) as store:
             node = Node(config, spec, store, registry, structlog.get_logger(), time.time)
-            catalogue = await Catalogue.open(store)
             await asyncio.to_thread(ready.wait)
-            await archiving.Archiver(node, catalogue).run()
+            await archiving.run(node)
 
-    archiving.warm()
-    archiving.SEGMENT_S = segment_s
+    building.READ_BYTES_PER_S = math.inf
+    archiving.SEGMENT_S = 0.5  # the traffic is all there already
     gc.freeze()  # as a node does
     uvloop.run(run())
 
 
 @asynccontextmanager
-async def archivers(
-    access: Access, config: Config, ids: list[str], segment_s: float
-) -> AsyncIterator[None]:
+async def archivers(access: Access, config: Config, ids: list[str]) -> AsyncIterator[None]:
     spawn = multiprocessing.get_context("spawn")
     ready = spawn.Barrier(4)
     for spec in config.layout.with_role(Role.ARCHIVER):
-        arguments = access, config, spec, ids, ready, segment_s
+        arguments = access, config, spec, ids, ready
         spawn.Process(target=archiver, args=arguments, daemon=True).start()
     await asyncio.to_thread(ready.wait)
     yield
@@ -164,11 +169,24 @@ async def main(servers: Servers, name: str = "growth", seconds: str = "60") -> N
     await servers.healthy()
     async with Store.connect(servers.access, "a") as store:
         await fill(store, simulation, config.layout)
-        catalogue = await Catalogue.open(store)
-        async with archivers(servers.access, config, simulation.ids, _LEAD_S):
-            began = time.perf_counter() + _LEAD_S
-            await anext(catalogue.follow(1))
-            print(f"archiving {ARCHIVED_S} s onto two shelves: {time.perf_counter() - began:.1f} s")
+        last = await (await store.log(logs.shard_log(0, 0))).last()
+        catalogue, folder = await Catalogue.open(store), servers.folder / "data/archiver-c"
+        async with archivers(servers.access, config, simulation.ids):
+            processes = [psutil.Process(each.pid) for each in multiprocessing.active_children()]
+            began, before_s = time.perf_counter(), cpu_s(processes)
+            async for segment in catalogue.follow(1):
+                if segment.ends[logs.shard_log(0, 0)] == last:
+                    break
+            while len(list(folder.glob("segments/*/*"))) < segment.number:
+                await asyncio.sleep(0.1)
+            took_s, spent_s = time.perf_counter() - began, cpu_s(processes) - before_s
+        print(f"archiving {ARCHIVED_S} s in {segment.number} segments, each on three disks:")
+        print(f"{took_s:.1f} s, and {spent_s / ARCHIVED_S:.2f} cores in the archivers")
+        archive_size.main(folder)
+
+
+def cpu_s(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
 if __name__ == "__main__":

@@ -1,13 +1,13 @@
-"""What an earlier release stored still opens whole.
-
-Each file in released/ is named for the commit that made it. It holds the backup of a tiny simulated
-cluster, its inputs, its export, and some of what its operator received.
-"""
+"""What earlier releases stored still opens whole: their backups, and a stopped cluster's folder."""
 
 import asyncio
 import contextlib
 import json
-import shutil
+import subprocess
+import sys
+from collections import Counter
+from itertools import chain
+from operator import itemgetter
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -15,21 +15,80 @@ import pyarrow.parquet as pq
 import pytest
 
 from skywatch.client import Client
-from tests.support.cluster import Cluster, skywatch
+from skywatch.cluster.access import commit
+from skywatch.cluster.config import load_config
+from skywatch.cluster.registry import Change, Settings
+from skywatch.storage.archive.manifest import decode_manifest
+from tests.cluster.released.samples import move_to_free_ports, unpack
+from tests.support.cluster import Cluster, skywatch, wait_until
 
 pytestmark = pytest.mark.cluster
-RELEASES = [Path(__file__).with_name("released") / "e740dd0.tar.xz"]
+LAST_RELEASE = "cb68ade"
 
 
-@pytest.fixture(scope="module", params=RELEASES, ids=lambda path: path.name)
+@pytest.fixture(
+    scope="module", params=["e740dd0-backup", f"{LAST_RELEASE}-backup", f"{LAST_RELEASE}-cluster"]
+)
 def old(request, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("released")
-    shutil.unpack_archive(request.param, folder, filter="data")
-    skywatch("restore", folder / "backup", "--out", folder / "cluster")
+    release, form = request.param.split("-")
+    folder = unpack(release, tmp_path_factory.mktemp("released"))
+    if form == "backup":
+        home, export = folder / "restored", folder / "receptions.parquet"
+        skywatch("restore", folder / "backup", "--out", home)
+    else:
+        home, export = folder / "cluster", folder / "cluster.parquet"
+        move_to_free_ports(home)
     inputs = folder / "receivers.csv", folder / "operators.geojson"
-    with Cluster.up(folder / "cluster", *inputs) as cluster:
+    with Cluster.up(home, *inputs) as cluster:
         received = json.loads((folder / "received.json").read_text())
-        yield SimpleNamespace(cluster=cluster, folder=folder, **received)
+        yield SimpleNamespace(cluster=cluster, export=export, inputs=inputs, **received)
+
+
+@pytest.fixture(scope="module")
+def old_python(tmp_path_factory):
+    """This Python, with the last release's source from the repository's history."""
+    folder = tmp_path_factory.mktemp("old-release")
+    command = ["git", "archive", LAST_RELEASE, "src"]
+    source = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True)
+    if source.returncode:
+        pytest.skip(f"this clone lacks the last release, {LAST_RELEASE}: {source.stderr.decode()}")
+    subprocess.run(["tar", "x"], cwd=folder, input=source.stdout, check=True)
+    python = folder / "python"
+    python.write_text(f'#!/bin/sh\nPYTHONPATH="{folder}/src" exec "{sys.executable}" "$@"\n')
+    python.chmod(0o700)
+    return python
+
+
+def exported(cluster, what, folder):
+    cluster.run("export", what, "--out", folder / f"{what}.parquet")
+    return pq.read_table(folder / f"{what}.parquet")
+
+
+def same_in_their_fields(now, then):
+    """Later releases add fields."""
+    assert then
+    return [{name: new[name] for name in was} for new, was in zip(now, then, strict=True)] == then
+
+
+def check_receptions(old, cluster, folder):
+    """The old export has a frame twice if its receiver reported it twice.
+
+    Today's has it once, unless the old engine named both.
+    """
+    now = exported(cluster, "receptions", folder).to_pylist()
+    then = {row["id"]: row for row in pq.read_table(old.export).to_pylist()}
+    assert same_in_their_fields(now, [then[row["id"]] for row in now])
+    reception = itemgetter("receiver", "clock", "frame")
+    assert set(map(reception, now)) == set(map(reception, then.values()))
+    lists = exported(cluster, "verdicts", folder)["receptions"].to_pylist()
+    named, counts = set(chain(*lists)), Counter(map(reception, now))
+    assert {row["id"] for row in now if counts[reception(row)] > 1} <= named
+    assert named <= {row["id"] for row in now}
+
+
+def check_verdicts(old, rows):
+    by_id = {row["id"]: row for row in rows}
+    assert same_in_their_fields([by_id[verdict["id"]] for verdict in old.verdicts], old.verdicts)
 
 
 async def alerts(old, count, after):
@@ -38,23 +97,78 @@ async def alerts(old, count, after):
         return [await anext(stream) for _ in range(count)]
 
 
-def test_its_receptions_are_exported(old, tmp_path):
-    old.cluster.run("export", "receptions", "--out", tmp_path / "now.parquet")
-    now, then = map(pq.read_table, (tmp_path / "now.parquet", old.folder / "receptions.parquet"))
-    assert len(then) and now.sort_by("id").select(then.column_names).equals(then.sort_by("id"))
+def test_its_receptions_and_verdicts_are_exported(old, tmp_path):
+    check_receptions(old, old.cluster, tmp_path)
+    check_verdicts(old, exported(old.cluster, "verdicts", tmp_path).to_pylist())
 
 
-def test_its_verdicts_replay(old):
-    replayed = old.cluster.run("replay", *(verdict["id"] for verdict in old.verdicts)).stdout
-    by_id = {verdict["id"]: verdict for verdict in map(json.loads, replayed.splitlines())}
-    assert by_id == {verdict["id"]: verdict for verdict in old.verdicts}
+def test_its_alerts_are_exported(old, tmp_path):
+    rows = exported(old.cluster, "alerts", tmp_path).to_pylist()[: len(old.alerts)]
+    assert same_in_their_fields([row | {"seq": n} for n, row in enumerate(rows, 1)], old.alerts)
+    assert all(row["operators"] == ["world"] for row in rows)
+
+
+def test_its_verdicts_replay_through_its_own_engine(old, old_python):
+    ids = [verdict["id"] for verdict in old.verdicts]
+    replayed = old.cluster.run("replay", "--old-python", old_python, *ids).stdout
+    check_verdicts(old, map(json.loads, replayed.splitlines()))
+    sampled = old.cluster.run("replay", "--old-python", old_python, "--sample", 200).stdout
+    assert len(sampled.splitlines()) >= min(len(ids), 200)
+
+
+def test_without_that_engine_replay_says_what_it_needs(old):
+    refused = old.cluster.run("replay", old.verdicts[0]["id"], check=False)
+    assert refused.returncode == 1 and "--old-python" in refused.stderr and not refused.stdout
+    sampled = old.cluster.run("replay", "--sample", 200, check=False)
+    assert "left out" in sampled.stderr and "differs" not in sampled.stderr
+    assert '"model":"e1-' not in sampled.stdout
 
 
 async def test_its_token_gets_its_alerts(old):
-    assert await alerts(old, len(old.alerts), after=0) == old.alerts
+    assert same_in_their_fields(await alerts(old, len(old.alerts), after=0), old.alerts)
 
 
-async def test_its_open_incident_is_closed_and_sent_after_what_was_acknowledged(old):
+async def test_alerts_go_on_after_what_was_acknowledged(old):
     (alert,) = await alerts(old, 1, after=None)
     assert alert["seq"] == old.acknowledged + 1
-    assert (alert["incident"], alert["state"]) == (old.alerts[0]["incident"], "closed")
+
+
+async def test_its_marks_are_kept(old):
+    if not hasattr(old, "marking"):
+        pytest.skip("this sample has no marks")
+    client = Client(old.cluster.status()["api"], old.token)
+    found = await client.request("GET", f"/v1/incidents/{old.marking['incidents'][0]}")
+    assert found["mark"] == old.marking["mark"]
+
+
+def test_a_backup_of_both_formats_restores_and_then_thins(old, old_python, tmp_path):
+    if old.cluster.folder.name != "cluster":
+        pytest.skip("once is enough")
+    old.cluster.run("backup", "--out", tmp_path / "backup")
+    paths = (tmp_path / "backup").glob("archive/segments/*/*/manifest.json")
+    assert {decode_manifest(path.read_bytes()).format for path in paths} == {
+        "archive/1",
+        "archive/2",
+    }
+    skywatch("restore", tmp_path / "backup", "--out", tmp_path / "new")
+    with Cluster.up(tmp_path / "new", *old.inputs) as cluster:
+        check_receptions(old, cluster, tmp_path)
+        keep_nothing(cluster)
+        manifests = sorted((tmp_path / "new").glob("data/*/segments/*/*-*/manifest.json"))
+        assert len(manifests) == 3 * 4
+        wait_until(lambda: all(map(is_thinned, manifests)))
+        assert 0 < len(exported(cluster, "receptions", tmp_path)) < len(pq.read_table(old.export))
+        suspect = [verdict["id"] for verdict in old.verdicts if verdict["incident"]]
+        replayed = cluster.run("replay", "--old-python", old_python, *suspect).stdout
+        assert len(replayed.splitlines()) == len(suspect) > 100
+
+
+def keep_nothing(cluster):
+    """The command takes whole days, and the sample may not be that old by this machine's clock."""
+    commit(load_config(cluster.folder), lambda _: Change(settings=Settings(retention_days=-9999)))
+
+
+def is_thinned(path):
+    with contextlib.suppress(FileNotFoundError):  # while it is being replaced
+        return decode_manifest(path.read_bytes()).thinned
+    return False

@@ -1,59 +1,133 @@
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
+import contextlib
+import tempfile
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import click
-import numpy as np
+import pyarrow as pa
 
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import FILE
 from skywatch.cli._progress import progress_bar
 from skywatch.cluster.access import connect, majority_answers
-from skywatch.cluster.config import Config, Role
-from skywatch.cluster.logs import reception_log
+from skywatch.cluster.config import Config
+from skywatch.cluster.logs import ALERTS
+from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import storage_running
-from skywatch.core.intake.records import FRAME
-from skywatch.offline.files.writer import recording_writer
-from skywatch.storage.archive.export import recorded
+from skywatch.core.engine.tables import verdict_table
+from skywatch.formats.alerts import Delivery, Notice, alert_table, event_table
+from skywatch.offline.files.writer import recording_writer, table_writer
+from skywatch.storage.archive import export
 from skywatch.storage.archive.history import History
+from skywatch.storage.archive.recording import Recording
+
+
+def _prepared(_context: click.Context, _option: click.Parameter, out: Path) -> Path:
+    out.parent.mkdir(parents=True, exist_ok=True)
+    return out
+
+
+def _with_lists(context: click.Context, option: click.Parameter, out: Path) -> Path:
+    if out.suffix.lower() == ".csv":
+        raise click.BadParameter("this table has a column of lists, so it must be Parquet")
+    return _prepared(context, option, out)
+
+
+_out_option = click.option("--out", type=FILE, required=True, callback=_prepared)
+_parquet_option = click.option("--out", type=FILE, required=True, callback=_with_lists)
 
 
 @click.group()
 def command() -> None:
-    """Copy a cluster's data to a file."""
+    """Copy a cluster's data to a file. A cluster on several machines must be running."""
 
 
 @command.command()
 @config_option
-@click.option("--out", type=FILE, required=True)
+@_out_option
 def receptions(config: Config, out: Path) -> None:
     """Write every recorded reception once, as a recording with an `id` column.
 
-    OUT is Parquet, or CSV if its name ends in .csv. A cluster on several machines must be running.
+    OUT is Parquet, or CSV if its name ends in .csv.
     """
-    click.echo(f"Wrote {asyncio.run(_export(config, out)):,} receptions to {out}")
+    with tempfile.TemporaryDirectory(prefix=f"{out.name}.", dir=out.parent) as scratch:
+        recording, ids = asyncio.run(_gather(config, Path(scratch)))
+        count = 0
+        with recording_writer(out, ids, with_id=True) as write:
+            for frames in recording.frames():
+                write(frames)
+                count += len(frames)
+    click.echo(f"Wrote {count:,} receptions to {out}")
 
 
-async def _export(config: Config, out: Path) -> int:
+@command.command()
+@config_option
+@_parquet_option
+def verdicts(config: Config, out: Path) -> None:
+    """Write every verdict, revision and late verdict, with the API's fields, as Parquet."""
+    click.echo(f"Wrote {asyncio.run(_write_verdicts(config, out)):,} verdicts to {out}")
+
+
+@command.command()
+@config_option
+@_parquet_option
+def alerts(config: Config, out: Path) -> None:
+    """Write every alert once, with the operators who were sent it, as Parquet."""
+    deliveries, _ = asyncio.run(_read_alerts(config))
+    _write(alert_table(deliveries, operators=True), out, "alerts")
+
+
+@command.command("area-events")
+@config_option
+@_out_option
+def area_events(config: Config, out: Path) -> None:
+    """Write a row for each opening and each ending of an area event, as Parquet or CSV."""
+    _, notices = asyncio.run(_read_alerts(config))
+    _write(event_table(notices), out, "openings and endings")
+
+
+@contextlib.asynccontextmanager
+async def _stored(config: Config) -> AsyncIterator[tuple[History, export.Extent, Registry]]:
     async with storage_running(config), connect(config) as (store, registry):
         async with majority_answers(config):
-            ingests = (registry.layout or config.layout).with_role(Role.INGEST)
-            names = [reception_log(node.index) for node in ingests]
-            lasts = {name: await (await store.log(name)).last() for name in names}
+            extent = await export.extent_of(store, registry.layout or config.layout)
             await registry.refresh()
-        ids, count = [receiver.id for receiver in registry.receivers], 0
-        out.parent.mkdir(parents=True, exist_ok=True)
-        with (
-            progress_bar() as bar,
-            recording_writer(out, ids, with_id=True) as write,
-            ThreadPoolExecutor(1) as thread,
-        ):
-            task = bar.add_task("Exporting", total=sum(lasts.values()))
-            writing = thread.submit(write, np.zeros(0, FRAME))
-            async for frames, entries in recorded(History(config, store), lasts):
-                await asyncio.wrap_future(writing)  # each piece is written while the next is read
-                writing = thread.submit(write, frames)
-                count += len(frames)
-                bar.advance(task, entries)
-            await asyncio.wrap_future(writing)
-        return count
+        yield History(config, store), extent, registry
+
+
+async def _gather(config: Config, scratch: Path) -> tuple[Recording, list[str]]:
+    async with _stored(config) as (history, extent, registry):
+        recording = Recording(scratch, extent.receptions)
+        with progress_bar() as bar:
+            task = bar.add_task("Reading", total=extent.receptions)
+            async for found in export.traffic(history, extent):
+                if isinstance(found, pa.Table):
+                    recording.add_verdicts(found)
+                else:
+                    recording.add_receptions(found)
+                    bar.advance(task, len(found))
+        return recording, [receiver.id for receiver in registry.receivers]
+
+
+async def _write_verdicts(config: Config, out: Path) -> int:
+    schema, count = verdict_table().schema, 0
+    async with _stored(config) as (history, extent, _):
+        with table_writer(out, schema) as write:
+            async for table in export.verdicts(history, extent):
+                write(table.select(schema.names).cast(schema))
+                count += len(table)
+    return count
+
+
+async def _read_alerts(config: Config) -> tuple[list[Delivery], list[Notice]]:
+    async with storage_running(config), connect(config) as (store, _):
+        async with majority_answers(config):
+            last = await (await store.log(ALERTS)).last()
+        return await export.alerts(store, last)
+
+
+def _write(table: pa.Table, out: Path, what: str) -> None:
+    with table_writer(out, table.schema) as write:
+        write(table)
+    click.echo(f"Wrote {len(table):,} {what} to {out}")

@@ -26,7 +26,6 @@ COMPILED: Final = (
     Role.CALIBRATOR,
     Role.LEARNER,
     Role.INGEST,
-    Role.ARCHIVER,
     Role.GATEWAY,
 )
 """The roles whose modules have a `warm`, the slowest to compile first."""

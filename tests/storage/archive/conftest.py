@@ -1,20 +1,22 @@
 import pytest
 
-from skywatch.storage.archive import builder, writing
+from skywatch.storage.archive import building, planning
 from tests.storage.archive.rig import Rig
 from tests.storage.log.fake import simulate
 
 
 @pytest.fixture
 def run(tmp_path, monkeypatch):
-    monkeypatch.setattr(writing, "_PART_RECEPTIONS", 400)
-    monkeypatch.setattr(writing, "_PART_ROWS_PER_RECEIVER", 0)
-    monkeypatch.setattr(builder, "_PART_VERDICTS", 100)
-    monkeypatch.setattr(builder, "MOST_ENTRIES", 25)
+    monkeypatch.setattr(planning, "_WORTH_A_SEGMENT", 1000)
+    monkeypatch.setattr(planning, "MOST_TICKS", 25)
+    monkeypatch.setattr(planning, "ANCHOR_S", 120)
+    monkeypatch.setattr(building, "_PART_BYTES", 15_000)
 
-    def run(story, seed=0):
+    def run(story, seed=0, **options):
         async def scenario(world):
-            await story(Rig(world, tmp_path))
+            rig = Rig(world, tmp_path, **options)
+            rig.check_every_trim(monkeypatch)
+            await story(rig)
 
         simulate(scenario, seed)
 

@@ -1,5 +1,10 @@
-"""The ledger that lists the archive's segments. A segment is listed once two machines hold it."""
+"""The ledger that divides the logs into segments.
 
+A segment's ranges are listed before anybody writes it. So any archiver can write it, and a second
+attempt is the same work under the same name.
+"""
+
+import time
 from collections.abc import AsyncIterator, Callable
 from typing import Final, Self
 
@@ -10,7 +15,8 @@ from skywatch.cluster import logs
 from skywatch.storage.log import Ledger, Store
 from skywatch.storage.log.search import bisect_log
 
-FORMAT: Final = "segment/1"
+FORMAT: Final = "segment/2"
+_FIRST_FORMAT: Final = "segment/1"  # listed only once two machines held it
 
 
 class Segment(msgspec.Struct, frozen=True):
@@ -18,13 +24,32 @@ class Segment(msgspec.Struct, frozen=True):
 
     number: int = 0  # of its entry in the catalogue
     name: str = ""  # of its folder
-    time: float = 0.0  # every entry in it was committed by then
-    author: str = ""
+    time: float = 0.0  # when it was listed; every entry in it was committed by then
+    author: str = ""  # the archiver that listed it
     ends: dict[str, int] = {}  # by log: the last entry in this segment or an earlier one
-    generation: int = 0  # of the shards to archive next; earlier ones are all archived
+    generation: int = 0  # of the shards to archive next; earlier ones are all listed
     needed: dict[str, int] = {}  # by log: where to read from, to go on from the last checkpoints
     anchor: bool = False  # those checkpoints are archived, so a replay can start from them
-    suspects: list[int] = []  # the aircraft with a verdict in it that belongs to an incident
+    anchored: float = 0.0  # the time of the newest anchor
+    checkpoints: dict[str, list[int]] = {}  # by ledger: the entries in it, as most are left out
+    through: float = 0.0  # the oldest tick in no segment yet was issued after this
+    due: float = 0.0  # the next segment should be listed by then
+    archived: int = 0  # the segments up to this one had been synced on two machines
+    suspects: list[int] = []  # in the first format; now they are in the manifest
+
+    def ranges(self, before: "Segment") -> dict[str, tuple[int, int]]:
+        """For each log that gained entries, the first and the last."""
+        firsts = {log: before.ends.get(log, 0) + 1 for log in self.ends}
+        return {log: (firsts[log], end) for log, end in self.ends.items() if end >= firsts[log]}
+
+
+def name_for(number: int, now: float) -> str:
+    return f"{time.strftime('%Y-%m-%d', time.gmtime(now))}/{number:08d}"
+
+
+def number_of(name: str) -> int:
+    """In the first format, a random part follows the number."""
+    return int(name.rpartition("/")[2].partition("-")[0])
 
 
 class Catalogue:
@@ -47,16 +72,26 @@ class Catalogue:
         """Number 0 is the empty segment before the first."""
         if not number:
             return Segment()
-        return _decode((await self._ledger.get(number)).data)
+        return decode_segment((await self._ledger.get(number)).data)
+
+    async def newest(self) -> Segment:
+        return await self.get(await self.count())
 
     async def follow(self, first: int) -> AsyncIterator[Segment]:
         async for entry in self._ledger.follow(first):
-            yield _decode(entry.data)
+            yield decode_segment(entry.data)
+
+    async def read(self, first: int, last: int) -> AsyncIterator[Segment]:
+        async for entry in self._ledger.read(first, last):
+            yield decode_segment(entry.data)
 
     async def bisect(self, count: int, reached: Callable[[Segment], bool]) -> int:
         """The first number up to `count` from which `reached` holds, or else `count + 1`."""
-        return await bisect_log(self._ledger.get, 1, count, lambda data: reached(_decode(data)))
+        return await bisect_log(self._ledger.get, 1, count, lambda d: reached(decode_segment(d)))
 
 
-def _decode(data: bytes) -> Segment:
-    return unpack(FORMAT, data, Segment)
+def decode_segment(data: bytes) -> Segment:
+    if not data.startswith(f"{_FIRST_FORMAT}\n".encode()):
+        return unpack(FORMAT, data, Segment)
+    old = unpack(_FIRST_FORMAT, data, Segment)
+    return msgspec.structs.replace(old, through=old.time, due=old.time, archived=old.number)

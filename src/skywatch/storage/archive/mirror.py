@@ -1,27 +1,26 @@
-"""Keeps one archiver's shelf equal to the catalogue: copies, checks, mends and thins segments."""
+"""Keeps one archiver's folder to its share of the archive: copies, checks, thins and drops."""
 
 import asyncio
 import contextlib
-from collections import defaultdict, deque
+from collections import deque
 from datetime import timedelta
 from typing import Final
 from weakref import WeakValueDictionary
 
-import msgspec
-
+from skywatch.cluster.config import NodeSpec
 from skywatch.cluster.node import Node
-from skywatch.storage.archive import retention
+from skywatch.cluster.registry import Change
+from skywatch.storage.archive.backlog import Backlog
 from skywatch.storage.archive.catalogue import Catalogue, Segment
-from skywatch.storage.archive.parts import File
-from skywatch.storage.archive.shelf import Shelf, number_of
+from skywatch.storage.archive.folder import MANIFEST, Folder
+from skywatch.storage.archive.placement import holders
 from skywatch.storage.archive.sources import Sources, Unavailable
-from skywatch.storage.archive.writing import WRITTEN_SUBJECT, Written
 
 SCRUB_BYTES_PER_S: Final = 32e6
-SCRUB_PAUSE_S: Final = 600.0
+SCRUB_PAUSE_S: Final = 3600.0
 _RETRY_S: Final = 2.0
 _DAY_S: Final = 86_400.0
-_FRESH_S: Final = 60.0
+_FRESH_S: Final = 120.0
 _REFILLS_AT_ONCE: Final = 4
 _REFILL_PATIENCE_S: Final = 0.2  # old segments can wait, so they give way first
 _ESTIMATED_FROM: Final = 100  # segments
@@ -30,49 +29,62 @@ _ESTIMATED_FROM: Final = 100  # segments
 class Mirror:
     """New segments are copied at once. Old ones that it lacks are refilled behind them."""
 
-    def __init__(self, node: Node, shelf: Shelf, catalogue: Catalogue) -> None:
-        self._node, self._shelf, self._catalogue = node, shelf, catalogue
-        peers = [spec for spec in node.group if spec.name != node.name]
-        self._for_new = Sources(node.store.bus, [shelf], peers)
-        self._for_old = Sources(node.store.bus, [shelf], peers, _REFILL_PATIENCE_S)
+    def __init__(self, node: Node, folder: Folder, catalogue: Catalogue, backlog: Backlog) -> None:
+        self._node, self._folder, self._catalogue, self._backlog = node, folder, catalogue, backlog
+        self._for_new = Sources(node.store.bus, [folder], self._others)
+        self._for_old = Sources(node.store.bus, [folder], self._others, _REFILL_PATIENCE_S)
         self._locks = WeakValueDictionary[int, asyncio.Lock]()
         self._lacking: set[int] = set()
         self._refills = asyncio.Queue[int]()  # those of them that are not being copied now
+        self._surplus: set[int] = set()  # held here, though they belong elsewhere
         self._refilled = deque[tuple[float, int]](maxlen=_ESTIMATED_FROM)  # when begun, and bytes
         self._trouble = ""
-        self.seen = 0  # the segments up to this one are on the shelf, or known to be lacking
+        self._surveyed = 0  # it knows, up to this segment, which it lacks and which are surplus
+        self._listed = backlog.newest.number  # when that survey began
+        self._new_layout = asyncio.Event()
 
     def problem(self) -> str | None:
+        if self._surveyed < self._listed:
+            return f"checking {self._listed - self._surveyed:,} segments"
         if not (count := len(self._lacking)):
             return None
         return f"lacks {count:,} of the archive's segments: {self._trouble or self._estimate()}"
 
     async def run(self) -> None:
-        refills = (self._refill() for _ in range(_REFILLS_AT_ONCE))
+        self._node.registry.on_change(self._on_change)
         async with asyncio.TaskGroup() as group:
-            for job in (
-                self._follow(),
-                self._copy_early(),
-                *refills,
-                self._scrub(),
-                self._expire(),
-            ):
+            refills = (self._refill() for _ in range(_REFILLS_AT_ONCE))
+            for job in (*refills, self._drop_surplus(), self._scrub(), self._expire()):
                 group.create_task(job)
+            while True:
+                survey = group.create_task(self._survey())
+                await self._new_layout.wait()
+                self._new_layout.clear()
+                survey.cancel()
 
-    async def stage(self, name: str) -> None:
-        """Copy a segment that is not yet listed. Raises Unavailable or OSError."""
-        async with self._lock(name):
-            await self._stage(name)
+    def lock(self, segment: Segment) -> asyncio.Lock:
+        """One change at a time to a segment."""
+        return self._locks.setdefault(segment.number, asyncio.Lock())
 
-    async def drop_if_late(self, name: str) -> None:
-        """Drop a share that was finished after its segment, or a rival, was shelved."""
-        async with self._lock(name):
-            if number_of(name) <= self.seen:
-                await asyncio.to_thread(self._shelf.discard, name)
+    async def copy(self, segment: Segment) -> None:
+        """A new segment. Raises Unavailable or OSError."""
+        async with self.lock(segment):
+            if await asyncio.to_thread(self._folder.sound_bytes, segment.name) is None:
+                await self._for_new.copy(segment.name, self._folder)
+            if segment.number <= self._surveyed and not self._belongs_here(segment.number):
+                self._surplus.add(segment.number)
 
-    def _lock(self, name: str) -> asyncio.Lock:
-        """One change at a time to a segment and its rivals."""
-        return self._locks.setdefault(number_of(name), asyncio.Lock())
+    def _on_change(self, change: Change) -> None:
+        if change.layout:
+            self._surveyed, self._listed = 0, self._backlog.newest.number
+            self._new_layout.set()
+
+    def _others(self) -> list[NodeSpec]:
+        return [each for each in self._backlog.archivers() if each.name != self._node.name]
+
+    def _belongs_here(self, number: int) -> bool:
+        rightful = holders(self._backlog.archivers(), number)
+        return any(each.name == self._node.name for each in rightful)
 
     def _estimate(self) -> str:
         if not self._refilled:
@@ -87,41 +99,27 @@ class Mirror:
             self._lacking.add(number)
             self._refills.put_nowait(number)
 
-    async def _stage(self, name: str) -> None:
-        if not await asyncio.to_thread(self._shelf.manifest, name, listed=False):
-            await self._for_new.stage(name, self._shelf)
-
-    async def _copy_early(self) -> None:
-        """Copy parts while the rest are being written. `stage` makes up for any that fail."""
-        async with self._node.store.bus.subscribe(WRITTEN_SUBJECT) as inbox:
-            async for first in inbox:
-                wanted = defaultdict[str, list[File]](list)
-                for message in (first, *inbox.drain()):
-                    written = msgspec.msgpack.decode(message.data, type=Written)
-                    if written.writer != self._node.name:
-                        wanted[written.segment] += written.files
-                for name, files in wanted.items():
-                    async with self._lock(name):
-                        if number_of(name) > self.seen:
-                            with contextlib.suppress(Unavailable, OSError):
-                                await self._for_new.stage_files(name, files, self._shelf)
-
-    async def _follow(self) -> None:
+    async def _survey(self) -> None:
         async for segment in self._catalogue.follow(1):
-            async with self._lock(segment.name):
-                await asyncio.to_thread(self._shelf.discard_rivals, segment.name)
-                if not await self._shelve(segment):
+            while self._backlog.archived < segment.number:
+                await self._backlog.news()
+            async with self.lock(segment):
+                if not self._belongs_here(segment.number):
+                    if await asyncio.to_thread(self._folder.has_any, segment.name):
+                        self._surplus.add(segment.number)
+                elif not await self._holds(segment):
                     self._lack(segment.number)
-                self.seen = segment.number
+            if not self._new_layout.is_set():
+                self._surveyed = segment.number
 
-    async def _shelve(self, segment: Segment) -> bool:
-        """Whether it is on the shelf now. Only a new one is copied here."""
-        if await asyncio.to_thread(self._shelf.manifest, segment.name):
+    async def _holds(self, segment: Segment) -> bool:
+        """A new one is copied first, so that `status` does not fail for every segment."""
+        if await asyncio.to_thread(self._folder.manifest, segment.name):
+            await asyncio.to_thread(self._folder.discard_staged, segment.name)
             return True
-        if segment.time > self._node.now() - _FRESH_S:
+        if segment.number > self._listed and segment.time > self._node.now() - _FRESH_S:
             with contextlib.suppress(Unavailable, OSError):
-                await self._stage(segment.name)
-                await asyncio.to_thread(self._shelf.promote, segment.name)
+                await self._for_new.copy(segment.name, self._folder)
                 return True
         return False
 
@@ -129,61 +127,91 @@ class Mirror:
         while True:
             number, began = await self._refills.get(), self._node.now()
             await self._node.way.give()
-            name = (await self._catalogue.get(number)).name
+            segment = await self._catalogue.get(number)
             try:
-                async with self._lock(name):
-                    size = await self._for_old.stage(name, self._shelf)
-                    await asyncio.to_thread(self._shelf.promote, name)
+                async with self.lock(segment):
+                    if self._belongs_here(number):
+                        size = await self._for_old.copy(segment.name, self._folder)
+                        self._refilled.append((began, size))
             except (Unavailable, OSError) as error:
                 self._trouble = str(error)
                 await asyncio.sleep(_RETRY_S)
                 self._refills.put_nowait(number)
                 continue
             self._trouble = ""
-            self._refilled.append((began, size))
             self._lacking.remove(number)
             if not self._lacking:
                 self._refilled.clear()
 
+    async def _drop_surplus(self) -> None:
+        while True:
+            for number in sorted(self._surplus):
+                await self._node.way.give()
+                await self._drop(await self._catalogue.get(number))
+            await asyncio.sleep(2 * _RETRY_S)
+
+    async def _drop(self, segment: Segment) -> None:
+        """A copy goes only once three archivers that rank above this one have checked theirs.
+
+        So the three highest that hold a segment never drop it, whichever layout each believes in.
+        """
+        rightful = [*map(self._for_old.remote, holders(self._backlog.archivers(), segment.number))]
+        if not self._belongs_here(segment.number):
+            for remote in rightful:  # this costs them little, unlike the check
+                if remote.failed_lately or not await remote.read(segment.name, MANIFEST):
+                    return
+            checks = (remote.has_sound_copy(segment.name) for remote in rightful)
+            if not all(await asyncio.gather(*checks)):
+                return
+            async with self.lock(segment):
+                await asyncio.to_thread(self._folder.remove, segment.name)
+                if self._belongs_here(segment.number):  # the layout has changed again
+                    self._lack(segment.number)
+        self._surplus.discard(segment.number)
+
     async def _scrub(self) -> None:
         """Read every file against its checksum, again and again."""
-        number, last = 1, await self._catalogue.count()
         while True:
-            while number <= last and self.seen >= number:
+            for number in range(1, max(self._listed, self._surveyed) + 1):
+                while self._surveyed < number:
+                    await asyncio.sleep(_RETRY_S)
+                if not self._belongs_here(number) or number in self._lacking:
+                    continue
                 await self._node.way.give()
                 segment = await self._catalogue.get(number)
-                async with self._lock(segment.name):
-                    size = await asyncio.to_thread(self._shelf.sound_bytes, segment.name)
-                if size is None and number not in self._lacking:
+                async with self.lock(segment):
+                    size = await asyncio.to_thread(self._folder.sound_bytes, segment.name)
+                if size is None:
                     self._node.log.warning("mending a damaged segment", segment=segment.name)
                     self._lack(number)
                 await asyncio.sleep((size or 0) / SCRUB_BYTES_PER_S)
-                number += 1
-            await asyncio.sleep(SCRUB_PAUSE_S if number > last else _RETRY_S)
-            if number > last:
-                number, last = 1, self.seen
+            await asyncio.sleep(SCRUB_PAUSE_S)
 
     async def _expire(self) -> None:
         number = 1
         while True:
-            while self._holds(number) and self._is_past(old := await self._catalogue.get(number)):
+            number = min(number, self._surveyed + 1)  # a new layout may bring thick copies
+            while self._is_settled(number) and self._is_past(await self._catalogue.get(number)):
                 try:
-                    await self._thin(old)
+                    if self._belongs_here(number):
+                        await self._thin(await self._catalogue.get(number))
                 except (Unavailable, OSError) as error:
-                    self._node.log.warning("cannot thin", segment=old.name, error=str(error))
+                    self._node.log.warning("cannot thin", segment=number, error=str(error))
                     break
                 number += 1
             await asyncio.sleep(10 * _RETRY_S)
 
-    def _holds(self, number: int) -> bool:
-        return number <= self.seen and number not in self._lacking
+    def _is_settled(self, number: int) -> bool:
+        return number <= self._surveyed and number not in self._lacking
 
     def _is_past(self, segment: Segment) -> bool:
         days = self._node.registry.settings.retention_days
         return days is not None and segment.time < self._node.now() - days * _DAY_S
 
     async def _thin(self, segment: Segment) -> None:
-        async with self._lock(segment.name):
+        async with self.lock(segment):
             if not (await self._for_old.manifest(segment.name)).thinned:
-                await retention.thin(self._catalogue, self._for_old, self._shelf, segment)
-                await asyncio.to_thread(self._shelf.promote, segment.name)
+                from skywatch.storage.archive import retention  # with the encoder, which is large
+
+                thinner = retention.Thinner(self._node, self._catalogue, self._for_old)
+                await thinner.thin(self._folder, segment, self._backlog.archived)

@@ -1,72 +1,105 @@
-"""Finds the parts that hold a log's entries, and opens them on threads ahead of their readers."""
+"""Finds the segments that hold a log's entries, and opens them ahead of their readers."""
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncGenerator
-from typing import Final, NamedTuple, TypeAlias
+from collections.abc import AsyncGenerator, Iterable
+from typing import Final, Literal, NamedTuple
 
-from skywatch.core.engine.snapshot import Keep
+import numpy as np
+import pyarrow as pa
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.intake.records import RECEPTION, SQUITTER, UPTIME, Batch
 from skywatch.storage.archive.catalogue import Catalogue, Segment
-from skywatch.storage.archive.parts import File, Kind, Part, Tables, rows_of
-from skywatch.storage.archive.receptions import OpenReceptions
+from skywatch.storage.archive.manifest import Part
 from skywatch.storage.archive.sources import Sources
-from skywatch.storage.archive.verdicts import OpenVerdicts
+from skywatch.storage.archive.tables.contents import Contents
+from skywatch.storage.archive.tables.entries import Row, span_of
+from skywatch.storage.archive.tables.frames import Aircraft
+from skywatch.storage.archive.tables.parts import decode_part
+from skywatch.storage.archive.tables.records import records_of
 from skywatch.storage.log import Store, Trimmed
 from skywatch.storage.log.search import bisect_numbers
 
-_AHEAD: Final = 3
-_OPEN_PARTS: Final = 6  # of each kind; readers of several logs move through the same few together
+_TRAFFIC: Final = ("entries", "receptions", "verdicts")
+_MIXED: Final = ("traffic", "receptions", "verdicts")  # the kinds of part that have either
+_OPEN_SEGMENTS: Final = 4  # for each query; readers of several logs move through the same few
 
 
-class View(NamedTuple):
-    """How much of a part to open."""
+class Query(NamedTuple):
+    """How much of a segment to open."""
 
-    entries_only: bool = False
-    keep: Keep | None = None  # the aircraft whose receptions are wanted, if not all
+    wanted: Literal["entries", "receptions", "verdicts", "both"]
+    log: str = ""  # receptions are opened for every log together
+    aircraft: Aircraft = None
+
+    def tables_of(self, part: Part) -> Iterable[str]:
+        if self.wanted == "entries":
+            return ["entries"] if self.log in part.ranges else []
+        if self.aircraft is not None:
+            index, count = part.shard
+            if index not in shard_of(np.array(list(self.aircraft), np.uint32), count):
+                return []
+        if self.wanted == "both":
+            return [name for name in part.files if name in _TRAFFIC] if part.kind in _MIXED else []
+        if self.wanted == "verdicts":
+            own = "verdicts" in part.files and (not self.log or self.log in part.ranges)
+            return _TRAFFIC if own else []
+        heard = any(name.startswith("receptions") for name in (*part.ranges, *part.files))
+        return part.files if heard or "squitters" in part.files else []
 
 
-FULL: Final = View()
-ENTRIES: Final = View(entries_only=True)
+class Opened:
+    """The answer to a query from one segment."""
 
+    def __init__(self, parts: list[Contents]) -> None:
+        self.rows = {(row.log, row.number): row for part in parts for row in part.entries}
+        self.verdicts = [part.verdicts for part in parts if part.verdicts]
+        receptions = join([part.receptions for part in parts], RECEPTION)
+        self._receptions = receptions.take(np.argsort(receptions["id"], kind="stable"))
+        self._ids = self._receptions["id"].copy()
+        self._uptimes = _by_entry(parts, "uptimes", UPTIME)
+        self._squitters = _by_entry(parts, "squitters", SQUITTER)
 
-class _OpenEntries:
-    def __init__(self, tables: Tables) -> None:
-        self.rows = rows_of(tables["entries"])
-
-    def payload(self, index: int) -> bytes:
-        return self.rows[index].data
-
-
-Open: TypeAlias = OpenReceptions | OpenVerdicts | _OpenEntries
+    def batch(self, row: Row) -> Batch:
+        """An entry of a reception log."""
+        span, key = span_of(row), (row.log, row.number)
+        first, end = np.searchsorted(self._ids, [span.first_id, span.first_id + span.count])
+        uptimes, squitters = join(self._uptimes[key], UPTIME), join(self._squitters[key], SQUITTER)
+        return Batch(self._receptions[first:end], uptimes, squitters)
 
 
 class Archive:
     def __init__(self, store: Store, sources: Sources) -> None:
         self._store, self._sources = store, sources
         self._segments = {0: Segment()}  # a listed segment never changes
-        self._open: dict[tuple[Kind, View], dict[File, asyncio.Task[Open]]] = defaultdict(dict)
+        self._open: dict[Query, dict[int, asyncio.Task[Opened]]] = defaultdict(dict)
 
     async def read(
-        self, log: str, first: int, last: int, view: View
-    ) -> AsyncGenerator[tuple[Open, int], None]:
-        """For each of these trimmed entries, its part and its place there."""
-        async for segment in self._holding(log, first, last):
-            parts = (await self._sources.manifest(segment.name)).parts
-            parts = [part for part in parts if _overlaps(part, log, first, last)]
-            for place in range(len(parts)):
-                tasks = [self._opening(segment.name, p, view) for p in parts[place:][: 1 + _AHEAD]]
-                opened = await asyncio.shield(tasks[0])
-                for index, row in enumerate(opened.rows):
-                    if row.log == log and row.number == first:
-                        yield opened, index
-                        if (first := first + 1) > last:
-                            return
-            if segment.ends.get(log, 0) >= first:
-                break
-        raise Trimmed(log, first, first + 1)
+        self, log: str, first: int, last: int, query: Query
+    ) -> AsyncGenerator[tuple[Opened, range], None]:
+        """Each segment that has some of these trimmed entries, and their numbers."""
+        number = await self._holding(log, first, last)
+        while first <= last:
+            segment = await self._segment(number := number + 1)
+            if (end := min(segment.ends.get(log, 0), last)) >= first:
+                task = self._opening(segment, query)
+                if end < last:
+                    self._opening(await self._segment(number + 1), query)
+                yield await asyncio.shield(task), range(first, end + 1)
+                first = end + 1
 
-    async def _holding(self, log: str, first: int, last: int) -> AsyncGenerator[Segment, None]:
-        """The segments from the one that has entry `first` to one that has `last`."""
+    async def scan(self, last: int, query: Query) -> AsyncGenerator[Contents, None]:
+        """Every part of the segments up to this one, with nothing kept in memory."""
+        async for segment in (await Catalogue.open(self._store)).read(1, last):
+            fetched = await self._sources.fetch(segment.name, query.tables_of)
+            while fetched:
+                yield await asyncio.to_thread(decode_part, fetched.pop(0), query.aircraft)
+
+    async def _holding(self, log: str, first: int, last: int) -> int:
+        """The number of the segment before the one that has entry `first`."""
 
         async def reached(number: int) -> bool:
             return (await self._segment(number)).ends.get(log, 0) >= first
@@ -75,38 +108,48 @@ class Archive:
         for surely in (False, True):
             if (await self._segment(count)).ends.get(log, 0) < last:
                 count = await (await Catalogue.open(self._store)).count(surely=surely)
-        for number in range(await bisect_numbers(1, count, reached), count + 1):
-            yield await self._segment(number)
+        if (await self._segment(count)).ends.get(log, 0) < last:
+            raise Trimmed(log, last, last + 1)
+        return await bisect_numbers(1, count, reached) - 1
 
     async def _segment(self, number: int) -> Segment:
         if number not in self._segments:
             self._segments[number] = await (await Catalogue.open(self._store)).get(number)
         return self._segments[number]
 
-    def _opening(self, name: str, part: Part, view: View) -> asyncio.Task[Open]:
-        recent, key = self._open[part.kind, view], part.files["entries"]
+    def _opening(self, segment: Segment, query: Query) -> asyncio.Task[Opened]:
+        recent = self._open[query]
 
-        def forget_failure(task: asyncio.Task[Open]) -> None:
+        def forget_failure(task: asyncio.Task[Opened]) -> None:
             if task.cancelled() or task.exception():
-                recent.pop(key, None)
+                recent.pop(segment.number, None)
 
-        if not (task := recent.pop(key, None)):
-            task = asyncio.create_task(self._load(name, part, view))
+        if not (task := recent.pop(segment.number, None)):
+            task = asyncio.create_task(self._load(segment, query))
             task.add_done_callback(forget_failure)
-        recent[key] = task
-        if len(recent) > _OPEN_PARTS:
+        recent[segment.number] = task
+        if len(recent) > _OPEN_SEGMENTS:
             del recent[next(iter(recent))]
         return task
 
-    async def _load(self, name: str, part: Part, view: View) -> Open:
-        if view.entries_only or part.kind == "whole":
-            return _OpenEntries({"entries": await self._sources.table(name, part.files["entries"])})
-        tables = await self._sources.tables(name, part)
-        if part.kind == "verdicts":
-            return await asyncio.to_thread(OpenVerdicts, tables)
-        return await asyncio.to_thread(OpenReceptions, tables, view.keep)
+    async def _load(self, segment: Segment, query: Query) -> Opened:
+        fetched = await self._sources.fetch(segment.name, query.tables_of)
+        parts = [await asyncio.to_thread(decode_part, each, query.aircraft) for each in fetched]
+        if query.wanted == "verdicts":
+            parts = [Contents(verdicts=part.verdicts) for part in parts]
+        return await asyncio.to_thread(Opened, parts)
 
 
-def _overlaps(part: Part, log: str, first: int, last: int) -> bool:
-    low, high = part.ranges.get(log, (0, 0))
-    return low <= last and first <= high
+def _by_entry(
+    parts: list[Contents], name: str, dtype: np.dtype[np.void]
+) -> dict[tuple[str, int], list[Array]]:
+    found: dict[tuple[str, int], list[Array]] = defaultdict(list)
+    for table in filter(None, (part.others.get(name) for part in parts)):
+        logs = table["log"].cast(pa.string()).combine_chunks().dictionary_encode()
+        keys = logs.indices.to_numpy().astype(np.int64) << 48 | table["entry"].to_numpy()
+        order = np.argsort(keys, kind="stable")
+        distinct, starts = np.unique(keys[order], return_index=True)
+        groups = np.split(records_of(table, dtype).take(order), starts[1:])
+        for key, records in zip(distinct.tolist(), groups, strict=True):
+            found[logs.dictionary[key >> 48].as_py(), key % (1 << 48)].append(records)
+    return found

@@ -1,48 +1,59 @@
 """Thins a segment that is past the retention, down to what replays the verdicts of incidents.
 
 An aircraft's verdicts depend only on its own receptions, the uptimes, the models and a checkpoint.
+A segment in the first format comes out in today's.
 """
 
 import asyncio
 
-import numpy as np
-
-from skywatch.cluster.logs import CELLS
-from skywatch.storage.archive import receptions, verdicts
+from skywatch.cluster.logs import ALERTS, CELLS
+from skywatch.cluster.node import Node
 from skywatch.storage.archive.catalogue import Catalogue, Segment
-from skywatch.storage.archive.parts import Manifest, encode_manifest, encode_part
-from skywatch.storage.archive.shelf import MANIFEST, Shelf
-from skywatch.storage.archive.sources import Sources
+from skywatch.storage.archive.folder import Folder
+from skywatch.storage.archive.manifest import Manifest, Part, encode_manifest
+from skywatch.storage.archive.sources import Fetched, Sources
+from skywatch.storage.archive.tables.parts import decode_part, encode_part
 
 
-async def thin(catalogue: Catalogue, sources: Sources, shelf: Shelf, segment: Segment) -> None:
-    """Stage the thinned segment."""
-    suspects, in_use = await _replayed_from(catalogue, segment)
-    addresses = np.array(sorted(suspects), np.uint32)
-    parts = []
-    for index, part in enumerate((await sources.manifest(segment.name)).parts):
-        if part.kind == "whole" and not (suspects or in_use or CELLS in part.ranges):
-            continue
-        tables = await sources.tables(segment.name, part)
-        if part.kind != "whole":
-            only = receptions.only_aircraft if part.kind == "receptions" else verdicts.only_aircraft
-            tables = await asyncio.to_thread(only, tables, addresses)
-        thinned, contents = await asyncio.to_thread(encode_part, part.kind, index, tables)
-        await asyncio.to_thread(shelf.stage, segment.name, contents)
-        parts.append(thinned)
-    manifest = encode_manifest(Manifest(parts, thinned=True))
-    await asyncio.to_thread(shelf.stage, segment.name, {MANIFEST: manifest})
+class Thinner:
+    def __init__(self, node: Node, catalogue: Catalogue, sources: Sources) -> None:
+        self._node, self._catalogue, self._sources = node, catalogue, sources
 
+    async def thin(self, folder: Folder, segment: Segment, archived: int) -> None:
+        """`archived` is the last segment that has been written."""
+        suspects, in_use = await self._replayed_from(segment, archived)
+        receivers = [receiver.id for receiver in self._node.registry.receivers]
+        own_suspects = (await self._sources.manifest(segment.name)).suspects
+        parts: list[Part] = []
 
-async def _replayed_from(catalogue: Catalogue, segment: Segment) -> tuple[set[int], bool]:
-    """The suspects whose replay may read this segment, and whether future ones still could."""
-    before = (await catalogue.get(segment.number - 1)).ends
-    gained = {log: end for log, end in segment.ends.items() if end > before.get(log, 0)}
-    gained.pop(CELLS, None)
-    suspects: set[int] = set()
-    for number in range(segment.number, await catalogue.count() + 1):
-        later = await catalogue.get(number)
-        suspects.update(later.suspects)
-        if later.anchor and all(later.needed.get(log, 0) > end for log, end in gained.items()):
-            return suspects, False
-    return suspects, True
+        def tables_of(part: Part) -> list[str]:
+            if part.kind == "whole" and not (suspects or in_use or CELLS in part.ranges):
+                return []
+            return [name for name in part.files if suspects or name not in ("uptimes", "beats")]
+
+        def encode(fetched: Fetched) -> None:
+            part = fetched[0]
+            if part.kind in ("receptions", "verdicts"):
+                part = Part("traffic", part.ranges)
+            kept = decode_part(fetched, suspects)
+            part, files = encode_part(part, (segment.number, len(parts)), kept, receivers)
+            folder.stage(segment.name, files)
+            parts.extend([part] if files else [])
+
+        for fetched in await self._sources.fetch(segment.name, tables_of):
+            await self._node.way.give()
+            await asyncio.to_thread(encode, fetched)
+        manifest = encode_manifest(Manifest(parts, thinned=True, suspects=own_suspects))
+        await asyncio.to_thread(folder.finish, segment.name, manifest)
+
+    async def _replayed_from(self, segment: Segment, archived: int) -> tuple[frozenset[int], bool]:
+        """The suspects whose replay may read this segment, and whether future ones still could."""
+        gained = segment.ranges(await self._catalogue.get(segment.number - 1))
+        ends = {log: end for log, (_, end) in gained.items() if log not in (CELLS, ALERTS)}
+        suspects: set[int] = set()
+        for number in range(segment.number, archived + 1):
+            later = await self._catalogue.get(number)
+            suspects.update(later.suspects, (await self._sources.manifest(later.name)).suspects)
+            if later.anchor and all(later.needed.get(log, 0) > end for log, end in ends.items()):
+                return frozenset(suspects), False
+        return frozenset(suspects), True

@@ -7,6 +7,7 @@ end, so nothing that those ends need had been trimmed.
 
 import asyncio
 import contextlib
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Final
 
@@ -14,9 +15,9 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster import logs
 from skywatch.cluster.access import connect, majority_answers
 from skywatch.cluster.config import Config, Role
-from skywatch.storage.archive.catalogue import Catalogue
-from skywatch.storage.archive.shelf import Shelf
-from skywatch.storage.archive.sources import Sources
+from skywatch.storage.archive.catalogue import Segment, decode_segment
+from skywatch.storage.archive.folder import Folder
+from skywatch.storage.archive.sources import Sources, Unavailable
 from skywatch.storage.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.storage.log import Ledger, Log, Store, Trimmed
 
@@ -30,8 +31,7 @@ async def back_up(config: Config, folder: Path) -> None:
             for _ in range(ROUNDS):
                 with contextlib.suppress(Trimmed):
                     if await _copy_logs(config, store, saved):
-                        segments = len(saved.span(logs.ARCHIVE))
-                        return await _copy_archive(config, store, segments, folder)
+                        return await _copy_archive(config, store, saved, folder)
             raise SkywatchError("the logs are trimmed faster than they can be copied")
 
 
@@ -55,12 +55,22 @@ async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> bool:
     return True
 
 
-async def _copy_archive(config: Config, store: Store, segments: int, folder: Path) -> None:
-    shelf, catalogue = Shelf(folder / ARCHIVE_FOLDER), await Catalogue.open(store)
-    archivers = config.layout.with_role(Role.ARCHIVER)
-    sources = Sources(store.bus, [], archivers)
-    for number in range(1, segments + 1):
-        name = (await catalogue.get(number)).name
-        if not shelf.manifest(name):
-            await sources.stage(name, shelf)
-            await asyncio.to_thread(shelf.promote, name)
+async def _copy_archive(config: Config, store: Store, saved: SavedLogs, path: Path) -> None:
+    """A segment that is not written yet is left for the restored cluster to write."""
+    folder, archivers = Folder(path / ARCHIVE_FOLDER), config.layout.with_role(Role.ARCHIVER)
+    sources, span = Sources(store.bus, [], lambda: archivers), saved.span(logs.ARCHIVE)
+    segments = (decode_segment(saved.get(logs.ARCHIVE, number)) for number in span)
+    written = decode_segment(saved.get(logs.ARCHIVE, span[-1])).archived if span else 0
+    for before, segment in pairwise(chain([Segment()], segments)):
+        try:
+            if not folder.manifest(segment.name):
+                await sources.copy(segment.name, folder)
+        except Unavailable:
+            if segment.number <= written or not _can_be_written(segment, before, saved):
+                raise
+
+
+def _can_be_written(segment: Segment, before: Segment, saved: SavedLogs) -> bool:
+    firsts = {log: first for log, (first, _) in segment.ranges(before).items()}
+    firsts |= {log: numbers[0] for log, numbers in segment.checkpoints.items()}
+    return all(first in saved.span(log) for log, first in firsts.items())

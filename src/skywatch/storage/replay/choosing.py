@@ -1,20 +1,18 @@
 """Finds the stored verdicts to replay: by id, or at random."""
 
 import asyncio
-import bisect
 import random
 import re
 from collections.abc import Sequence
-from contextlib import aclosing
-from typing import Final, NamedTuple, TypeAlias
+from typing import Any, Final, NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from skywatch.base.errors import InputError
-from skywatch.base.jit import Array
-from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.engine.sharding import shard_of
-from skywatch.formats.tick import Bookmark, Tick, decode_tick
+from skywatch.formats.tick import Bookmark
 from skywatch.live.scoring.history import Shard
 from skywatch.storage.archive.history import History
 
@@ -23,21 +21,22 @@ STRETCHES: Final = 10
 STRETCH_TICKS: Final = 100
 
 _SEARCHES: Final = 6  # at once, since each is mostly round trips
-_ID: Final = re.compile(r"([0-9a-f]{6})-(\d{1,10})-(\d{1,3})-(\d{1,12})")
-
-Key: TypeAlias = tuple[int, int, int]  # aircraft, seq and revision
+_ID: Final = re.compile(r"([0-9a-f]{6})-(?:late)?\d{1,10}-\d{1,3}-(\d{1,12})")
 
 
 class Stored(NamedTuple):
     shard: Shard
-    tick: int
     checkpoint: Bookmark
-    outcome: Outcome  # the one verdict alone
+    is_old: bool  # the first release of the engine made it
+    verdict: dict[str, Any]  # a row of `ticks_table`
 
     @property
-    def key(self) -> Key:
-        row = self.outcome.verdicts[0]
-        return int(row["head"]) & 0xFFFFFF, int(row["seq"]), int(row["revision"])
+    def tick(self) -> int:
+        return int(self.verdict["tick"])
+
+    @property
+    def aircraft(self) -> int:
+        return int(self.verdict["aircraft"], 16)
 
 
 async def find_all(
@@ -45,41 +44,35 @@ async def find_all(
 ) -> dict[str, Stored | None]:
     """`counts` has each generation's number of shards."""
     searches = asyncio.Semaphore(_SEARCHES)
+    wanted = frozenset(_parse(verdict_id)[1] for verdict_id in verdict_ids)
 
     async def find(verdict_id: str) -> Stored | None:
+        second, aircraft = _parse(verdict_id)
         async with searches:
-            return await _find(history, counts, *_parse(verdict_id))
+            for generation, count in enumerate(counts):
+                shard = Shard(generation, int(shard_of(np.array([aircraft]), count)[0]), count)
+                log = await history.log(shard.log)
+                first, end = await log.first_issued(second), await log.first_issued(second + 1)
+                for table in [each async for each in log.verdicts(first, end - 1, wanted)]:
+                    if found := table.filter(pc.field("id") == verdict_id.lower()):
+                        return (await _stored(history, shard, found))[0]
+        return None
 
-    ordered = sorted(set(verdict_ids), key=_parse)  # neighbours in time share archived parts
+    ordered = sorted(set(verdict_ids), key=_parse)  # neighbours in time share archived segments
     return dict(zip(ordered, await asyncio.gather(*map(find, ordered)), strict=True))
 
 
-def _parse(verdict_id: str) -> tuple[int, Key]:
-    if not (match := _ID.fullmatch(verdict_id.lower())):
-        raise InputError(f"{verdict_id!r} is not a verdict's id, such as 4ca1fa-17-0-1799150000")
-    return int(match[4]), (int(match[1], 16), int(match[2]), int(match[3]))
-
-
-async def _find(history: History, counts: Sequence[int], second: int, key: Key) -> Stored | None:
-    for generation, count in enumerate(counts):
-        shard = Shard(generation, int(shard_of(np.array(key[:1]), count)[0]), count)
-        async with aclosing((await history.log(shard.log)).ticks_from(second)) as ticks:
-            async for number, tick in ticks:
-                if tick.progress.issued >= second + 1:
-                    break
-                for row in rows_of(tick.outcome, key):
-                    return _stored(shard, number, tick, row)
-    return None
-
-
-async def sample(history: History, counts: Sequence[int], size: int) -> list[Stored]:
+async def sample(
+    history: History, counts: Sequence[int], size: int, *, with_old: bool = False
+) -> list[Stored]:
     """Random verdicts: this many, or all that there are."""
     stretches: list[tuple[Shard, int, int]] = []
-    for generation, count in enumerate(counts):
-        for shard in (Shard(generation, index, count) for index in range(count)):
-            last = await (await history.log(shard.log)).last_hint()
-            firsts = range(1, last + 1, STRETCH_TICKS)
-            stretches += [(shard, first, min(first + STRETCH_TICKS - 1, last)) for first in firsts]
+    for shard in _shards(counts):
+        log = await history.log(shard.log)
+        start = 1 if with_old else await log.first_where(lambda summary: not summary.old)
+        last = await log.last_hint()
+        firsts = range(start, last + 1, STRETCH_TICKS)
+        stretches += [(shard, first, min(first + STRETCH_TICKS - 1, last)) for first in firsts]
     random.shuffle(stretches)
     share = -(-size // STRETCHES)
     chosen: list[Stored] = []
@@ -91,29 +84,37 @@ async def sample(history: History, counts: Sequence[int], size: int) -> list[Sto
     return (chosen + spare)[:size]
 
 
-def rows_of(outcome: Outcome, key: Key) -> Array:
-    rows, (aircraft, seq, revision) = outcome.verdicts, key
-    same_message = (rows["head"] & 0xFFFFFF == aircraft) & (rows["seq"] == np.int64(seq))
-    return np.flatnonzero(same_message & (rows["revision"] == np.int64(revision)))
+async def has_old_ticks(history: History, counts: Sequence[int]) -> bool:
+    for shard in _shards(counts):
+        log = await history.log(shard.log)
+        if await log.last_hint() and (await log.summary_at(1)).old:
+            return True
+    return False
 
 
-def only(outcome: Outcome, rows: Array) -> Outcome:
-    picked = with_verdicts(outcome, rows)
-    return Outcome(
-        picked.issued, picked.model, picked.verdicts, picked.receptions, picked.lost[:0], []
-    )
+def _shards(counts: Sequence[int]) -> list[Shard]:
+    return [Shard(generation, i, n) for generation, n in enumerate(counts) for i in range(n)]
 
 
-def _stored(shard: Shard, number: int, tick: Tick, row: int) -> Stored:
-    return Stored(shard, number, tick.progress.checkpoint, only(tick.outcome, np.array([row])))
+def _parse(verdict_id: str) -> tuple[int, int]:
+    """The second of issue, and the aircraft."""
+    if not (match := _ID.fullmatch(verdict_id.lower())):
+        raise InputError(f"{verdict_id!r} is not a verdict's id, such as 4ca1fa-17-0-1799150000")
+    return int(match[2]), int(match[1], 16)
 
 
 async def _draw(history: History, shard: Shard, first: int, last: int, most: int) -> list[Stored]:
-    log = await history.log(shard.log)
-    ticks = [decode_tick(entry.data) async for entry in log.read(first, last)]
-    starts = np.cumsum([0, *(len(tick.outcome.verdicts) for tick in ticks)]).tolist()
-    drawn = []
-    for place in random.sample(range(starts[-1]), min(most, starts[-1])):
-        index = bisect.bisect_right(starts, place) - 1
-        drawn.append(_stored(shard, first + index, ticks[index], place - starts[index]))
-    return drawn
+    tables = [each async for each in (await history.log(shard.log)).verdicts(first, last)]
+    if not (count := sum(map(len, tables))):
+        return []
+    table = pa.concat_tables(tables, promote_options="default")
+    return await _stored(history, shard, table.take(random.sample(range(count), min(most, count))))
+
+
+async def _stored(history: History, shard: Shard, verdicts: pa.Table) -> list[Stored]:
+    log, ticks = await history.log(shard.log), verdicts["tick"].to_pylist()
+    summaries = {each.number: each async for each in log.summaries(min(ticks), max(ticks))}
+    return [
+        Stored(shard, summaries[tick].progress.checkpoint, bool(summaries[tick].old), verdict)
+        for tick, verdict in zip(ticks, verdicts.to_pylist(), strict=True)
+    ]

@@ -1,17 +1,12 @@
 """The receptions and models of the past, read once for runs that move through time together."""
 
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Mapping
 from sys import maxsize
 from typing import Final, TypeVar
 
-import numpy as np
-
 from skywatch.cluster.logs import reception_log
-from skywatch.core.engine.snapshot import Keep
 from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import Model
-from skywatch.formats.receptions import Header
-from skywatch.formats.tick import Consumed, Progress
 from skywatch.live.scoring.models import Models
 from skywatch.storage.archive.history import History, Past
 
@@ -21,29 +16,23 @@ _RECENT_MODELS: Final = 10
 _T = TypeVar("_T")
 
 
-def among(aircraft: Sequence[int]) -> Keep:
-    wanted = np.zeros(1 << 24, bool)  # only the pages that are written take memory
-    wanted[aircraft] = True
-    return wanted.take
-
-
 class Tape:
-    """Leaves out the receptions of aircraft that `keep` does not pick."""
+    """Leaves out the receptions of all but these aircraft."""
 
-    def __init__(self, history: History, keep: Keep) -> None:
-        self._history, self._keep = history, keep
+    def __init__(self, history: History, aircraft: frozenset[int]) -> None:
+        self._history, self._aircraft = history, aircraft
         self._cursors: dict[int, _Cursor] = {}
         self._models = Models(history)
         self._recent: dict[int, Model] = {}
 
-    async def taken(self, before: Progress, after: Progress) -> list[Batch]:
-        """The input of the tick between these two."""
+    async def taken(self, before: Mapping[int, int], after: Mapping[int, int]) -> list[Batch]:
+        """A tick's input. These give each ingest node's last entry, before the tick and after."""
         batches = []
-        for ingest, last in sorted(after.consumed.items()):
+        for ingest, last in sorted(after.items()):
             if ingest not in self._cursors:
                 log = await self._history.log(reception_log(ingest))
-                self._cursors[ingest] = _Cursor(log, self._keep)
-            for number in range(before.consumed.get(ingest, Consumed()).number, last.number):
+                self._cursors[ingest] = _Cursor(log, self._aircraft)
+            for number in range(before.get(ingest, 0), last):
                 batches.append(await self._cursors[ingest].get(number + 1))
         return batches
 
@@ -58,18 +47,18 @@ class Tape:
 
 
 class _Cursor:
-    def __init__(self, log: Past, keep: Keep) -> None:
-        self._log, self._keep = log, keep
+    def __init__(self, log: Past, aircraft: frozenset[int]) -> None:
+        self._log, self._aircraft = log, aircraft
         self._recent: dict[int, Batch] = {}
         self._next = 1
-        self._entries: AsyncGenerator[tuple[Header, Batch], None] = log.batches(1, maxsize, keep)
+        self._entries: AsyncGenerator[Batch, None] = log.batches(1, maxsize, aircraft)
 
     async def get(self, number: int) -> Batch:
         if number not in self._recent and number != self._next:
             await self.aclose()
-            self._next, self._entries = number, self._log.batches(number, maxsize, self._keep)
+            self._next, self._entries = number, self._log.batches(number, maxsize, self._aircraft)
         if number not in self._recent:
-            _add(self._recent, number, (await anext(self._entries))[1], _RECENT_ENTRIES)
+            _add(self._recent, number, await anext(self._entries), _RECENT_ENTRIES)
             self._next += 1
         return self._recent[number]
 

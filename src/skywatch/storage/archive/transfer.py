@@ -1,6 +1,6 @@
-"""Files from other archivers' shelves, a chunk for each request.
+"""Files from other archivers' folders, a chunk for each request.
 
-A request goes to the storage server on the donor's own machine. So the bytes cross the network
+A request goes to the storage server on the holder's own machine. So the bytes cross the network
 once, on the reader's connection, and never share a route with commits.
 """
 
@@ -11,15 +11,17 @@ from typing import Final
 import msgspec
 
 from skywatch.cluster.config import NodeSpec
-from skywatch.storage.archive.shelf import Shelf
+from skywatch.storage.archive.folder import Folder
 from skywatch.storage.log import Bus, Inbox
 
-MOST_CHUNKS: Final = 8  # asked of one donor at once
+MOST_CHUNKS: Final = 8  # asked of one archiver at once
 
 _CHUNK_BYTES: Final = 1 << 20  # every release must agree, since a shorter chunk ends a file
 _ASK_S: Final = 2.0
 _CHUNK_S: Final = 10.0
+_CHECK_S: Final = 30.0
 _DOUBT_S: Final = 30.0
+_SOUND: Final = b"sound"
 
 
 class _Request(msgspec.Struct, frozen=True):
@@ -28,23 +30,31 @@ class _Request(msgspec.Struct, frozen=True):
     offset: int
 
 
-async def serve(bus: Bus, archiver: str, shelf: Shelf) -> None:
+async def serve(bus: Bus, archiver: str, folder: Folder) -> None:
     async def answer(inbox: Inbox) -> None:
         async for message in inbox:
             request = msgspec.msgpack.decode(message.data, type=_Request)
             place = request.segment, request.file, request.offset
-            chunk = await asyncio.to_thread(shelf.read, *place, _CHUNK_BYTES)
+            chunk = await asyncio.to_thread(folder.read, *place, _CHUNK_BYTES)
             await bus.publish(message.reply, chunk)
 
+    async def check() -> None:
+        async with bus.subscribe(_check_subject(archiver)) as inbox:
+            async for message in inbox:
+                size = await asyncio.to_thread(folder.sound_bytes, message.data.decode())
+                await bus.publish(message.reply, b"lacking" if size is None else _SOUND)
+
     async with bus.subscribe(_subject(archiver)) as inbox, asyncio.TaskGroup() as group:
+        group.create_task(check())
         for _ in range(MOST_CHUNKS):
             group.create_task(answer(inbox))
 
 
-class Donor:
-    """Asks for more chunks at once while they come within `patience_s`, and for fewer if not.
+class Remote:
+    """Another archiver's folder.
 
-    A slow chunk means a queue, on the network or the donor's disk, that commits may be in too.
+    Asks for more chunks at once while they come within `patience_s`, and for fewer if not. A slow
+    chunk means a queue, on the network or the disk, that commits may be in too.
     """
 
     def __init__(self, bus: Bus, spec: NodeSpec, patience_s: float) -> None:
@@ -54,9 +64,21 @@ class Donor:
         self._answered = asyncio.Event()
         self._failed_at = -math.inf
 
-    def rank(self) -> tuple[bool, float]:
-        """Lowest for the donor to ask first."""
-        return _now() < self._failed_at + _DOUBT_S, self._files / self._window
+    @property
+    def failed_lately(self) -> bool:
+        return _now() < self._failed_at + _DOUBT_S
+
+    @property
+    def load(self) -> float:
+        return self._files / self._window
+
+    async def has_sound_copy(self, segment: str) -> bool:
+        """It reads the whole segment against its checksums before it answers."""
+        try:
+            subject = _check_subject(self._spec.name)
+            return await self._bus.request(subject, segment.encode(), _CHECK_S) == _SOUND
+        except TimeoutError:
+            return False
 
     async def read(self, segment: str, file: str) -> bytes:
         """Empty if it cannot be had."""
@@ -77,7 +99,7 @@ class Donor:
         while self._asked + 1 > self._window:
             self._answered.clear()
             await self._answered.wait()
-            if self._failed_at > failed_at:  # or each would wait out a dead donor in turn
+            if self._failed_at > failed_at:  # or each would wait out a dead archiver in turn
                 raise TimeoutError
 
     async def _ask(self, request: _Request) -> bytes:
@@ -102,3 +124,7 @@ def _now() -> float:
 
 def _subject(archiver: str) -> str:
     return f"archive.read.{archiver}"
+
+
+def _check_subject(archiver: str) -> str:
+    return f"archive.check.{archiver}"

@@ -29,24 +29,27 @@ async def needed_by(
         if not progress or not (bookmark := progress.checkpoint).tick:
             return {}
         needed |= {shard.log: bookmark.tick, shard.checkpoints: bookmark.number}
-        starts.append(decode_progress(await _get(store, shard.log, bookmark.tick)))
+        starts.append(decode_progress(await entry_of(store, shard.log, bookmark.tick)))
     for ingest in set.intersection(*(set(start.consumed) for start in starts)):
         needed[logs.reception_log(ingest)] = min(s.consumed[ingest].number for s in starts) + 1
     if calibration := min(start.calibration for start in starts):
-        stamp = decode_stamp(await _get(store, logs.CALIBRATION, calibration))
-        cells = decode_stamp(await _get(store, logs.CELLS, stamp.cells))
+        stamp = decode_stamp(await entry_of(store, logs.CALIBRATION, calibration))
+        cells = decode_stamp(await entry_of(store, logs.CELLS, stamp.cells))
         needed |= {logs.CALIBRATION: stamp.whole, logs.CELLS: cells.whole}
-    for shard in _shards(layout, shards[0].generation):
+    for shard in _shards_before(layout, shards[0].generation):
         needed |= {shard.log: sys.maxsize, shard.checkpoints: sys.maxsize}
     return needed
 
 
 async def trim(store: Store, layout: Layout, catalogue: Catalogue, newest: Segment) -> None:
-    """Drop what is archived, unless scorers, the dispatcher or operators may yet read it."""
+    """Drop what is archived, unless scorers, the dispatcher or operators may yet read it.
+
+    `newest`, and every segment before it, must have been synced on two machines.
+    """
     since = newest.time - VERDICTS_KEPT_S
     old = await catalogue.get(await catalogue.bisect(newest.number, lambda s: s.time > since) - 1)
     dispatched = await _dispatched(store, layout)
-    shards = _shards(layout, len(layout.shard_counts))
+    shards = _shards_before(layout, len(layout.shard_counts))
     for name, before in newest.needed.items():
         if any(name == shard.checkpoints for shard in shards):
             log: Log | Ledger = await store.ledger(name)
@@ -63,17 +66,21 @@ async def _dispatched(store: Store, layout: Layout) -> dict[str, int]:
     """By shard log, the last entry whose alerts are saved."""
     if not (last := await (await store.log(logs.ALERTS)).last_hint()):
         return {}
-    position = decode_step(await _get(store, logs.ALERTS, last)).position
-    done = {shard.log: sys.maxsize for shard in _shards(layout, position.generation)}
+    position = decode_step(await entry_of(store, logs.ALERTS, last)).position
+    done = {shard.log: sys.maxsize for shard in _shards_before(layout, position.generation)}
     numbers = enumerate(position.numbers)
     return done | {logs.shard_log(position.generation, index): n for index, n in numbers}
 
 
-def _shards(layout: Layout, generations: int) -> list[Shard]:
-    """Those of the first few generations."""
-    counts = enumerate(layout.shard_counts[:generations])
-    return [Shard(generation, index, n) for generation, n in counts for index in range(n)]
+def shards_of(layout: Layout, generation: int) -> list[Shard]:
+    count = layout.shard_counts[generation]
+    return [Shard(generation, index, count) for index in range(count)]
 
 
-async def _get(store: Store, name: str, number: int) -> bytes:
+def _shards_before(layout: Layout, generation: int) -> list[Shard]:
+    earlier = range(len(layout.shard_counts))[:generation]
+    return [shard for each in earlier for shard in shards_of(layout, each)]
+
+
+async def entry_of(store: Store, name: str, number: int) -> bytes:
     return (await (await store.log(name)).get(number)).data

@@ -1,0 +1,68 @@
+"""A segment's list of files. They come in parts, whose files are written and read together."""
+
+import hashlib
+from typing import Literal, Self, TypeAlias
+
+import msgspec
+
+from skywatch.base.errors import FormatError
+
+Kind: TypeAlias = Literal[
+    "index",  # what each reception entry and tick held, and the uptimes
+    "traffic",  # one shard's receptions, squitters and verdicts
+    "whole",  # entries that are kept as they are: model versions and checkpoints
+    "alerts",
+    "receptions",  # this and the next are of `archive/1`
+    "verdicts",
+]
+
+
+class File(msgspec.Struct, frozen=True):
+    name: str
+    size: int
+    sha256: str
+
+    @classmethod
+    def of(cls, name: str, data: bytes) -> Self:
+        return cls(name, len(data), hashlib.sha256(data).hexdigest())
+
+    def matches(self, data: bytes) -> bool:
+        return hashlib.sha256(data).hexdigest() == self.sha256
+
+
+class Part(msgspec.Struct, frozen=True):
+    kind: Kind
+    ranges: dict[str, tuple[int, int]]  # by log: the first entry and the last
+    files: dict[str, File] = {}  # by table; an empty table has no file
+    shard: tuple[int, int] = (0, 1)  # it has only the aircraft of this shard, of this many
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    parts: list[Part]
+    thinned: bool = False  # only what incidents need is left
+    suspects: list[int] = []  # the aircraft with a verdict in it that belongs to an incident
+    format: Literal["archive/1", "archive/2"] = "archive/2"
+
+    @property
+    def files(self) -> list[File]:
+        return [file for part in self.parts for file in part.files.values()]
+
+
+class _Sealed(msgspec.Struct):
+    sha256: str
+    manifest: msgspec.Raw
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    text = msgspec.json.encode(manifest)
+    return msgspec.json.encode(_Sealed(hashlib.sha256(text).hexdigest(), msgspec.Raw(text)))
+
+
+def decode_manifest(data: bytes) -> Manifest:
+    try:
+        sealed = msgspec.json.decode(data, type=_Sealed)
+        if hashlib.sha256(sealed.manifest).hexdigest() != sealed.sha256:
+            raise FormatError("damaged manifest: its checksum is wrong")
+        return msgspec.json.decode(sealed.manifest, type=Manifest)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise FormatError(f"damaged manifest: {error}") from error

@@ -1,0 +1,1 @@
+"""What the archive stores, as Parquet tables and back. Nothing here reads a disk or a log."""
