@@ -64,8 +64,8 @@ async def test_a_stall_of_the_whole_cluster_does_not_set_it_circling(rig):
     gateways = [await rig.gateway(machine) for machine in "ab"]
     async with aclosing(Client([*map(url, gateways)], "west").verdicts()) as events:
         await until_kind(events, "status")
-        rig.cut_off("a")
-        rig.cut_off("b")
+        for shard in rig.shards:
+            shard.paused = True
         stays = [0]
         while len(stays) < 3:
             (event,) = await take(events, 1)

@@ -8,6 +8,7 @@ from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, current_registry
 from skywatch.cluster.config import Config
+from skywatch.cluster.registry import Webhook
 from skywatch.live.delivery.operators import read_operators
 
 
@@ -30,10 +31,14 @@ def add(file: Path, config: Config) -> None:
 def list_(config: Config) -> None:
     """Show the operators in force."""
     rows = (
-        (each.id, f"{each.resolution_km:g} km", "\n".join(hook.url for hook in each.webhooks))
+        (each.id, f"{each.resolution_km:g} km", "\n".join(map(_shown, each.webhooks)))
         for each in current_registry(config).operators.values()
     )
     print_table(("id", "coarsest clean", "webhooks"), rows)
+
+
+def _shown(hook: Webhook) -> str:
+    return f"{hook.url} (answered 410; add it again to resume)" if hook.gone else hook.url
 
 
 @command.command()

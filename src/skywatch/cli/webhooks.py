@@ -4,6 +4,7 @@ from skywatch.cli._cluster import config_option
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit
 from skywatch.cluster.config import Config
+from skywatch.cluster.registry import Change
 
 
 @click.group()
@@ -29,3 +30,13 @@ def add(operator: str, url: str, config: Config) -> None:
 def remove(operator: str, url: str, config: Config) -> None:
     """Stop posting to an address."""
     commit(config, lambda registry: edits.remove_webhook(registry, operator, url))
+
+
+@command.command()
+@config_option
+def resume(config: Config) -> None:
+    """Say that this cluster, restored from a backup, replaces the old one.
+
+    Until then it posts nothing. Each address is then sent all that has followed the backup.
+    """
+    commit(config, lambda registry: Change(restored=False) if registry.restored else Change())

@@ -111,6 +111,13 @@ def remove_webhook(registry: Registry, name: str, url: str) -> Change:
     return Change(operators=[replace(operator, webhooks=others)])
 
 
+def mark_gone(registry: Registry, name: str, webhook: Webhook) -> Change:
+    """Unless it has been removed or added anew meanwhile."""
+    if webhook not in registry.all_operators[name].webhooks:
+        return Change()
+    return put_webhook(registry, name, replace(webhook, gone=True))
+
+
 def rearrange(registry: Registry, change: Callable[[Layout], Layout]) -> Change:
     assert registry.layout, "the first entry holds one"
     return Change(layout=change(registry.layout))

@@ -32,6 +32,7 @@ class Receiver(msgspec.Struct, frozen=True, array_like=True):
 class Webhook(msgspec.Struct, frozen=True):
     url: str
     secret: str  # "whsec_" and base64, as Standard Webhooks writes it
+    gone: bool = False  # it answered 410, and is sent nothing until it is added again
 
 
 class Operator(msgspec.Struct, frozen=True):

@@ -1,5 +1,7 @@
 """Which operators are sent each row of a tick, as it is stored."""
 
+from collections.abc import Iterator
+
 import msgspec
 import numpy as np
 
@@ -18,6 +20,10 @@ class Recipients(msgspec.Struct, frozen=True):
             return self.rows[:0]
         index = self.operators.index(operator)
         return self.rows[self.starts[index] : self.starts[index + 1]]
+
+    def spans(self) -> Iterator[tuple[str, slice]]:
+        """Each operator, and its part of `rows`."""
+        return zip(self.operators, map(slice, self.starts, self.starts[1:]), strict=True)
 
     def pairs(self, wanted: Array) -> list[tuple[str, int]]:
         """Each (operator, row) among the rows that a boolean mask picks."""

@@ -38,6 +38,12 @@ def verdict(aircraft, at, *, seq=1, heard=None, began=0, time=BEGAN, resolution_
     return row
 
 
+def late(aircraft, at, *, after_seq=1, **fields):
+    row = verdict(aircraft, at, seq=after_seq, **fields)
+    row["late"] = True
+    return row
+
+
 def lost(aircraft, at):
     return np.array([(aircraft, *at, np.nan, np.nan)], LOST)
 

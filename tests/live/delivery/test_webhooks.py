@@ -1,15 +1,18 @@
 import asyncio
+import time
 
 import pytest
 import standardwebhooks
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from prometheus_client import REGISTRY
 
 from skywatch.cluster.logs import WEBHOOKS
-from skywatch.cluster.registry import Webhook
+from skywatch.cluster.registry import Change, Webhook
 from skywatch.live.delivery import webhooks
+from skywatch.live.delivery.cursors import Cursors
 from tests.live.delivery.outcomes import WEST, change
-from tests.live.gateway.rig import Rig, until
+from tests.live.gateway.rig import Rig, Stream, until
 
 SECRET = "whsec_c2VjcmV0c2VjcmV0c2VjcmV0c2VjcmV0"
 
@@ -17,11 +20,16 @@ SECRET = "whsec_c2VjcmV0c2VjcmV0c2VjcmV0c2VjcmV0"
 class Endpoints:
     def __init__(self):
         self.tries = {"good": [], "flaky": [], "hung": []}
+        self.answers = {}  # for one request each, by endpoint
+        self.times = []
 
     async def handle(self, request):
         name = request.match_info["name"]
         body = standardwebhooks.Webhook(SECRET).verify(await request.read(), dict(request.headers))
         self.tries[name].append((body["data"]["seq"], request.headers["webhook-id"], body["type"]))
+        self.times.append(time.monotonic())
+        if name in self.answers:
+            return self.answers.pop(name)
         if name == "hung":
             await asyncio.Future()
         if name == "flaky" and len(self.tries[name]) < 3:
@@ -41,35 +49,115 @@ async def served(monkeypatch):
         yield rig, endpoints, lambda name: Webhook(str(server.make_url(f"/{name}")), SECRET)
 
 
-async def cursors_saved(rig, entries):
-    await (await rig.store.ledger(WEBHOOKS)).get(entries)
+async def cursors_saved(rig, hook, alert=0):
+    cursors = Cursors(await rig.store.ledger(WEBHOOKS))
+    for key, seq in [((), alert), (("area events",), 0)]:
+        name = webhooks._digest("west", hook.url, *key)
+        while (saved := await cursors.get(name)) is None or saved < seq:
+            await asyncio.sleep(0.05)
+
+
+async def add(rig, *hooks):
+    await rig.set_operator("west", webhooks=hooks)
+    for hook in hooks:
+        await cursors_saved(rig, hook)
+
+
+def failing():
+    return REGISTRY.get_sample_value("skywatch_webhooks_failing", {"operator": "west"})
 
 
 async def test_alerts_are_signed_in_order_and_retried_and_a_dead_endpoint_holds_up_none(served):
     rig, endpoints, hook = served
-    await rig.set_operator("west", webhooks=tuple(map(hook, endpoints.tries)))
-    await cursors_saved(rig, 1)
+    await add(rig, *map(hook, endpoints.tries))
     await rig.shards[0].say(changes=[change(1, "opened", WEST), change(1, "closed", WEST)])
     await until(lambda: 2 in endpoints.seqs("good") and 2 in endpoints.seqs("flaky"))
     opened, closed = endpoints.tries["good"]
     assert (opened[::2], closed[::2]) == ((1, "incident.opened"), (2, "incident.closed"))
     assert opened[1] != closed[1]
     assert endpoints.tries["flaky"] == [opened, opened, opened, closed]
-    assert 2 not in endpoints.seqs("hung")
+    await until(lambda: failing() == 1)
+    assert endpoints.seqs("hung") == [1]  # it counts during its first attempt
 
 
 async def test_an_endpoint_gets_what_follows_its_adding_and_a_successor_carries_on(served):
     rig, endpoints, hook = served
-    await rig.set_operator("west", webhooks=(hook("hung"),))
-    await cursors_saved(rig, 1)
+    await add(rig, hook("hung"))
     await rig.shards[0].say(changes=[change(1, "opened", WEST)])
     await until(lambda: endpoints.seqs("hung"))  # so the dispatcher knows that alert as past
-    await rig.set_operator("west", webhooks=(hook("good"),))
-    await cursors_saved(rig, 2)
+    await add(rig, hook("good"))
     await rig.shards[0].say(changes=[change(1, "updated", WEST, seq=2)])
-    await cursors_saved(rig, 3)
+    await cursors_saved(rig, hook("good"), alert=2)
     rig.dispatcher.cancel()
     await rig.shards[0].say(changes=[change(1, "closed", WEST, seq=3)])
     await rig.start_dispatcher("b")
     await until(lambda: 3 in endpoints.seqs("good"))
     assert endpoints.seqs("good") == [2, 3]
+
+
+async def test_retry_after_is_waited_for(served):
+    rig, endpoints, hook = served
+    endpoints.answers["good"] = web.Response(status=429, headers={"Retry-After": "1"})
+    await add(rig, hook("good"))
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    await until(lambda: endpoints.seqs("good") == [1, 1])
+    assert endpoints.times[1] - endpoints.times[0] >= 0.99
+
+
+@pytest.mark.parametrize(
+    ("header", "wait_s"),
+    [
+        ("120", 120),
+        ("Thu, 01 Jan 1970 00:01:00 GMT", 50),
+        ("", 0),
+        ("soon", 0),
+        ("-1", 0),
+        ("²", 0),
+    ],
+)
+def test_retry_after_in_either_form(header, wait_s):
+    assert webhooks.retry_after_s(header, now=10) == wait_s
+
+
+async def test_an_endpoint_that_is_gone_gets_nothing_until_it_is_added_again(served):
+    rig, endpoints, hook = served
+    rig.create_task(rig.registry.follow())
+    endpoints.answers["good"] = web.Response(status=410)
+    await add(rig, hook("good"))
+    await rig.shards[0].say(changes=[change(1, "opened", WEST), change(1, "closed", WEST)])
+    await until(lambda: rig.registry.operators["west"].webhooks[0].gone and failing() == 1)
+    await asyncio.sleep(0.5)
+    assert endpoints.seqs("good") == [1]
+    await add(rig, hook("good"))
+    await until(lambda: endpoints.seqs("good") == [1, 1, 2] and failing() == 0)
+
+
+async def test_a_restored_cluster_posts_nothing_until_it_replaces_the_old_one(served):
+    rig, endpoints, hook = served
+    await add(rig, hook("good"))
+    rig.dispatcher.cancel()
+    await rig.edit(Change(restored=True))
+    await rig.start_dispatcher("b")
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    await (await Stream.open(await rig.gateway(), "alerts")).next("alert")
+    await asyncio.sleep(1)
+    assert endpoints.seqs("good") == []
+    await rig.edit(Change(restored=False))
+    await until(lambda: endpoints.seqs("good") == [1])
+
+
+async def test_an_area_event_is_posted_when_it_opens_and_when_it_ends(served):
+    rig, endpoints, hook = served
+    await add(rig, hook("good"))
+    began = time.time()
+
+    def posted():
+        return [(seq, kind) for seq, _, kind in endpoints.tries["good"] if "area" in kind]
+
+    for notices, state in enumerate(("opened", "closed"), 1):
+        now = time.time()
+        changes = [change(a, state, WEST, began=int(began), issued=now) for a in (1, 2, 3)]
+        await rig.shards[0].say(changes=changes)
+        await until(lambda: len(posted()) == notices)  # noqa: B023
+    assert posted() == [(1, "area_event.opened"), (2, "area_event.ended")]
+    assert len({name for _, name, _ in endpoints.tries["good"]}) == len(endpoints.tries["good"])

@@ -17,6 +17,7 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Token, token_digest
 from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
 from skywatch.live.delivery import node as dispatcher
+from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.gateway.app import make_app
 from skywatch.live.gateway.node import open_gateway
@@ -48,22 +49,32 @@ async def make_node(store, layout, now):
     return Node(config, spec, store, registry, structlog.get_logger(), now)
 
 
+def make_tick(decided, successors=0, regions=REGIONS, partial=False):
+    now = decided.issued - 0.2
+    progress = Progress(now, decided.issued, {}, 1, Bookmark(0, 0), successors, partial)
+    return Tick(progress, decided, regions.route(decided))
+
+
 def tick_entry(decided, successors=0, regions=REGIONS):
-    progress = Progress(decided.issued - 0.2, decided.issued, {}, 1, Bookmark(0, 0), successors)
-    return encode_tick(Tick(progress, decided, regions.route(decided)))
+    return encode_tick(make_tick(decided, successors, regions))
 
 
 class Shard:
-    """Commits a tick every 0.1 s, as a scorer does, unless it is `paused`."""
+    """Commits and publishes a tick every 0.1 s, as a scorer does, unless it is `paused`."""
 
-    def __init__(self, writer):
-        self.writer, self.paused = writer, False
+    def __init__(self, store, writer):
+        self.writer, self.paused, self.partial = writer, False, False
+        self.publisher = Publisher(store.bus, writer.name, writer.last, store.machine)
         self._turn = asyncio.Lock()
 
     async def say(self, verdicts=(), changes=(), gone=()):
         async with self._turn:
             decided = outcome(verdicts, changes, gone=gone, issued=time.time())
-            return await self.writer.append(tick_entry(decided))
+            return await self.commit(make_tick(decided, partial=self.partial))
+
+    async def commit(self, tick):
+        self.publisher.add(await self.writer.append(encode_tick(tick)), tick)
+        return self.writer.last
 
     async def run(self):
         while True:
@@ -91,11 +102,12 @@ class Rig:
         self.registry = StoredRegistry(await self.store.ledger(REGISTRY))
         await self.edit(founding(self.layout))
         logs = [await self.store.log(shard_log(0, shard)) for shard in range(2)]
-        self.shards = [Shard(await log.take_over()) for log in logs]
+        self.shards = [Shard(self.store, await log.take_over()) for log in logs]
         for stream in self.world.streams.values():
             stream.leader = "a"
         for shard in self.shards:
             await shard.say()
+            shard.publishing = self.create_task(shard.publisher.run())
             self.create_task(shard.run())
         await self.start_dispatcher("a")
 

@@ -19,15 +19,24 @@ from skywatch.client.events import read_events
 from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
 from skywatch.formats.tick import decode_tick
+from skywatch.live.delivery import excerpts, publisher, saved, steps, turn
 from skywatch.live.delivery import node as dispatcher
-from skywatch.live.delivery import saved, steps, turn
 from skywatch.live.delivery import shards as shard_reader
 from skywatch.live.delivery.steps import decode_step
-from skywatch.live.gateway import feed, streams, verdicts
+from skywatch.live.gateway import feed, pages, streams, verdicts
 from skywatch.live.gateway.gateway import GATEWAY
+from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.node import open_gateway
-from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
-from tests.live.gateway.rig import bearer, founding, make_layout, make_node, tick_entry
+from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, late, lost, outcome, verdict
+from tests.live.gateway.rig import (
+    Shard,
+    bearer,
+    founding,
+    make_layout,
+    make_node,
+    make_tick,
+    tick_entry,
+)
 from tests.storage.log.fake import MACHINES, now, simulate
 from tests.storage.log.test_simulation import plant
 
@@ -43,7 +52,11 @@ def short_memories(monkeypatch):
     monkeypatch.setattr(turn, "CHECKPOINT_STEPS", 8)
     monkeypatch.setattr(saved, "RECENT_ALERTS", 3)
     monkeypatch.setattr(saved, "BATCH_ALERTS", 4)
-    monkeypatch.setattr(feed, "KEEP_TICKS", 4)
+    monkeypatch.setattr(turn, "POSITION_STEP_S", 2.0)
+    monkeypatch.setattr(feed, "SEND_S", 1.0)
+    monkeypatch.setattr(publisher, "KEEP_TICKS", 8)
+    monkeypatch.setattr(publisher, "ANSWER_BYTES", 200)
+    monkeypatch.setattr(shard_reader, "READ_TICKS", 12)
 
 
 def clock():
@@ -69,6 +82,9 @@ class Sky:
                 self.began[address] = 0 if state == "closed" else began
             seq = next(self.seqs[address])
             rows = [verdict(address, at, seq=seq, began=began, time=clock() - 0.2)]
+            if self.random.random() < 0.4:
+                anywhere = self.random.choice([WEST, EAST])
+                rows += [late(address, anywhere, after_seq=seq, began=began, time=clock() - 0.2)]
             changes = (
                 [change(address, state, at, began=began, issued=clock(), seq=seq)] if state else []
             )
@@ -79,8 +95,12 @@ class Sky:
         async def score(generation, shard, shards):
             writer = await (await store.log(shard_log(generation, shard))).take_over()
             while generation or now() < RESHARD_S:
-                await writer.append(tick_entry(self.tick(shard, shards)))
-                await asyncio.sleep(0.3)
+                scorer = Shard(store, writer)  # each turn of duty starts with no ticks in hand
+                publishing = asyncio.create_task(scorer.publisher.run())
+                while (generation or now() < RESHARD_S) and self.random.random() < 0.97:
+                    await scorer.commit(make_tick(self.tick(shard, shards)))
+                    await asyncio.sleep(0.3)
+                publishing.cancel()
             await writer.append(tick_entry(outcome(issued=clock()), successors=3))
 
         for generation, shards in enumerate(LAYOUT.shard_counts):
@@ -99,7 +119,7 @@ class Connection:
         return self.body
 
     async def serve(self, gateway):
-        self.app = {GATEWAY: gateway}
+        self.app = {GATEWAY: gateway, INDEX: SimpleNamespace(after=gateway.alerts.search)}
         with contextlib.suppress(web.HTTPServiceUnavailable):
             await self.handler(self)
             self.chunks.put_nowait(b"")
@@ -157,6 +177,8 @@ class Operator:
         async for event in self.follow(streams.verdicts, "cafe.0.0.0"):
             if event.kind == "verdicts":
                 self.traffic += [(v["aircraft"], v["seq"], v["time"]) for v in event.data]
+            elif event.kind == "late":
+                self.traffic += [(v["aircraft"], -v["after_seq"], v["time"]) for v in event.data]
             elif event.kind == "lost":
                 self.traffic += [(address, "lost", None) for address in event.data]
             elif not event.data["delayed"]:
@@ -217,7 +239,9 @@ def expected_traffic(ticks, operator):
     traffic, named = [], set()
     for tick in ticks:
         for row in tick.outcome.verdicts[tick.routes.verdicts.of(operator)]:
-            traffic.append((f"{row['head'] & 0xFFFFFF:06x}", row["seq"]))
+            traffic.append(
+                (f"{row['head'] & 0xFFFFFF:06x}", int(row["seq"]) * (-1 if row["late"] else 1))
+            )
             named |= {f"{traffic[-1][0]}-{row['incident']}"} if row["incident"] else set()
         for row in tick.outcome.lost[tick.routes.lost.of(operator)]:
             traffic.append((f"{row['aircraft']:06x}", "lost"))
@@ -276,12 +300,26 @@ def test_everything_is_delivered_once(seed):
 
 SEEDED_BUGS = {
     "a successor forgets the steps after the checkpoint": (steps, "state.apply(delivery)", "pass"),
-    "a reader resumes one tick late": (shard_reader, "follow(after + 1)", "follow(after + 2)"),
-    "a resumed tick repeats its verdicts": (verdicts, " and shard not in place.verdicts_sent", ""),
+    "an excerpt begins one tick late": (
+        excerpts,
+        "if after < self.last",
+        "if after + 1 < self.last",
+    ),
+    "a client is given a page that lacks its rows": (
+        pages,
+        "self.query.operators.get(operator, self.last) <= after",
+        "True",
+    ),
+    "a resumed tick repeats its verdicts": (
+        verdicts,
+        "share.verdicts and not sent",
+        "share.verdicts",
+    ),
+    "a resumed tick repeats its late verdicts": (verdicts, "range(max(sent, 1), ", "range(1, "),
     "the status speaks for the gateway, not the client": (
         verdicts,
-        "not through or is_delayed(self.feed, lag_s)",
-        "self.feed.stalled()",
+        "not through or abs(lag_s) > DELAYED_S or stalled",
+        "stalled",
     ),
 }
 

@@ -5,17 +5,22 @@ import time
 
 import numpy as np
 import pytest
+from aiohttp import web
+from msgspec.structs import replace
 
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.registry import Change, Token, token_digest
+from skywatch.core.engine.outcome import UNTOLD
 from skywatch.core.engine.tables import verdict_table
-from skywatch.formats.tick import decode_tick
-from skywatch.live.gateway import feed, streams
-from skywatch.live.gateway.encoding import Audience, encode_verdicts
+from skywatch.live.delivery import publisher
+from skywatch.live.gateway import gateway as gateway_module
+from skywatch.live.gateway import node, streams
+from skywatch.live.gateway.encoding import verdict_objects
+from skywatch.live.gateway.feed import JUDGED_BY_S, LONGEST_HOLD_S
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.verdicts import is_delayed
-from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
-from tests.live.gateway.rig import Stream, bearer, tick_entry, until
+from skywatch.live.gateway.index import Index
+from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, late, lost, outcome, verdict
+from tests.live.gateway.rig import Stream, bearer, make_tick, until
 
 
 def aircraft(event):
@@ -36,13 +41,7 @@ def test_the_json_is_the_verdict_table():
     ]
     rows[1]["used"], rows[2]["used"] = 0, 40
     decided = outcome(rows, issued=BEGAN + 0.123456)
-    picks = {"a": [0, 1, 2], "b": [], "c": [2]}
-    encoded = encode_verdicts(
-        decided, {Audience(k, 100): np.array(v, "u4") for k, v in picks.items()}
-    )
-    table = verdict_table(decided).to_pylist()
-    for audience, text in encoded.items():
-        assert json.loads(b"[%b]" % text) == [table[row] for row in picks[audience.operator]]
+    assert [*map(json.loads, verdict_objects([decided]))] == verdict_table(decided).to_pylist()
 
 
 async def test_only_a_good_token_is_let_in(rig):
@@ -76,19 +75,80 @@ async def test_an_operators_own_limit_turns_a_coarse_clean_into_insufficient_cov
         assert [(v["verdict"], v["resolution_km"]) for v in found] == [("clean", 5), second]
 
 
-async def test_a_stream_resumes_between_a_ticks_two_events_on_a_new_gateway(rig, monkeypatch):
-    monkeypatch.setattr(feed, "KEEP_TICKS", 2)
+async def test_late_verdicts_have_an_event_of_their_own(rig):
     stream = await Stream.open(await rig.gateway(), "verdicts")
-    await rig.shards[1].say([verdict(1, WEST)], gone=[lost(2, WEST)])
-    last = (await stream.next("verdicts")).id
+    lates = [late(1, WEST, after_seq=after) for after in (0, 4, UNTOLD)]
+    await rig.shards[0].say([lates[0], verdict(1, WEST, seq=7), late(2, EAST), *lates[1:]])
+    assert [each["seq"] for each in (await stream.next("verdicts")).data] == [7]
+    found = (await stream.next("late")).data
+    assert [(each["seq"], each["after_seq"]) for each in found] == [(None, n) for n in (0, 4, None)]
+
+
+@pytest.mark.parametrize("kept_ticks", [150, 2], ids=["from the writer", "from the log"])
+async def test_a_stream_resumes_after_any_of_a_ticks_events(rig, monkeypatch, kept_ticks):
+    monkeypatch.setattr(publisher, "KEEP_TICKS", kept_ticks)
+    kinds = ["verdicts", "late", "lost"]
+    stream = await Stream.open(await rig.gateway(), "verdicts")
+    await rig.shards[1].say([verdict(1, WEST), late(1, WEST)], gone=[lost(2, WEST)])
+    ids = [(await stream.next(kind)).id for kind in kinds]
+    assert "v" in ids[0]  # as the ids of earlier releases have it
     for address in range(3, 9):
         await rig.shards[1].say([verdict(address, WEST)])
-    resumed = await Stream.open(await rig.gateway("b"), "verdicts", last)
-    assert (await resumed.next("verdicts", "lost")).data == ["000002"]
-    seen = []
-    while len(seen) < 6:
-        seen += aircraft(await resumed.next("verdicts"))
-    assert seen == [3, 4, 5, 6, 7, 8]
+    other = await rig.gateway("b")
+    for sent, last in enumerate(ids, 1):
+        resumed, seen = await Stream.open(other, "verdicts", last), []
+        assert [(await resumed.next(*kinds)).kind for _ in kinds[sent:]] == kinds[sent:]
+        while len(seen) < 6:
+            seen += aircraft(await resumed.next(*kinds))
+        assert seen == [3, 4, 5, 6, 7, 8]
+
+
+async def test_whoever_is_sent_a_late_verdict_of_an_incident_is_sent_its_alerts(rig):
+    gateway = await rig.gateway()
+    verdicts, alerts = [await Stream.open(gateway, s, token="east") for s in ("verdicts", "alerts")]
+    await rig.shards[0].say([verdict(1, WEST, began=BEGAN)], [change(1, "opened", WEST)])
+    await rig.shards[0].say([verdict(5, EAST), late(1, EAST, began=BEGAN)])
+    await rig.shards[0].say(changes=[change(1, "closed", WEST)])
+    (named,) = (await verdicts.next("late")).data
+    for state in ("opened", "closed"):
+        alert = (await alerts.next("alert")).data
+        assert (alert["incident"], alert["state"]) == (named["incident"], state)
+
+
+async def test_a_missing_ingest_node_is_partial_until_its_input_is_judged_and_not_delayed(rig):
+    stream = await Stream.open(await rig.gateway(), "verdicts")
+    await stream.next("status", delayed=False, partial=False)
+    rig.shards[1].partial = True
+    await stream.next("status", delayed=False, partial=True)
+    rig.shards[1].partial, back = False, time.time()
+    assert (await stream.next("status", partial=False)).data["time"] > back + LONGEST_HOLD_S
+
+
+async def test_an_idle_shard_that_commits_nothing_is_not_delayed(rig):
+    gateway = await rig.gateway()
+    verdicts, alerts = await Stream.open(gateway, "verdicts"), await Stream.open(gateway, "alerts")
+    await verdicts.next("status", delayed=False)
+
+    async def idle(shard):
+        while True:
+            shard.publisher.idle(make_tick(outcome(issued=time.time())).progress)
+            await asyncio.sleep(0.5)
+
+    for shard in rig.shards:
+        shard.paused = True
+        rig.create_task(idle(shard))
+    for _ in range(20):
+        assert not (await verdicts.next("status")).data["delayed"]
+        assert (await alerts.next("comment")).raw == b"ok"
+
+
+async def test_verdicts_and_alerts_come_from_the_log_if_their_writer_is_silent(rig):
+    gateway = await rig.gateway()
+    verdicts, alerts = await Stream.open(gateway, "verdicts"), await Stream.open(gateway, "alerts")
+    rig.shards[0].publishing.cancel()
+    await rig.shards[0].say([verdict(1, WEST, began=BEGAN)], [change(1, "opened", WEST)])
+    assert aircraft(await verdicts.next("verdicts")) == [1]
+    await alerts.next("alert", seq=1)
 
 
 async def test_a_stalled_shard_reads_as_delayed_and_holds_up_no_other(rig):
@@ -104,45 +164,71 @@ async def test_a_stalled_shard_reads_as_delayed_and_holds_up_no_other(rig):
     await verdicts.next("status", delayed=False)
 
 
-def test_delay_shows_within_5_s_of_a_message_whose_feed_hid_2_s():
-    ring, sent = feed.Ring(0, 1 << 20), 100.0
-    still_held = sent + 2.0 + 1.95  # the engine's wait after a gap, from the first copy
-    ring.add(feed.Page(1, decode_tick(tick_entry(outcome(issued=still_held + 0.2)))))
-    stuck = feed.Feed(None, lambda: sent + 5.0)
-    stuck.rings = [ring]
-    assert not stuck.stalled()
-    assert is_delayed(stuck, stuck.now() - ring.through(1))
+async def test_delay_shows_within_5_s_of_a_message_whose_feed_hid_2_s(rig):
+    stream = await Stream.open(await rig.gateway(), "verdicts")
+    await stream.next("status", delayed=False)
+    rig.shards[0].paused = True
+    stuck = make_tick(outcome(issued=time.time())).progress
+    sent = stuck.now - JUDGED_BY_S  # of a message that the engine still holds
+    while True:
+        rig.shards[0].publisher.idle(replace(stuck, issued=time.time()))
+        if (status := (await stream.next("status")).data)["delayed"]:
+            break
+        assert status["time"] < sent + 5.0
+    assert not status["stalled"]
 
 
-def test_a_shard_that_leaps_ahead_counts_as_behind_until_it_has_judged_the_backlog():
-    ring, reported = feed.Ring(0, 1 << 20), []
-    for number, now in enumerate([100, 101, 116, 117, 118, 119, 120, 121], 1):
-        ring.add(feed.Page(number, decode_tick(tick_entry(outcome(issued=now + 0.2)))))
-        reported.append(ring.through(number))
-    assert reported == pytest.approx([100, 101, 101, 102, 103, 104, 105, 121])
-
-
-async def test_a_gateway_that_is_cut_off_says_so_and_refuses_nothing_wrongly(rig):
+async def test_a_gateway_that_is_cut_off_sends_clients_on_and_refuses_nothing_wrongly(rig):
     near, far = await rig.gateway("a"), await rig.gateway("c")
+    streams_before = [await Stream.open(far, name) for name in ("verdicts", "alerts")]
     rig.cut_off("c")
     await open_incidents(rig, 1)
     await (await Stream.open(near, "alerts")).next("alert", seq=2)
-    assert (await near.post("/v1/alerts/ack", json={"seq": 1})).status == 200
     await rig.edit(Change(tokens=[Token(token_digest("new"), "west", 0.0)]))
     ahead = (await (await Stream.open(near, "verdicts")).next("status")).id
-    await rig.shards[0].say([verdict(7, WEST)])
+    verdicts, alerts = [await stream.ended() for stream in streams_before]
+    assert (verdicts[-1].data["delayed"], alerts[-1].raw) == (True, b"stalled")
 
-    newcomer = asyncio.create_task(Stream.open(far, "alerts", token="new"))
-    verdicts = await Stream.open(far, "verdicts", ahead)
-    from_ack, from_id = await Stream.open(far, "alerts"), await Stream.open(far, "alerts", 1)
-    await verdicts.next("status", delayed=True, stalled=True)
+    (status,) = await (await Stream.open(far, "verdicts", ahead)).ended()
+    assert (status.id, status.data["delayed"], status.data["stalled"]) == (ahead, True, True)
+    for last in (None, 2):
+        (comment,) = await (await Stream.open(far, "alerts", last)).ended()
+        assert comment.raw == b"stalled"
+    async with asyncio.timeout(gateway_module.PATIENCE_S / 2):
+        assert (await far.get("/v1/alerts", headers=bearer("new"))).status == 503
+        assert (await far.post("/v1/alerts/ack", json={"seq": 2})).status == 503
     rig.world.cuts.clear()
-    assert aircraft(await verdicts.next("verdicts")) == [7]
-    for stream in (from_ack, from_id, await newcomer):
-        assert (await stream.next("alert")).id == "2"
+    await until(lambda: not far.app[GATEWAY].cut_off())
+    assert (await (await Stream.open(far, "alerts", 1, "new")).next("alert")).id == "2"
 
 
-async def test_a_new_stream_on_a_gateway_that_is_behind_still_starts_from_now(rig):
+async def test_a_stream_that_waits_for_old_alerts_says_that_it_has_stalled(rig, monkeypatch):
+    await open_incidents(rig, 1)
+    await (await Stream.open(await rig.gateway(), "alerts")).next("alert", seq=2)
+    rebuilt, after = asyncio.Event(), Index.after
+
+    async def slowly(*arguments):
+        await rebuilt.wait()
+        return await after(*arguments)
+
+    monkeypatch.setattr(Index, "after", slowly)
+    stream = await Stream.open(await rig.gateway("b"), "alerts", 0)
+    comments = [(await stream.next("comment")).raw for _ in range(5)]
+    assert comments[-1] == b"stalled"
+    rebuilt.set()
+    await stream.next("alert", seq=1)
+    assert (await stream.next("comment")).raw == b"ok"
+
+
+async def test_the_alert_stream_stalls_without_a_dispatcher(rig):
+    stream = await Stream.open(await rig.gateway(), "alerts")
+    assert (await stream.next("comment")).raw == b"ok"
+    rig.dispatcher.cancel()
+    assert b"stalled" in [(await stream.next("comment")).raw for _ in range(16)]
+
+
+async def test_a_new_stream_on_a_gateway_that_is_behind_still_starts_from_now(rig, monkeypatch):
+    monkeypatch.setattr(gateway_module.Gateway, "cut_off", lambda _self: False)
     far = await rig.gateway("c")
     rig.cut_off("c")
     await rig.shards[0].say([verdict(1, WEST)], gone=[lost(2, WEST)])
@@ -163,13 +249,43 @@ async def test_the_ack_only_moves_forward_and_an_event_id_overrides_it(rig):
     assert [(event.id, event.data["seq"]) for event in firsts] == [("4", 4), ("1", 1), ("2", 2)]
 
 
-@pytest.mark.parametrize("body", ['{"seq": 1}', '{"seq": -1}', '{"seq": "0"}', "[]", "", b"\xff"])
-async def test_a_bad_ack_is_refused(rig, body):
-    assert (await (await rig.gateway()).post("/v1/alerts/ack", data=body)).status == 400
+async def test_a_bad_ack_is_refused(rig):
+    gateway, deep = await rig.gateway(), '{"seq": 0, "x": ' + "[" * 100_000 + "]" * 100_000 + "}"
+    for body in ['{"seq": 1}', '{"seq": -1}', '{"seq": "0"}', "[]", "", b"\xff", deep]:
+        assert (await gateway.post("/v1/alerts/ack", data=body)).status == 400
+
+
+async def test_connections_that_send_nothing_or_too_little_are_closed(rig, monkeypatch):
+    monkeypatch.setattr(node, "IDLE_CONNECTION_S", 0.3)
+    monkeypatch.setattr(gateway_module, "BODY_S", 0.3)
+    runner = node.make_runner((await rig.gateway()).app[GATEWAY])
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+
+    async def send(text):
+        reader, writer = await asyncio.open_connection(*runner.addresses[0])
+        writer.write(text.encode())
+        return reader, writer
+
+    rest = " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer west\r\n"
+    stream, keep = await send(f"GET /v1/verdicts{rest}\r\n")
+    for text, answer in [
+        ("", b""),
+        (f"GET /v1/operator{rest}", b""),
+        (f"GET /v1/operator{rest}\r\n", b"HTTP/1.1 200"),
+        (f"POST /v1/alerts/ack{rest}Content-Length: 9\r\n\r\n", b"HTTP/1.1 408"),
+    ]:
+        reader, writer = await send(text)
+        assert (await asyncio.wait_for(reader.read(), 20))[:12] == answer
+        writer.close()
+    await stream.read(1 << 20)
+    assert b"status" in await stream.read(1 << 20)
+    keep.close()
+    await runner.cleanup()
 
 
 async def test_event_ids_that_cannot_be_honoured_are_refused(rig, monkeypatch):
-    monkeypatch.setattr(feed, "KEEP_TICKS", 2)
+    monkeypatch.setattr(streams, "KEEP_TICKS", 2)
     monkeypatch.setattr(streams, "_CHECK_S", 30)
     gateway = await rig.gateway()
     await until(lambda: rig.shards[0].writer.last > 8)

@@ -1,134 +1,145 @@
-"""However much there is to catch up on, a gateway does it once, and shows signs of life."""
+"""What a gateway reads and encodes: only its clients' rows, and each once however far behind."""
 
 import asyncio
-import time
-from collections import Counter
-from unittest.mock import AsyncMock
 
 import pytest
 
-from skywatch.live.delivery.shards import Position
-from skywatch.live.gateway import blocks, feed, pages, verdicts
-from skywatch.live.gateway.encoding import Audience
-from skywatch.live.gateway.events import Place
+from skywatch.live.delivery import publisher, shards
+from skywatch.live.delivery.excerpts import Excerpt, Query
+from skywatch.live.delivery.publisher import Publisher
+from skywatch.live.delivery.shards import ShardReader
+from skywatch.live.gateway import backlog, pages
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.verdicts import VerdictStream
-from tests.live.delivery.outcomes import EAST, WEST, verdict
-from tests.live.gateway.rig import Stream, until
+from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
+from tests.live.gateway.rig import Stream, make_tick, until
 
-TICKS, TICK_VERDICTS, CLIENTS = 12, 500, 4
+TICKS, TICK_VERDICTS = 12, 500
 
 
-@pytest.mark.parametrize("kept_ticks", [1000, 2], ids=["from the ring", "from the logs"])
-async def test_a_backlog_is_encoded_a_little_in_each_turn(rig, monkeypatch, kept_ticks):
-    monkeypatch.setattr(feed, "KEEP_TICKS", kept_ticks)
-    monkeypatch.setattr(pages, "TURN_VERDICTS", TICK_VERDICTS)
-    encoded, turn, encode = Counter(), 0, pages.encode_together
+def addresses(rows):
+    return (rows["head"] & 0xFFFFFF).tolist()
 
-    def counting(wanted):
-        encoded[turn] += sum(len(own) for _, rows in wanted for own in rows.values())
-        return encode(wanted)
 
-    async def count_turns():
-        nonlocal turn
-        while True:
-            await asyncio.sleep(0)
-            turn += 1
+@pytest.fixture
+def log_reads(monkeypatch):
+    """The size of each whole entry that is read from a shard's log."""
+    sizes, decode = [], shards.decode_tick
+    monkeypatch.setattr(shards, "decode_tick", lambda data: sizes.append(len(data)) or decode(data))
+    return sizes
 
-    first = await Stream.open(await rig.gateway(), "verdicts", token="east")
-    last = (await first.next("status")).id
-    for seq in range(TICKS):
-        await rig.shards[0].say([verdict(each, WEST, seq=seq) for each in range(TICK_VERDICTS)])
-    gateway = await rig.gateway("b")
-    monkeypatch.setattr(pages, "encode_together", counting)
-    rig.create_task(count_turns())
-    for stream in [await Stream.open(gateway, "verdicts", last) for _ in range(CLIENTS)]:
-        seqs = []
-        while len(seqs) < TICKS * TICK_VERDICTS:
-            seqs += [each["seq"] for each in (await stream.next("verdicts")).data]
-        assert seqs == sorted([*range(TICKS)] * TICK_VERDICTS)
-    assert max(encoded.values()) <= 2 * TICK_VERDICTS
+
+def test_an_excerpt_holds_only_what_was_asked_for():
+    rows = [verdict(1, WEST), verdict(2, EAST, heard=WEST, began=BEGAN), verdict(3, EAST)]
+    tick = make_tick(outcome(rows, [change(2, "opened", WEST)], gone=[lost(4, EAST)]))
+    quiet = make_tick(outcome([verdict(5, WEST)]))
+
+    def cut(query):
+        excerpt = Excerpt(0)
+        for each in (tick, quiet):
+            excerpt.extend(query, each)
+        assert excerpt.last == 2
+        return excerpt.parts
+
+    east, west = cut(Query(0, {"east": 0, "west": 1}))
+    assert (addresses(east.outcome.verdicts), addresses(west.outcome.verdicts)) == ([2, 3], [5])
+    assert east.outcome.receptions.tolist() == [3, 4, 5, 6, 7, 8]
+    assert (east.outcome.lost["aircraft"].tolist(), east.outcome.incidents) == ([4], [])
+    (part,) = cut(Query(0, incidents=True))
+    assert (addresses(part.outcome.verdicts), len(part.outcome.receptions)) == ([2], 0)
+    assert part.routes.verdicts.pairs(part.outcome.verdicts["incident"] != 0) == [
+        ("west", 0),
+        ("east", 0),
+    ]
+    assert cut(Query(0)) == []
+
+
+async def test_a_gateway_is_sent_only_its_clients_rows(rig, monkeypatch, log_reads):
+    gateway, sent, answer = await rig.gateway(), [], Publisher._answer
+
+    def noting(self, excerpt):
+        sent.extend(a for part in excerpt.parts for a in addresses(part.outcome.verdicts))
+        return answer(self, excerpt)
+
+    monkeypatch.setattr(Publisher, "_answer", noting)
+    await rig.shards[0].say([verdict(1, WEST), verdict(2, EAST)])
+    await asyncio.sleep(1)
+    assert sent == []
+    streams = [await Stream.open(gateway, "verdicts") for _ in range(3)]
+    await asyncio.sleep(0.5)
+    await rig.shards[0].say([verdict(3, WEST), verdict(4, EAST)])
+    for stream in streams:
+        await stream.next("verdicts")
+    assert (sent, log_reads) == ([3], [])
+
+
+async def test_a_slow_writer_is_asked_once_and_its_log_is_left_alone(rig, monkeypatch, log_reads):
+    rig.dispatcher.cancel()
+    shard, link, queries, reply = rig.shards[0], asyncio.Lock(), [], Publisher._reply
+
+    async def choked(self, message):
+        async with link:
+            if b"west" in message.data:
+                queries.append(message)
+                await asyncio.sleep(1.2)
+            await reply(self, message)
+
+    monkeypatch.setattr(Publisher, "_reply", choked)
+    after = await shard.say([verdict(1, WEST)]) - 1
+    excerpt = await ShardReader(rig.store, shard.writer.name, "a").read(Query(after, {"west": 0}))
+    assert (len(excerpt.parts), len(queries), log_reads) == (1, 1, [])
+
+
+async def test_a_tick_too_large_for_the_bus_comes_from_the_log(rig, monkeypatch, log_reads):
+    monkeypatch.setattr(publisher, "MESSAGE_BYTES", 2000)
+    stream = await Stream.open(await rig.gateway(), "verdicts")
+    await rig.shards[0].say([verdict(each, WEST) for each in range(100)])
+    assert len((await stream.next("verdicts")).data) == 100
+    assert log_reads
 
 
 async def fall_behind(rig, ticks, each_side):
-    """A feed that holds nothing, and whose clock stands still a minute after those ticks."""
-    for shard in rig.shards:
-        shard.paused = True
-    rows = [verdict(each, at) for at in (WEST, EAST) for each in range(each_side)]
-    for _ in range(ticks):
-        await rig.shards[0].say(rows)
-    later = time.time() + 60
-    behind = feed.Feed(rig.store, lambda: later)
-    behind.generation = -1
-    return behind
+    """A new gateway, and an event id from before those ticks."""
+    last = f"cafe.0.{rig.shards[0].writer.last}.{rig.shards[1].writer.last}"
+    for seq in range(ticks):
+        await rig.shards[0].say(
+            [verdict(each, at, seq=seq) for at in (WEST, EAST) for each in range(each_side)]
+        )
+    return await rig.gateway("b"), last
 
 
-async def resume(rig, behind, operator):
-    """All that a stream sends, from the start of the logs to the end of the first."""
-    place = Place(rig.layout, Position(0, [0, 0]))
-    stream, sent = VerdictStream(behind, Audience(operator, 100), place), b""
-    while place.position.numbers[0] < rig.shards[0].writer.last:
-        sent += stream.poll()
-        await asyncio.sleep(0.001)
-    stream.close()
-    return sent
+async def resume(gateway, last, operator, count):
+    stream, seqs = await Stream.open(gateway, "verdicts", last, operator), []
+    while len(seqs) < count:
+        seqs += [each["seq"] for each in (await stream.next("verdicts")).data]
+    return seqs
 
 
-async def test_clients_that_resume_together_share_the_encoding(rig, monkeypatch):
-    behind, passes, encode = await fall_behind(rig, TICKS, 1), [], pages.encode_together
+@pytest.mark.parametrize("kept_ticks", [1000, 2], ids=["from the writer", "from the log"])
+async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
+    rig, monkeypatch, kept_ticks
+):
+    monkeypatch.setattr(publisher, "KEEP_TICKS", kept_ticks)
+    monkeypatch.setattr(pages, "TURN_VERDICTS", TICK_VERDICTS)
+    monkeypatch.setattr(backlog, "_GATHER_S", 0.3)
+    encoded, encode = [], pages.verdict_objects
 
-    def counting(wanted):
-        passes.extend(outcome for outcome, _ in wanted if len(outcome.verdicts))
-        return encode(wanted)
+    def counting(outcomes):
+        encoded.append(sum(len(each.verdicts) for each in outcomes))
+        return encode(outcomes)
 
-    monkeypatch.setattr(pages, "encode_together", counting)
-    for sent in await asyncio.gather(*(resume(rig, behind, each) for each in ("west", "east"))):
-        assert sent.count(b'"seq"') == TICKS
-    assert len(passes) == TICKS
-    await until(lambda: not behind.resuming)
-
-
-async def test_nothing_is_encoded_for_a_client_that_has_stopped_far_behind(rig, monkeypatch):
-    monkeypatch.setattr(blocks, "BLOCK_TICKS", TICKS)
-    monkeypatch.setattr(verdicts, "_NEAR_TICKS", TICKS)
-    behind = await fall_behind(rig, 4 * TICKS, 1)
-    stopped = VerdictStream(behind, Audience("east", 100), Place(rig.layout, Position(0, [0, 0])))
-    stopped.poll()
-    await resume(rig, behind, "west")
-    kept = await behind.blocks.after(rig.shards[0].writer.name, 3 * TICKS)
-    assert {who.operator for page in kept for who in page.encoded} == {"west"}
-    stopped.close()
-
-
-async def test_no_ring_is_encoded_for_a_client_that_is_in_the_logs(rig, monkeypatch):
-    monkeypatch.setattr(feed, "KEEP_TICKS", 2)
-    await fall_behind(rig, TICKS, 1)
-    for _ in range(4):
-        await rig.shards[1].say()
-    for shard in rig.shards:
-        shard.paused = False
-    live = (await rig.gateway()).app[GATEWAY].feed
-    places = {"east": Position(0, [0, 0]), "west": live.end()}
-    streams = [VerdictStream(live, Audience(k, 100), Place(rig.layout, places[k])) for k in places]
-    streams[0].poll()
-    await until(lambda: live.rings[0].last > places["west"].numbers[0])
-    streams[1].poll()
-    assert [who.operator for who in live.rings[0].pages[-1].encoded] == ["west"]
-    for stream in streams:
-        stream.close()
-
-
-async def test_clients_that_resume_together_ask_once_where_the_log_ends(rig, monkeypatch):
-    monkeypatch.setattr(blocks, "BLOCK_TICKS", TICKS // 2)
-    behind = await fall_behind(rig, TICKS, 1)
-    log = await rig.store.log(rig.shards[0].writer.name)
-    monkeypatch.setattr(log, "last_hint", AsyncMock(wraps=log.last_hint))
-    read = await asyncio.gather(*(behind.blocks.after(log.name, n) for n in range(TICKS)))
-    assert [block[0].number for block in read] == [*range(1, TICKS + 1)]
-    assert log.last_hint.await_count == 1
+    gateway, last = await fall_behind(rig, TICKS, TICK_VERDICTS)
+    monkeypatch.setattr(pages, "verdict_objects", counting)
+    clients = (resume(gateway, last, each, TICKS * TICK_VERDICTS) for each in ["west", "east"] * 2)
+    for seqs in await asyncio.gather(*clients):
+        assert seqs == sorted([*range(TICKS)] * TICK_VERDICTS)
+    assert encoded == [2 * TICK_VERDICTS] * TICKS
 
 
 async def test_a_backlog_has_statuses_all_through_it_however_quickly_it_is_written(rig):
-    sent = await resume(rig, await fall_behind(rig, 80, 50), "west")
-    assert len(sent) > 1 << 20
+    gateway, last = await fall_behind(rig, 80, 50)
+    rig.shards[1].paused = True
+    await until(gateway.app[GATEWAY].feed.delayed)
+    reply, sent = await gateway.get("/v1/verdicts", headers={"Last-Event-ID": last}), b""
+    while len(sent) < 1 << 20:
+        sent += await reply.content.readany()
     assert max(map(len, sent.split(b"event: status"))) < 128 << 10

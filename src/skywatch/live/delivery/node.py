@@ -26,15 +26,15 @@ async def run(node: Node) -> None:
     while True:
         turn, node.facts["duty"] = None, "standby"
         async with duty.turn() as writer:
-            turn, node.facts["duty"] = Turn(node.store, node.now), "active"
+            turn, node.facts["duty"] = Turn(node), "active"
             async with asyncio.TaskGroup() as group:
                 group.create_task(_post_webhooks(node, log))
-                await turn.run(log, writer, node.layout.shard_counts[0])
+                await turn.run(log, writer)
 
 
 async def _post_webhooks(node: Node, log: Log) -> None:
     alerts = await SavedAlerts.load(log)
-    webhooks = Webhooks(
-        node.layout.cluster_id, alerts, Cursors(await node.store.ledger(WEBHOOKS)), node.now
-    )
-    await asyncio.gather(alerts.follow(), webhooks.run(node.registry))
+    webhooks = Webhooks(node, alerts, Cursors(await node.store.ledger(WEBHOOKS)))
+    async with asyncio.TaskGroup() as group:
+        group.create_task(alerts.follow())
+        await webhooks.run()

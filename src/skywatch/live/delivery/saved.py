@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from itertools import islice
 from typing import Self
 
@@ -17,6 +17,8 @@ RECENT_ALERTS = 5000
 """Kept in memory for each operator."""
 BATCH_ALERTS = 500
 _SCAN_STEPS = 4096  # reading this many in a row takes about as long as two bisections
+
+Fetch = Callable[[str, int], Awaitable[list[Delivery]]]
 
 
 class SavedAlerts:
@@ -71,13 +73,20 @@ class SavedAlerts:
             if operator in each.operators
         }
 
-    async def after(self, operator: str, seq: int) -> list[Delivery]:
-        """The next few alerts, from `seq + 1` on. Waits until there is one."""
+    async def after(self, operator: str, seq: int, older: Fetch | None = None) -> list[Delivery]:
+        """The next few alerts, from `seq + 1` on. Waits until there is one.
+
+        `older` is a quicker way than `search` to those that are no longer in memory.
+        """
         while (missing := self.last_seq(operator) - seq) <= 0:
             await self._grown.wait()
         recent = self._recent[operator]
         if (skip := len(recent) - missing) >= 0:
             return list(islice(recent, skip, skip + BATCH_ALERTS))
+        return await (older or self.search)(operator, seq)
+
+    async def search(self, operator: str, seq: int) -> list[Delivery]:
+        """The next few alerts, of which there must be one, from the log."""
         first = await self._first_step(lambda step: step.seqs.get(operator, 0) > seq)
         found: list[Delivery] = []
         last = min(first + _SCAN_STEPS, self.number)

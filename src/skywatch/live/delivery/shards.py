@@ -1,14 +1,25 @@
-"""Reading every shard's log, each at its own pace, across changes in the number of shards."""
+"""Reading a shard's ticks: from its writer, and from its log where the writer cannot help."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import aclosing
+import contextlib
+from collections.abc import Coroutine, Iterator
+from typing import Any, Final
 
 import msgspec
 
-from skywatch.cluster.logs import shard_log
-from skywatch.formats.tick import Tick, decode_tick
+from skywatch.base.packing import pack, unpack
+from skywatch.formats.tick import decode_tick
+from skywatch.live.delivery.excerpts import Excerpt, Query
+from skywatch.live.delivery.publisher import FORMAT, HOLD_S, Answer, subject
 from skywatch.storage.log import Store
+from skywatch.storage.log.hedging import first_answer
+
+READ_TICKS: Final = 128
+READ_BYTES: Final = 4 << 20
+"""Of one excerpt from the log."""
+_PROBE_S: Final = HOLD_S + 0.1
+_PROBES: Final = 5  # before the log is tried; a standby takes over sooner
+_ANSWER_S: Final = 3.0
 
 
 class Position(msgspec.Struct, array_like=True):
@@ -21,23 +32,58 @@ class Position(msgspec.Struct, array_like=True):
         return Position(self.generation + 1, [0] * shards)
 
 
-Take = Callable[[int, int, Tick], Awaitable[None]]
-"""Is given a shard, an entry's number and its tick."""
+class ShardReader:
+    def __init__(self, store: Store, log: str, machine: str) -> None:
+        """`machine` is this process's."""
+        self._store, self._log = store, log
+        self._machine = machine  # to ask through: the writer's, once it has answered
+        self._only_in_log = 0  # entries up to this one exist, and no writer has offered them
 
+    async def read(self, query: Query) -> Excerpt:
+        """What there is now, up to a limit. Raises `Trimmed` if the next entry is gone."""
+        while query.after >= self._only_in_log:
+            if answer := await first_answer(self._attempts(query), _PROBE_S):
+                self._machine = answer.machine
+                self._only_in_log = max(self._only_in_log, answer.only_in_log)
+                if answer.excerpt:
+                    return answer.excerpt
+        return await self._read_log(query)
 
-async def read_generation(store: Store, start: Position, take: Take) -> Position:
-    """Hand over every tick after `start`. Returns, once all shards are sealed, where to go on."""
+    def _attempts(self, query: Query) -> Iterator[Coroutine[Any, Any, Answer | None]]:
+        """A slow answer is never asked for twice, which would make it slower.
 
-    async def read(shard: int, after: int) -> int:
-        log = await store.log(shard_log(start.generation, shard))
-        async with aclosing(log.follow(after + 1)) as entries:
-            while True:
-                entry = await anext(entries)
-                tick = decode_tick(entry.data)
-                if tick.progress.successors:
-                    return tick.progress.successors
-                await take(shard, entry.number, tick)
+        A probe's answer is tiny and queues behind it. So if that comes first, the query was lost.
+        """
+        yield self._ask(query)
+        for count in range(2 * _PROBES):
+            yield self._look_in_log(query.after) if count == _PROBES else self._probe(query.after)
 
-    async with asyncio.TaskGroup() as group:
-        readers = [group.create_task(read(*place)) for place in enumerate(start.numbers)]
-    return start.successor(readers[0].result())
+    async def _ask(self, query: Query) -> Answer | None:
+        with contextlib.suppress(TimeoutError):
+            request = subject(self._log), pack(FORMAT, query), _ANSWER_S
+            return unpack(FORMAT, await self._store.bus.request(*request, self._machine), Answer)
+        return None
+
+    async def _probe(self, after: int) -> Answer | None:
+        answer = await self._ask(Query(after))
+        return Answer(answer.machine, None) if answer else None
+
+    async def _look_in_log(self, after: int) -> Answer | None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ANSWER_S):
+                last = await (await self._store.log(self._log)).last_hint()
+                return Answer(self._machine, None, last) if last > after else None
+        return None
+
+    async def _read_log(self, query: Query) -> Excerpt:
+        log, last = await self._store.log(self._log), self._only_in_log
+        excerpt = Excerpt(query.after if query.wants_rows else last - 1)
+        span = excerpt.last + 1, min(excerpt.last + READ_TICKS, last)
+        async with contextlib.aclosing(log.read(*span)) as entries:
+            async for entry in entries:
+                excerpt.extend(query, decode_tick(entry.data))
+                if excerpt.size > READ_BYTES:
+                    break
+                await asyncio.sleep(0)  # live work gets a turn between any two
+        excerpt.more = not excerpt.watermark.successors
+        return excerpt

@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
 
 from prometheus_client import Counter
 
+from skywatch.cluster.logs import shard_log
+from skywatch.cluster.node import Node
 from skywatch.formats.alerts import Delivery, Notice
-from skywatch.formats.tick import Tick
-from skywatch.live.delivery.shards import Position, read_generation
+from skywatch.live.delivery import heartbeat
+from skywatch.live.delivery.excerpts import Excerpt, Query
+from skywatch.live.delivery.shards import Position, ShardReader
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
-from skywatch.storage.log import Log, Store, Writer
+from skywatch.storage.log import Log, Writer
 
-IDLE_STEP_S = 5.0
-"""With no alert to save, the position is saved this often. A successor reads as much again."""
+POSITION_STEP_S = 15.0
+"""With no alert to save, a position that has moved is saved this often. A successor reads as much
+again, which the shards' writers still hold."""
 MAX_UNSAVED = 2000
 """Reading pauses while this many deliveries wait for the log."""
 
@@ -21,56 +24,81 @@ _ALERTS = Counter("skywatch_alerts", "Alerts saved", ["state"])
 
 
 class Turn:
-    def __init__(self, store: Store, now: Callable[[], float]) -> None:
-        self._store, self._now = store, now
+    def __init__(self, node: Node) -> None:
+        self._node = node
         self._unsaved: list[Delivery] = []
         self._notices: list[Notice] = []
-        self._reached: dict[int, float] = {}  # by shard, the time of the last tick taken
+        self._reached = [0.0]  # by shard, the time of the last tick taken
+        self._moved = False  # whether the position differs from the saved one
         self._news, self._room = asyncio.Event(), asyncio.Event()
-        self.issued = 0.0  # of the newest tick read
 
-    async def run(self, log: Log, writer: Writer, first_shards: int) -> None:
-        """`first_shards` is the number of shards in generation 0."""
+    @property
+    def issued(self) -> float:
+        """Of the newest tick read."""
+        return max(self._reached)
+
+    async def run(self, log: Log, writer: Writer) -> None:
         self._state, step = await recover(log, writer.last)
-        self._position = step.position if step else Position(0, [0] * first_shards)
+        start = Position(0, [0] * self._node.layout.shard_counts[0])
+        self._position = step.position if step else start
         async with asyncio.TaskGroup() as group:
             group.create_task(self._read())
             await self._save(writer, step.time if step else 0.0)
 
     async def _read(self) -> None:
+        """Each shard at its own pace, but all of one generation before any of the next."""
         while True:
-            self._position = await read_generation(self._store, self._position, self._take)
-            self._reached.clear()
+            shards = range(len(self._position.numbers))
+            self._reached = [min(self._reached) for _ in shards]
+            async with asyncio.TaskGroup() as group:
+                readers = [group.create_task(self._read_to_seal(shard)) for shard in shards]
+            self._position = self._position.successor(readers[0].result())
 
-    async def _take(self, shard: int, number: int, tick: Tick) -> None:
-        while len(self._unsaved) >= MAX_UNSAVED:
-            self._room.clear()
-            await self._room.wait()
-        self._unsaved += self._state.dispatch(tick.outcome, tick.routes)
-        self._position.numbers[shard] = number
-        self.issued = max(self.issued, tick.progress.issued)
-        self._reached[shard] = tick.progress.issued
-        if len(self._reached) == len(self._position.numbers):
-            self._notices += self._state.review(min(self._reached.values()))
+    async def _read_to_seal(self, shard: int) -> int:
+        """Returns the next generation's number of shards."""
+        node, position = self._node, self._position
+        reader = ShardReader(node.store, shard_log(position.generation, shard), node.machine)
+        while True:
+            excerpt = await reader.read(Query(position.numbers[shard], incidents=True))
+            while len(self._unsaved) >= MAX_UNSAVED:
+                self._room.clear()
+                await self._room.wait()
+            self._take(shard, excerpt)
+            if excerpt.watermark.successors:
+                return excerpt.watermark.successors
+
+    def _take(self, shard: int, excerpt: Excerpt) -> None:
+        for part in excerpt.parts:
+            self._unsaved += self._state.dispatch(part.outcome, part.routes)
+        self._moved |= excerpt.last > self._position.numbers[shard]
+        self._position.numbers[shard] = excerpt.last
+        before = min(self._reached)
+        self._reached[shard] = max(excerpt.watermark.issued, self._reached[shard])
+        if (through := min(self._reached)) and (excerpt.parts or int(through) > int(before)):
+            self._notices += self._state.review(through)
         if self._unsaved or self._notices:
             self._news.set()
 
     async def _save(self, writer: Writer, time: float) -> None:
-        number = writer.last
         while True:
-            # Nothing is awaited between these lines, so state, position and alerts agree.
-            deliveries, self._unsaved = self._unsaved, []
-            notices, self._notices = self._notices, []
-            time = max(time, self._now())
-            state = None if (number + 1) % CHECKPOINT_STEPS else self._state
-            seqs, notice_seqs = self._state.seqs, self._state.areas.seqs
-            step = Step(time, self._position, deliveries, seqs, state, notices, notice_seqs)
-            data = encode_step(step)
-            self._news.clear()
-            self._room.set()
-            number = await writer.append(data)
-            for delivery in deliveries:
-                _ALERTS.labels(delivery.alert.state).inc(not delivery.repeat)
+            now, through = self._node.now(), min(self._reached)
+            if self._news.is_set() or (self._moved and now > time + POSITION_STEP_S):
+                await self._save_step(writer, time := max(time, now))
+            await heartbeat.Heartbeat(writer.last, through).send(self._node.store.bus)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(IDLE_STEP_S):
+                async with asyncio.timeout(heartbeat.EVERY_S):
                     await self._news.wait()
+
+    async def _save_step(self, writer: Writer, time: float) -> None:
+        # Nothing is awaited before the append, so state, position and alerts agree.
+        deliveries, self._unsaved = self._unsaved, []
+        notices, self._notices = self._notices, []
+        state = None if (writer.last + 1) % CHECKPOINT_STEPS else self._state
+        seqs, notice_seqs = self._state.seqs, self._state.areas.seqs
+        step = Step(time, self._position, deliveries, seqs, state, notices, notice_seqs)
+        self._moved = False
+        self._news.clear()
+        self._room.set()
+        await writer.append(encode_step(step))
+        for delivery in deliveries:
+            _ALERTS.labels(delivery.alert.state).inc(not delivery.repeat)

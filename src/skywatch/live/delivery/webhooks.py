@@ -1,84 +1,156 @@
-"""Alerts posted to operators' endpoints, signed as Standard Webhooks specifies.
+"""Alerts and area events posted to operators' endpoints, as Standard Webhooks specifies.
 
-Each endpoint has a task and a cursor of its own, so a dead one holds up no other. An alert is
-posted until it is accepted, and only then the next. It can arrive twice, under one `webhook-id`.
+Each endpoint has a task and a cursor for each of the two, so a dead one holds up no other.
+A message is posted until it is accepted, and only then the next. It can arrive twice, under one
+`webhook-id`.
 """
 
 import asyncio
 import hashlib
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
 from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
+from http import HTTPStatus
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
 import standardwebhooks
-import structlog
 from prometheus_client import Gauge
 
-from skywatch.cluster.registry import Registry, Webhook
-from skywatch.formats.alerts import Delivery
+from skywatch.cluster import edits
+from skywatch.cluster.node import Node
+from skywatch.cluster.registry import Webhook
+from skywatch.formats.alerts import Delivery, Notice
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.saved import SavedAlerts
 
 ATTEMPT_S = 15.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.5, 60.0
+LONGEST_RETRY_AFTER_S = 3600.0
+FAILING_S = 2.0
 _REGISTRY_POLL_S = 0.25
 
-_FAILING = Gauge("skywatch_webhooks_failing", "Endpoints whose last attempt failed", ["operator"])
+_FAILING = Gauge(
+    "skywatch_webhooks_failing",
+    f"Endpoints that are gone, or have not accepted a message in {FAILING_S:g} s of trying",
+    ["operator"],
+)
+
+
+class _Topic(NamedTuple):
+    """A numbered sequence that each operator has."""
+
+    key: tuple[str, ...]  # sets its cursors and message ids apart
+    last: Callable[[str], int]
+    after: Callable[[str, int], Awaitable[Sequence[Delivery | Notice]]]
+
+
+class _Sender(NamedTuple):
+    operator: str
+    hook: Webhook
+    topic: _Topic
+
+
+class _Failure(NamedTuple):
+    why: str
+    gone: bool = False
+    retry_after_s: float = 0.0
 
 
 class Webhooks:
-    def __init__(
-        self, cluster: str, alerts: SavedAlerts, cursors: Cursors, now: Callable[[], float]
-    ) -> None:
-        self._cluster, self._alerts, self._cursors, self._now = cluster, alerts, cursors, now
+    def __init__(self, node: Node, alerts: SavedAlerts, cursors: Cursors) -> None:
+        self._node, self._cursors = node, cursors
+        self._topics = (
+            _Topic((), alerts.last_seq, alerts.after),
+            _Topic(("area events",), alerts.last_notice, alerts.notices_after),
+        )
+        self._trying_since: dict[_Sender, float] = {}
 
-    async def run(self, registry: Registry) -> None:
-        """Keep one sender for each webhook that the registry holds."""
-        senders: dict[tuple[str, Webhook], asyncio.Task[None]] = {}
-        async with asyncio.TaskGroup() as group:
-            while True:
-                wanted = {(o.id, hook) for o in registry.operators.values() for hook in o.webhooks}
-                for gone in senders.keys() - wanted:
-                    senders.pop(gone).cancel()
-                for new in wanted - senders.keys():
-                    senders[new] = group.create_task(self._send_all(*new))
-                await asyncio.sleep(_REGISTRY_POLL_S)
+    async def run(self) -> None:
+        """Keep the senders that the registry calls for."""
+        running: dict[_Sender, asyncio.Task[None]] = {}
+        try:
+            async with asyncio.TaskGroup() as group:
+                while True:
+                    wanted = self._wanted()
+                    for gone in running.keys() - wanted:
+                        running.pop(gone).cancel()
+                    for new in wanted - running.keys():
+                        running[new] = group.create_task(self._send_all(new))
+                    self._report()
+                    await asyncio.sleep(_REGISTRY_POLL_S)
+        finally:
+            _FAILING.clear()
+            self._node.facts.pop("webhooks", None)
 
-    async def _send_all(self, operator: str, hook: Webhook) -> None:
-        name = _digest(operator, hook.url)
-        first = self._alerts.last_seq(operator)  # a new endpoint is not sent the past
+    def _hooks(self) -> list[tuple[str, Webhook]]:
+        return [(o.id, hook) for o in self._node.registry.operators.values() for hook in o.webhooks]
+
+    def _wanted(self) -> set[_Sender]:
+        if self._node.registry.restored:
+            return set()
+        hooks = [(operator, hook) for operator, hook in self._hooks() if not hook.gone]
+        return {_Sender(*each, topic) for each in hooks for topic in self._topics}
+
+    def _report(self) -> None:
+        node, hooks = self._node, self._hooks()
+        limit = node.now() - FAILING_S
+        stuck = {sender[:2] for sender, since in self._trying_since.items() if since < limit}
+        failing = Counter(name for name, hook in hooks if hook.gone or (name, hook) in stuck)
+        _FAILING.clear()
+        for name, _ in hooks:
+            _FAILING.labels(name).set(failing[name])
+        if node.registry.restored and hooks:
+            node.facts["webhooks"] = "held until `skywatch webhooks resume`"
+        elif failing:
+            node.facts["webhooks"] = f"{failing.total()} failing"
+        else:
+            node.facts.pop("webhooks", None)
+
+    async def _send_all(self, sender: _Sender) -> None:
+        operator, hook, topic = sender
+        name = _digest(operator, hook.url, *topic.key)
+        first = topic.last(operator)  # a new endpoint is not sent the past
         if (seq := await self._cursors.get(name)) is None:
             await self._cursors.advance(name, seq := first)
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(ATTEMPT_S)) as http:
             while True:
-                for delivery in await self._alerts.after(operator, seq):
-                    await self._send(http, operator, hook, delivery)
+                for message in await topic.after(operator, seq):
+                    self._trying_since[sender] = self._node.now()
+                    try:
+                        accepted = await self._send(http, sender, message)
+                    finally:
+                        del self._trying_since[sender]
+                    if not accepted:
+                        await self._cursors.advance(name, seq)
+                        await self._node.registry.edit(lambda r: edits.mark_gone(r, operator, hook))
+                        return
                     seq += 1
                 await self._cursors.advance(name, seq)
 
     async def _send(
-        self, http: aiohttp.ClientSession, operator: str, hook: Webhook, delivery: Delivery
-    ) -> None:
-        message_id = f"msg_{_digest(self._cluster, operator)}_{delivery.seqs[operator]}"
-        body = {
-            "type": f"incident.{delivery.alert.state}",
-            "timestamp": datetime.fromtimestamp(delivery.alert.issued, UTC),
-            "data": delivery.for_operator(operator),
-        }
-        text, pause_s = msgspec.json.encode(body).decode(), FIRST_RETRY_S
+        self, http: aiohttp.ClientSession, sender: _Sender, message: Delivery | Notice
+    ) -> bool:
+        """Until it is accepted, or else the endpoint says that it is gone."""
+        operator, hook, topic = sender
+        sequence = _digest(self._node.layout.cluster_id, operator, *topic.key)
+        message_id, text = f"msg_{sequence}_{message.seqs[operator]}", _body(message, operator)
+        pause_s = FIRST_RETRY_S
         while failure := await self._attempt(http, hook, message_id, text):
             # The address stays out of the log, since it often holds a secret.
-            structlog.get_logger().warning("webhook failed", operator=operator, why=failure)
-            with _FAILING.labels(operator).track_inprogress():
-                await asyncio.sleep(pause_s)
+            self._node.log.warning("webhook failed", operator=operator, why=failure.why)
+            if failure.gone:
+                return False
+            await asyncio.sleep(max(pause_s, min(failure.retry_after_s, LONGEST_RETRY_AFTER_S)))
             pause_s = min(2 * pause_s, LAST_RETRY_S)
+        return True
 
     async def _attempt(
         self, http: aiohttp.ClientSession, hook: Webhook, message_id: str, text: str
-    ) -> str | None:
-        """Why the attempt failed, if it did."""
-        time = datetime.fromtimestamp(int(self._now()), UTC)
+    ) -> _Failure | None:
+        time = datetime.fromtimestamp(int(self._node.now()), UTC)
         try:
             headers = {
                 "content-type": "application/json",
@@ -91,9 +163,36 @@ class Webhooks:
             async with http.post(
                 hook.url, data=text, headers=headers, allow_redirects=False
             ) as reply:
-                return None if 200 <= reply.status < 300 else f"status {reply.status}"
+                if 200 <= reply.status < 300:
+                    return None
+                wait_s = retry_after_s(reply.headers.get("Retry-After", ""), self._node.now())
+                return _Failure(f"status {reply.status}", reply.status == HTTPStatus.GONE, wait_s)
         except (aiohttp.ClientError, TimeoutError, ValueError) as error:
-            return type(error).__name__
+            return _Failure(type(error).__name__)
+
+
+def retry_after_s(header: str, now: float) -> float:
+    """It holds seconds or a date. Anything else asks for no wait."""
+    try:
+        return (
+            float(header) if header.isdigit() else parsedate_to_datetime(header).timestamp() - now
+        )
+    except (ValueError, OverflowError):
+        return 0.0
+
+
+def _body(message: Delivery | Notice, operator: str) -> str:
+    kind, subject = (
+        ("area_event", message.event)
+        if isinstance(message, Notice)
+        else ("incident", message.alert)
+    )
+    body = {
+        "type": f"{kind}.{subject.state}",
+        "timestamp": datetime.fromtimestamp(subject.issued, UTC),
+        "data": message.for_operator(operator),
+    }
+    return msgspec.json.encode(body).decode()
 
 
 def _digest(*parts: str) -> str:

@@ -1,130 +1,193 @@
-"""The last seconds of every shard's log, read once for all of a gateway's clients."""
+"""The newest ticks of every shard, for the operators that this gateway's clients belong to.
+
+It works in rounds: ask every shard, encode all the answers in one call, and wake the streams.
+"""
 
 import asyncio
-from collections import deque
-from collections.abc import Callable
-from itertools import islice
+import itertools
+import math
+from collections import Counter, deque
+from typing import Final
+
+from msgspec.structs import replace
 
 from skywatch.cluster.logs import shard_log
-from skywatch.formats.tick import Tick
-from skywatch.live.delivery.shards import Position, read_generation
-from skywatch.live.gateway.blocks import Blocks
-from skywatch.live.gateway.encoding import Audience
-from skywatch.live.gateway.pages import Encoder, Page
-from skywatch.storage.log import Store
+from skywatch.cluster.node import Node
+from skywatch.core.engine.outcome import Outcome, with_verdicts
+from skywatch.live.delivery.excerpts import Excerpt, Part, Query
+from skywatch.live.delivery.shards import Position, ShardReader
+from skywatch.live.gateway.backlog import Backlog
+from skywatch.live.gateway.pages import Page, apply_limits, encode
 
-KEEP_TICKS = 150
-KEEP_BYTES = 256 << 20
-"""Of decoded ticks, over all shards. A client that is further behind is served from the logs."""
-STALL_S = 2.0
-POLL_S = 0.1
-_LEAP_S = 1.5  # further than a scorer goes in one tick, unless its input has a hole
-_HELD_S = 4.5  # for a thawed ingest node to read its backlog, and the engine to judge it
+ROUND_S: Final = 0.2
+STALL_S: Final = 2.0
+LONGEST_HOLD_S: Final = 2.2
+JUDGED_BY_S: Final = 3.25
+DELAYED_S: Final = 5.0 - JUDGED_BY_S
+"""With more lag than this, a verdict may be missing 5 s after its message."""
+KEEP_S: Final = 12.0
+SEND_S: Final = 3.0
+"""A page's JSON is kept this long. A client that is further behind is served from a backlog."""
+_GATHER_S: Final = 0.1  # a slower shard's answer goes into the next round
+_IDLE_ROUNDS: Final = 2  # with no client, only one in this many asks the shards
+_SKIP_S: Final = 20.0  # further behind, the feed goes to the newest tick and leaves a backlog
+_WATCH_S: Final = 30.0
+_TICKS_PER_S: Final = 10  # at most
 
 
 class Ring:
     """Consecutive pages of one shard, ending with entry `last`."""
 
-    def __init__(self, last: int, keep_bytes: int) -> None:
+    def __init__(self, last: int) -> None:
         self.pages: deque[Page] = deque()
         self.last = last
-        self._room = keep_bytes
-        self._reached = self._leap_s = self._judged_by = 0.0
+        self.now = self.issued = 0.0
+        self.successors = 0
+        self.partial_until = -math.inf  # on the scale of `now`
 
     def add(self, page: Page) -> None:
-        page.through -= self._overstated_s(page.through)
         self.pages.append(page)
-        self.last = page.number
-        self._room -= page.size
-        while len(self.pages) > KEEP_TICKS or (self._room < 0 and len(self.pages) > 1):
-            self._room += self.pages.popleft().size
+        self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
+        self.successors = page.watermark.successors
+        if page.watermark.partial:  # what comes in as that ends may still be held
+            self.partial_until = self.now + LONGEST_HOLD_S + ROUND_S
+        while self.pages[0].watermark.issued < self.issued - KEEP_S:
+            self.pages.popleft()
+        for each in self.pages:
+            if each.watermark.issued >= self.issued - SEND_S:
+                break
+            each.shares = None
 
-    def _overstated_s(self, through: float) -> float:
-        """An ingest node that thaws stamps old receptions as new, so its log leaps ahead.
+    def after(self, operator: str, number: int) -> list[Page] | None:
+        """The pages that end at or after that entry, as far as they hold the operator's rows.
 
-        The leap counts only once the engine has had the time to judge them.
+        None if there is a gap before them. A client that is ahead gets the newest, for its time.
         """
-        if through > self._judged_by:
-            self._leap_s = 0.0
-        if self._reached and (leap_s := through - self._reached) > _LEAP_S:
-            self._leap_s, self._judged_by = self._leap_s + leap_s, through + _HELD_S
-        self._reached = through
-        return self._leap_s
-
-    def covers(self, after: int) -> bool:
-        return after >= self.last - len(self.pages)
-
-    def after(self, number: int) -> list[Page]:
-        return list(islice(reversed(self.pages), max(self.last - number, 0)))[::-1]
-
-    def through(self, number: int) -> float:
-        """A time that the shard had surely reached by that entry; 0 if none is known."""
-        back = max(self.last - number, 0) + 1
-        return self.pages[-back].through if back <= len(self.pages) else 0.0
+        if number >= self.last:
+            return [self.pages[-1]] if self.pages else []
+        found: list[Page] = []
+        for page in reversed(self.pages):
+            if page.shares is None or not page.covers(operator, max(number, page.query.after)):
+                found.clear()
+            else:
+                found.append(page)
+            if page.query.after <= number:
+                return found[::-1] or None
+        return None
 
 
 class Feed:
-    def __init__(self, store: Store, now: Callable[[], float]) -> None:
-        self.store, self.now = store, now
-        self.blocks = Blocks(store)
-        self.encoder = Encoder()
-        self.backlog_encoder = Encoder()  # its own, so that clients far behind delay no others
-        self.following: dict[object, Audience] = {}  # the streams that read from a ring
-        self.resuming: dict[object, tuple[Audience, str, int]] = {}  # who is where in which log
+    def __init__(self, node: Node) -> None:
+        self._node, self.now = node, node.now
+        self.following = Counter[str]()  # open verdict streams, by operator
+        self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
+        self._backlogs: dict[str, Backlog] = {}
         self.generation = 0
         self.rings: list[Ring] = []
-        self._floor = Position(0, [])
-        self._rest: asyncio.Task[None] | None = None
+        self.round_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
-    async def find_end(self, shard_counts: list[int]) -> Position:
-        """Returns where `follow` should start: a little earlier, for clients that resume."""
-        for generation, shards in reversed(list(enumerate(shard_counts))):
+    async def find_end(self) -> None:
+        for generation, shards in reversed(list(enumerate(self._node.newest_layout.shard_counts))):
             ends = await asyncio.gather(*(self._end(generation, s) for s in range(shards)))
             if any(ends):
                 break
-        self._floor = Position(generation, ends)
-        start = Position(generation, [max(end - KEEP_TICKS, 0) for end in ends])
-        self._begin(start)
-        return start
+        self._begin(Position(generation, [max(end - 1, 0) for end in ends]))  # it may be a seal
 
-    async def follow(self, start: Position) -> None:
-        while True:
-            start = await read_generation(self.store, start, self._take)
-            self._begin(start)
-            self._floor = start
+    async def follow(self) -> None:
+        asking: dict[Ring, asyncio.Task[Page]] = {}
+        clock = asyncio.get_running_loop().time
+        async with asyncio.TaskGroup() as group:
+            for count in itertools.count():
+                began, operators, asked = clock(), self._operators(), []
+                for shard, ring in enumerate(self.rings):
+                    due = operators or count % _IDLE_ROUNDS == 0
+                    if due and ring not in asking and not ring.successors:
+                        asking[ring] = group.create_task(self._ask(shard, operators))
+                        asked.append(asking[ring])
+                if asked:
+                    await asyncio.wait(asked, timeout=_GATHER_S)
+                pages = {r: asking.pop(r).result() for r in [*asking] if asking[r].done()}
+                await self._end_round(pages)
+                if not any(page.excerpt.more for page in pages.values()):
+                    await asyncio.sleep(began + ROUND_S - clock())
 
-    async def next_round(self) -> None:
-        """Streams are served together, and then all rest, however long that round took.
+    def backlog(self, generation: int, shard: int) -> Backlog:
+        node, log = self._node, shard_log(generation, shard)
+        if log not in self._backlogs:
+            self._backlogs[log] = Backlog(ShardReader(node.store, log, node.machine), node.registry)
+        return self._backlogs[log]
 
-        A read from the logs takes many turns of the event loop, so those must be short ones.
-        """
-        if self._rest is None or self._rest.done():
-            self._rest = asyncio.create_task(asyncio.sleep(POLL_S))
-        await asyncio.shield(self._rest)
+    async def recent(self, operator: str, seconds: float) -> list[Outcome]:
+        """The operator's rows of at least the last so many seconds, in order within each shard."""
+        self._watched[operator] = self.now() + _WATCH_S
+        shards = (self._recent(shard, operator, seconds) for shard in range(len(self.rings)))
+        return [_own(part, operator) for parts in await asyncio.gather(*shards) for part in parts]
 
     def end(self) -> Position:
-        ends = zip(self.rings, self._floor.numbers, strict=True)
-        return Position(self.generation, [max(ring.last, floor) for ring, floor in ends])
+        return Position(self.generation, [ring.last for ring in self.rings])
+
+    def silent_s(self) -> float:
+        """For how long this gateway has had nothing new from the quietest shard."""
+        now = self.now()
+        return max(abs(now - ring.issued) for ring in self.rings)
 
     def stalled(self) -> bool:
-        """Whether some shard has stopped, or this gateway no longer hears from it in time."""
-        now = self.now()
-        return any(
-            not ring.pages or abs(now - ring.pages[-1].tick.progress.issued) > STALL_S
-            for ring in self.rings
-        )
+        return self.silent_s() > STALL_S
 
     def lag_s(self) -> float:
-        """Of the slowest shard that has begun. Ingest nodes that are passed over do not count."""
-        reached = (ring.pages[-1].tick.progress.now for ring in self.rings if ring.pages)
-        return self.now() - min(reached, default=self.now())
+        """Of the slowest shard that has begun."""
+        return self.now() - min((ring.now for ring in self.rings if ring.now), default=self.now())
+
+    def delayed(self) -> bool:
+        return abs(self.lag_s()) > DELAYED_S or self.stalled()
+
+    def partial(self) -> bool:
+        return any(ring.now < ring.partial_until for ring in self.rings)
+
+    def _operators(self) -> list[str]:
+        now = self.now()
+        self._watched = {name: until for name, until in self._watched.items() if until > now}
+        return [*self._watched.keys() | +self.following]
+
+    async def _ask(self, shard: int, operators: list[str]) -> Page:
+        ring = self.rings[shard]
+        far_behind = ring.pages and self.now() - ring.issued > _SKIP_S
+        query = Query(ring.last, {} if far_behind else dict.fromkeys(operators, ring.last))
+        return Page(query, await self.backlog(self.generation, shard).reader.read(query))
+
+    async def _end_round(self, pages: dict[Ring, Page]) -> None:
+        await encode([*pages.values()], self._node.registry)
+        for ring, page in pages.items():
+            ring.add(page)
+        if all(ring.successors for ring in self.rings):
+            self._begin(self.end().successor(self.rings[0].successors))
+        self.round_ended.set_result(None)
+        self.round_ended = asyncio.get_running_loop().create_future()
+
+    async def _recent(self, shard: int, operator: str, seconds: float) -> list[Part]:
+        ring, since = self.rings[shard], self.now() - seconds
+        pages = [page for page in ring.pages if page.watermark.issued >= since]
+        if not pages:
+            return []
+        whole = len(pages) < len(ring.pages)
+        if whole and all(page.covers(operator, page.query.after) for page in pages):
+            return [part for page in pages for part in page.excerpt.parts]
+        after = max(ring.last - round(seconds * _TICKS_PER_S), pages[0].query.after * whole)
+        reader, parts = self.backlog(self.generation, shard).reader, []
+        excerpt = Excerpt(after, more=True)
+        while excerpt.more and excerpt.last < pages[-1].last:
+            excerpt = await reader.read(Query(excerpt.last, {operator: excerpt.last}))
+            parts += excerpt.parts
+        apply_limits(parts, self._node.registry)
+        return parts
 
     async def _end(self, generation: int, shard: int) -> int:
-        return await (await self.store.log(shard_log(generation, shard))).last_hint()
+        return await (await self._node.store.log(shard_log(generation, shard))).last_hint()
 
     def _begin(self, start: Position) -> None:
-        self.generation = start.generation
-        self.rings = [Ring(number, KEEP_BYTES // len(start.numbers)) for number in start.numbers]
+        self.generation, self.rings = start.generation, [*map(Ring, start.numbers)]
 
-    async def _take(self, shard: int, number: int, tick: Tick) -> None:
-        self.rings[shard].add(Page(number, tick))
+
+def _own(part: Part, operator: str) -> Outcome:
+    outcome = with_verdicts(part.outcome, part.routes.verdicts.of(operator))
+    return replace(outcome, lost=outcome.lost[part.routes.lost.of(operator)])

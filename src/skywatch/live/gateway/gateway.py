@@ -13,15 +13,19 @@ from aiohttp import web
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Operator
 from skywatch.live.delivery.cursors import Cursors
+from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
-from skywatch.live.delivery.turn import IDLE_STEP_S
-from skywatch.live.gateway.feed import STALL_S, Feed
+from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.marks import Marks
 from skywatch.live.gateway.rivals import Rivals
 
 PATIENCE_S = 12.0
 """For an answer that needs storage. It outlasts an election."""
+BODY_S = 10.0
+"""For a request's body to arrive."""
 
+_ALERTS_STALL_S = 3.0
+_CUT_OFF_S = 1.0
 _REFRESH_S = 0.2
 
 _T = TypeVar("_T")
@@ -32,14 +36,39 @@ class Gateway:
     node: Node
     feed: Feed
     alerts: SavedAlerts
+    heartbeats: Heartbeats
     acks: Cursors
     marks: Marks
     rivals: Rivals
     streams: Counter[str] = field(default_factory=Counter)  # open now, by operator
-    replaying: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     def alerts_stalled(self) -> bool:
-        return self.node.now() - self.alerts.time > IDLE_STEP_S + STALL_S
+        return self.node.now() - self.heartbeats.through() > _ALERTS_STALL_S
+
+    def cut_off(self) -> bool:
+        """From every majority of the servers. A busy process can miss probes, but not ticks too."""
+        return not self.node.store.bus.connected and self.feed.silent_s() > _CUT_OFF_S
+
+    @contextlib.asynccontextmanager
+    async def patience(self, seconds: float = PATIENCE_S) -> AsyncIterator[None]:
+        """Answer 503 when storage does not answer, since any other answer could be wrong.
+
+        A gateway that is cut off does not wait, because another one can answer.
+        """
+
+        async def give_up_if_cut_off() -> None:
+            await asyncio.sleep(_REFRESH_S)
+            while not self.cut_off():
+                await asyncio.sleep(_REFRESH_S)
+            if not limit.expired():
+                limit.reschedule(0)
+
+        async with patience(seconds) as limit:
+            watching = asyncio.create_task(give_up_if_cut_off())
+            try:
+                yield
+            finally:
+                watching.cancel()
 
     async def operator(self, request: web.Request) -> Operator:
         """A token that is unknown here may have been made a moment ago, so ask before refusing."""
@@ -53,7 +82,7 @@ class Gateway:
     async def refresh_registry(self) -> None:
         """This costs a write. Callers wait to share one, so strangers cannot cause many."""
         await asyncio.sleep(-self.node.now() % _REFRESH_S)
-        async with patience():
+        async with self.patience():
             await self.node.registry.refresh()
 
 
@@ -72,11 +101,10 @@ def unauthorized(reason: str) -> web.HTTPException:
 
 
 @contextlib.asynccontextmanager
-async def patience(seconds: float = PATIENCE_S) -> AsyncIterator[None]:
-    """Answer 503 when storage does not answer, since any other answer could be wrong."""
+async def patience(seconds: float = PATIENCE_S) -> AsyncIterator[asyncio.Timeout]:
     try:
-        async with asyncio.timeout(seconds):
-            yield
+        async with asyncio.timeout(seconds) as limit:
+            yield limit
     except TimeoutError:
         reason = "this gateway cannot reach storage now; try another"
         raise web.HTTPServiceUnavailable(text=reason, headers={"Retry-After": "1"}) from None
@@ -84,7 +112,12 @@ async def patience(seconds: float = PATIENCE_S) -> AsyncIterator[None]:
 
 async def read_body(request: web.Request, kind: type[_T]) -> _T:
     try:
-        return msgspec.json.decode(await request.read(), type=kind)
+        async with asyncio.timeout(BODY_S):
+            return msgspec.json.decode(await request.read(), type=kind)
+    except TimeoutError:
+        raise web.HTTPRequestTimeout(text=f"the body took over {BODY_S:g} s") from None
+    except RecursionError:
+        raise web.HTTPBadRequest(text="bad body: it is nested too deeply") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise web.HTTPBadRequest(text=f"bad body: {error}") from error
 

@@ -9,12 +9,16 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.engine.tables import verdict_table
 from skywatch.live.delivery.cursors import Cursors
+from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.gateway.app import make_app
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import Gateway
 from skywatch.live.gateway.marks import Marks
 from skywatch.live.gateway.rivals import Rivals
+
+IDLE_CONNECTION_S = 30.0
+"""A connection is closed if it takes longer over the head of its first request, or of its next."""
 
 
 def warm() -> None:
@@ -24,9 +28,7 @@ def warm() -> None:
 async def run(node: Node) -> None:
     async with asyncio.TaskGroup() as group:
         gateway = await open_gateway(node, group)
-        runner = web.AppRunner(
-            make_app(gateway), access_log=None, handler_cancellation=True, shutdown_timeout=0.1
-        )
+        runner = make_runner(gateway)
         await runner.setup()
         try:
             tls = node.config.public_tls
@@ -41,16 +43,27 @@ async def run(node: Node) -> None:
             await runner.cleanup()
 
 
+def make_runner(gateway: Gateway) -> web.AppRunner:
+    return web.AppRunner(
+        make_app(gateway),
+        access_log=None,
+        handler_cancellation=True,
+        keepalive_timeout=IDLE_CONNECTION_S,
+        shutdown_timeout=0.1,
+    )
+
+
 async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     """Find where the logs end, and follow them in `group`. Until then nothing can be answered."""
     store = node.store
-    feed = Feed(store, node.now)
-    start = await feed.find_end(node.newest_layout.shard_counts)
-    group.create_task(feed.follow(start))
+    feed = Feed(node)
+    await feed.find_end()
+    group.create_task(feed.follow())
     group.create_task(node.way.claim_while(lambda: feed.lag_s() > LATE_S))
     alerts = await SavedAlerts.load(await store.log(ALERTS))
-    marks, rivals = Marks(await store.ledger(MARKS)), Rivals()
+    marks, rivals, heartbeats = Marks(await store.ledger(MARKS)), Rivals(), Heartbeats(alerts)
+    group.create_task(heartbeats.follow(store.bus))
     for following in (alerts.follow(), marks.follow(), rivals.watch(node, feed.lag_s)):
         group.create_task(following)
     await marks.loaded()
-    return Gateway(node, feed, alerts, Cursors(await store.ledger(ACKS)), marks, rivals)
+    return Gateway(node, feed, alerts, heartbeats, Cursors(await store.ledger(ACKS)), marks, rivals)

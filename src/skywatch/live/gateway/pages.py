@@ -1,84 +1,87 @@
-"""A tick as a gateway holds it, and each operator's share of it."""
+"""An excerpt as a gateway holds it: each operator's share of each tick, ready to send."""
 
 import asyncio
-from collections.abc import Collection, Iterable
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import compress
 from typing import Final, NamedTuple
 
 import msgspec
 
-from skywatch.base.jit import Array
-from skywatch.formats.tick import Tick
-from skywatch.live.gateway.encoding import Audience, Wanted, encode_together
+from skywatch.cluster.registry import COARSEST_RESOLUTION_KM, Registry
+from skywatch.live.delivery.excerpts import Excerpt, Part, Query
+from skywatch.live.gateway.encoding import apply_limit, verdict_objects
 
 TURN_VERDICTS: Final = 8000
-"""About 15 ms of encoding. An operator's share of a tick is never split, and may go past this."""
-_CALL_VERDICTS: Final = 300  # what a call costs before its first verdict
+"""Encoded in one turn of the event loop, in about 15 ms. A tick may take it past this.
+
+After a stall, seconds of work come at once, and every stream must still give signs of life."""
 
 
 class Share(NamedTuple):
-    """One operator's part of one tick."""
+    """One operator's part of one tick. Each kind is the inside of a JSON array."""
 
     number: int
-    through: float  # no reception up to this time is still to reach the shard
-    verdicts: bytes  # JSON objects with commas between them
-    lost: bytes  # a JSON array, or empty
+    issued: float
+    verdicts: bytes
+    late: bytes
+    lost: bytes
 
 
 class Page:
-    """A tick, encoded only if someone asks, and then for everyone who is about to."""
+    def __init__(self, query: Query, excerpt: Excerpt) -> None:
+        self.query, self.excerpt = query, excerpt
+        self.last, self.watermark = excerpt.last, excerpt.watermark
+        self.shares: defaultdict[str, list[Share]] | None = defaultdict(list)  # None once dropped
 
-    def __init__(self, number: int, tick: Tick) -> None:
-        self.number, self.tick = number, tick
-        self.is_seal = bool(tick.progress.successors)
-        self.through = tick.progress.complete_through
-        self.size = tick.outcome.verdicts.nbytes + tick.outcome.receptions.nbytes
-        self.encoded: dict[Audience, bytes] = {}
-
-    def share(self, audience: Audience, since: float = 0.0) -> Share:
-        """The page must have been encoded for this audience."""
-        outcome, routes = self.tick.outcome, self.tick.routes
-        if outcome.issued < since:
-            return Share(self.number, self.through, b"", b"")
-        lost = b""
-        if audience.operator in routes.lost.operators:
-            aircraft = outcome.lost["aircraft"][routes.lost.of(audience.operator)].tolist()
-            lost = msgspec.json.encode([f"{address:06x}" for address in aircraft])
-        return Share(self.number, self.through, self.encoded[audience], lost)
+    def covers(self, operator: str, after: int) -> bool:
+        """Whether it has all of that operator's rows from there to its end."""
+        return self.query.operators.get(operator, self.last) <= after
 
 
-class Encoder:
-    """Encodes only so much in one turn of the event loop, for all its callers together.
+def apply_limits(parts: Sequence[Part], registry: Registry) -> None:
+    for part in parts:
+        for name, span in part.routes.verdicts.spans():
+            if (limit_km := registry.all_operators[name].resolution_km) < COARSEST_RESOLUTION_KM:
+                apply_limit(part.outcome.verdicts[span], limit_km)
 
-    After a stall, seconds of work come at once, and every stream must still give signs of life.
-    """
 
-    def __init__(self) -> None:
-        self._spent = 0
+async def encode(pages: Sequence[Page], registry: Registry) -> None:
+    """Fill in their shares."""
+    for turn in _turns(pages):
+        apply_limits([part for _, part in turn], registry)
+        objects, start = verdict_objects([part.outcome for _, part in turn]), 0
+        for page, part in turn:
+            assert page.shares is not None
+            end = start + len(part.outcome.verdicts)
+            for name, share in _shares(part, objects[start:end]):
+                page.shares[name].append(share)
+            start = end
+        await asyncio.sleep(0)
 
-    def encode(
-        self, pages: Iterable[Page], audience: Audience, others: Collection[Audience] = ()
-    ) -> None:
-        """The first of the pages that this audience lacks, and for the others too while at it."""
-        wanted: dict[Page, Wanted] = {}
-        for page in pages:
-            if self._spent >= TURN_VERDICTS:
-                break
-            if audience not in page.encoded:
-                wanted[page] = page.tick.outcome, self._afford(page, [audience, *others])
-        if wanted:
-            self._spend(_CALL_VERDICTS)
-            for page, encoded in zip(wanted, encode_together([*wanted.values()]), strict=True):
-                page.encoded |= encoded
 
-    def _afford(self, page: Page, audiences: list[Audience]) -> dict[Audience, Array]:
-        rows: dict[Audience, Array] = {}
-        for each in audiences:
-            if self._spent < TURN_VERDICTS and each not in page.encoded and each not in rows:
-                rows[each] = page.tick.routes.verdicts.of(each.operator)
-                self._spend(len(rows[each]))
-        return rows
+def _turns(pages: Sequence[Page]) -> Iterator[list[tuple[Page, Part]]]:
+    turn, verdicts = [], 0
+    for page in pages:
+        for part in page.excerpt.parts:
+            turn.append((page, part))
+            if (verdicts := verdicts + len(part.outcome.verdicts)) >= TURN_VERDICTS:
+                yield turn
+                turn, verdicts = [], 0
+    if turn:
+        yield turn
 
-    def _spend(self, verdicts: int) -> None:
-        if verdicts and not self._spent:
-            asyncio.get_running_loop().call_soon(setattr, self, "_spent", 0)
-        self._spent += verdicts
+
+def _shares(part: Part, objects: list[bytes]) -> Iterator[tuple[str, Share]]:
+    outcome, nothing = part.outcome, slice(0)
+    own, gone = dict(part.routes.verdicts.spans()), dict(part.routes.lost.spans())
+    late, aircraft = outcome.verdicts["late"].tolist(), outcome.lost["aircraft"].tolist()
+    for name in own | gone:
+        span = own.get(name, nothing)
+        verdicts, late_ones = objects[span], []
+        if True in (flags := late[span]):
+            late_ones = [*compress(verdicts, flags)]
+            verdicts = [*compress(verdicts, (not flag for flag in flags))]
+        lost = msgspec.json.encode([f"{each:06x}" for each in aircraft[gone.get(name, nothing)]])
+        texts = b",".join(verdicts), b",".join(late_ones), lost[1:-1]
+        yield name, Share(part.number, outcome.issued, *texts)

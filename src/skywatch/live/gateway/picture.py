@@ -1,17 +1,18 @@
 """`GET /v1/operator` and `GET /v1/traffic`: the region, and what is flying in it now."""
 
 import asyncio
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
 from aiohttp import web
 
+from skywatch.base.records import join
+from skywatch.core.engine.outcome import VERDICT, Outcome, with_verdicts
 from skywatch.live.gateway import geojson
-from skywatch.live.gateway.encoding import Audience, encode_verdicts
+from skywatch.live.gateway.encoding import verdict_objects
 from skywatch.live.gateway.gateway import GATEWAY, json_response
-from skywatch.live.gateway.pages import Page
-from skywatch.live.gateway.verdicts import is_delayed
 
 STANDS_S = 10.0
 """A verdict stands this long, unless a later one replaces it."""
@@ -37,29 +38,24 @@ async def operator(request: web.Request) -> web.Response:
 async def traffic(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     own, feed = await gateway.operator(request), gateway.feed
-    now, pages = feed.now(), [page for ring in feed.rings for page in ring.pages]
-    through = min(ring.through(ring.last) for ring in feed.rings)
-    head = {"time": now, "delayed": is_delayed(feed, now - through)}
-    audience = Audience(own.id, own.resolution_km)
-    verdicts = await asyncio.to_thread(_latest, pages, audience, now - STANDS_S)
+    async with gateway.patience():
+        head = {"time": feed.now(), "delayed": feed.delayed(), "partial": feed.partial()}
+        outcomes = await feed.recent(own.id, STANDS_S)
+    verdicts = await asyncio.to_thread(_latest, outcomes, head["time"] - STANDS_S)
     if request.match_info["geojson"]:
         return geojson.response(head, verdicts)
     return json_response(head | {"verdicts": verdicts})
 
 
-def _latest(pages: list[Page], audience: Audience, since: float) -> list[dict[str, Any]]:
+def _latest(outcomes: Sequence[Outcome], since: float) -> list[dict[str, Any]]:
     """Each aircraft's newest verdict that is neither late nor outvoted."""
-    newest: dict[int, int] = {}
-    parts = []
-    for page in reversed(pages):
-        rows = page.tick.routes.verdicts.of(audience.operator)[::-1]
-        verdicts = page.tick.outcome.verdicts[rows]
-        stands = ~(verdicts["late"] | verdicts["outvoted"])
-        rows, verdicts = rows[stands], verdicts[stands]
-        keep = np.zeros(len(rows), bool)
-        for index, (head, seq, time) in enumerate(verdicts[["head", "seq", "time"]].tolist()):
-            if time >= since and seq > newest.get(head & 0xFFFFFF, -1):
-                newest[head & 0xFFFFFF], keep[index] = seq, True
-        parts.append(encode_verdicts(page.tick.outcome, {audience: rows[keep]})[audience])
-    found = msgspec.json.decode(b"[%b]" % b",".join(filter(None, parts)))
-    return list({verdict["aircraft"]: verdict for verdict in found}.values())
+    verdicts = join([outcome.verdicts for outcome in outcomes], VERDICT)
+    rows = np.flatnonzero((verdicts["time"] >= since) & ~verdicts["late"] & ~verdicts["outvoted"])
+    rows = rows[np.lexsort((verdicts["revision"][rows], verdicts["seq"][rows]))][::-1]
+    _, newest = np.unique(verdicts["head"][rows] & 0xFFFFFF, return_index=True)
+    chosen = np.zeros(len(verdicts), bool)
+    chosen[rows[newest]] = True
+    ends = np.cumsum([len(outcome.verdicts) for outcome in outcomes], dtype=int)
+    picks = zip(outcomes, map(np.flatnonzero, np.split(chosen, ends)), strict=False)
+    objects = verdict_objects([with_verdicts(each, own) for each, own in picks if len(own)])
+    return msgspec.json.decode(b"[%b]" % b",".join(objects), type=list[dict[str, Any]])

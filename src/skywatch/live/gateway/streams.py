@@ -14,17 +14,17 @@ from prometheus_client import Counter, Gauge
 
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.registry import Operator
-from skywatch.formats.alerts import Delivery
-from skywatch.live.gateway.encoding import Audience
-from skywatch.live.gateway.events import HEARTBEAT_S, Place, event
+from skywatch.live.delivery.publisher import KEEP_TICKS
+from skywatch.live.gateway.alerts import STALLED, AlertStream
+from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.gateway import (
     GATEWAY,
     Gateway,
     bearer,
     json_response,
-    patience,
     read_body,
 )
+from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.verdicts import VerdictStream
 from skywatch.storage.log import Trimmed
 
@@ -44,9 +44,8 @@ routes = web.RouteTableDef()
 
 class _Sender:
     def __init__(self, request: web.Request, operator: Operator) -> None:
-        node, self._rivals = request.app[GATEWAY].node, request.app[GATEWAY].rivals
-        self._send_offs = self._rivals.send_offs
-        self._request, self._registry, self._token = request, node.registry, bearer(request)
+        self._request, self._gateway, self._token = request, request.app[GATEWAY], bearer(request)
+        node, self._send_offs = self._gateway.node, self._gateway.rivals.send_offs
         self.response = web.StreamResponse(
             headers={
                 "Content-Type": "text/event-stream",
@@ -55,11 +54,13 @@ class _Sender:
             }
         )
 
-    def operator(self) -> Operator | None:
-        """None once the token is revoked, or the client should try another gateway."""
-        if self._rivals.send_offs != self._send_offs:
-            return None
-        return self._registry.operator_of(self._token)
+    def allowed(self) -> bool:
+        """Until the token is revoked."""
+        return self._gateway.node.registry.operator_of(self._token) is not None
+
+    def should_move(self) -> bool:
+        """Whether the client would do better at another gateway."""
+        return self._gateway.rivals.send_offs != self._send_offs or self._gateway.cut_off()
 
     async def send(self, events: bytes) -> None:
         if not events:
@@ -102,20 +103,20 @@ def _resend_promptly(request: web.Request) -> None:
 async def verdicts(request: web.Request) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
     arrived, operator = gateway.node.now(), await gateway.operator(request)
-    feed, audience = gateway.feed, Audience(operator.id, operator.resolution_km)
     if event_id := request.headers.get("Last-Event-ID"):
-        stream = VerdictStream(feed, audience, await _place(gateway, event_id))
+        place, since = await _place(gateway, event_id), 0.0
+        await _check_kept(gateway, place)
     else:  # the feed's end is long past on a gateway that was frozen or cut off
-        stream = VerdictStream(
-            feed, audience, Place(gateway.node.newest_layout, feed.end()), arrived - _SKEW_S
-        )
-    with contextlib.closing(stream):
-        await _check_kept(gateway, stream)
-        async with _sending(request, operator) as sender:
-            with contextlib.suppress(Trimmed):  # on its return the client is told, with a 410
-                while (now := sender.operator()) and now.resolution_km == operator.resolution_km:
-                    await sender.send(stream.poll())
-                    await stream.pause()
+        place, since = Place(gateway.node.newest_layout, gateway.feed.end()), arrived - _SKEW_S
+    async with _sending(request, operator) as sender:
+        stream = VerdictStream(gateway.feed, operator.id, place, since)
+        with contextlib.closing(stream), contextlib.suppress(Trimmed):  # its return gets a 410
+            while sender.allowed():
+                if sender.should_move():
+                    await sender.send(stream.status(leaving=True))
+                    break
+                await sender.send(stream.poll())
+                await stream.pause()
     return sender.response
 
 
@@ -128,12 +129,14 @@ async def _place(gateway: Gateway, event_id: str) -> Place:
     raise web.HTTPBadRequest(text="Last-Event-ID is not an id from this cluster's verdict stream")
 
 
-async def _check_kept(gateway: Gateway, stream: VerdictStream) -> None:
+async def _check_kept(gateway: Gateway, place: Place) -> None:
     """Refuse a place that the logs have dropped. If storage is slow, the stream finds out."""
-    position = stream.place.position
+    position, feed = place.position, gateway.feed
+    if gateway.cut_off():
+        return
 
     async def check(shard: int, after: int) -> bool:
-        if stream.ring(shard, after):
+        if position.generation == feed.generation and after >= feed.rings[shard].last - KEEP_TICKS:
             return True
         log = await gateway.node.store.log(shard_log(position.generation, shard))
         return await log.first() <= after + 1
@@ -150,36 +153,15 @@ async def alerts(request: web.Request) -> web.StreamResponse:
     operator = await gateway.operator(request)
     seq = await _resume_seq(gateway, operator, request.headers.get("Last-Event-ID", ""))
     async with _sending(request, operator) as sender:
-        upcoming = asyncio.create_task(_next_alerts(gateway, operator, seq))
-        try:
-            while sender.operator():
-                events = b": stalled\n\n" if _cut_off(gateway) else b": ok\n\n"
-                if upcoming.done():
-                    deliveries = upcoming.result()
-                    events += b"".join(_alert_event(each, operator) for each in deliveries)
-                    seq = deliveries[-1].seqs[operator.id]
-                    upcoming = asyncio.create_task(_next_alerts(gateway, operator, seq))
-                await sender.send(events)
-                in_step_s = HEARTBEAT_S - gateway.node.now() % HEARTBEAT_S  # with the other streams
-                await asyncio.wait([upcoming], timeout=in_step_s)
-        finally:
-            upcoming.cancel()
+        stream = AlertStream(gateway, request.app[INDEX].after, operator.id, seq)
+        with contextlib.closing(stream):
+            while sender.allowed():
+                if sender.should_move():
+                    await sender.send(STALLED)
+                    break
+                await sender.send(stream.poll())
+                await stream.pause()
     return sender.response
-
-
-def _cut_off(gateway: Gateway) -> bool:
-    return gateway.alerts_stalled() or gateway.feed.stalled()
-
-
-def _alert_event(delivery: Delivery, operator: Operator) -> bytes:
-    alert = delivery.for_operator(operator.id)
-    return event(b"alert", b"%d" % alert["seq"], msgspec.json.encode(alert))
-
-
-async def _next_alerts(gateway: Gateway, operator: Operator, seq: int | None) -> list[Delivery]:
-    if seq is None:
-        seq = await gateway.acks.get(operator.id) or 0
-    return await gateway.alerts.after(operator.id, seq)
 
 
 async def _resume_seq(gateway: Gateway, operator: Operator, event_id: str) -> int | None:
@@ -187,6 +169,8 @@ async def _resume_seq(gateway: Gateway, operator: Operator, event_id: str) -> in
         return None
     if not re.fullmatch(r"[0-9]{1,18}", event_id):
         raise web.HTTPBadRequest(text="Last-Event-ID must be an alert's seq, or 0")
+    if gateway.cut_off():
+        return int(event_id)
     with contextlib.suppress(TimeoutError):  # then the client may just be ahead of this gateway
         async with asyncio.timeout(_CHECK_S):
             await _require_saved(gateway, operator, int(event_id))
@@ -210,7 +194,7 @@ async def ack(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator = await gateway.operator(request)
     body = await read_body(request, _Ack)
-    async with patience():
+    async with gateway.patience():
         await _require_saved(gateway, operator, body.seq)
         await gateway.acks.advance(operator.id, body.seq)
     return json_response(body)

@@ -2,119 +2,146 @@
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Iterator
-from itertools import chain, zip_longest
+from typing import Any, NamedTuple
 
 import msgspec
 
-from skywatch.cluster.logs import shard_log
-from skywatch.live.gateway.blocks import BLOCK_TICKS
-from skywatch.live.gateway.encoding import Audience
-from skywatch.live.gateway.events import HEARTBEAT_S, Place, event
-from skywatch.live.gateway.feed import POLL_S, Feed, Ring
+from skywatch.live.delivery.excerpts import Watermark
+from skywatch.live.gateway.events import KINDS, Place, event
+from skywatch.live.gateway.feed import DELAYED_S, ROUND_S, Feed
 from skywatch.live.gateway.pages import Page, Share
 
-DELAYED_S = 1.0
-"""Of the 5 s, a first copy may spend 2 on its way with no clock to show it. The engine may then
-hold it for 2 more."""
-_BUSY_POLL_S = 0.002
 _STATUS_BYTES = 32 << 10
 _EVENT_BYTES = 64 << 10
-"""An event ends, and so does a shard's turn, with the tick that takes it past this."""
-_TURN_TICKS = 16
-_READ_AHEAD_TICKS = 8
-_NEAR_TICKS = 3 * BLOCK_TICKS  # a client this close behind another will find the same blocks kept
+"""An event ends with the tick that takes it past this."""
+_TURN_BYTES = 256 << 10
+"""And so does a shard's turn in one poll."""
 
 
-def is_delayed(feed: Feed, lag_s: float) -> bool:
-    return abs(lag_s) > DELAYED_S or feed.stalled()
+class _Reached(NamedTuple):
+    """The end of a page."""
+
+    number: int
+    watermark: Watermark
 
 
-class _Backlog:
-    """Reads one shard's log for one client, until the feed's ring or a seal is reached."""
+class _Cursor:
+    """What one shard has for this client. It holds no other operator's rows."""
 
-    def __init__(self, stream: "VerdictStream", shard: int) -> None:
-        self.shares: asyncio.Queue[Share] = asyncio.Queue(_READ_AHEAD_TICKS)
-        self.task = asyncio.create_task(self._read(stream, shard))
-
-    async def _read(self, stream: "VerdictStream", shard: int) -> int:
-        """Returns the next generation's number of shards after a seal, else 0."""
-        feed, position = stream.feed, stream.place.position
-        log, number = shard_log(position.generation, shard), position.numbers[shard]
-        try:
-            while True:
-                feed.resuming[self] = stream.audience, log, number
-                shares, successors = await self._next_block(stream, log, number)
-                for share in shares:
-                    await self.shares.put(share)
-                    number = share.number
-                if successors or stream.ring(shard, number):
-                    return successors
-        finally:
-            del feed.resuming[self]
-
-    @staticmethod
-    async def _next_block(stream: "VerdictStream", log: str, after: int) -> tuple[list[Share], int]:
-        """Only the client's own shares are kept, however slowly it takes them.
-
-        Clients tend to fall behind together, and a page costs less for all at once than for each.
-        """
-        pages = await stream.feed.blocks.after(log, after)
-        successors = pages.pop().tick.progress.successors if pages[-1].is_seal else 0
-        near = range(after - _NEAR_TICKS, after + len(pages))
-        others = [who for who, at, n in stream.feed.resuming.values() if at == log and n in near]
-        while any(stream.audience not in page.encoded for page in pages):
-            stream.feed.backlog_encoder.encode(pages, stream.audience, others)
-            await asyncio.sleep(0)
-        return [page.share(stream.audience, stream.since) for page in pages], successors
+    def __init__(self, now: float = 0.0) -> None:
+        self.unsent: deque[Share | _Reached] = deque()
+        self.wanted: asyncio.Future[Page] | None = None  # from the backlog
+        self.now = now  # the watermark of what has been sent; 0 if unknown
+        self.successors = 0
 
 
 class VerdictStream:
-    def __init__(self, feed: Feed, audience: Audience, place: Place, since: float = 0.0) -> None:
+    def __init__(self, feed: Feed, operator: str, place: Place, since: float = 0.0) -> None:
         """Ticks that were issued before `since` are passed over."""
-        self.feed, self.audience, self.place, self.since = feed, audience, place, since
-        self._has_more = False
-        self._backlogs: dict[int, _Backlog] = {}
-        self._sealed: dict[int, int] = {}
-        self._through = [
-            ring.through(number) if (ring := self.ring(shard, number)) else 0.0
-            for shard, number in enumerate(place.position.numbers)
-        ]
+        self._feed, self._operator, self.place, self._since = feed, operator, place, since
+        self._cursors = [_Cursor() for _ in place.position.numbers]
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
         self._since_status = 0  # bytes
+        feed.following[operator] += 1
 
     def close(self) -> None:
-        self.feed.following.pop(self, None)
-        for backlog in self._backlogs.values():
-            backlog.task.cancel()
-
-    def ring(self, shard: int, after: int) -> Ring | None:
-        """The feed's ring, if it has or will have everything after that entry."""
-        if self.place.position.generation != self.feed.generation:
-            return None
-        return self.feed.rings[shard] if self.feed.rings[shard].covers(after) else None
+        self._feed.following[self._operator] -= 1
+        for cursor in self._cursors:
+            if cursor.wanted and not cursor.wanted.cancel():
+                cursor.wanted.exception()
 
     def poll(self) -> bytes:
         """Whole events: all that is new, up to a limit, and a status if one is due.
 
         Raises `Trimmed` if the log no longer holds what comes next.
         """
-        self._has_more = False
+        for shard, cursor in enumerate(self._cursors):
+            self._refill(shard, cursor)
         events = b"".join(self._among_statuses(self._events()))
-        if len(self._backlogs) < len(self._through):
-            self.feed.following[self] = self.audience
-        else:
-            self.feed.following.pop(self, None)
-        if len(self._sealed) == len(self._through):
-            self.place.position = self.place.position.successor(self._sealed[0])
-            self._through = [min(self._through)] * self._sealed[0]
-            self._sealed.clear()
+        if all(cursor.successors for cursor in self._cursors):
+            shards, now = self._cursors[0].successors, min(each.now for each in self._cursors)
+            self.place.position = self.place.position.successor(shards)
+            self._cursors = [_Cursor(now) for _ in range(shards)]
         return events
 
     async def pause(self) -> None:
         """Until the next poll."""
-        await (asyncio.sleep(_BUSY_POLL_S) if self._has_more else self.feed.next_round())
+        if any(cursor.unsent for cursor in self._cursors):
+            await asyncio.sleep(0)
+        else:
+            wanted = (cursor.wanted for cursor in self._cursors if cursor.wanted)
+            news: list[asyncio.Future[Any]] = [self._feed.round_ended, *wanted]
+            await asyncio.wait(news, return_when=asyncio.FIRST_COMPLETED)
+
+    def _refill(self, shard: int, cursor: _Cursor) -> None:
+        if cursor.unsent or cursor.successors or (cursor.wanted and not cursor.wanted.done()):
+            return
+        feed, position = self._feed, self.place.position
+        number = position.numbers[shard]
+        if wanted := cursor.wanted:
+            cursor.wanted, page = None, wanted.result()
+            number = self._take(cursor, page, number)
+            if page.watermark.successors:
+                return
+        if position.generation > feed.generation:
+            return
+        current = position.generation == feed.generation
+        pages = feed.rings[shard].after(self._operator, number) if current else None
+        if pages is None:
+            cursor.wanted = feed.backlog(position.generation, shard).page(self._operator, number)
+        for page in pages or ():
+            number = self._take(cursor, page, number)
+
+    def _take(self, cursor: _Cursor, page: Page, after: int) -> int:
+        if page.last > after:
+            assert page.shares is not None
+            shares = page.shares.get(self._operator, ())
+            cursor.unsent += (s for s in shares if s.number > after and s.issued >= self._since)
+        cursor.unsent.append(_Reached(page.last, page.watermark))
+        return max(page.last, after)
+
+    def _events(self) -> Iterator[bytes]:
+        """Verdicts of many ticks share an event, until a tick has another kind to send."""
+        verdicts: list[bytes] = []
+        for shard, cursor in enumerate(self._cursors):
+            room = _TURN_BYTES
+            while cursor.unsent and room > 0:
+                item = cursor.unsent.popleft()
+                if isinstance(item, _Reached):
+                    self.place.advance(shard, item.number)
+                    cursor.now, cursor.successors = item.watermark.now, item.watermark.successors
+                    continue
+                yield from self._share(shard, item, verdicts)
+                room -= len(item.verdicts) + len(item.late)
+                if sum(map(len, verdicts)) > _EVENT_BYTES:
+                    yield self._flush(KINDS[0], verdicts)
+        yield self._flush(KINDS[0], verdicts)
+
+    def _share(self, shard: int, share: Share, verdicts: list[bytes]) -> Iterator[bytes]:
+        place = self.place
+        place.advance(shard, share.number - 1)
+        sent, texts = place.kinds_sent.get(shard, 0), (share.verdicts, share.late, share.lost)
+        if share.verdicts and not sent:
+            verdicts.append(share.verdicts)
+        kind, parts = KINDS[0], verdicts
+        for index in range(max(sent, 1), len(KINDS)):
+            if texts[index]:
+                place.kinds_sent[shard] = index
+                yield self._flush(kind, parts)
+                kind, parts = KINDS[index], [texts[index]]
+        place.advance(shard, share.number)
+        if parts is not verdicts:
+            yield self._flush(kind, parts)
+
+    def _flush(self, kind: bytes, parts: list[bytes]) -> bytes:
+        if not parts:
+            return b""
+        data = b"[%b]" % b",".join(parts)
+        parts.clear()
+        return event(kind, self.place.id(), data)
 
     def _among_statuses(self, events: Iterator[bytes]) -> Iterator[bytes]:
         """A backlog is written faster than it travels, so its statuses are spaced by bytes."""
@@ -122,79 +149,22 @@ class VerdictStream:
             yield each
             self._since_status += len(each)
             if self._delayed and self._since_status > _STATUS_BYTES:
-                self._status_due = -math.inf
-                yield self._status()
-        yield self._status()
+                yield self.status()
+        if self._feed.now() >= self._status_due:
+            yield self.status()
 
-    def _events(self) -> Iterator[bytes]:
-        place, parts = self.place, list[bytes]()
-        self.feed.encoder.encode(self._upcoming(), self.audience, self.feed.following.values())
-        for shard in range(len(self._through)):
-            room = _EVENT_BYTES
-            for share in self._shares(shard):
-                if share.verdicts and shard not in place.verdicts_sent:
-                    parts.append(share.verdicts)
-                if share.lost:
-                    place.verdicts_sent.add(shard)
-                    yield self._flush(parts)
-                place.verdicts_sent.discard(shard)
-                place.position.numbers[shard], self._through[shard] = share.number, share.through
-                if share.lost:
-                    yield event(b"lost", place.id(), share.lost)
-                if (room := room - max(len(share.verdicts), _EVENT_BYTES // _TURN_TICKS)) < 0:
-                    self._has_more = True
-                    break
-            if sum(map(len, parts)) > _EVENT_BYTES:
-                yield self._flush(parts)
-        yield self._flush(parts)
-
-    def _upcoming(self) -> Iterator[Page]:
-        """Of each shard in turn, so that none is left behind when not all can be encoded."""
-        numbers = enumerate(self.place.position.numbers)
-        runs = (ring.after(n)[: _TURN_TICKS + 1] for s, n in numbers if (ring := self.ring(s, n)))
-        return filter(None, chain.from_iterable(zip_longest(*runs)))
-
-    def _flush(self, parts: list[bytes]) -> bytes:
-        if not parts:
-            return b""
-        data = b"[%b]" % b",".join(parts)
-        parts.clear()
-        return event(b"verdicts", self.place.id(), data)
-
-    def _shares(self, shard: int) -> Iterator[Share]:
-        if backlog := self._backlogs.get(shard):
-            while not backlog.shares.empty():
-                self._has_more = True
-                yield backlog.shares.get_nowait()
-            if not backlog.task.done():
-                return
-            if successors := self._backlogs.pop(shard).task.result():
-                self._sealed[shard] = successors
-        if shard in self._sealed:
-            return
-        number = self.place.position.numbers[shard]
-        if ring := self.ring(shard, number):
-            for page in ring.after(number):
-                if self.audience not in page.encoded:
-                    self._has_more = True
-                    return
-                yield page.share(self.audience, self.since)
-        else:
-            self._backlogs[shard] = _Backlog(self, shard)
-
-    def _status(self) -> bytes:
+    def status(self, *, leaving: bool = False) -> bytes:
         """Counts from what this client has been sent, which may be less than the gateway has."""
-        now, through = self.feed.now(), min(self._through)
-        lag_s = now - (through or self._opened)
-        delayed = not through or is_delayed(self.feed, lag_s)
-        if now < self._status_due and delayed == self._delayed:
-            return b""
-        self._status_due, self._delayed = now + HEARTBEAT_S - POLL_S, delayed
-        self._since_status = 0
+        feed, now = self._feed, self._feed.now()
+        through = min(cursor.now for cursor in self._cursors)
+        lag_s, stalled = now - (through or self._opened), leaving or feed.stalled()
+        self._delayed = not through or abs(lag_s) > DELAYED_S or stalled
+        self._status_due, self._since_status = now + ROUND_S / 4, 0
         status = {
-            "delayed": delayed,
+            "delayed": self._delayed,
+            "partial": any(through < ring.partial_until for ring in feed.rings if through),
             "lag_s": round(max(lag_s, 0.0), 3),
-            "stalled": self.feed.stalled(),
+            "stalled": stalled,
             "time": round(now, 3),
         }
         return event(b"status", self.place.id(), msgspec.json.encode(status))

@@ -19,6 +19,7 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.intake.records import RECEPTION, UPTIME, Batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
+from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring import checkpoints, recovery
 from skywatch.live.scoring.history import Shard
@@ -28,7 +29,7 @@ from skywatch.live.scoring.standby import Sealed, Standby, check_open
 from skywatch.live.scoring.training import Sender
 from skywatch.storage.log import Log, Trimmed, Writer
 
-IDLE_TICK_S: Final = 0.95
+IDLE_TICK_S: Final = 30.0
 """A shard with nothing to judge commits only this often, since every commit is synced to disk."""
 _POLL_S: Final = 0.01
 
@@ -126,7 +127,9 @@ class Scorer:
         self._leading = replica
         sender = Sender(node.store.bus, self._shard)
         checkpointer = checkpoints.Checkpointer(node.store, self._shard, replica)
+        publisher = Publisher(node.store.bus, self._shard.log, writer.last, node.machine)
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(publisher.run())
             tasks.create_task(replica.models.keep_current(lambda: inputs.pacer.now))
             tasks.create_task(inputs.hear_watermarks())
             tasks.create_task(checkpointer.run())
@@ -135,9 +138,12 @@ class Scorer:
                 due = await inputs.step(node.now)
                 node.way.claim(node.now() - due.now > LATE_S)
                 recent = not replica.dirty and due.now < replica.progress.now + IDLE_TICK_S
-                if not (recent and replica.can_skip(due)):
+                if recent and replica.can_skip(due):
+                    publisher.idle(replica.progress_after(due, node.now()))
+                else:
                     regions = self._current_regions()
                     tick, training = await replica.decide(writer, due, node.now(), regions)
+                    publisher.add(writer.last, tick)
                     _VERDICTS.inc(len(tick.outcome.verdicts))
                     sites = len(replica.models.current.model.clocks)
                     await sender.send(due.now, sites, training, replica.engine.listening.spans)

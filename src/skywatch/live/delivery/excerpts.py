@@ -1,0 +1,116 @@
+"""A run of a shard's ticks, cut down to what one reader needs."""
+
+from itertools import accumulate
+from typing import Self
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from skywatch.base.jit import Array
+from skywatch.core.engine.outcome import Outcome, with_verdicts
+from skywatch.formats.routes import Recipients, Routes
+from skywatch.formats.tick import Progress, Tick
+
+_NOBODY = Recipients([], [0], np.zeros(0, "u4"))
+
+
+class Query(msgspec.Struct, frozen=True, array_like=True):
+    """For the ticks after entry `after`. One that wants nothing skips to the newest."""
+
+    after: int
+    operators: dict[str, int] = {}  # each one's verdicts and losses, after an entry of its own
+    incidents: bool = False  # instead: changes to incidents, and the verdicts that name one
+
+    @property
+    def wants_rows(self) -> bool:
+        return self.incidents or bool(self.operators)
+
+
+class Watermark(msgspec.Struct, frozen=True, array_like=True):
+    """The fields of `Progress` that readers need."""
+
+    now: float
+    issued: float
+    partial: bool
+    successors: int
+
+    @classmethod
+    def of(cls, progress: Progress) -> Self:
+        return cls(
+            progress.now,
+            progress.issued,
+            progress.partial,
+            progress.successors,
+        )
+
+
+class Part(msgspec.Struct, frozen=True, array_like=True):
+    """What is left of one tick. Cut for operators, it has one's rows and then the next one's."""
+
+    number: int
+    outcome: Outcome
+    routes: Routes
+
+
+class Excerpt(msgspec.Struct, array_like=True):
+    """All that a query asks for, up to entry `last`. It stops short of a seal."""
+
+    last: int
+    watermark: Watermark = Watermark(0.0, 0.0, False, 0)  # there, or the seal's
+    parts: list[Part] = []  # ticks with nothing left have none
+    size: int = 0  # bytes of rows
+    more: bool = False  # it was full before the log ended
+
+    def extend(self, query: Query, tick: Tick) -> None:
+        """Take in the next entry of the log."""
+        self.watermark = Watermark.of(tick.progress)
+        if tick.progress.successors:
+            return
+        self.last += 1
+        wanted = {name for name, after in query.operators.items() if after < self.last}
+        if cut := _incidents(tick) if query.incidents else _shares(tick, wanted):
+            self.parts.append(Part(self.last, *cut))
+            self.size += size_of(cut[0])
+
+
+def size_of(outcome: Outcome) -> int:
+    return outcome.verdicts.nbytes + outcome.receptions.nbytes + outcome.lost.nbytes
+
+
+def _shares(tick: Tick, operators: set[str]) -> tuple[Outcome, Routes] | None:
+    rows, verdicts = _in_turn(tick.routes.verdicts, operators)
+    gone, lost = _in_turn(tick.routes.lost, operators)
+    if not len(rows) and not len(gone):
+        return None
+    outcome = with_verdicts(tick.outcome, rows)
+    outcome = replace(outcome, lost=outcome.lost.take(gone), incidents=[])
+    return outcome, Routes(verdicts, lost, _NOBODY)
+
+
+def _in_turn(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipients]:
+    """Those operators' rows, one's after another's, and the recipients of such a table."""
+    own = {name: recipients.rows[span] for name, span in recipients.spans() if name in operators}
+    if not own:
+        return _NOBODY.rows, _NOBODY
+    rows = np.concatenate([*own.values()])
+    starts = [*accumulate(map(len, own.values()), initial=0)]
+    return rows, Recipients([*own], starts, np.arange(len(rows), dtype="u4"))
+
+
+def _incidents(tick: Tick) -> tuple[Outcome, Routes] | None:
+    outcome, recipients = tick.outcome, tick.routes.verdicts
+    named = outcome.verdicts["incident"] != 0
+    if not outcome.incidents and not named.any():
+        return None
+    verdicts = outcome.verdicts.take(np.flatnonzero(named))
+    verdicts["used"] = 0
+    kept = np.flatnonzero(named[recipients.rows])
+    rows = (np.cumsum(named) - 1)[recipients.rows[kept]].astype("u4")
+    starts = np.searchsorted(kept, recipients.starts).tolist()
+    return (
+        replace(
+            outcome, verdicts=verdicts, receptions=outcome.receptions[:0], lost=outcome.lost[:0]
+        ),
+        Routes(Recipients(recipients.operators, starts, rows), _NOBODY, tick.routes.incidents),
+    )

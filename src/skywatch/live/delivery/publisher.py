@@ -1,0 +1,109 @@
+"""A shard's writer answers queries from its newest ticks, so that nobody reads whole entries.
+
+It holds only what is committed, so an answer is right even from a writer that has been deposed.
+Readers pull, so one that is slow or behind gets fewer and larger answers, and nothing queues.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from itertools import islice
+from typing import Final
+
+import msgspec
+from prometheus_client import Counter
+
+from skywatch.base.packing import pack, unpack
+from skywatch.formats.tick import Progress, Tick
+from skywatch.live.delivery.excerpts import Excerpt, Query, Watermark, size_of
+from skywatch.storage.log import Bus, Message
+from skywatch.storage.log.bus import MESSAGE_BYTES
+
+FORMAT: Final = "excerpt/1"
+KEEP_TICKS: Final = 150
+KEEP_BYTES: Final = 48 << 20
+ANSWER_BYTES: Final = 512 << 10
+"""An answer ends with the tick that takes it past this."""
+HOLD_S: Final = 0.25
+"""For an answer with no rows, if the reader wants the next incident as soon as it is committed.
+A writer that has stopped moving holds every such answer, so that its successor's comes first."""
+_STOPPED_S: Final = 0.75
+
+_BYTES = Counter("skywatch_excerpt_bytes", "Bytes of ticks sent to their readers", ["reader"])
+
+
+class Answer(msgspec.Struct, frozen=True, array_like=True):
+    machine: str  # the writer's
+    excerpt: Excerpt | None
+    only_in_log: int = 0  # with no excerpt: read the log, up to this entry
+
+
+def subject(log: str) -> str:
+    return f"excerpts.{log}"
+
+
+class Publisher:
+    def __init__(self, bus: Bus, log: str, last: int, machine: str) -> None:
+        """The first tick added will be the one after entry `last`."""
+        self._bus, self._subject, self._machine = bus, subject(log), machine
+        self._ticks: deque[Tick] = deque()
+        self._last, self._room = last, KEEP_BYTES
+        self._watermark: Watermark | None = None
+        self._moved_at = 0.0
+        self._moved = asyncio.Event()
+
+    def add(self, number: int, tick: Tick) -> None:
+        """Call this for each tick once it is committed."""
+        assert number == self._last + 1
+        self._ticks.append(tick)
+        self._last, self._room = number, self._room - size_of(tick.outcome)
+        while len(self._ticks) > KEEP_TICKS or self._room < 0:
+            self._room += size_of(self._ticks.popleft().outcome)
+        self.idle(tick.progress)
+
+    def idle(self, progress: Progress) -> None:
+        """The shard has got this far, with nothing to commit since the last tick."""
+        self._watermark, self._moved_at = Watermark.of(progress), asyncio.get_running_loop().time()
+        moved, self._moved = self._moved, asyncio.Event()
+        moved.set()
+
+    async def run(self) -> None:
+        async with self._bus.subscribe(self._subject) as inbox, asyncio.TaskGroup() as answering:
+            async for message in inbox:
+                answering.create_task(self._reply(message))
+
+    async def _reply(self, message: Message) -> None:
+        query = unpack(FORMAT, message.data, Query)
+        excerpt = Excerpt(query.after if query.wants_rows else self._last)
+        stopped = asyncio.get_running_loop().time() - self._moved_at > _STOPPED_S
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HOLD_S if query.incidents or stopped else 0):
+                while self._fill(excerpt, query):
+                    await self._moved.wait()
+        self._fill(excerpt, query)  # a tick may have come just as the hold ended
+        if query.after <= self._last and (answer := self._answer(excerpt)):
+            data = pack(FORMAT, answer)
+            _BYTES.labels("dispatcher" if query.incidents else "gateway").inc(len(data))
+            await self._bus.publish(message.reply, data)
+
+    def _fill(self, excerpt: Excerpt, query: Query) -> bool:
+        """Whether there is still nothing to say."""
+        if (skip := len(self._ticks) - (self._last - excerpt.last)) < 0:
+            return False
+        for tick in islice(self._ticks, skip, None):
+            if excerpt.size > ANSWER_BYTES:
+                break
+            excerpt.extend(query, tick)
+        return not excerpt.parts
+
+    def _answer(self, excerpt: Excerpt) -> Answer | None:
+        if excerpt.size > MESSAGE_BYTES // 2:
+            return Answer(self._machine, None, excerpt.last)
+        if excerpt.last < (forgotten := self._last - len(self._ticks)):
+            return Answer(self._machine, None, forgotten)
+        if self._watermark is None:
+            return None
+        excerpt.more = excerpt.last < self._last
+        if not excerpt.more:
+            excerpt.watermark = self._watermark
+        return Answer(self._machine, excerpt)

@@ -1,0 +1,66 @@
+"""Older ticks of one shard, for the clients that the live feed has left behind.
+
+Clients tend to fall behind together. So they queue here, and one read serves all that are near
+each other. The rearmost goes first, after which they stay together.
+"""
+
+import asyncio
+from typing import Final
+
+from skywatch.base.errors import FormatError
+from skywatch.cluster.registry import Registry
+from skywatch.live.delivery.excerpts import Query
+from skywatch.live.delivery.shards import READ_TICKS, ShardReader
+from skywatch.live.gateway.pages import Page, encode
+from skywatch.storage.log import Trimmed
+
+NEAR_TICKS: Final = 2 * READ_TICKS
+"""A client waits for one that is up to this far behind it."""
+_GATHER_S: Final = 0.01
+
+
+class Backlog:
+    def __init__(self, reader: ShardReader, registry: Registry) -> None:
+        self.reader, self._registry = reader, registry
+        self._waiting: dict[asyncio.Future[Page], tuple[str, int]] = {}  # longest first
+        self._serving: asyncio.Task[None] | None = None
+
+    def page(self, operator: str, after: int) -> asyncio.Future[Page]:
+        """One that covers what follows that entry, or `Trimmed`. Cancel it to leave the queue."""
+        wanted: asyncio.Future[Page] = asyncio.get_running_loop().create_future()
+        self._waiting[wanted] = operator, after
+        wanted.add_done_callback(self._leave)
+        if self._serving is None or self._serving.done():
+            self._serving = asyncio.create_task(self._serve())
+        return wanted
+
+    def _leave(self, wanted: asyncio.Future[Page]) -> None:
+        del self._waiting[wanted]
+        if not self._waiting and self._serving and wanted.cancelled():
+            self._serving.cancel()
+            self._serving = None
+
+    async def _serve(self) -> None:
+        while True:
+            await asyncio.sleep(_GATHER_S)
+            if not self._waiting:
+                return
+            query = self._next_query()
+            try:
+                page = Page(query, await self.reader.read(query))
+            except (Trimmed, FormatError) as error:
+                for wanted, (_, after) in self._waiting.items():
+                    if after == query.after and not wanted.done():
+                        wanted.set_exception(error)
+                continue
+            await encode([page], self._registry)
+            for wanted, (operator, after) in self._waiting.items():
+                served = operator in query.operators and query.operators[operator] <= after
+                if served and after <= page.last and not wanted.done():
+                    wanted.set_result(page)
+
+    def _next_query(self) -> Query:
+        _, longest = next(iter(self._waiting.values()))
+        near = [each for each in self._waiting.values() if each[1] >= longest - NEAR_TICKS]
+        operators = dict(sorted(near, reverse=True))  # an operator's rearmost client counts
+        return Query(min(operators.values()), operators)
