@@ -1,13 +1,20 @@
 """Reports are read back with libasterix, which is generated from the published specifications."""
 
+import json
+
 import pytest
 from asterix.base import Bits, RawDatablock
 from asterix.generated import Cat_021_2_7
 
+from skywatch.client import Event, asterix
 from skywatch.client.asterix import MAX_BLOCK_BYTES, data_blocks
 
 REPORT = {
+    "seq": 7,
     "revision": 0,
+    "outvoted": False,
+    "callsign": "KLM1023",
+    "altitude_ft": 38_000,
     "verdict": "clean",
     "frame": "8d40621d58c382d690c8ac2863a7",  # at 38,000 ft
     "time": 20_000 * 86_400 + 3723.5,
@@ -44,7 +51,17 @@ def test_a_report_holds_the_claim():
     assert quantity(record, "130", "LAT") == pytest.approx(-52.2572, abs=2e-5)
     assert quantity(record, "130", "LON") == pytest.approx(-3.91937, abs=2e-5)
     assert (quantity(record, "073"), quantity(record, "145")) == (3723.5, 380)
-    assert field(record, "090", "NUCPNIC").as_uint() == 7
+    assert field(record, "170").variation.content.as_string() == "KLM1023 "
+    assert [field(record, "210", name).as_uint() for name in ("VNS", "VN", "LTT")] == [0, 0, 2]
+
+
+@pytest.mark.parametrize(
+    ("type_code", "nucp", "pic"),
+    [(9, 9, 14), (11, 7, 11), (13, 5, 8), (16, 2, 2), (18, 0, 0), (21, 8, 13), (22, 0, 0)],
+)
+def test_integrity_follows_the_type_code(type_code, nucp, pic):
+    (record,) = decode(REPORT | {"frame": f"8d40621d{type_code << 3:02x}c382d690c8ac000000"})
+    assert [field(record, "090", name).as_uint() for name in ("NUCPNIC", "PIC")] == [nucp, pic]
 
 
 @pytest.mark.parametrize(
@@ -60,10 +77,32 @@ def test_the_verdict_is_set_for_new_and_old_readers(verdict, validation, confide
 def test_satellite_height_and_unknown_values():
     satellite = REPORT | {"frame": "8d40621da0c382d690c8ac000000"}
     unknown = REPORT | {"frame": "8d40621d580002d690c8ac000000", "lat": None, "lon": None}
+    unknown |= {"altitude_ft": None, "callsign": None}
     high, blank = decode(satellite, unknown)
     assert (quantity(high, "140"), high.get_item("145")) == (38_000, None)
-    assert [blank.get_item(item) for item in ("130", "140", "145")] == [None] * 3
+    assert [blank.get_item(item) for item in ("130", "140", "145", "170")] == [None] * 4
 
 
-def test_many_reports_fill_several_blocks_and_revisions_are_left_out():
-    assert len(decode(*[REPORT, REPORT | {"revision": 1}] * 200)) == 200
+def test_many_reports_fill_several_blocks_and_only_newest_positions_are_sent():
+    others = [REPORT | each for each in ({"revision": 1}, {"seq": None}, {"outvoted": True})]
+    assert len(decode(*[REPORT, *others] * 200)) == 200
+
+
+async def test_a_backlog_is_not_sent_as_new(monkeypatch):
+    began, uptime = REPORT["time"], [50.0]
+    monkeypatch.setattr(asterix, "monotonic", lambda: uptime[0])
+
+    def event(kind, data):
+        return Event(kind, "id", json.dumps(data).encode())
+
+    async def events():
+        yield event("verdicts", [REPORT])
+        yield event("status", {"time": began + 1})
+        yield event("late", [REPORT | {"seq": None}])
+        uptime[0] += 60  # this program was frozen, and reads what its socket holds
+        yield event("status", {"time": began + 2})
+        yield event("verdicts", [REPORT | {"time": began + age_s} for age_s in (2, 45, 58)])
+
+    blocks = [block async for block in asterix.live_blocks(events(), 25, 201)]
+    sent = REPORT, REPORT | {"time": began + 58}
+    assert blocks == [block for each in sent for block in data_blocks([each], 25, 201)]

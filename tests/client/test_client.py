@@ -6,10 +6,13 @@ import sys
 from contextlib import aclosing
 
 import pytest
+from msgspec.structs import replace
 
 from skywatch.base.errors import FormatError
+from skywatch.cli.watch import describe
 from skywatch.client import Client, RefusedError
-from tests.live.delivery.outcomes import WEST, change, verdict
+from skywatch.formats.alerts import Alert, Delivery
+from tests.live.delivery.outcomes import WEST, change, late, verdict
 from tests.live.gateway.rig import WAIT_S, Rig
 
 
@@ -121,3 +124,28 @@ async def test_watch_prints_each_alert_once_across_restarts(rig, tmp_path):
             watch.send_signal(signal.SIGTERM)
         assert await watch.wait() == 0
     assert [json.loads(line)["seq"] for line in printed] == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(("options", "seqs"), [([], [1, 2]), (["--late"], [1, None, 2])])
+async def test_watch_prints_late_verdicts_only_when_asked(rig, options, seqs):
+    settings = {"SKYWATCH_API": url(await rig.gateway()), "SKYWATCH_TOKEN": "west"}
+    watch = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "skywatch", "watch", "--verdicts", *options),
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.PIPE,
+        env=os.environ | settings,
+    )
+    try:
+        assert await take(watch.stderr, 1) == [b"The stream is live.\n"]
+        await rig.shards[0].say([verdict(1, WEST, seq=1), late(1, WEST)])
+        await rig.shards[0].say([verdict(1, WEST, seq=2)])
+        assert [json.loads(line)["seq"] for line in await take(watch.stdout, len(seqs))] == seqs
+    finally:
+        watch.terminate()
+        await watch.wait()
+
+
+def test_watch_names_the_flight():
+    named = replace(change(1, "opened", WEST), callsign="KLM1023", altitude_ft=38_000)
+    alert = Delivery(Alert.of(named, None), {"west": 1}).for_operator("west")
+    assert "KLM1023  38,000 ft  claims 50.000,5.000" in describe(alert)

@@ -4,7 +4,7 @@ import click
 
 from skywatch.cli._operator import with_client
 from skywatch.client import Client
-from skywatch.client.asterix import data_blocks
+from skywatch.client.asterix import live_blocks
 
 
 @click.command()
@@ -24,7 +24,5 @@ async def command(client: Client, host: str, port: int, sac: int, sic: int) -> N
     sender, _ = await loop.create_datagram_endpoint(
         asyncio.DatagramProtocol, remote_addr=(host, port)
     )
-    async for event in client.verdicts():
-        if event.kind == "verdicts":
-            for block in data_blocks(event.data, sac, sic):
-                sender.sendto(block)
+    async for block in live_blocks(client.verdicts(), sac, sic):
+        sender.sendto(block)

@@ -10,6 +10,7 @@ from skywatch.cli._paths import FILE
 from skywatch.client import Client
 
 _COLOURS = {"opened": "red", "updated": "yellow", "closed": "green"}
+_PARTIAL = "An ingest node is out of reach or behind. Messages that only it heard may come late."
 
 
 @click.command()
@@ -19,9 +20,12 @@ _COLOURS = {"opened": "red", "updated": "yellow", "closed": "green"}
     help="Keep the last alert printed in this file, and carry on from it next time.",
 )
 @click.option("--json", "as_json", is_flag=True, help="Print each alert as one line of JSON.")
-@click.option("--verdicts", is_flag=True, help="Print every verdict instead, as JSON lines.")
+@click.option("--verdicts", is_flag=True, help="Print verdicts instead, as JSON lines.")
+@click.option("--late", is_flag=True, help="With --verdicts: late ones too, whose `seq` is null.")
 @with_client
-async def command(client: Client, cursor: Path | None, as_json: bool, verdicts: bool) -> None:
+async def command(
+    client: Client, cursor: Path | None, as_json: bool, verdicts: bool, late: bool
+) -> None:
     """Print an operator's alerts as they come.
 
     Trouble with the stream is reported on standard error. Alerts are advisory: Skywatch is not
@@ -29,13 +33,19 @@ async def command(client: Client, cursor: Path | None, as_json: bool, verdicts: 
     """
     if verdicts and cursor:
         raise click.UsageError("--cursor counts alerts, so it cannot go with --verdicts")
-    await (_verdicts(client) if verdicts else _alerts(client, cursor, as_json))
+    if late and not verdicts:
+        raise click.UsageError("--late goes with --verdicts")
+    await (_verdicts(client, late) if verdicts else _alerts(client, cursor, as_json))
 
 
-async def _verdicts(client: Client) -> None:
+async def _verdicts(client: Client, late: bool) -> None:
+    partial = False
     async for event in client.verdicts():
-        if event.kind == "verdicts":
+        if event.kind == "verdicts" or (late and event.kind == "late"):
             click.echo(msgspec.json.Encoder().encode_lines(event.data), nl=False)
+        elif event.kind == "status" and event.data["partial"] != partial:
+            partial = not partial
+            click.echo(_PARTIAL if partial else "Every ingest node is back.", err=True)
 
 
 async def _alerts(client: Client, cursor: Path | None, as_json: bool) -> None:
@@ -47,6 +57,10 @@ def describe(alert: dict[str, Any]) -> str:
     time = datetime.fromtimestamp(alert["issued"], UTC)
     state = click.style(f"{alert['state']:7}", fg=_COLOURS[alert["state"]], bold=True)
     parts = [f"{time:%H:%M:%SZ}", f"#{alert['seq']}", state, alert["incident"]]
+    if alert["callsign"]:
+        parts.append(alert["callsign"])
+    if alert["altitude_ft"] is not None:
+        parts.append(f"{alert['altitude_ft']:,.0f} ft")
     if alert["lat"] is not None:
         parts.append(f"claims {alert['lat']:.3f},{alert['lon']:.3f}")
     if alert["true_lat"] is not None:

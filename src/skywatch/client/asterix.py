@@ -2,26 +2,54 @@
 
 import math
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+from time import monotonic
 from typing import Any
 
-from skywatch.core.engine.position.cpr import altitude_m
+from skywatch.client.events import Event
 
 CATEGORY = 21
 MAX_BLOCK_BYTES = 1400
 """So that a block fits one datagram on Ethernet."""
+MAX_AGE_S = 10.0
+"""An older verdict no longer stands, and is not sent."""
 
 _CONFIDENCE = {"clean": 0, "suspect": 1, "insufficient_coverage": 2}
 _VALIDATION = {"insufficient_coverage": 1, "clean": 2, "suspect": 3}
 _NUCP_OF_TYPE_CODE = {code: 18 - code for code in range(9, 19)} | {20: 9, 21: 8}
+_PIC_OF_NUCP = (0, 1, 2, 5, 6, 8, 10, 11, 13, 14)  # by the containment radius that each promises
+_VERSION_0_ON_1090_ES = 2  # we read no status messages, so NUCp is all that we know
 _MORE = 1  # the FX bit
+_DRIFT_S = 1e-4  # of two clocks between statuses, at most
+
+
+async def live_blocks(events: AsyncIterable[Event], sac: int, sic: int) -> AsyncIterator[bytes]:
+    """Of a verdict stream. What it brings after an outage is left out, as too old.
+
+    Age is by the cluster's clock, since this machine's may be wrong.
+    """
+    ahead_s = -math.inf  # the cluster's clock, of ours; a status that was held up understates it
+    waiting: list[dict[str, Any]] = []
+    async for event in events:
+        if event.kind == "status":
+            ahead_s = max(ahead_s - _DRIFT_S, event.data["time"] - monotonic())
+        elif event.kind == "verdicts":
+            waiting += event.data
+        if waiting and ahead_s > -math.inf:
+            oldest = monotonic() + ahead_s - MAX_AGE_S
+            fresh, waiting = [each for each in waiting if each["time"] > oldest], []
+            for block in data_blocks(fresh, sac, sic):
+                yield block
 
 
 def data_blocks(verdicts: Iterable[dict[str, Any]], sac: int, sic: int) -> Iterator[bytes]:
-    """Revisions are left out: a tracker would take each for a new, stale position."""
+    """A tracker takes each report for the aircraft's newest position.
+
+    So revisions and late verdicts are left out, and so is a claim that the crowd contradicts.
+    """
     records = b""
     for verdict in verdicts:
-        if verdict["revision"] == 0:
+        if verdict["revision"] == 0 and verdict["seq"] is not None and not verdict["outvoted"]:
             record = _record(verdict, sac, sic)
             if 3 + len(records) + len(record) > MAX_BLOCK_BYTES:
                 yield _block(records)
@@ -37,25 +65,35 @@ def _block(records: bytes) -> bytes:
 
 def _record(verdict: dict[str, Any], sac: int, sic: int) -> bytes:
     frame, name = bytes.fromhex(verdict["frame"]), verdict["verdict"]
-    type_code, altitude_ft = frame[4] >> 3, altitude_m(int.from_bytes(frame[4:11])) / 0.3048
-    resolution = 2 if math.isnan(altitude_ft) else 1 - frame[5] % 2  # unknown, 100 ft or 25 ft
+    type_code, altitude_ft = frame[4] >> 3, verdict["altitude_ft"]
+    resolution = 2 if altitude_ft is None else 1 - frame[5] % 2  # unknown, 100 ft or 25 ft
     quality = _NUCP_OF_TYPE_CODE.get(type_code, 0)
+    validation = 1 << 5 | _VALIDATION[name] << 3
     items = {  # by field reference number
         1: bytes([sac, sic]),  # I021/010
         2: _extended(resolution << 3, _CONFIDENCE[name] << 1, (name == "suspect") << 5),  # 040
         11: frame[1:4],  # 080
         12: _whole(verdict["time"] % 86_400 * 128 // 1, 3),  # 073
-        17: _extended(quality << 1, 0, 0, 0, 1 << 5 | _VALIDATION[name] << 3),  # 090
+        17: _extended(quality << 1, 0, 0, _PIC_OF_NUCP[quality] << 4, validation),  # 090
+        18: bytes([_VERSION_0_ON_1090_ES]),  # 210
     }
     if verdict["lat"] is not None:
         items[6] = b"".join(_whole(verdict[key] * 2**23 / 180, 3) for key in ("lat", "lon"))  # 130
-    if not math.isnan(altitude_ft):
+    if altitude_ft is not None:
         number, step_ft = (21, 25) if type_code <= 18 else (16, 6.25)  # 145 or 140
         items[number] = _whole(altitude_ft / step_ft, 2)
+    if verdict["callsign"]:
+        items[29] = _characters(verdict["callsign"])  # 170
     present = [0] * ((max(items) + 6) // 7)
     for number in items:
         present[(number - 1) // 7] |= 0x80 >> (number - 1) % 7
     return _extended(*present) + b"".join(items[number] for number in sorted(items))
+
+
+def _characters(text: str) -> bytes:
+    """Eight of ICAO's six-bit characters, which are the low bits of their ASCII codes."""
+    codes = (ord(each) % 64 << 6 * place for place, each in enumerate(reversed(f"{text:8}")))
+    return sum(codes).to_bytes(6)
 
 
 def _extended(*octets: int) -> bytes:

@@ -77,7 +77,7 @@ class Client:
         self._tls = ssl.create_default_context(cafile=ca) if ca else True
 
     def verdicts(self, after: str | None = None) -> AsyncGenerator[Event, None]:
-        """`verdicts`, `lost` and `status` events, from now or from after an event id.
+        """`verdicts`, `late`, `lost` and `status` events, from now or from after an event id.
 
         A `disconnected` event, whose data is the reason, marks each move to another gateway.
         """
