@@ -18,7 +18,6 @@ from pathlib import Path
 import click
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 from detection_cases import CASES, SUITES, Case
 from detection_plot import plot_offsets
 from rich.console import Console
@@ -31,7 +30,7 @@ from skywatch.core.model.sites import make_sites
 from skywatch.offline.pipeline import Pipeline
 from skywatch.offline.results import write_results
 from skywatch.testbed.evaluation.figures import figures
-from skywatch.testbed.evaluation.grade import VERDICT_COLUMNS, Grade, grade, pool
+from skywatch.testbed.evaluation.grade import Grade, grade, pool, read_results
 from skywatch.testbed.evaluation.quarantine import Quarantines
 from skywatch.testbed.evaluation.report import report
 from skywatch.testbed.simulator.saving import columns, truth_of
@@ -44,6 +43,7 @@ _TRAINING_SEEDS = 1_000_000
 def trained_model(scenario: Scenario, training_s: int) -> Model:
     """What `score --save-model` learns from other, honest traffic in this world a day before."""
     honest = replace(scenario, attacks=(), jamming=None, spoofed_flight=None, faults_per_hour=0)
+    honest = replace(honest, siege=None, forgers=0, mishaps_per_hour=0)
     earlier = replace(honest, seed=scenario.seed + _TRAINING_SEEDS, duration_s=training_s)
     simulation = Simulation(earlier, START - 86_400)
     sites = make_sites(*simulation.listed)
@@ -79,8 +79,7 @@ def run(case: Case) -> Grade:
 
     with tempfile.TemporaryDirectory() as name:
         write_results(pipeline.run(tenths()), Path(name), None)
-        verdicts = pq.read_table(Path(name, "verdicts.parquet"), columns=VERDICT_COLUMNS)
-        alerts = pq.read_table(Path(name, "alerts.parquet"))
+        verdicts, alerts = read_results(Path(name))
     result = grade(truth_of(simulation, pa.concat_tables(messages)), verdicts, alerts)
     quarantines.grade(result, simulation.faults, simulation.start)
     result.false_incidents = [f"seed {case.scenario.seed}: {i}" for i in result.false_incidents]

@@ -9,11 +9,13 @@ from detection_faults import with_dead_calibrators, with_outages, with_stalls
 
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import (
+    AFTER_SILENCE,
     FAR_AIRPORT,
     SCENARIOS,
     Attack,
     Jamming,
     Scenario,
+    Siege,
     Spoof,
 )
 from skywatch.testbed.simulator.simulation import Second, Simulation
@@ -50,6 +52,23 @@ _TARGETS = {
     "no-clocks-sick": _case("sick", 1200, clocks="useless"),
     "no-clocks-jamming": _case("jamming", 1200, clocks="useless", duration_s=400),
 }
+_COAST_RECEIVERS = (8, 14, 22)
+_COASTS = {f"coast-{n}": _case("coast", runs=8, receivers=n) for n in _COAST_RECEIVERS}
+_ENTERING = (Attack(Spoof.JUMP, 200, entering=True),)
+_DECLARED = tuple(Attack(Spoof.JUMP, km, type_code=18) for km in (15, 20, 50, 200))
+_REAL_ATTACKS = {
+    "everyday": _case("everyday"),
+    **_COASTS,
+    "silence": _case("mixed", runs=2, attacks=AFTER_SILENCE),
+    "no-clocks-silence": _case("mixed", 1200, runs=2, attacks=AFTER_SILENCE, clocks="useless"),
+    "no-clocks-entering": _case("mixed", 1200, runs=2, attacks=_ENTERING, clocks="useless"),
+    "declared": _case("mixed", runs=2, attacks=_DECLARED),
+    "altitude": _case("mixed", runs=2, attacks=(Attack(Spoof.ALTITUDE, 6),)),
+    "siege": _case("siege"),
+    "siege-of-all": _case("siege", siege=Siege(radius_km=20_000)),
+    "forgers": _case("forgers", runs=8),
+    "mishaps": _case("mishaps", runs=2),
+}
 _VARIANTS: dict[str, dict[str, Any]] = {
     "fading-3": {"fading_db": 3},
     "fading-5": {"fading_db": 5},
@@ -84,9 +103,16 @@ _BY_OFFSET = {
     "usable-clocks": _case("mixed", attacks=_OFFSETS),
     "useless-clocks": _case("mixed", 1200, attacks=_OFFSETS, clocks="useless"),
 }
-_HONEST = {  # about 360 flight-hours a run
-    "honest": _case("honest", runs=30, duration_s=900),
-    "no-clocks-honest": _case("honest", runs=30, duration_s=900, clocks="useless"),
+_MISHAPS: dict[str, Any] = {"mishaps_per_hour": 0.5}
+_HONEST = {  # about 360 flight-hours a run, or 100 on a coast
+    "honest": _case("honest", runs=54, duration_s=900, **_MISHAPS),
+    "no-clocks-honest": _case("honest", runs=20, duration_s=900, clocks="useless", **_MISHAPS),
+    **{
+        f"honest-coast-{n}": _case(
+            "coast", runs=20, receivers=n, duration_s=3600, attacks=(), **_MISHAPS
+        )
+        for n in _COAST_RECEIVERS
+    },
 }
 _SPOOFED_FLIGHT = _case(
     "honest",
@@ -113,7 +139,7 @@ _GROSSLY_SPOOFED = _case(  # a third of the aircraft, in the end
     attacks_per_minute=80,
 )
 
-CASES = _TARGETS | _PHYSICS | _PHYSICS_NO_CLOCKS | _BY_OFFSET | _HONEST
+CASES = _TARGETS | _REAL_ATTACKS | _PHYSICS | _PHYSICS_NO_CLOCKS | _BY_OFFSET | _HONEST
 CASES["spoofed-flight"] = _SPOOFED_FLIGHT
 CASES["shared-addresses"] = _case("honest", runs=60, duration_s=60, twins=0.8)
 CASES["outages"] = _GROSSLY_SPOOFED._replace(faults=with_outages)
@@ -121,6 +147,8 @@ CASES["dead-calibrators"] = _GROSSLY_SPOOFED._replace(runs=24, faults=with_dead_
 CASES["stalls"] = _GROSSLY_SPOOFED._replace(runs=24, faults=with_stalls)
 SUITES = {
     "targets": list(_TARGETS),
+    "real-attacks": list(_REAL_ATTACKS),
+    "coasts": list(_COASTS),
     "physics": list(_PHYSICS),
     "physics-no-clocks": list(_PHYSICS_NO_CLOCKS),
     "offsets": list(_BY_OFFSET),
