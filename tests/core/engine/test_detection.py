@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from skywatch.base.geo import distance_m, to_point
-from tests.core.engine.stage import HEAD, T0, Stage, cruise, first, kinds, near
+from skywatch.testbed.simulator.squitter import position_body
+from tests.core.engine.stage import EVERYONE, HEAD, HEIGHT_M, T0, Stage, cruise, first, kinds, near
 
 
 def states(stage):
@@ -286,3 +287,29 @@ def test_a_gross_misfit_that_a_small_offset_would_explain_is_not_clean():
     for t in np.arange(0, 8, 0.5):
         stage.send(t, cruise(t, -100, 20), cruise(t, -210, 50), next(hearers))
     assert "clean" not in kinds(stage.run())
+
+
+@pytest.mark.parametrize("fields", [0, (1 << 34) - 1, 0b10110 << 29], ids=["0", "1", "nearly 0"])
+def test_frames_with_no_fix_are_no_position(fields):
+    stage = Stage().fly(0, 20).fly(26, 40)
+    for t in np.arange(20, 26, 0.5):
+        body = int(position_body(18, *cruise(t), HEIGHT_M, int(2 * t) % 2)) >> 34 << 34 | fields
+        for receiver in EVERYONE:
+            stage.hear(T0 + t, body, receiver, clock=round((1000 + t) * 12e6))
+    verdicts = stage.run()
+    assert not stage.incidents
+    assert {(v["verdict"], v["lat"]) for v in first(verdicts, 20, 26)} == {
+        ("insufficient_coverage", None)
+    }
+    assert kinds(verdicts, 26) == {"clean"}
+
+
+def test_alerts_say_when_and_by_how_much_and_how_it_ended():
+    stage = Stage().fly(0, 20).fly(20, 30, claim=partial(cruise, north_km=5)).fly(30, 80)
+    stage.run()
+    opened, closed = stage.incidents[0], stage.incidents[-1]
+    assert (opened.ending, closed.ending, closed.offset_km) == (None, "cleared", None)
+    assert opened.altitude_ft == pytest.approx(HEIGHT_M / 0.3048, abs=25)
+    assert 4 < opened.offset_km <= closed.largest_offset_km < 5.5
+    assert opened.spoofed_from == closed.spoofed_from == pytest.approx(T0 + 20, abs=0.6)
+    assert closed.spoofed_until == pytest.approx(T0 + 29.5, abs=0.1)

@@ -94,7 +94,10 @@ CHANGE = np.dtype(
     [
         ("verdict", VERDICT),
         ("verdict_issued", "f8"),
+        ("spoofed_from", "f8"),  # 0 if the incident outlived the engine that opened it
+        ("spoofed_until", "f8"),
         ("offset_km", "f4"),
+        ("largest_offset_km", "f4"),
         ("change", "u1"),
         ("reason", "u1"),
     ],

@@ -1,4 +1,4 @@
-"""An aircraft's incident. It has at most one open, and a revision never erases one.
+"""An aircraft's incident. It has at most one open. A revision or a late verdict never ends one.
 
 | state  | event                                                   | change  |
 | ------ | ------------------------------------------------------- | ------- |
@@ -23,6 +23,8 @@ LEAST_OFFSET_KM = 1.0
 _CLEARING_S = 30.0
 _LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 _RETELL_S = 60.0
+_UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident opened
+_NO_CHANGE = -1
 
 
 @inner
@@ -30,32 +32,50 @@ def follow(
     incident: Record, verdict: Record, offset_km: float, reason: int, issued: float, out: Output
 ) -> None:
     """Take in a verdict, and name the incident in it."""
-    change = -1
+    change, current = _NO_CHANGE, not verdict.revision and not verdict.late
     if verdict.verdict == Verdict.SUSPECT.value:
-        radius_km = math.inf if math.isnan(verdict.true_radius_km) else verdict.true_radius_km
-        decoded = not math.isnan(verdict.lat)
-        sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
-        if not incident.began:
-            # In a fast catch-up two incidents may open within a second, and need different ids.
-            incident.began = incident.last_began = max(int(issued), incident.last_began + 1)
-            change = Change.OPENED.value
-        elif sharper or verdict.time > incident.told + _RETELL_S:
-            change = Change.UPDATED.value
-        if change >= 0:
-            incident.told, incident.told_radius_km = verdict.time, radius_km
-            incident.told_claim = decoded
-        incident.offset_km = max(offset_km, LEAST_OFFSET_KM)
-        incident.clean_s = incident.clean_at = 0.0
-    elif verdict.verdict == Verdict.CLEAN.value and incident.began and not verdict.revision:
+        covered = incident.spoofed_from - _UNSEEN_S <= verdict.time <= incident.closed
+        if incident.began or current or not covered:
+            change = _suspect(incident, verdict, max(offset_km, LEAST_OFFSET_KM), reason, issued)
+    elif verdict.verdict == Verdict.CLEAN.value and incident.began and current:
         if incident.clean_at:
             incident.clean_s += min(verdict.time - incident.clean_at, _LONGEST_STEP_S)
         incident.clean_at = verdict.time
         if incident.clean_s >= _CLEARING_S:
             change = Change.CLOSED.value
     verdict.incident = incident.began
-    if change >= 0:
-        entry = _announce(incident, change, issued, out)
+    if change != _NO_CHANGE:
+        entry = _announce(incident, change, verdict.time, issued, out)
         entry.verdict, entry.reason = verdict, reason
+
+
+@inner
+def _suspect(
+    incident: Record, verdict: Record, offset_km: float, reason: int, issued: float
+) -> int:
+    """Open the incident or bring it up to date. Returns the change to tell of, if any."""
+    radius_km = math.inf if math.isnan(verdict.true_radius_km) else verdict.true_radius_km
+    decoded, time = not math.isnan(verdict.lat), verdict.time
+    if not incident.began:
+        # In a fast catch-up two incidents may open within a second, and need different ids.
+        incident.began = incident.last_began = max(int(issued), incident.last_began + 1)
+        recent = time - _UNSEEN_S < incident.onset < time
+        incident.spoofed_from = incident.onset if recent else time
+        incident.spoofed_until, incident.largest_offset_km = time, offset_km
+        change = Change.OPENED.value
+    elif verdict.late and time < incident.spoofed_until:
+        return _NO_CHANGE  # old news
+    else:
+        sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
+        due = sharper or time > incident.told + _RETELL_S
+        change = Change.UPDATED.value if due else _NO_CHANGE
+    if change != _NO_CHANGE:
+        incident.told, incident.told_radius_km, incident.told_claim = time, radius_km, decoded
+    incident.offset_km, incident.reason = offset_km, reason
+    incident.largest_offset_km = max(incident.largest_offset_km, offset_km)
+    incident.spoofed_until = max(incident.spoofed_until, time)
+    incident.clean_s = incident.clean_at = 0.0
+    return int(change)
 
 
 @inner
@@ -63,11 +83,12 @@ def abandon(aircraft: Record, address: int, out: Output) -> None:
     """Close the incident of an aircraft that has gone, in the name of its last verdict."""
     began = aircraft.incident.began
     verdict = _announce(
-        aircraft.incident, Change.ABANDONED.value, aircraft.last_issued, out
+        aircraft.incident, Change.ABANDONED.value, aircraft.last_time, aircraft.last_issued, out
     ).verdict
     verdict.head, verdict.seq, verdict.revision = address, aircraft.next_seq - 1, 0
     verdict.incident, verdict.time, verdict.late = began, aircraft.last_time, False
     verdict.lat = verdict.lon = math.nan
+    verdict.body = verdict.callsign = 0
     verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
     route = aircraft.route
     verdict.route_lat, verdict.route_lon = route.lat, route.lon
@@ -75,10 +96,14 @@ def abandon(aircraft: Record, address: int, out: Output) -> None:
 
 
 @inner
-def _announce(incident: Record, change: int, verdict_issued: float, out: Output) -> Record:
+def _announce(
+    incident: Record, change: int, time: float, verdict_issued: float, out: Output
+) -> Record:
     entry = out.changes[out.counts[0].changes]
     out.counts[0].changes += 1
     entry.change, entry.verdict_issued, entry.offset_km = change, verdict_issued, incident.offset_km
+    entry.spoofed_from, entry.spoofed_until = incident.spoofed_from, incident.spoofed_until
+    entry.largest_offset_km = max(incident.largest_offset_km, incident.offset_km)
     if change >= Change.CLOSED.value:
-        incident.began = 0
+        incident.began, incident.closed = 0, time
     return entry

@@ -46,6 +46,11 @@ INCIDENT = np.dtype(
         ("told", "f8"),
         ("told_claim", "?"),
         ("clean_at", "f8"),
+        ("largest_offset_km", "f4"),
+        ("reason", "u1"),  # of its latest suspect verdict
+        ("onset", "f8"),  # when the claims of the latest conviction began to be false
+        # Times of messages. They outlast the incident, so that a late verdict cannot repeat it.
+        *((name, "f8") for name in ("spoofed_from", "spoofed_until", "closed")),
     ],
     align=True,
 )

@@ -3,9 +3,13 @@
 import math
 from typing import Literal
 
+import numpy as np
+
 from skywatch.base.jit import Record
+from skywatch.core.engine.callsigns import callsign_of
 from skywatch.core.engine.context import Change, Reason
 from skywatch.core.engine.outcome import IncidentChange, id_of, incident_id
+from skywatch.core.engine.tables import altitudes_ft
 
 _STATES: dict[Change, Literal["opened", "updated", "closed"]] = {
     Change.OPENED: "opened",
@@ -16,6 +20,10 @@ _STATES: dict[Change, Literal["opened", "updated", "closed"]] = {
 _ENDINGS = {
     Change.CLOSED: "For 30 s the receivers have confirmed the broadcast position.",
     Change.ABANDONED: "The aircraft has not been heard for 30 minutes. It was never cleared.",
+}
+_HOW_ENDED: dict[Change, Literal["cleared", "unheard"]] = {
+    Change.CLOSED: "cleared",
+    Change.ABANDONED: "unheard",
 }
 _CAUSES = {
     Reason.JUMP_TIMING: "The broadcast position jumped, but the signal's arrival times show the "
@@ -40,6 +48,7 @@ def describe(row: Record, issued: float) -> IncidentChange:
         ),
         (0.0, 0.0),
     )
+    (altitude_ft,) = altitudes_ft(np.array([verdict["body"]]))
     return IncidentChange(
         incident=incident_id(aircraft, int(verdict["incident"])),
         state=_STATES[change],
@@ -55,6 +64,13 @@ def describe(row: Record, issued: float) -> IncidentChange:
         true_radius_km=_known(verdict["true_radius_km"], 2),
         heard_lat=heard[0],
         heard_lon=heard[1],
+        callsign=callsign_of(int(verdict["callsign"])),
+        altitude_ft=None if math.isnan(altitude_ft) else int(altitude_ft),
+        offset_km=None if change in _ENDINGS else _known(row["offset_km"], 1),
+        largest_offset_km=_known(row["largest_offset_km"], 1),
+        spoofed_from=float(row["spoofed_from"]) or None,
+        spoofed_until=float(row["spoofed_until"]) or None,
+        ending=_HOW_ENDED.get(change),
     )
 
 

@@ -12,6 +12,13 @@ from skywatch.base.jit import inner
 
 FOOT_M = 0.3048
 _ZONE = 1 / (1 << 17)
+_POSITION, _BLANKED = (1 << 34) - 1, (1 << 29) - 1
+
+# The widest containment radius of each type code (DO-260B, table 2-14), up to 10 km. Beyond that
+# a position is checked whatever the aircraft says, or a spoof could hide behind "unknown".
+_DECLARED_M = np.zeros(32)
+_DECLARED_M[[13, 14, 15]] = 1111.2, 1852.0, 3704.0
+_DECLARED_M[[16, 17, 18, 22]] = 10_000.0
 
 # The latitudes above which the count of longitude zones falls below 59, 58, ... 2.
 _EDGES = np.round(
@@ -42,11 +49,27 @@ def type_code(body: int) -> int:
 
 
 @inner
+def has_position(body: int) -> bool:
+    """Whether the position fields hold one. Honest fields look otherwise once in 500 million.
+
+    A transponder with no fix should send type code 0, but many keep the type code and blank the
+    fields: all zeros, all ones, or zeros but for the top five bits of the latitude.
+    """
+    return body & _BLANKED != 0 and body & _POSITION != _POSITION
+
+
+@inner
+def declared_error_m(body: int) -> float:
+    """How far out the type code says that the position may be, if that is unusually far."""
+    return float(_DECLARED_M[type_code(body)])
+
+
+@inner
 def decode_near(body: int, lat: float, lon: float) -> tuple[float, float]:
     """The position nearest to a reference. It is the claim only if that is within 330 km."""
     odd = is_odd(body)
     lat = _nearest(lat, (body >> 17 & 0x1FFFF) * _ZONE, 360.0 / (60 - odd))
-    if abs(lat) > 90.0:
+    if abs(lat) > 90.0 or not has_position(body):
         return math.nan, math.nan
     lon = _nearest(lon, (body & 0x1FFFF) * _ZONE, 360.0 / max(_zones(lat) - odd, 1))
     return lat, _wrapped(lon)
@@ -55,6 +78,8 @@ def decode_near(body: int, lat: float, lon: float) -> tuple[float, float]:
 @inner
 def decode_pair(body: int, other: int) -> tuple[float, float]:
     """The position of `body`, given a message of the other parity sent within 5 km of it."""
+    if not has_position(body) or not has_position(other):
+        return math.nan, math.nan
     odd = is_odd(body)
     even_body, odd_body = (other, body) if odd else (body, other)
     even_y, odd_y = (even_body >> 17 & 0x1FFFF) * _ZONE, (odd_body >> 17 & 0x1FFFF) * _ZONE

@@ -37,6 +37,8 @@ def place(
     message = messages[index]
     claim = message.claim
     message.placed = True
+    if not cpr.has_position(message.body):
+        return
     which, lat, lon, point = _continued(tracks, message)
     unproven = which != NONE and not tracks[which].clean_since
     if unproven and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
