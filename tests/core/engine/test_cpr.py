@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 import rs1090
-from hypothesis import given, settings
+from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from pytest import approx
 
@@ -28,6 +28,7 @@ def apart_m(a, b):
 @given(places, st.booleans())
 def test_a_pair_decodes_anywhere(place, odd):
     body, other = (position_body(11, *place, 9000, int(p)) for p in (odd, not odd))
+    assume(cpr.has_position(body) and cpr.has_position(other))
     decoded = cpr.decode_pair(body, other)
     # Rounding may put the two on either side of a zone's edge, and then there is no answer.
     on_edge = np.abs(cpr._EDGES - abs(place[0])).min() < 1e-4
@@ -38,6 +39,7 @@ def test_a_pair_decodes_anywhere(place, odd):
 @given(places, st.booleans(), st.floats(-2.5, 2.5), st.floats(-2.5, 2.5))
 def test_one_message_decodes_near_a_reference(place, odd, north, east):
     body = position_body(11, *place, 9000, int(odd))
+    assume(cpr.has_position(body))
     assert apart_m(cpr.decode_near(body, place[0] + north, place[1] + east), place) < 10
 
 

@@ -22,23 +22,23 @@ def test_honest_flight_is_clean_to_a_kilometre():
 
 
 @pytest.mark.parametrize("km", [1, 2, 50, 400, 3000])
-def test_a_jump_is_alerted_at_its_second_message_with_the_true_position(km):
+def test_a_jump_is_alerted_at_its_fourth_message_with_the_true_position(km):
     stage = Stage().fly(0, 20).fly(20, 40, claim=partial(cruise, north_km=km))
     verdicts = stage.run()
-    assert kinds(verdicts, 20, 20.5) == {"insufficient_coverage"}
-    assert kinds(verdicts, 20.5) == {"suspect"}
+    assert kinds(verdicts, 20, 21.5) == {"insufficient_coverage"}
+    assert kinds(verdicts, 21.5) == {"suspect"}
     assert states(stage) == ["opened"]
     alert = stage.incidents[0]
-    assert alert.issued - T0 < 20.7
-    assert alert.verdict_id == first(verdicts, 20.5)[0]["id"]
-    assert {v["incident"] for v in first(verdicts, 20.5)} == {alert.incident}
-    miss_m = distance_m(to_point(alert.true_lat, alert.true_lon, 0), to_point(*cruise(20.5), 0))
+    assert alert.issued - T0 < 21.7
+    assert alert.verdict_id == first(verdicts, 21.5)[0]["id"]
+    assert {v["incident"] for v in first(verdicts, 21.5)} == {alert.incident}
+    miss_m = distance_m(to_point(alert.true_lat, alert.true_lon, 0), to_point(*cruise(21.5), 0))
     assert miss_m < 1000 * alert.true_radius_km < 1000
 
 
 def test_a_jump_is_alerted_before_it_can_be_decoded():
     stage = Stage().fly(0, 20).fly(20, 23, claim=partial(cruise, north_km=500), odd=0)
-    alerted = first(stage.run(), 20.5)[0]
+    alerted = first(stage.run(), 21.5)[0]
     assert (alerted["verdict"], alerted["lat"]) == ("suspect", None)
 
 
@@ -83,17 +83,33 @@ def test_two_unrelated_wild_positions_in_a_row_open_no_incident():
     assert not stage.incidents
 
 
-def test_a_jump_is_alerted_at_its_second_message_when_every_message_must_wait():
+def test_a_jump_is_alerted_at_its_fourth_message_when_every_message_must_wait():
     stage = (
         Stage().fly(0, 20, late_s=1.9).fly(20, 30, claim=partial(cruise, north_km=2), late_s=1.9)
     )
-    assert kinds(stage.run(), 20.5) == {"suspect"}
+    assert kinds(stage.run(), 21.5) == {"suspect"}
 
 
-def test_degraded_navigation_is_not_spoofing_and_does_not_hide_it():
-    stage = Stage().fly(0, 30, claim=partial(cruise, north_km=0.3), type_code=18)
-    stage.fly(30, 40, claim=partial(cruise, north_km=5), type_code=18)
-    assert kinds(stage.run(), 4, 30) == {"clean"}
+@pytest.mark.parametrize(("type_code", "km"), [(13, 1), (14, 1.8), (15, 3.6), (16, 7), (18, 9.9)])
+@pytest.mark.parametrize("grows_s", [0.01, 30], ids=["at once", "slowly"])
+def test_an_error_that_the_type_code_declares_is_no_spoof_and_never_finely_clean(
+    type_code, km, grows_s
+):
+    def drifting(t):
+        return cruise(t, north_km=km * min((t - 19.9) / grows_s, 1))
+
+    stage = Stage().fly(0, 20).fly(20, 70, claim=drifting, type_code=type_code).fly(70, 100)
+    verdicts = stage.run()
+    assert not stage.incidents
+    assert kinds(verdicts, 60, 70) == kinds(verdicts, 90) == {"clean"}
+    assert min(v["resolution_km"] or 100 for v in first(verdicts, 20, 70)) > km
+    assert max(v["resolution_km"] for v in first(verdicts, 90)) < 1
+
+
+@pytest.mark.parametrize("honest_s", [0, 30], ids=["on entering", "after a jump"])
+def test_declaring_an_unknown_error_does_not_hide_15_km(honest_s):
+    stage = Stage().fly(0, honest_s, type_code=18)
+    stage.fly(honest_s, honest_s + 5, claim=partial(cruise, north_km=15), type_code=18).run()
     assert states(stage) == ["opened"]
     assert "degraded navigation" in stage.incidents[0].evidence
 

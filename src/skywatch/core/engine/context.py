@@ -43,6 +43,7 @@ class Tick(NamedTuple):
     spans: Array
     crowd: Crowd
     scratch: Scratch
+    zones: Array
 
 
 class Work(NamedTuple):
@@ -56,6 +57,7 @@ class Work(NamedTuple):
     claims: Array
     blank_track: Array
     old_track: Array
+    trial: Array  # a copy of a track, on which unsettled messages are weighed
 
 
 def new_work(receivers: int) -> Work:
@@ -70,6 +72,7 @@ def new_work(receivers: int) -> Work:
         np.zeros(1, CLAIM),
         np.zeros(1, TRACK),
         np.zeros(1, TRACK),
+        np.zeros(1, TRACK),
     )
 
 
@@ -81,6 +84,10 @@ class Reason(IntEnum):
     JUMP_FINGERPRINT = 2
     TIMING = 3
     FINGERPRINT = 4
+    JUMP = 5
+    FROZEN = 6
+    SPOT = 7
+    HEIGHT = 8
 
 
 class Change(IntEnum):

@@ -57,7 +57,7 @@ class Engine:
         self._make_room()
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
-            self.listening.spans, self._crowd, self._scratch,
+            self.listening.spans, self._crowd, self._scratch, model.zones,
         )  # fmt: skip
         sky = self._roster.sky
         if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):

@@ -4,18 +4,23 @@ import math
 
 from skywatch.base.geo import distance_m, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import jumps, ordering, sampling, standing, verdicts
+from skywatch.core.engine import (
+    examining,
+    jumps,
+    kinematics,
+    ordering,
+    sampling,
+    standing,
+    verdicts,
+)
 from skywatch.core.engine.context import Output, Reason, Tick, Work
-from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.outcome import Verdict
-from skywatch.core.engine.position import motion
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.state import NONE, Sky
-from skywatch.core.engine.timing import steady
+from skywatch.core.engine.timing import truth
 
 _JUMP_WAIT_S = 0.6  # for copies that could convict
-_KEPT_FOR_TEST, _KEPT_S = 2, 1.3  # so that slow feeds still leave the test three messages
-_GROSS_JUMP_M = 30_000.0
+_KEPT_S = 2.3  # so that the test has a jump's first four messages, however slow the feeds
 _PROMPT_S = 4.0
 
 
@@ -25,22 +30,21 @@ def judge(
 ) -> float:
     """Issue a placed message's first verdict, or return a later time at which to try again."""
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
-    claim = message.claim
-    _note_gross_jump(aircraft, tracks, message, work)
-    old, reason = jumps.abandoned_track(tracks, message), Reason.NONE.value
-    if old != NONE and message.corroborated:
-        reason, tested = jumps.test(sky, tracks, tracks[old], message, count, tick, work)
-        if tested <= _KEPT_FOR_TEST:
-            message.kept_until = tick.now + _KEPT_S
-        undecided = not reason and tested >= 2 and not aircraft.incident.began
-        if undecided and tick.now < claim.time + _JUMP_WAIT_S:
-            return float(claim.time + _JUMP_WAIT_S)
+    time, warned = message.claim.time, aircraft.incident.began != 0
+    if message.track != NONE:
+        kinematics.follow(tracks, message, warned)
+    old, reason, lasted = jumps.abandoned_track(tracks, message), Reason.NONE.value, False
+    if old != NONE:
+        message.kept_until = max(message.kept_until, message.arrived + _KEPT_S)
+        if message.corroborated:
+            reason, lasted = jumps.test(sky, slot, tracks[old], message, count, tick, work)
     if reason and message.track != NONE:
-        track = tracks[message.track]
-        standing.convict(track, reason, claim.time)
-        there, radius_m = jumps.expected(tracks[old], message)
-        if radius_m < steady.radius_at(track.truth, claim.time):
-            steady.note_truth(track.truth, claim, there, radius_m)
+        _convict_jump(tracks[message.track], tracks[old], message, reason)
+    if message.track != NONE and message.corroborated:
+        examining.examine(sky, slot, message, count, tick, work)
+        lasted = lasted and not standing.is_convicted(tracks[message.track], time)
+    if lasted and not reason and not warned and tick.now < time + _JUMP_WAIT_S:
+        return float(time + _JUMP_WAIT_S)
     if reason and message.track == NONE:
         _issue_undecoded_suspect(aircraft, tracks[old], message, reason, sky.copies, tick, out)
     else:
@@ -65,6 +69,8 @@ def issue(
     if kind == Verdict.SUSPECT.value:
         lat, lon, verdict.true_radius_km, offset_km = standing.truth(track, message.claim)
         verdict.true_lat, verdict.true_lon = lat, lon
+        offset_km = max(offset_km, standing.least_offset_km(track))
+        aircraft.incident.onset = track.onset
     if which != NONE:
         finding = track.fingerprint.finding
         verdict.witnesses = min(finding.witnesses, 255)
@@ -96,15 +102,12 @@ def _issue_undecoded_suspect(
 
 
 @inner
-def _note_gross_jump(aircraft: Record, tracks: Array, message: Record, work: Work) -> None:
-    if message.track == NONE or aircraft.incident.began:
-        return
-    track, old, claim = tracks[message.track], tracks[1 - message.track], message.claim
-    if track.messages == 1 and track.jumped and tracking.is_established(old):
-        miss_m = motion.miss_m(old.motion, (claim.x, claim.y, claim.z), claim.time)
-        if miss_m > _GROSS_JUMP_M:
-            there = jumps.expected_claim(old, claim.time, work.claims[0])
-            fingerprint.note_jump(track.fingerprint, claim, there)
+def _convict_jump(track: Record, old: Record, message: Record, reason: int) -> None:
+    claim = message.claim
+    standing.convict(track, reason, claim.time, track.began)
+    there, radius_m = jumps.expected(old, message)
+    truth.offer(track.truth, claim, there, radius_m)
+    track.misfit_m = max(distance_m(there, (claim.x, claim.y, claim.z)) - radius_m, track.leap_m)
 
 
 @inner

@@ -2,20 +2,23 @@
 
 A jump names two places, the claim and where the old track was heading. Choosing between two named
 places takes far less evidence than finding an error of unknown size, and a bad clock cannot fake
-it, since it would have to fit the old track. So two that agree convict. One never does, because
-honest transponders send the odd wild position.
+it, since it would have to fit the old track. A jump that no aircraft could make needs less still:
+only that the hearers are not against the old place.
+
+Honest transponders send the odd wild fix, so the old track must have been gone for over a second.
+Where neighbours are known to be spoofed, two messages will do.
 """
 
 import math
 
-from skywatch.base.geo import Point, distance_m, to_lat_lon
+from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import standing
 from skywatch.core.engine.context import Reason, Tick, Work
 from skywatch.core.engine.fingerprint.jump import compare
 from skywatch.core.engine.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.grouping import gather
-from skywatch.core.engine.position import motion
+from skywatch.core.engine.position import cpr, motion
 from skywatch.core.engine.position.tracks import (
     LEAST_INTERVAL_S,
     decode_on,
@@ -23,12 +26,15 @@ from skywatch.core.engine.position.tracks import (
     is_established,
 )
 from skywatch.core.engine.state import NONE, Sky
+from skywatch.core.engine.timing import honest, rivals
 from skywatch.core.engine.timing import ranges as rg
-from skywatch.core.engine.timing import rivals, window
-from skywatch.core.engine.timing.steady import LATENCY_S
 from skywatch.core.intake.records import BACKLOG
+from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 
+_OUTLAST_GLITCH = 4  # positions go out at least 0.4 s apart, so this many span over a second
+_GLITCH_S = 1.25  # a second, and the most that three messages can span beyond it
 _TESTED_S = 12.0  # after which the old track's prediction says too little
+_LEAP_TESTED_S = 28.0
 _MESSAGE_CHI2 = 6.0
 _TOTAL_CHI2 = 24.0
 
@@ -36,9 +42,8 @@ _TOTAL_CHI2 = 24.0
 _CONVINCING = 2.0
 _NOT_AGAINST = -2.0
 
-_FINEST_KM = 45.0
-_STEADILY_HEARD = 0.7
-_SEAMLESS_S = 4.0
+_PLAIN_LEAP_M = 1300.0
+_CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
 
 @inner
@@ -47,7 +52,11 @@ def abandoned_track(tracks: Array, message: Record) -> int:
     best, latest = NONE, message.claim.time - _TESTED_S
     if message.track != NONE:
         own = tracks[message.track]
-        if not own.jumped or own.began < latest or own.clean_since:
+        if own.clean_since or standing.is_convicted(own, message.claim.time):
+            return NONE
+        if own.leap_m and message.claim.time - own.began < _LEAP_TESTED_S:
+            latest = -math.inf
+        elif not own.jumped or own.began < latest:
             return NONE
     for which in range(2):
         track = tracks[which]
@@ -58,58 +67,94 @@ def abandoned_track(tracks: Array, message: Record) -> int:
 
 @inner
 def test(
-    sky: Sky, tracks: Array, old: Record, newest: Record, count: int, tick: Tick, work: Work
-) -> tuple[int, int]:
+    sky: Sky, slot: int, old: Record, newest: Record, count: int, tick: Tick, work: Work
+) -> tuple[int, bool]:
     """Weigh the open messages that left the old track for where the newest is.
 
-    Returns a `Reason`, and how many they are.
+    Returns a `Reason`, and whether they have lasted long enough to convict.
     """
     # An undecoded claim is tested at its nearest reading. If that is false, all of them are.
-    near = old if newest.track == NONE else tracks[newest.track]
+    decoded = newest.track != NONE
+    near = sky.tracks[slot, newest.track] if decoded else old
     anchor = decode_on(near, newest.body)[2]
-    messages = timed = compared = 0
-    total_chi2 = total_llr = latest = third_at = 0.0
-    earliest = math.inf
+    if not _has_lasted(sky, old, near, newest, count, tick.zones, work.open):
+        return Reason.NONE.value, False
+    far = motion.miss_m(old.motion, anchor, newest.claim.time) > 1e3 * LONG_JUMP_KM
+    comparable = decoded and is_confirmed(near) and (far or near.leap_m > _PLAIN_LEAP_M)
+    timed = compared = 0
+    total_chi2 = total_llr = 0.0
     rivals.begin(work.debts)
-    jump_km = 1e-3 * motion.miss_m(old.motion, anchor, newest.claim.time)
-    ruled_out = _rules_out(old, jump_km)
-    comparable = (
-        newest.track != NONE and is_confirmed(near) and (ruled_out or jump_km > LONG_JUMP_KM)
-    )
     for place in range(count):
         message = sky.messages[work.open[place]]
-        time = message.claim.time
-        if _is_on_third_track(message, old, near):
-            third_at = max(third_at, time)
-        if not message.placed or message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
+        time, here = message.claim.time, decode_on(near, message.body)[2]
+        if not _is_together(here, anchor, newest.claim.time - time) or not _has_left(
+            old, message, here
+        ):
             continue
-        here = decode_on(near, message.body)[2]
-        together = distance_m(here, anchor) < 500.0 + 400.0 * abs(newest.claim.time - time)
-        if not together or not motion.miss_m(old.motion, here, time) > window.LEAST_ERROR_M:
-            continue
-        messages, earliest, latest = messages + 1, min(earliest, time), max(latest, time)
         witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
         loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time, tick.now)
-        chi2 = rivals.prefers_old(work.ranges, loaded, old.motion, message, here, work.debts)
-        timed += chi2 > _MESSAGE_CHI2
-        total_chi2 += chi2
+        chi2 = rivals.prefers_old(work.ranges, loaded, old, message, here, work.debts)
+        timed, total_chi2 = timed + (chi2 > _MESSAGE_CHI2), total_chi2 + chi2
         # Frames from a backlog can pair with others sent long after, and decode a zone away.
-        stale = sky.copies[message.copies].flags & BACKLOG
-        if comparable and witnesses >= 2 and not stale:
+        if comparable and witnesses >= 2 and not sky.copies[message.copies].flags & BACKLOG:
             heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
             total_llr += compare(heard, here, there, 1e-3 * near.alt_m, tick.crowd, tick.scratch)
             compared += 1
-    if latest - old.motion.time < 3.0 * LEAST_INTERVAL_S:  # the old track has not missed a beat
-        return Reason.NONE.value, messages
-    if third_at > earliest - LEAST_INTERVAL_S:  # others share the address
-        return Reason.NONE.value, messages
+    reason = Reason.NONE.value
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
-        return Reason.JUMP_TIMING.value, messages
-    seamless = ruled_out and compared >= 3 and latest - old.motion.time < _SEAMLESS_S
-    needed = _NOT_AGAINST if seamless else _CONVINCING
-    if compared >= 2 and total_llr > needed * compared and total_chi2 >= 0.0:
-        return Reason.JUMP_FINGERPRINT.value, messages
-    return Reason.NONE.value, messages
+        reason = Reason.JUMP_TIMING.value
+    elif compared and total_chi2 > -_MESSAGE_CHI2:
+        if far and compared >= 2 and total_llr > _CONVINCING * compared:
+            reason = Reason.JUMP_FINGERPRINT.value
+        elif total_llr > _NOT_AGAINST * compared and _is_one_flight(sky.aircraft[slot], old, near):
+            reason = Reason.JUMP.value
+    return reason, True
+
+
+@inner
+def _has_lasted(
+    sky: Sky, old: Record, near: Record, newest: Record, count: int, zones: Array, open_: Array
+) -> bool:
+    """Whether the old track has been left for longer than a glitch would last."""
+    strays, earliest, latest, third_at = 0, math.inf, 0.0, 0.0
+    anchor, here_since = decode_on(near, newest.body)[2], math.inf
+    for place in range(count):
+        message = sky.messages[open_[place]]
+        time, here = message.claim.time, decode_on(near, message.body)[2]
+        if _is_on_third_track(message, old, near):
+            third_at = max(third_at, time)
+        if _has_left(old, message, here):
+            strays, earliest, latest = strays + 1, min(earliest, time), max(latest, time)
+            if _is_together(here, anchor, newest.claim.time - time):
+                here_since = min(here_since, time)
+        elif not message.placed and time > newest.claim.time:
+            here = decode_on(old, message.body)[2]
+            if motion.miss_m(old.motion, here, time) < honest.LEAST_ERROR_M:
+                return False  # it is back already
+    if third_at > here_since - LEAST_INTERVAL_S:  # others share the address
+        return False
+    if newest.track != NONE and near.began > old.motion.time:
+        earliest = min(earliest, near.began)
+    span_s = latest - earliest
+    if span_s > _GLITCH_S + 2.0 * newest.spread_s or (strays >= _OUTLAST_GLITCH and span_s > 0.8):
+        return True
+    missed_a_beat = strays >= 2 and latest - old.motion.time > 3.0 * LEAST_INTERVAL_S
+    there = motion.predict(old.motion, latest)
+    return missed_a_beat and zone_at(zones, ZoneKind.AREA.value, there, latest) != NO_ZONE
+
+
+@inner
+def _is_together(a: Point, b: Point, apart_s: float) -> bool:
+    return distance_m(a, b) < 500.0 + 400.0 * abs(apart_s)
+
+
+@inner
+def _has_left(old: Record, message: Record, here: Point) -> bool:
+    time = message.claim.time
+    if message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
+        return False
+    least_m = honest.least_error_m(cpr.declared_error_m(message.body))
+    return motion.miss_m(old.motion, here, time) > least_m
 
 
 @inner
@@ -119,25 +164,22 @@ def _is_on_third_track(message: Record, old: Record, new: Record) -> bool:
 
 
 @inner
-def _rules_out(old: Record, jump_km: float) -> bool:
-    """Whether a steadily heard track had just been found not to be this far out."""
-    clean = old.clean_since and old.well_heard > _STEADILY_HEARD
-    return bool(clean and jump_km > max(standing.resolution_km(old, old.motion.time), _FINEST_KM))
+def _is_one_flight(aircraft: Record, old: Record, new: Record) -> bool:
+    """Whether an impossible jump took one aircraft from a believable track to this one.
 
-
-@inner
-def expected_claim(old: Record, time: float, claim: Record) -> Record:
-    """Fill `claim` with where the old track would be."""
-    point = motion.predict(old.motion, time)
-    claim.time, claim.alt_m = time, old.alt_m
-    claim.x, claim.y, claim.z = point
-    claim.lat, claim.lon = to_lat_lon(point)
-    return claim
+    Otherwise it may be another aircraft with the address, or a spoof that has just ended.
+    """
+    gap_s = new.began - old.motion.time
+    if new.leap_m < _PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0 or old.shared:
+        return False
+    level = abs(new.alt_m - old.alt_m) < _CLIMB_M + _CLIMB_M_S * (new.motion.time - old.motion.time)
+    doubted = aircraft.incident.began or old.leap_m or standing.is_questioned(old, old.motion.time)
+    return bool(level and (old.clean_since or not doubted))
 
 
 @inner
 def expected(old: Record, message: Record) -> tuple[Point, float]:
     """Where the old track puts the aircraft, and the radius of that in metres."""
     time = message.claim.time
-    there = motion.predict(old.motion, time + LATENCY_S)
-    return there, motion.reach_m(old.motion, time, message.spread_s)
+    there = motion.predict(old.motion, time + honest.LATENCY_S)
+    return there, motion.reach_m(old.motion, time, message.spread_s) + old.allowed_m

@@ -7,7 +7,7 @@ from skywatch.core.engine import standing
 from skywatch.core.engine.context import Output
 from skywatch.core.engine.position import motion
 from skywatch.core.engine.samples import DOUBTED, JUMPED, SUSPECT, VERIFIED
-from skywatch.core.engine.timing import steady
+from skywatch.core.engine.timing.truth import radius_at
 from skywatch.core.intake.records import HEARSAY
 
 _LEAST_COPIES = 6
@@ -119,7 +119,7 @@ def _describe(sample: Record, message: Record, tracks: Array, which: int, warned
     sample.standing = DOUBTED * doubted + SUSPECT * suspect + JUMPED * jumped + VERIFIED * verified
     truth = track.truth
     place = claim.x + truth.dx, claim.y + truth.dy, claim.z + truth.dz
-    radius_m = steady.radius_at(truth, time) if suspect else math.inf
+    radius_m = radius_at(truth, time) if suspect else math.inf
     if jumped and motion.reach_m(old.motion, time, message.spread_s) < radius_m:
         place = motion.predict(old.motion, time)
         radius_m = motion.reach_m(old.motion, time, message.spread_s)

@@ -3,7 +3,7 @@
 import math
 
 from skywatch.base.jit import Record, inner
-from skywatch.core.engine import grouping, sampling, standing
+from skywatch.core.engine import examining, grouping, sampling, standing
 from skywatch.core.engine.context import Output, Reason, Tick, Work
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.judging import issue
@@ -29,8 +29,11 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
         count = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
         if to_time:
             timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time, tick.now)
-            if steady.weigh(track, message, work.ranges, timed, warned):
-                standing.convict(track, Reason.TIMING.value, claim.time)
+            grounds = examining.grounds(track, warned, work.ranges[0], claim.time, tick.zones)
+            shared = examining.is_shared(track, tracks[1 - which])
+            found = steady.weigh(track, claim, message.body, work.ranges, timed, grounds, shared)
+            if found:
+                standing.convict(track, found, claim.time, track.misfit.since or claim.time)
         _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
     if message.count > message.count_judged:
         issue(aircraft, tracks, message, sky.copies, tick, out)
@@ -60,7 +63,7 @@ def _weigh_fingerprint(
         against = finding.suspect or (finding.doubt and standing.is_crawling(track))
         echo = other.clean_since and other.motion.time > time
         if against and by_timing_km == math.inf and not echo:
-            standing.convict(track, Reason.FINGERPRINT.value, time)
+            standing.convict(track, Reason.FINGERPRINT.value, time, track.fingerprint.tally.start)
         elif not warned:
             sampling.send_tally(message, track, out)
     if verified:

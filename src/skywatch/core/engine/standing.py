@@ -15,7 +15,8 @@ from skywatch.core.engine.context import Reason
 from skywatch.core.engine.fingerprint.evidence import resolution_km as fingerprint_resolution_km
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import motion
-from skywatch.core.engine.timing import steady, window
+from skywatch.core.engine.timing import honest, steady, window
+from skywatch.core.engine.timing.truth import radius_at
 
 COARSEST_KM = 100.0
 
@@ -34,6 +35,8 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
     resolution = resolution_km(track, time)
     since_s = time - track.convicted
     needed_km = min(incident.offset_km, COARSEST_KM) if incident.began else COARSEST_KM
+    if incident.began and incident.reason == Reason.HEIGHT.value:
+        needed_km *= time - track.height.confirmed < _TIMING_LASTS_S
     if resolution <= needed_km and since_s > 2.0 * window.MEMORY_S:
         track.clean_since, track.convicted, track.reason = track.clean_since or time, 0.0, 0
         return Verdict.CLEAN.value, resolution
@@ -47,8 +50,10 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
 def resolution_km(track: Record, time: float) -> float:
     """The error that the evidence rules out. Infinite if it rules out none, or has doubts."""
     by_timing = timing_resolution_km(track, time)
-    if by_timing < math.inf or is_crawling(track) or steady.is_disputed(track, time):
+    if by_timing < math.inf:
         return by_timing
+    if track.in_spot or is_crawling(track) or steady.is_disputed(track, time):
+        return math.inf
     if track.reason and (track.reason != Reason.FINGERPRINT.value or is_convicted(track, time)):
         return math.inf  # coarse evidence cannot overturn fine
     return float(fingerprint_resolution_km(track.fingerprint, time))
@@ -60,6 +65,8 @@ def timing_resolution_km(track: Record, time: float) -> float:
     if age_s > _TIMING_LASTS_S or track.timing_against >= 1.0:
         return math.inf
     seen_m = track.timing_resolution_m + _STRAIN_GAIN * track.motion.strain_m
+    if track.allowed_m:  # a smaller error would not have been held against it
+        seen_m = max(seen_m, honest.least_error_m(track.allowed_m))
     resolution = 1e-3 * seen_m + _UNSEEN_DRAG_KM_S * (age_s + window.MEMORY_S)
     return float(resolution) if resolution < _COARSEST_TIMING_KM else math.inf
 
@@ -73,15 +80,28 @@ def is_crawling(track: Record) -> bool:
 
 
 @inner
+def ground_speed_m_s(track: Record) -> float:
+    speed, place = motion.velocity(track.motion), (track.motion.x, track.motion.y, track.motion.z)
+    up = dot(speed, place)
+    return math.sqrt(max(dot(speed, speed) - up * up / dot(place, place), 0.0))
+
+
+@inner
 def is_doubted(track: Record, time: float) -> bool:
     """Whether learning should keep away from a track that has no incident."""
+    if track.allowed_m:
+        return True
     if timing_resolution_km(track, time) < math.inf:
         return False
-    unproven = track.jumped and not track.clean_since
-    finding = track.fingerprint.finding
-    return bool(
-        unproven or time - track.disputed < _TIMING_LASTS_S or finding.doubt or is_crawling(track)
-    )
+    unproven = (track.jumped or track.leap_m) and not track.clean_since
+    return bool(unproven or is_questioned(track, time))
+
+
+@inner
+def is_questioned(track: Record, time: float) -> bool:
+    """Whether any evidence is against the claim, however short of convicting it."""
+    disputed = time - track.disputed < _TIMING_LASTS_S
+    return bool(disputed or track.in_spot or track.fingerprint.finding.doubt or is_crawling(track))
 
 
 @inner
@@ -90,26 +110,31 @@ def is_convicted(track: Record, time: float) -> bool:
 
 
 @inner
-def convict(track: Record, reason: int, time: float) -> None:
+def convict(track: Record, reason: int, time: float, onset: float) -> None:
     if not is_convicted(track, time):
-        track.reason = reason
+        track.reason, track.onset = reason, onset
     track.convicted, track.clean_since = max(track.convicted, time), 0.0
+
+
+@inner
+def least_offset_km(track: Record) -> float:
+    """The finest resolution that its type code allows, so that its incident can be cleared."""
+    return 1e-3 * honest.least_error_m(track.allowed_m) + _UNSEEN_DRAG_KM_S * 3.0 * window.MEMORY_S
 
 
 @inner
 def truth(track: Record, claim: Record) -> tuple[float, float, float, float]:
     """A suspect's true latitude, longitude and radius in km (NaN if unknown), and its offset."""
     found, finding = track.truth, track.fingerprint.finding
-    radius_km = 1e-3 * steady.radius_at(found, claim.time)
+    radius_km = 1e-3 * radius_at(found, claim.time)
     coarse_km = finding.radius_km if finding.suspect else math.nan
     if claim.time - found.time < _TRUTH_LASTS_S and not coarse_km < radius_km:
         lat, lon = to_lat_lon((claim.x + found.dx, claim.y + found.dy, claim.z + found.dz))
         offset_m = math.sqrt(found.dx * found.dx + found.dy * found.dy + found.dz * found.dz)
         return lat, lon, radius_km, max(1e-3 * (offset_m - found.radius_m), 1e-3 * track.misfit_m)
-    if track.reason == Reason.TIMING.value and not finding.suspect:
-        return math.nan, math.nan, math.nan, 1e-3 * track.misfit_m
     if math.isnan(coarse_km):
-        return math.nan, math.nan, math.nan, COARSEST_KM
+        coarse = track.reason == Reason.FINGERPRINT.value
+        return math.nan, math.nan, math.nan, COARSEST_KM if coarse else 1e-3 * track.misfit_m
     heard = to_point(finding.true_lat, finding.true_lon, claim.alt_m)
     apart_km = 1e-3 * distance_m(heard, (claim.x, claim.y, claim.z))
     return finding.true_lat, finding.true_lon, coarse_km, max(apart_km - coarse_km, 0.5 * apart_km)

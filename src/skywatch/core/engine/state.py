@@ -11,7 +11,7 @@ import numpy as np
 from skywatch.base.cache import whole_lines
 from skywatch.base.jit import Array, inner
 from skywatch.core.engine.copies import CLAIM
-from skywatch.core.engine.track_state import INCIDENT
+from skywatch.core.engine.track_state import INCIDENT, STILL
 
 NONE: Final = -1
 """The end of a list, or no track."""
@@ -90,6 +90,7 @@ AIRCRAFT = whole_lines(
         ("generations", "u4"),
         ("lost", "?"),
         ("route", ROUTE),
+        ("still", STILL),
         ("incident", INCIDENT),
     ]
 )

@@ -5,11 +5,11 @@ import numpy as np
 from skywatch.base.cache import whole_lines
 from skywatch.core.engine.fingerprint.evidence import FINGERPRINT
 from skywatch.core.engine.position.motion import MOTION
+from skywatch.core.engine.timing.dissent import DISSENT
+from skywatch.core.engine.timing.height import HEIGHT
+from skywatch.core.engine.timing.misfit import MISFIT
+from skywatch.core.engine.timing.truth import TRUTH
 from skywatch.core.engine.timing.window import WINDOW
-
-TRUTH = np.dtype(
-    [(name, "f8") for name in ("time", "dx", "dy", "dz", "radius_m")], align=True
-)  # where the crowd put the aircraft, less where it claimed to be; time 0 if it has not
 
 TRACK = whole_lines(
     [
@@ -21,20 +21,38 @@ TRACK = whole_lines(
         ("jumped", "?"),
         ("parities", "u1"),  # a bit for each parity that has borne its decoding out
         ("well_heard", "f4"),  # the share of its recent messages that had two witnesses in the end
-        ("reason", "i8"),  # the `Reason` of its conviction, until it is cleared
+        ("allowed_m", "f4"),  # the error that its type code has lately declared, if that is large
+        ("leap_m", "f4"),  # how far it began beyond the reach of the track before it
+        ("shared", "?"),  # another aircraft has been heard with its address
+        ("in_spot", "?"),  # it claims a place that several aircraft falsely claim
+        ("reason", "u1"),  # the `Reason` of its conviction, until it is cleared
+        ("declared", "f8"),  # when it last declared `allowed_m`
+        ("onset", "f8"),  # when, by that conviction, its claims began to be false
         ("convicted", "f8"),  # when evidence last showed that the claim is false
         ("clean_since", "f8"),
         ("timing_against", "f8"),
         ("timing_resolution_m", "f8"),
         ("disputed", "f8"),  # when arrival times last contradicted it, on however few clocks
-        ("misfit_s", "f8"),  # for how long arrival times have contradicted the claim
-        ("misfit_m", "f8"),  # the least error that would explain that
+        ("misfit", MISFIT),
+        ("misfit_m", "f8"),  # the least error that would explain the evidence against it
         ("truth", TRUTH),
         ("window", WINDOW),
+        ("height", HEIGHT),
+        ("dissent", DISSENT),
         ("fingerprint", FINGERPRINT),
     ]
 )
 """A run of claims with no jump in it. An address has two, since addresses get borrowed."""
+
+STILL = np.dtype(
+    [
+        *((name, "f8") for name in ("x", "y", "z", "since", "time")),
+        ("speed_m_s", "f4"),  # the least that it can have had on getting there
+        ("messages", "i4"),
+    ],
+    align=True,
+)
+"""The place that an address has claimed since it last moved."""
 
 INCIDENT = np.dtype(
     [

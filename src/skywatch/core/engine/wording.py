@@ -33,6 +33,11 @@ _CAUSES = {
     Reason.TIMING: "The signal's arrival times do not fit the broadcast position.",
     Reason.FINGERPRINT: "The receivers that hear the aircraft are not those that would hear its "
     "broadcast position.",
+    Reason.JUMP: "The broadcast position jumped further than an aircraft can fly, and the same "
+    "receivers still hear it. The true position assumes that it was right before the jump.",
+    Reason.FROZEN: "The broadcast position stopped dead while the aircraft was flying at speed.",
+    Reason.SPOT: "The aircraft broadcasts a position that several others falsely broadcast too.",
+    Reason.HEIGHT: "The signal's arrival times do not fit the broadcast altitude.",
 }
 _DEGRADED_TYPE_CODES = {13, 14, 15, 16, 17, 18, 22}  # containment worse than 370 m, or unknown
 
@@ -77,8 +82,8 @@ def describe(row: Record, issued: float) -> IncidentChange:
 def _evidence(row: Record) -> str:
     verdict, reason = row["verdict"], Reason(row["reason"])
     sentences = [_CAUSES[reason]]
-    if reason != Reason.FINGERPRINT:
-        sentences.append(f"The position is out by about {row['offset_km']:,.0f} km or more.")
+    if reason not in (Reason.FINGERPRINT, Reason.SPOT):
+        sentences.append(f"It is out by about {row['offset_km']:,.0f} km or more.")
     if verdict["unexpected"]:
         sentences.append(
             f"Out of reach of the broadcast position: {verdict['unexpected']} of the "

@@ -108,8 +108,8 @@ def test_a_jump_is_alerted_and_none_of_it_is_clean(km, by_s):
     assert crowd.incidents[0].issued - T0 < 30 + by_s
 
 
-def test_a_long_jump_is_alerted_at_its_second_message():
-    crowd = Crowd().fly(0, 30).fly(30, 31, claim=north(300))
+def test_a_long_jump_is_alerted_at_its_fourth_message():
+    crowd = Crowd().fly(0, 30).fly(30, 32, claim=north(300))
     crowd.run()
     assert states(crowd) == ["opened"]
 
@@ -122,8 +122,8 @@ def test_wild_positions_that_agree_on_nothing_are_no_jump(messages):
     assert "suspect" not in kinds(crowd.run())
 
 
-@pytest.mark.parametrize(("km", "alerted"), [(110, True), (40, False)])
-def test_a_jump_that_the_old_track_had_ruled_out_needs_only_the_same_hearers(km, alerted):
+@pytest.mark.parametrize(("km", "alerted"), [(110, True), (5, True), (1.5, False)])
+def test_a_jump_that_no_aircraft_could_make_needs_only_the_same_hearers(km, alerted):
     """Two receivers between the two places cannot tell them apart."""
     crowd = Crowd().fly(0, 30)
     crowd.off = set(range(len(GRID))) - set(crowd.nearest(north(km / 2)(30), 2))
@@ -272,6 +272,7 @@ def test_what_the_clocks_have_just_verified_is_not_convicted_by_one_odd_tally():
 
 def test_a_gap_does_not_settle_what_arrival_times_disputed():
     crowd = timed(2, 5, error_s=1e-4)
+    crowd.model.clocks["vouched"] = T0
     verdicts = crowd.fly(35, 90).run()
     assert "clean" not in kinds(verdicts, 0, 60)
     assert kinds(verdicts, 70) == {"clean"}

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.geo import distance_m, dot, east_north_up, to_lat_lon
+from skywatch.base.geo import Point, distance_m, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.fingerprint import rivals
 from skywatch.core.engine.fingerprint.crowd import Crowd
@@ -60,13 +60,12 @@ FINGERPRINT = np.dtype(
 
 
 @inner
-def note_jump(state: Record, here: Record, there: Record) -> None:
+def note_jump(state: Record, here: Point, there: Point) -> None:
     """The track began with an impossible jump from `there`, which becomes one of its rivals."""
-    east, north, up = east_north_up((here.x, here.y, here.z))
-    old = (there.x, there.y, there.z)
-    scale = dot((here.x, here.y, here.z), up) / max(dot(old, up), 1e6) / 1000
-    state.rivals.jump_east_km = dot(old, east) * scale
-    state.rivals.jump_north_km = dot(old, north) * scale
+    east, north, up = east_north_up(here)
+    scale = dot(here, up) / max(dot(there, up), 1e6) / 1000
+    state.rivals.jump_east_km = dot(there, east) * scale
+    state.rivals.jump_north_km = dot(there, north) * scale
 
 
 @inner

@@ -22,7 +22,7 @@ MAX_RANGES = 16
 RANGE = np.dtype(
     [
         *((name, "f8") for name in ("x", "y", "z", "range_m", "variance_m2", "vouched")),
-        *((name, "f8") for name in ("east", "north", "residual_m", "weight")),  # set by `aim`
+        *((name, "f8") for name in ("east", "north", "up", "residual_m", "weight")),  # by `aim`
         ("rival_chi2", "f8"),  # left by another place, without this range
         ("receiver", "i8"),
     ],
@@ -36,6 +36,7 @@ Centre: TypeAlias = tuple[float, float, float, float]
 """Total weight, and the weighted means of east, north and residual."""
 
 _FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
+_DRIFT_SHARE = 0.03  # over a few seconds
 _OUTLIER_CHI2 = 30.0
 _HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
 """Further than this from when it was vouched for, a clock may be out by more than it states."""
@@ -81,8 +82,18 @@ def aim(ranges: Array, count: int, place: Point, height_m: float) -> None:
         per_m = 1.0 / distance_m
         entry.east, entry.north = dot(sight, east) * per_m, dot(sight, north) * per_m
         entry.residual_m = entry.range_m - distance_m
-        tilt_m = dot(sight, up) * per_m * height_m
+        entry.up = dot(sight, up) * per_m
+        tilt_m = entry.up * height_m
         entry.weight = 1.0 / (entry.variance_m2 + tilt_m * tilt_m)
+
+
+@inner
+def loosen(ranges: Array, count: int, offset_m: float) -> None:
+    """After `aim`, allow for an offset this large: a straight line misses it, and it drifts."""
+    drift_m = _DRIFT_SHARE * offset_m
+    for entry in ranges[:count]:
+        bend_m = offset_m * offset_m / (4.0 * (entry.range_m - entry.residual_m + offset_m))
+        entry.weight = 1.0 / (1.0 / entry.weight + bend_m * bend_m + drift_m * drift_m)
 
 
 @inner

@@ -4,10 +4,10 @@ import numpy as np
 
 from skywatch.base.geo import Point, dot, moved
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine.position import motion
+from skywatch.core.engine.position import cpr, motion
+from skywatch.core.engine.timing import honest
 from skywatch.core.engine.timing import ranges as rg
-from skywatch.core.engine.timing.steady import LATENCY_S, height_error_m
-from skywatch.core.engine.timing.window import HONEST_M2
+from skywatch.core.engine.timing.honest import LATENCY_S
 
 DEBT = np.dtype([("receiver", "i8"), ("chi2", "f8")], align=True)
 """How much of the case against the claim, over all its messages, is owed to one receiver."""
@@ -32,15 +32,16 @@ def greatest_debt(debts: Array) -> float:
 
 @inner
 def prefers_old(
-    ranges: Array, count: int, old: Record, message: Record, here: Point, debts: Array
+    ranges: Array, count: int, track: Record, message: Record, here: Point, debts: Array
 ) -> float:
-    """The chi-square by which the old motion beats the claim. It is 0 if neither fits."""
+    """The chi-square by which the old track beats the claim. It is 0 if neither fits."""
     if count < 2:
         return 0.0
-    time, speed = message.claim.time, motion.velocity(old)
-    height_m = height_error_m(message.body)
+    old, time = track.motion, message.claim.time
+    speed, height_m = motion.velocity(old), honest.height_error_m(message.body)
+    claim_m2 = honest.variance_m2(cpr.declared_error_m(message.body))
     unsure_m2 = dot(speed, speed) * message.spread_s * message.spread_s
-    prior_m2 = HONEST_M2 + motion.prediction_m2(old, time) + unsure_m2
+    prior_m2 = honest.variance_m2(track.allowed_m) + motion.prediction_m2(old, time) + unsure_m2
     rg.aim(ranges, count, motion.predict(old, time + LATENCY_S), height_m)
     count = rg.drop_outliers(ranges, count, prior_m2)
     there, centre = rg.total(ranges, count)
@@ -49,10 +50,10 @@ def prefers_old(
     rg.aim(ranges, count, moved(here, speed, LATENCY_S), height_m)
     claimed, centre = rg.total(ranges, count)
     if not rg.fits(there, prior_m2):
-        return -_LOUDEST_CHI2 if rg.fits(claimed, HONEST_M2) else 0.0
-    lead = _limited(rg.solve(claimed, HONEST_M2)[2] - rg.solve(there, prior_m2)[2])
+        return -_LOUDEST_CHI2 if rg.fits(claimed, claim_m2) else 0.0
+    lead = _limited(rg.solve(claimed, claim_m2)[2] - rg.solve(there, prior_m2)[2])
     for index in range(count):
-        rest = rg.chi2_without(ranges, index, claimed, centre, HONEST_M2) - ranges[index].rival_chi2
+        rest = rg.chi2_without(ranges, index, claimed, centre, claim_m2) - ranges[index].rival_chi2
         _charge(debts, ranges[index].receiver, lead - (_limited(rest) if count > 2 else 0.0))
     return lead
 

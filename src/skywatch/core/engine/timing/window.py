@@ -10,7 +10,9 @@ import math
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.timing import honest
 from skywatch.core.engine.timing import ranges as rg
+from skywatch.core.engine.timing.honest import FREE_M2
 
 _LINKS = 10
 
@@ -23,28 +25,24 @@ WINDOW = np.dtype(
     align=True,
 )
 
-HONEST_M2 = 110.0**2
-"""How far an honest claim is from the truth: navigation error, and uncertain latency."""
-LEAST_ERROR_M = 620.0
-"""A smaller error is never called spoofing, however clearly it is seen."""
-
 MEMORY_S = 3.0
 _LASTING_SHARE = 0.35  # of a range's error variance: the part that averaging cannot remove
 _LOUDEST_CHI2 = 40.0  # a message counts for at most this much for each degree of freedom
 _GROSS_CHI2 = 14.0
-_FREE_M2 = 3e4**2
+_SHIFTED_CHI2 = 14.0
 
 
 @inner
-def absorb(window: Record, ranges: Array, count: int, time: float) -> None:
+def absorb(window: Record, ranges: Array, count: int, time: float, honest_chi2: float) -> None:
+    """Add a message, which leaves `honest_chi2` at the honest place that fits it best."""
     sums, centre = rg.total(ranges, count)
     fade = 1.0 / (1.0 + max(time - window.time, 0.0) / (2.0 * MEMORY_S))
-    fade *= fade if rg.fits(sums, HONEST_M2) else 0.7 * fade  # let news through sooner
-    window.time = time
+    fade *= fade if honest_chi2 < 8.0 + 3.0 * sums[6] else 0.7 * fade  # let news through sooner
+    window.time = max(window.time, time)
     for row in range(1 + _LINKS):
         for column in range(7):
             window.sums[row, column] *= fade
-    loudness = min(1.0, _LOUDEST_CHI2 * sums[6] / (sums[5] + 1e-9))
+    loudness = min(1.0, _LOUDEST_CHI2 * sums[6] / (max(honest_chi2, 0.0) + 1e-9))
     _add(window, 0, sums, loudness)
     taken = 0
     for index in range(min(count, _LINKS)):
@@ -54,41 +52,64 @@ def absorb(window: Record, ranges: Array, count: int, time: float) -> None:
 
 
 @inner
-def assess(window: Record) -> tuple[float, float]:
-    """How strongly the window speaks against the claim (1 is decisive), and what it rules out."""
+def forget(window: Record) -> None:
+    for row in range(1 + _LINKS):
+        for column in range(7):
+            window.sums[row, column] = 0.0
+
+
+@inner
+def assess(window: Record, disc: honest.Disc, least_m: float) -> tuple[float, float, float]:
+    """The case against the claim (1 is decisive) of all receivers, and of all but any one.
+
+    Last comes the error that they rule out, also without any one.
+    """
     inflation = _inflation(window)
     whole = _row(window, 0)
+    together = _case(whole, inflation, disc, least_m)[0]
     against, resolution_m = math.inf, 0.0
     for row in range(1, 1 + _LINKS):
         if not window.receivers[row]:
             continue
         sums = rg.add(whole, _row(window, row), -1.0)
         if sums[6] < 0.9:
-            return 0.0, math.inf
-        east, north, free_chi2 = rg.solve(sums, _FREE_M2)
-        scatter = inflation * max(1.0, free_chi2 / sums[6])
-        honest_chi2 = rg.solve(sums, HONEST_M2 / scatter)[2]
-        shifted = (honest_chi2 - free_chi2) / (25.0 * scatter)
-        offset_m2 = east * east + north * north
-        shifted = min(shifted, offset_m2 / (LEAST_ERROR_M * LEAST_ERROR_M))
-        against = min(against, max(shifted, honest_chi2 / (_GROSS_CHI2 * (sums[6] + 1.0))))
-        blur_m = math.sqrt(rg.blur_m2(sums) * scatter)
-        resolution_m = max(resolution_m, math.sqrt(offset_m2) + 2.5 * blur_m)
-    return against, resolution_m
+            return together, 0.0, math.inf
+        case, seen_m = _case(sums, inflation, disc, least_m)
+        against, resolution_m = min(against, case), max(resolution_m, seen_m)
+    return together, against, resolution_m
 
 
 @inner
-def is_disputed(window: Record) -> bool:
-    """Whether the receivers, all taken together, grossly contradict the claim."""
-    whole = _row(window, 0)
-    return rg.solve(whole, HONEST_M2)[2] > _GROSS_CHI2 * (whole[6] + 1.0)
+def receivers(window: Record) -> int:
+    """How many have had a say lately."""
+    count = 0
+    for row in range(1, 1 + _LINKS):
+        count += window.sums[row, 6] > 0.1
+    return count
+
+
+@inner
+def _case(
+    sums: rg.Sums, inflation: float, disc: honest.Disc, least_m: float
+) -> tuple[float, float]:
+    """Either the claim is clearly shifted, and far enough to matter, or nothing near it fits."""
+    east, north, free_chi2 = rg.solve(sums, FREE_M2)
+    scatter = inflation * max(1.0, free_chi2 / sums[6])
+    offset_m2 = east * east + north * north
+    from_middle_m2 = (east - disc[0]) * (east - disc[0]) + (north - disc[1]) * (north - disc[1])
+    inside = from_middle_m2 < disc[2] * disc[2]
+    honest_chi2 = free_chi2 if inside else honest.best_in(disc, sums)[2]
+    shifted = (honest_chi2 - free_chi2) / (_SHIFTED_CHI2 * scatter)
+    shifted = min(shifted, offset_m2 / (least_m * least_m))
+    case = max(shifted, honest_chi2 / (_GROSS_CHI2 * (sums[6] + 1.0)))
+    return case, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
 
 
 @inner
 def offset(window: Record) -> tuple[float, float, float]:
     """Where the aircraft is, east and north of its claim, and the 95% radius. For small offsets."""
     sums = _row(window, 0)
-    east, north, chi2 = rg.solve(sums, _FREE_M2)
+    east, north, chi2 = rg.solve(sums, FREE_M2)
     scatter = _inflation(window) * max(1.0, chi2 / sums[6])
     return east, north, 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
 

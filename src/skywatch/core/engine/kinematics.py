@@ -1,0 +1,115 @@
+"""What a track's claims say against themselves, whoever heard them and whatever their clocks.
+
+An aircraft cannot leap sideways or stop dead. It can also say that its position is poor, and is
+then believed, up to the error that its type code declares.
+"""
+
+import math
+
+from skywatch.base.geo import Point, distance_m, dot, minus
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine import standing
+from skywatch.core.engine.fingerprint import evidence as fingerprint
+from skywatch.core.engine.position import cpr, motion
+from skywatch.core.engine.position.tracks import is_confirmed, is_established
+from skywatch.core.engine.state import UNKNOWN_AGE_S
+from skywatch.core.engine.timing import honest, misfit, window
+
+LONGEST_GAP_S = 150.0
+"""A claim is compared with the track before it across a silence of up to this long."""
+
+_DECLARED_S = 8.0  # type codes flicker, and a navigator takes a moment to recover
+_STEP_M = 1000.0  # a change of navigation source
+_TURN_M_S2 = 6.0
+_FASTEST_M_S = 400.0
+_SLIP_S = 4.0  # how wrong a time can be when nothing shows that its feed has stalled
+_LONGEST_STALL_S = 20.0
+_GROSS_JUMP_M = 30_000.0
+_OVERLAP_S = 2.0
+
+_STILL_M = 30.0
+_BRAKING_M_S2 = 5.0
+_FLYING_M_S = 45.0
+_STEADY_M = 150.0
+_STILL_S, _STILL_MESSAGES = 2.5, 4
+
+
+@inner
+def follow(tracks: Array, message: Record, warned: bool) -> None:
+    """Take in a message that is on a track. Doing so again changes nothing."""
+    track, other, claim = tracks[message.track], tracks[1 - message.track], message.claim
+    _note_declared(track, cpr.declared_error_m(message.body), claim.time)
+    if not other.generation:
+        return
+    if track.messages == 1:
+        _note_jump(track, other, message, warned)
+    elif other.motion.time > track.began + _OVERLAP_S and claim.time > other.began + _OVERLAP_S:
+        track.shared = other.shared = track.shared or is_established(other)
+
+
+@inner
+def _note_declared(track: Record, declared_m: float, time: float) -> None:
+    if declared_m >= track.allowed_m - 1.0:
+        track.allowed_m, track.declared = declared_m, time
+    elif time - track.declared > _DECLARED_S:
+        track.allowed_m = declared_m
+        window.forget(track.window)  # or the error that was allowed would now count
+        misfit.end(track.misfit)
+
+
+@inner
+def _note_jump(track: Record, old: Record, message: Record, warned: bool) -> None:
+    claim = message.claim
+    point, gap_s = (claim.x, claim.y, claim.z), claim.time - old.motion.time
+    if not is_established(old) or gap_s > LONGEST_GAP_S:
+        return
+    if is_confirmed(old) and message.spread_s < UNKNOWN_AGE_S:
+        excused_m = _STEP_M + old.allowed_m + track.allowed_m
+        track.leap_m = max(_beyond_reach_m(old.motion, point, claim.time) - excused_m, 0.0)
+    gross = motion.miss_m(old.motion, point, claim.time) > _GROSS_JUMP_M
+    if gross and (track.jumped or track.leap_m) and not warned:
+        fingerprint.note_jump(track.fingerprint, point, motion.predict(old.motion, claim.time))
+
+
+@inner
+def _beyond_reach_m(old: Record, point: Point, time: float) -> float:
+    """How far the point is beyond any place that the aircraft could have reached."""
+    gap_s, speed = abs(time - old.time), motion.velocity(old)
+    ahead_s = dot(minus(point, motion.predict(old, time)), speed) / (dot(speed, speed) + 1.0)
+    slip_s = min(max(ahead_s, -_SLIP_S - min(gap_s, _LONGEST_STALL_S)), _SLIP_S)
+    unsure_m = 4.0 * (math.sqrt(motion.prediction_m2(old, time)) + old.strain_m)
+    turned_m = unsure_m + 0.5 * _TURN_M_S2 * gap_s * gap_s
+    by_turning_m = motion.miss_m(old, point, time + slip_s) - turned_m
+    by_speed_m = motion.miss_m(old, point, old.time) - _FASTEST_M_S * (gap_s + _SLIP_S)
+    return float(max(by_turning_m, by_speed_m))
+
+
+@inner
+def frozen_error_m(still: Record, track: Record, claim: Record) -> float:
+    """Take in a corroborated claim. If it has stopped dead, returns how far the aircraft flew on.
+
+    This follows the address and not a track, since a freeze may or may not break the track.
+    """
+    elapsed_s, point = claim.time - still.since, (claim.x, claim.y, claim.z)
+    last = still.x, still.y, still.z
+    if distance_m(point, last) > _STILL_M and _level_m(point, last) > _STILL_M:
+        speed_m_s = still.speed_m_s - _BRAKING_M_S2 * elapsed_s
+        if is_established(track) and track.messages > 8 and track.motion.strain_m < _STEADY_M:
+            speed_m_s = max(speed_m_s, standing.ground_speed_m_s(track))
+        still.x, still.y, still.z = point
+        still.since, still.speed_m_s, still.messages = claim.time, max(speed_m_s, 0.0), 1
+        still.time = claim.time
+        return 0.0
+    still.messages += claim.time > still.time
+    still.time, flown_m = claim.time, still.speed_m_s * elapsed_s
+    stopped = still.speed_m_s > _FLYING_M_S and still.messages >= _STILL_MESSAGES
+    far = elapsed_s > _STILL_S and flown_m > honest.least_error_m(track.allowed_m)
+    return float(flown_m) if stopped and far else 0.0
+
+
+@inner
+def _level_m(a: Point, b: Point) -> float:
+    """The distance between two near points, leaving out height."""
+    apart = minus(a, b)
+    up = dot(apart, a)
+    return math.sqrt(max(dot(apart, apart) - up * up / dot(a, a), 0.0))
