@@ -14,7 +14,7 @@ from pathlib import Path
 
 import click
 
-from tests.faults import rehearsal, rig
+from tests.faults import rig
 from tests.faults.bugs import BUGS, plant
 from tests.faults.catalogue import FAULTS
 from tests.faults.habits import Feeding
@@ -106,18 +106,6 @@ def _catch(out, name):
     if caught:
         shutil.rmtree(folder)
     return caught
-
-
-@main.command()
-@click.argument("mishaps", nargs=-1, type=click.Choice(list(rehearsal.MISHAPS)))
-@seed_option
-@click.option("--clocks", default="real", help="As in a scenario.")
-def rehearse(mishaps, seed, clocks):
-    """Count the errors of the inferred promises, on a fake clock and with no cluster."""
-    world = replace(rig.WORLDS["medium"], world_seed=seed, seed=seed, clocks=clocks, other_frames=6)
-    for name in mishaps or rehearsal.MISHAPS:
-        db = rehearsal.rehearse(world, rehearsal.MISHAPS[name])
-        click.echo(f"{name}: {rehearsal.breaches(db)} of {len(db.table('messages')):,} messages")
 
 
 @main.command()

@@ -14,12 +14,15 @@ from skywatch.base.errors import InputError
 from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import (
     Change,
+    Hub,
     Operator,
     Receiver,
     Registry,
     Token,
     Webhook,
+    source_digest,
     token_digest,
+    uuid_digest,
 )
 
 _Item = TypeVar("_Item", Receiver, Operator)
@@ -50,6 +53,22 @@ def put_receivers(registry: Registry, receivers: Sequence[Receiver]) -> Change:
 def revoke_receivers(registry: Registry, ids: Collection[str]) -> Change:
     _require("receiver", ids, {receiver.id for receiver in registry.receivers})
     return Change(receivers=_receiver_rows(registry, (), ids))
+
+
+def put_hub(registry: Registry, name: str, uuid: str, receivers: Iterable[str]) -> Change:
+    """Enrol a hub for the receivers with these UUIDs. One that is enrolled keeps its own UUID."""
+    digests: dict[bytes, bytes] = {}
+    for each in receivers:
+        source = source_digest(int(each.replace("-", "")[:16], 16))
+        if digests.setdefault(source, uuid_digest(each)) != uuid_digest(each):
+            raise InputError("two UUIDs share their first 16 digits, which is all that a hub sends")
+    known = registry.hubs.get(name)
+    return Change(hubs=[Hub(name, (known and known.uuid_digest) or uuid_digest(uuid), digests)])
+
+
+def revoke_hubs(registry: Registry, ids: Collection[str]) -> Change:
+    _require("hub", ids, registry.hubs)
+    return Change(hubs=[Hub(name, None) for name in ids])
 
 
 def put_operators(registry: Registry, operators: Iterable[Operator]) -> Change:

@@ -29,6 +29,14 @@ class Receiver(msgspec.Struct, frozen=True, array_like=True):
     uuid_digest: bytes | None  # None once revoked, or if it has no live feed
 
 
+class Hub(msgspec.Struct, frozen=True):
+    """An aggregator's readsb, which forwards many receivers on one connection."""
+
+    id: str
+    uuid_digest: bytes | None  # None once revoked
+    receivers: dict[bytes, bytes] = {}  # each one's `uuid_digest`, by its `source_digest`
+
+
 class Webhook(msgspec.Struct, frozen=True):
     url: str
     secret: str  # "whsec_" and base64, as Standard Webhooks writes it
@@ -72,6 +80,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     """One entry of the registry's log. Each item adds or replaces."""
 
     receivers: dict[int, Receiver] = {}  # by row, rising
+    hubs: list[Hub] = []
     operators: list[Operator] = []
     tokens: list[Token] = []
     settings: Settings | None = None
@@ -84,6 +93,11 @@ def uuid_digest(uuid: str) -> bytes:
     return hashlib.sha256(uuid.lower().encode()).digest()
 
 
+def source_digest(receiver_id: int) -> bytes:
+    """readsb's id for a receiver is the first half of its UUID, so it is kept secret too."""
+    return hashlib.sha256(receiver_id.to_bytes(8)).digest()[:16]
+
+
 def token_digest(token: str) -> bytes:
     return hashlib.sha256(token.encode(errors="replace")).digest()
 
@@ -94,6 +108,7 @@ class Registry:
     def __init__(self) -> None:
         self.version = 0  # the number of changes applied
         self.receivers: list[Receiver] = []  # by row
+        self.hubs: dict[str, Hub] = {}
         self.all_operators: dict[str, Operator] = {}  # in order of first appearance; none leaves
         self.tokens: dict[bytes, Token] = {}
         self.settings = Settings()
@@ -111,6 +126,14 @@ class Registry:
     def row_of(self, uuid: str) -> int | None:
         """The receiver that a feeder's UUID names, unless it is unknown or revoked."""
         return self._rows.get(uuid_digest(uuid))
+
+    def hub_of(self, uuid: str) -> str | None:
+        digest = uuid_digest(uuid)
+        return next((hub.id for hub in self.hubs.values() if hub.uuid_digest == digest), None)
+
+    def row_behind(self, hub: str, receiver_id: int) -> int | None:
+        """The receiver that a hub means by this id, if it is enrolled there and not revoked."""
+        return self._rows.get(self.hubs[hub].receivers.get(source_digest(receiver_id), b""))
 
     def operator_of(self, token: str) -> Operator | None:
         """The operator that a bearer token names, unless either is unknown or revoked."""
@@ -134,6 +157,7 @@ class Registry:
     def apply(self, change: Change) -> None:
         for row, receiver in change.receivers.items():
             self._set_receiver(row, receiver)
+        self.hubs.update((hub.id, hub) for hub in change.hubs)
         self.all_operators.update((operator.id, operator) for operator in change.operators)
         self.tokens.update((token.digest, token) for token in change.tokens)
         self.settings = change.settings or self.settings

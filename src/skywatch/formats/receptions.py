@@ -24,15 +24,17 @@ _NO_UPTIMES: Final = np.zeros(0, UPTIME)
 
 
 class Header(msgspec.Struct, frozen=True, array_like=True):
-    """The entry holds all of this log's receptions with `since < server_time <= through`."""
+    """Every reception up to `through` is in this entry or an earlier one, unless `backlog` is set.
+
+    An entry may also hold some that are older than `since`, or a moment newer than `through`.
+    """
 
     since: float  # the previous entry's `through`
-    through: float  # a multiple of TICK_S
+    through: float  # the end of a tick of its node
     first_id: int  # ids count up from this: by shard, by receiver, and then in the order sent
     count: int
-    relayed: bytes = b""  # how much of each `skywatch feed` spool the log holds; see relays.py
-    thawing: bool = False  # the node was frozen, and its next entry may hold receptions as old
-    marks_young: bool = False  # every machine is known to heed the YOUNG flag
+    parcels: list[int] | bytes = b""  # see ingest/recorder.py. In `receptions/1`, unrelated bytes.
+    backlog: bool = False  # older receptions are still to come
 
 
 class _Part(msgspec.Struct, frozen=True, array_like=True):

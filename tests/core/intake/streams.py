@@ -48,12 +48,20 @@ def flushed(heard, every_s=0.05):
     return np.ceil(heard / every_s) * every_s + 0.02
 
 
-def frames_of(server_time, clock, data=POSITION, receiver=0):
-    """In the order that the server saw them. Each `id` is the frame's place in the arguments."""
+def frames_of(server_time, clock, data=None, receiver=0, addresses=None):
+    """In the order that the server saw them. Each `id` is the frame's place in the arguments.
+
+    By default they are positions from eight aircraft in turn.
+    """
     frames = np.zeros(len(server_time), FRAME)
     frames["id"], frames["server_time"], frames["clock"] = range(len(frames)), server_time, clock
-    frames["receiver"], frames["length"], frames["signal"] = receiver, len(data), 100
-    frames["data"][:, : len(data)] = list(data)
+    frames["receiver"], frames["length"], frames["signal"] = receiver, len(data or POSITION), 100
+    if data:
+        frames["data"][:, : len(data)] = list(data)
+    else:
+        addresses = 0x4CA000 + frames["id"] % 8 if addresses is None else addresses
+        distinct, each = np.unique(np.broadcast_to(addresses, len(frames)), return_inverse=True)
+        frames["data"] = np.array([list(position(address)) for address in distinct.tolist()])[each]
     return frames[np.argsort(server_time, kind="stable")]
 
 

@@ -6,6 +6,7 @@ import pytest
 from skywatch.core.intake.beast import parse
 from skywatch.core.intake.frames import frame_bytes
 from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.quarantine import Reason
 from skywatch.core.intake.records import CLOCKED, HEARSAY
 from tests.core.intake.streams import (
     POSITION,
@@ -70,7 +71,7 @@ def test_merged_radios_are_hearsay_within_seconds_and_stay_so(uptimes_s):
     receptions, uptimes, _ = take_all(frames_of(flushed(heard), clock), intake)
     assert np.all(receptions["flags"][heard > START + 4] == HEARSAY)
     assert np.all(uptimes["through"] < START + 4)
-    assert intake.is_merged(0, heard[-1])
+    assert intake.conditions(0, heard[-1])[0] == Reason.MERGED
 
 
 def test_a_stream_counts_again_once_its_second_radio_is_gone():
@@ -80,15 +81,15 @@ def test_a_stream_counts_again_once_its_second_radio_is_gone():
     assert np.all(flags[heard > START + 55] == CLOCKED)
 
 
-def test_an_identification_is_passed_on_every_ten_seconds_and_at_once_when_it_changes():
+def test_an_identification_is_passed_on_by_three_feeds_in_20_s_and_at_once_when_it_changes():
     def named(name, times, receiver=0):
         frame = with_parity(bytes.fromhex("8d4840d620") + name)
         return frames_of(START + np.array(times), 0, frame, receiver)
 
-    every_5_s = [1.0, 6.0, 11.0, 16.0, 21.0]
-    frames = [named(b"KLM102", every_5_s), named(b"KLM102", every_5_s, 1), named(b"KLM103", [7.0])]
-    frames = np.concatenate(frames)
+    frames = [named(b"KLM102", [1.0, 6.0, 11.0, 16.0, 21.0], receiver) for receiver in range(5)]
+    frames = np.concatenate([*frames, named(b"KLM103", [7.0], 4)])
     receptions, _, squitters = take_all(frames[np.argsort(frames["server_time"], kind="stable")])
     assert not len(receptions) and set(squitters["head"]) == {0x8D4840D6}
-    assert (squitters["server_time"] - START).tolist() == [1, 7, 11, 21]
-    assert [body & 0xFF for body in squitters["body"].tolist()] == list(b"2322")
+    assert (squitters["server_time"] - START).tolist() == [1, 1, 1, 7, 21, 21, 21]
+    assert squitters["receiver"].tolist() == [0, 1, 2, 4, 0, 1, 2]
+    assert [body & 0xFF for body in squitters["body"].tolist()] == list(b"2223222")

@@ -18,7 +18,7 @@ def test_frames_of_any_kind_make_one_span_told_about_twice_a_second(clocked, flu
     uptimes = take_all(
         frames_of(flushed(heard, flush_s), counter(heard) * clocked, bytes(7))
     ).uptimes
-    assert 100 <= len(uptimes) <= 122
+    assert 110 <= len(uptimes) <= 152
     assert np.all(uptimes["since"][1:] < uptimes["through"][:-1])
     assert vouches(uptimes, 1) and vouches(uptimes, 59)
 
@@ -48,7 +48,7 @@ def test_a_reconnection_starts_a_new_span():
     heard, intake = heard_times(20), Intake()
     frames = frames_of(flushed(heard), counter(heard))
     take_all(frames[:500], intake)
-    intake.reconnected(0)
+    intake.reconnected(0, heard[500])
     assert np.all(take_all(frames[500:], intake).uptimes["since"] >= heard[500])
 
 

@@ -166,7 +166,7 @@ async def test_only_its_uuid_opens_a_receivers_status(rig, api):
     ],
 )
 def test_a_volunteer_is_told_what_to_fix(radio, clock, state, why):
-    status = describe(ReceiverState("ingest-0", merged=False), radio, clock)
+    status = describe(ReceiverState("ingest-0"), radio, clock)
     assert status["state"] == state
     assert why in status["why"]
 
@@ -184,6 +184,6 @@ def test_a_volunteer_is_told_what_to_fix(radio, clock, state, why):
     ],
 )
 def test_a_volunteer_is_told_whether_the_receiver_is_used(link, radio, clock, used, fix):
-    status = describe(ReceiverState("ingest-0", merged=False, **link), radio, clock)
+    status = describe(ReceiverState("ingest-0", **link), radio, clock)
     assert status["used"] == used
     assert fix in status["fix"] if fix else status["fix"] is None

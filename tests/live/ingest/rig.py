@@ -41,7 +41,7 @@ class Rig:
             )
             for i in range(nodes)
         ]
-        layout = Layout("test", 1, [2], [Machine("a", "127.0.0.1", 0)], self.specs)
+        layout = Layout("test", 1, [1], [Machine("a", "127.0.0.1", 0)], self.specs)
         self._scratch = tempfile.TemporaryDirectory()
         folder = folder or Path(self._scratch.name)
         self.config = Config(folder=folder, layout=layout, password="", **options)
@@ -73,7 +73,7 @@ class Rig:
     async def crash(self, index):
         """Whatever the node has not committed is gone."""
         self.nodes[index].store.dead = True
-        with mock.patch.object(ingest, "LAST_COMMIT_S", 0.0):
+        with mock.patch.object(ingest, "LAST_COMMIT_TICKS", 0):
             await self.stop(index)
 
     async def connect(self, receiver=None, index=0):

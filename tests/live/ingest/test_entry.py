@@ -1,4 +1,3 @@
-from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -6,11 +5,9 @@ import pytest
 
 from skywatch.base.errors import FormatError
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.intake.records import BACKLOG, CLOCKED, SQUITTER, Batch
+from skywatch.core.intake.records import CLOCKED, SQUITTER, Batch
 from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry, slice_of
-from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.sweep import Stream
-from tests.core.intake.streams import POSITION, START, beast
+from tests.core.intake.streams import START
 from tests.live.ingest.made_up import random_batch
 
 HEADER = Header(1.0, 1.1, 0, 0)
@@ -56,45 +53,3 @@ def test_a_truncated_entry_or_another_shards_slice_is_an_error():
     for wrong in (payload[:-1], payload[:20], b"", slice_of(payload, 0, 2)):
         with pytest.raises(FormatError):
             decode_batch(wrong, 1, 2)
-
-
-def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():
-    cutter, flags = Cutter(START), []
-    for now, behind in [(0, False), (15, True), (15.15, True), (15.3, False), (16, False)]:
-        cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind)
-        flags += cutter.cut(START + now + 0.11).batch.receptions["flags"].tolist()
-    assert flags == [0, BACKLOG, BACKLOG, BACKLOG, 0]
-
-
-@pytest.mark.parametrize("sweep_s", [0.1, 0.13, 1.0])
-def test_a_thaw_lasts_without_a_break_until_the_backlog_is_read_however_slowly(sweep_s):
-    cutter, cuts = Cutter(START), []
-    cutter.add(START + 0.01, [], False)
-    cutter.cut(START + 0.11)
-    for sweep in range(30):
-        now = START + 75.01 + sweep * sweep_s
-        cutter.add(now, [(Stream(0), beast(POSITION))] * (sweep <= 20), behind=sweep < 20)
-        cuts += filter(None, [cutter.cut(now + 0.1 * (sweep % 2))])
-    thaw = list(takewhile(lambda cut: cut.thawing, cuts))
-    assert sum(len(cut.batch.receptions) for cut in thaw) == 21 and not cuts[-1].thawing
-
-
-def test_a_flood_cannot_keep_a_node_thawing():
-    cutter = Cutter(START)
-    for now in [0, *np.arange(15, 25, 0.1)]:
-        cutter.add(START + now + 0.01, [(Stream(0), beast(POSITION))], behind=True)
-    assert not cutter.is_thawing(START + 25.01)
-
-
-def test_a_thawed_node_keeps_the_lags_that_a_clock_shows():
-    def heard(*seconds):
-        return [(Stream(0), b"".join(beast(POSITION, int(12e6 * (1 + s))) for s in seconds))]
-
-    cutter = Cutter(START)
-    for second in range(5):
-        cutter.add(START + second + 0.01, heard(second), False)
-        cutter.cut(START + second + 0.11)
-    cutter.add(START + 20.01, heard(10, 18, 19), False)
-    receptions = cutter.cut(START + 20.11).batch.receptions
-    assert receptions["lag_s"] == pytest.approx([10, 2, 1], abs=0.02)
-    assert set(receptions["flags"]) == {CLOCKED | BACKLOG}

@@ -3,28 +3,27 @@ import contextlib
 import random
 import shutil
 import socket
+from collections import Counter
 from itertools import pairwise
-from unittest import mock
 
 import pytest
 import structlog.testing
 
+from skywatch.cluster import edits
 from skywatch.cluster.registry import Change, Receiver
-from skywatch.core.intake.records import BACKLOG, CLOCKED, YOUNG
+from skywatch.core.intake.records import YOUNG
 from skywatch.formats.receptions import decode_batch
-from skywatch.live.ingest import door, peers, recorder, sweep
+from skywatch.live.ingest import door, peers, sweep
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest.enquiry import ask_about
-from skywatch.live.ingest.sweep import CONNECTIONS_PER_RECEIVER
+from skywatch.live.ingest.enquiry import HubState, ask_about, ask_about_all, ask_nodes
+from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
 from tests.core.intake.streams import beast, hello, position, real_capture
 from tests.live.ingest.rig import Rig, until
 from tests.support.cluster import uuid_of
 
-SO_DETACH_FILTER = 27
-
 
 def messages(serials):
-    return b"".join(beast(position(0x4CA000 + serial % 7, serial)) for serial in serials)
+    return b"".join(beast(position(0x4CA000 + serial % 100, serial)) for serial in serials)
 
 
 async def closed(reader):
@@ -33,11 +32,13 @@ async def closed(reader):
             assert await reader.read() == b""
 
 
-async def trickle(writer):
-    for serial in range(10):
-        await asyncio.sleep(0.2)
-        writer.write(messages([serial]))
-    writer.close()
+async def cut_off(rig, reader):
+    """Until the reader is sent away. It takes a commit that fails, so another feeder sends."""
+    _, other = await rig.connect("r7")
+    rig.world.isolate("a")
+    other.write(messages([0]))
+    other.close()
+    await closed(reader)
 
 
 def filter_or_skip(sock):
@@ -47,25 +48,15 @@ def filter_or_skip(sock):
         pytest.skip(f"this kernel allows no socket filter: {error}")
 
 
-@contextlib.contextmanager
-def losing_fins(sock):
-    load, _, *verdicts = door._DROP_SYN
-    with mock.patch.object(door, "_DROP_SYN", (load, (0x45, 0, 1, 0x01), *verdicts)):
-        filter_or_skip(sock)
-    yield
-    sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
-
-
 def assert_chained(rig):
-    """Entries cover time without gap or overlap, and ids count up through them."""
+    """Entries follow one another in time, and ids count up through them."""
     headers = rig.headers()
     for before, after in pairwise(headers):
-        assert before.through == after.since < after.through
+        assert before.through == after.since <= after.through
         assert before.first_id + before.count == after.first_id
     for header, entry in zip(headers, rig.world.entries("receptions-0"), strict=True):
-        receptions = decode_batch(entry).receptions
-        assert all(header.since < time <= header.through for time in receptions["server_time"])
-        assert receptions["id"].tolist() == [header.first_id + i for i in range(header.count)]
+        ids = decode_batch(entry).receptions["id"]
+        assert ids.tolist() == [header.first_id + i for i in range(header.count)]
 
 
 async def test_every_reception_is_recorded_once_in_order_however_the_bytes_arrive():
@@ -88,56 +79,11 @@ async def test_only_the_first_second_of_a_connection_is_flagged_young():
         _, writer = await rig.connect()
         writer.write(hello(uuid_of("r0")) + messages([1]))
         await until(lambda: rig.serials(0) == [1])
-        await until(lambda: rig.headers()[-1].through > rig.receptions()["server_time"][0] + 1.1)
+        await asyncio.sleep(1.1)
         writer.write(messages([2]))
         await until(lambda: rig.serials(0) == [1, 2])
         writer.close()
     assert (rig.receptions()["flags"] & YOUNG).tolist() == [YOUNG, 0]
-
-
-@pytest.mark.parametrize(("upgraded", "flags"), [(True, YOUNG), (False, 0)])
-async def test_a_node_that_restarts_while_a_machine_is_down_flags_as_before(upgraded, flags):
-    async def never(_node):
-        await asyncio.Future()
-
-    unanswered = mock.patch.object(ingest, "until_all_have_revision", never)
-    with contextlib.nullcontext() if upgraded else unanswered:
-        rig = Rig()
-        await rig.start()
-        await rig.stop()
-    with unanswered:
-        async with rig:
-            _, writer = await rig.connect()
-            writer.write(hello(uuid_of("r0")) + messages([1]))
-            await until(lambda: rig.serials(0) == [1])
-            writer.close()
-    assert (rig.receptions()["flags"] & YOUNG).tolist() == [flags]
-
-
-async def test_a_thawed_node_reads_its_backlog_only_as_fast_as_the_log_takes_it(monkeypatch):
-    monkeypatch.setattr(recorder, "MOST_WAITING", 300)
-    monkeypatch.setattr(recorder, "_BACKLOG_WAITING", 300)
-    monkeypatch.setattr(sweep, "SWEEP_BYTES", 1)
-    commit = ingest._Ingest._commit
-
-    async def slowly(*arguments):
-        await asyncio.sleep(0.8 * (rig.clock_error_s > 0))
-        await commit(*arguments)
-
-    monkeypatch.setattr(ingest._Ingest, "_commit", slowly)
-    async with (rig := Rig()):
-        reader, writer = await rig.connect("r0")
-        writer.write(messages([0]))
-        await until(lambda: rig.serials(0) == [0])
-        writer.write(messages(range(1, 2_500)))
-        rig.clock_error_s, before = 30.0, len(rig.headers())
-        await until(lambda: len(rig.serials(0)) == 2_500 and not rig.headers()[-1].thawing)
-        assert not reader.at_eof()
-        parts = [header for header in rig.headers()[before:] if header.thawing]
-        writer.close()
-    assert parts[0].count == 0 and sum(part.count for part in parts) == 2_499
-    assert max(part.count for part in parts) < 1_100  # three reads
-    assert rig.serials(0) == list(range(2_500))
 
 
 async def test_the_real_capture_gives_all_its_positions():
@@ -176,6 +122,7 @@ async def test_revoking_a_receiver_closes_its_connection_and_no_other():
         await until(lambda: rig.nodes[0].facts.get("feeders") == 2)
         rig.registry.apply(Change(receivers={0: Receiver("r0", 60, 25, 0, None)}))
         await closed(reader)
+        await until(lambda: rig.nodes[0].facts["feeders"] == 1)
         assert await ask_about(rig.world.store().bus, 0) is None
         assert (await ask_about(rig.world.store().bus, 1)).node == "ingest-0"
         other.write(messages([5]))
@@ -186,7 +133,7 @@ async def test_noise_floods_and_idle_connections_harm_no_other_feeder(monkeypatc
     monkeypatch.setattr(door, "MOST_HANDSHAKES", 16)
     async with Rig() as rig:
         idle = [await rig.connect() for _ in range(40)]
-        floods = [await rig.connect("r0") for _ in range(CONNECTIONS_PER_RECEIVER + 2)]
+        floods = [await rig.connect("r0") for _ in range(CONNECTIONS_PER_SENDER + 2)]
         await closed(idle[0][0])
         await closed(floods[0][0])
         for _, writer in floods[2:]:
@@ -237,11 +184,11 @@ async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_reco
 
 
 async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_waiting(monkeypatch):
-    for module in (recorder, ingest):
-        monkeypatch.setattr(module, "STALLED_TICKS", 10_000)
+    monkeypatch.setattr(ingest, "STALLED_TICKS", 10_000)
     async with Rig() as rig:
-        reader, _writer = await rig.connect("r0")
+        reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
+        writer.write(messages([0]))
         await closed(reader)
         rig.world.cuts.clear()
 
@@ -249,8 +196,7 @@ async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_wai
 async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node_recovers():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
-        rig.world.isolate("a")
-        await closed(reader)
+        await cut_off(rig, reader)
         rig.world.cuts.clear()
         await until(lambda: not rig.nodes[0].problems(), timeout_s=50)
         writer.write(messages(range(10)))
@@ -274,12 +220,10 @@ async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_
     assert rig.serials(0) == written
 
 
-async def test_frames_that_the_network_held_past_the_farewell_are_recorded(monkeypatch):
-    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
+async def test_frames_that_the_network_held_past_the_farewell_are_recorded():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
-        rig.world.isolate("a")
-        await closed(reader)
+        await cut_off(rig, reader)
         await asyncio.sleep(door.CLOSING_S + 1)
         writer.write(messages(range(10)))
         writer.close()
@@ -288,94 +232,25 @@ async def test_frames_that_the_network_held_past_the_farewell_are_recorded(monke
         await until(lambda: rig.serials(0) == list(range(10)))
 
 
-@pytest.mark.parametrize(("others", "trickling"), [(15, "unlucky"), (1, "lucky")])
-async def test_no_feeder_is_reset_if_its_own_path_or_many_are_choked(
-    others, trickling, monkeypatch
-):
-    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
-    async with Rig() as rig:
-        _, unlucky = await rig.connect("r0")
-        lucky = [await rig.connect(f"r{1 + other % 7}") for other in range(others)]
-        await until(lambda: rig.nodes[0].facts.get("feeders") == 1 + others)
-        with losing_fins(unlucky.get_extra_info("socket")):
-            rig.world.isolate("a")
-            await closed(lucky[0][0])
-            await asyncio.sleep(door.CLOSING_S + 0.5)
-        await trickle(unlucky if trickling == "unlucky" else lucky[0][1])
-        rig.world.cuts.clear()
-        await until(lambda: len(rig.receptions()) == 10)
-
-
-async def test_an_answer_from_an_earlier_outage_does_not_show_that_the_path_is_clear(monkeypatch):
-    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 1)
-    async with Rig() as rig:
-        reader, writer = await rig.connect("r0")
-        rig.world.isolate("a")
-        await closed(reader)
-        rig.world.cuts.clear()
-        await until(lambda: not rig.nodes[0].problems())
-        rig.world.isolate("a")
-        await until(lambda: rig.nodes[0].problems())
-        await trickle(writer)
-        rig.world.cuts.clear()
-        await until(lambda: rig.serials(0) == list(range(10)))
-
-
-async def test_what_an_old_connection_delivers_after_its_feeder_is_back_is_of_unknown_age():
-    async with Rig() as rig:
-        reader, old = await rig.connect("r0")
-        rig.world.isolate("a")
-        await closed(reader)
-        rig.world.cuts.clear()
-        await until(lambda: not rig.nodes[0].problems())
-        _, new = await rig.connect("r0")
-        new.write(messages([2]))
-        await until(lambda: rig.serials(0) == [2])
-        old.write(messages([1]))
-        await until(lambda: rig.serials(0) == [2, 1])
-        for writer in (old, new):
-            writer.close()
-    live, late = rig.receptions()["flags"]
-    assert not live & BACKLOG and late & (BACKLOG | CLOCKED) == BACKLOG
-
-
-async def test_a_feeder_that_never_reads_is_reset_only_just_after_it_writes():
-    feeders = sweep.Feeders()
-    with (
-        socket.create_server(("127.0.0.1", 0)) as port,
-        socket.create_connection(port.getsockname()) as feeder,
-    ):
-        ours, _ = port.accept()
-        ours.setblocking(False)
-        feeders.add(ours, 0, b"")
-        feeders.send_away([0])
-        assert feeder.recv(1) == b""
-        feeder.sendall(b"frames")
-        await asyncio.sleep(0.2)
-        feeders.reset_writers(within_s=0.1)
-        assert len(feeders) == 1
-        feeders.reset_writers(within_s=60)
-        assert [data for _, data in feeders.sweep()] == [b"frames"]
-        with pytest.raises(ConnectionError):
-            feeder.sendall(b"more")
-
-
-def test_a_backlog_is_read_at_once_from_what_was_saved_and_a_flood_is_held_to_its_rate():
-    feeders, earned = sweep.Feeders(), sweep.MOST_READ_BYTES
+def test_a_backlog_is_read_at_once_from_what_was_saved_and_a_flood_is_held_to_its_rate(monkeypatch):
+    monkeypatch.setattr(sweep, "EARNED_BYTES", earned := 32 * 1024)
+    feeders, swept = sweep.Feeders(), []
     feeder, ours = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     with feeder:
-        feeders.add(ours, 0, b"")
+        feeders.add(connection := sweep.Connection(ours, 0))
         for _ in range(2):
             feeders.sweep()
         feeder.sendall(bytes(5 * earned + 1))
-        swept = [(len(feeders.sweep()[0][1]), feeders.behind) for _ in range(4)]
-        feeders.close()
+        for _ in range(4):
+            feeders.sweep()
+            swept.append((len(connection.unread), feeders.behind))
+            connection.unread = b""
+        feeders.close(feeders)
     assert swept == [(3 * earned, True), (earned, True), (earned, True), (1, False)]
 
 
 async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypatch):
-    monkeypatch.setattr(ingest, "HANG_UP_SWEEPS", 5)
-    monkeypatch.setattr(ingest, "STOP_SWEEPS", 5)
+    monkeypatch.setattr(ingest, "STOP_TICKS", 5)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         await until(lambda: rig.nodes[0].facts.get("feeders"))
@@ -401,8 +276,7 @@ async def test_a_closing_port_makes_no_connection_that_it_will_not_read(monkeypa
 
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
-    monkeypatch.setattr(peers, "SETTLED_TICKS", 5)
-    monkeypatch.setattr(peers, "MOVES_A_TICK", 1)
+    monkeypatch.setattr(peers, "SETTLED_REPORTS", 1)
 
     async def feed(receiver):
         reader, writer = await rig.connect(f"r{receiver}")
@@ -424,8 +298,7 @@ async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monke
 async def test_a_feeder_that_names_itself_as_the_others_are_sent_away_loses_nothing():
     async with Rig() as rig:
         (early, _staying), (reader, writer) = await rig.connect("r0"), await rig.connect()
-        rig.world.isolate("a")
-        await closed(early)
+        await cut_off(rig, early)
         writer.write(hello(uuid_of("r1")))
         await closed(reader)
         writer.write(messages(range(10)))  # already on its way
@@ -444,7 +317,7 @@ async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothi
         rig.world.isolate("a")
         writer.write(messages(range(50)))
         await closed(reader)
-        await until(lambda: list(folder.glob("*.held")))
+        await until(lambda: list(folder.glob("*.parcel")))
         await rig.crash(0)
         shutil.copytree(folder, tmp_path / "old")
         rig.world.cuts.clear()
@@ -452,7 +325,7 @@ async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothi
         await until(lambda: rig.serials(0) == list(range(50)) and is_tidy())
         await rig.stop()
         shutil.copytree(tmp_path / "old", folder, dirs_exist_ok=True)
-        (folder / "1.0.held").write_bytes(b"damaged")
+        (folder / "999999.parcel").write_bytes(b"damaged")
         await rig.start()
         await until(is_tidy)
     assert rig.serials(0) == list(range(50))
@@ -480,3 +353,85 @@ async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log()
         rig.clock_error_s = 300
         await until(lambda: rig.serials(0) == [1] and not rig.nodes[0].problems())
     assert_chained(rig)
+
+
+async def test_an_idle_node_writes_nothing():
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        await asyncio.sleep(1)
+        writer.close()
+    assert rig.headers() == []
+
+
+async def test_a_receivers_connections_are_all_recorded_and_told_apart():
+    async with Rig(nodes=2) as rig:
+        links = [await rig.connect("r0", index) for index in (0, 0, 1)]
+        for _, writer in links:
+            writer.write(messages([1, 1]))
+        await until(lambda: len(rig.receptions()) == 6)
+        for _, writer in links:
+            writer.close()
+    assert list(Counter(rig.receptions()["connection"].tolist()).values()) == [2, 2, 2]
+
+
+@pytest.mark.parametrize("nodes", [(0, 0), (0, 1)])
+async def test_one_uuid_at_two_stations_is_quarantined_but_not_two_connections(nodes, monkeypatch):
+    monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
+    monkeypatch.setattr(peers, "SETTLED_REPORTS", 10_000)
+    async with Rig(nodes=2) as rig, asyncio.timeout(60):
+        links = [await rig.connect(name, node) for name in ("r0", "r1") for node in nodes]
+        bus, serial = rig.world.store().bus, 0
+        while not (state := await ask_about(bus, 1)) or not state.problem:
+            for (_, writer), address in zip(links, (1, 1, 2, 3), strict=True):
+                writer.write(beast(position(address, serial := serial + 1)))
+            await asyncio.sleep(0.1)
+        states = await ask_about_all(bus)
+        for _, writer in links:
+            writer.close()
+    assert "Two different stations" in states[1].problem and states[0].problem is None
+
+
+async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(monkeypatch):
+    monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
+    commit, recovered = ingest._Ingest._commit, asyncio.Event()
+
+    async def slowly(*arguments):
+        await recovered.wait()
+        await commit(*arguments)
+
+    monkeypatch.setattr(ingest._Ingest, "_commit", slowly)
+    async with Rig(nodes=2) as rig:
+        links = [await rig.connect(f"r{index}", index) for index in range(2)]
+        for _, writer in links:
+            writer.write(messages(range(5)))
+        await until(lambda: all(node.problems() for node in rig.nodes.values()))
+        await asyncio.sleep(1)
+        assert not any(reader.at_eof() for reader, _ in links)
+        assert list(rig.nodes[0].data_dir.glob("*.parcel"))
+        recovered.set()
+        await until(lambda: len(rig.receptions()) == 10)
+        for _, writer in links:
+            writer.close()
+
+
+async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted():
+    def behind(name, serials):
+        source = bytes.fromhex(uuid_of(name).replace("-", ""))[:8]
+        return b"\x1a\xe3" + source.replace(b"\x1a", b"\x1a\x1a") + messages(serials)
+
+    async with Rig() as rig:
+        uuids = [uuid_of("r1"), uuid_of("r2")]
+        rig.registry.apply(edits.put_hub(rig.registry, "north", uuid_of("hub"), uuids))
+        reader, writer = await rig.connect("hub")
+        stream = behind("r1", [1, 2]) + behind("r2", [1]) + behind("r3", [7]) + behind("r1", [3])
+        for start in range(0, len(stream), 35):
+            writer.write(stream[start : start + 35])
+            await asyncio.sleep(0.25)
+        await until(lambda: len(rig.receptions()) == 4)
+        (node,) = await ask_nodes(rig.world.store().bus)
+        rig.registry.apply(edits.revoke_hubs(rig.registry, ["north"]))
+        await closed(reader)
+    assert (rig.serials(1), rig.serials(2)) == ([1, 2, 3], [1])
+    assert node.hubs == {"north": HubState(2, {uuid_of("r3")[:8]: 1})}
+    assert set(node.receivers) == {1, 2}

@@ -1,90 +1,61 @@
+"""Feeders that move to their next address when asked, among nodes that exchange reports."""
+
+from collections import Counter
+
+import numpy as np
 import pytest
 
-from skywatch.live.ingest.peers import (
-    ALONE_TICKS,
-    MOVES_A_TICK,
-    RESTING_TICKS,
-    SETTLED_TICKS,
-    SPARE_FEEDERS,
-    SPREAD_TICKS,
-    Peers,
-)
-from skywatch.live.ingest.pulse import Pulse
+from skywatch.live.ingest.peers import Peers, Report, as_bits
 
 
-class Crowd:
-    """Feeders that go to the next address when they are sent on, unless they know only one."""
+class Network:
+    def __init__(self, places, nodes=3, stubborn=False):
+        """`places` has each connection's receiver and node."""
+        self.places, self.moves = [list(place) for place in places], []
+        self._peers, self._stubborn = [Peers(index) for index in range(nodes)], stubborn
 
-    def __init__(self, *counts, loyal=()):
-        rows = iter(range(sum(counts)))
-        self.nodes = [{next(rows) for _ in range(count)} for count in counts]
-        self.peers = [Peers() for _ in counts]
-        self.loyal, self.refusing, self.asked = set(loyal), set(), []
-
-    def run(self, ticks):
-        for _ in range(ticks):
-            pulses = [
-                Pulse(index, None if index in self.refusing else len(node), 0.0)
-                for index, node in enumerate(self.nodes)
+    def run(self, seconds, full=()):
+        for _ in range(seconds):
+            own = [
+                [(row, each) for each, (row, at) in enumerate(self.places) if at == index]
+                for index in range(len(self._peers))
             ]
-            for index, (node, peers) in enumerate(zip(self.nodes, self.peers, strict=True)):
-                peers.tick(pulse for pulse in pulses if pulse.ingest != index)
-                self._move(index, peers.to_send_on(node))
-        return [len(node) for node in self.nodes]
-
-    def _move(self, index, asked):
-        assert len(asked) <= max(MOVES_A_TICK, len(self.nodes[index]) // SPREAD_TICKS)
-        self.asked += [(index, row) for row in asked]
-        self.nodes[index] -= asked - self.loyal
-        self.nodes[(index + 1) % len(self.nodes)] |= asked - self.loyal
-
-
-def test_a_herd_is_spread_out_and_then_left_in_peace():
-    crowd = Crowd(4000, 0, 0)
-    assert crowd.run(SETTLED_TICKS) == [4000, 0, 0]
-    assert max(crowd.run(50)) < 2000
-    spread = crowd.run(100)
-    assert sum(spread) == 4000 and max(spread) <= 4000 // 3 + SPARE_FEEDERS
-    assert crowd.run(400) == spread
+            bits = [as_bits(np.array([row for row, _ in each], int)) for each in own]
+            reports = [
+                Report(index, True, None if index in full else len(each), bits[index], None, None)
+                for index, each in enumerate(own)
+            ]
+            self.moves.append([])
+            for index, peers in enumerate(self._peers):
+                peers.hear(reports)
+                for each in peers.to_send_on(own[index]):
+                    self.moves[-1].append(self.places[each][0])
+                    self.places[each][1] = (index + (not self._stubborn)) % len(self._peers)
+        counts = Counter(at for _, at in self.places)
+        return [counts[index] for index in range(len(self._peers))]
 
 
-def test_a_small_crowd_is_never_moved():
-    assert Crowd(300, 0, 0).run(400) == [300, 0, 0]
+@pytest.mark.parametrize("feeders", [30, 400, 4000])
+def test_feeders_spread_at_any_size_and_then_stay(feeders):
+    network = Network([(row, 0) for row in range(feeders)])
+    assert max(network.run(20)) <= feeders / 3 + max(6, feeders / 24)
+    network.run(10)
+    assert not any(network.moves[-5:])
 
 
-def test_nobody_is_sent_on_for_the_sake_of_a_node_that_refuses_feeders():
-    crowd = Crowd(2000, 2000, 0)
-    crowd.refusing.add(2)
-    assert crowd.run(400) == [2000, 2000, 0]
-    crowd.refusing.clear()
-    assert max(crowd.run(400)) <= 4000 // 3 + SPARE_FEEDERS
+def test_a_receivers_two_connections_end_on_two_nodes_and_never_move_together():
+    network = Network([(row, node) for row in range(600) for node in (1, 1 + (row > 50))])
+    assert max(network.run(30)) <= 450
+    assert sum(count > 1 for count in Counter(map(tuple, network.places)).values()) == 0
+    assert all(len(rows) == len(set(rows)) for rows in network.moves)
 
 
-def test_feeders_that_know_one_address_are_asked_once():
-    crowd = Crowd(2000, 0, loyal=range(1800))
-    assert crowd.run(1000) == [1800, 200]
-    assert len(crowd.asked) == len(set(crowd.asked))
+def test_a_feeder_with_no_other_address_is_asked_once():
+    network = Network([(row, 0) for row in range(300)], stubborn=True)
+    network.run(60)
+    assert max(Counter(row for rows in network.moves for row in rows).values()) == 1
 
 
-@pytest.mark.parametrize(("other", "moves"), [(100, MOVES_A_TICK), (None, 0)])
-def test_an_overloaded_node_gives_up_its_share_unless_others_are_overloaded_too(other, moves):
-    peers = Peers()
-    for _ in range(SETTLED_TICKS + 1):
-        peers.tick([Pulse(1, 100, 0.0), Pulse(2, other, 0.0)])
-    assert not peers.to_send_on(range(100))
-    assert len(peers.to_send_on(range(100), overloaded=True)) == moves
-    for _ in range(RESTING_TICKS):
-        assert not peers.wants_more
-        peers.tick([])
-    assert peers.wants_more
-
-
-def test_others_are_unheard_only_when_all_have_been_silent_for_a_while():
-    peers = Peers()
-    peers.tick([Pulse(1, 5, 0.0), Pulse(2, 5, 0.0)])
-    for _ in range(100):
-        peers.tick([Pulse(2, None, 0.0)])
-    for _ in range(ALONE_TICKS):
-        assert not peers.unheard
-        peers.tick([])
-    assert peers.unheard
+def test_nothing_moves_to_nodes_that_want_no_more_or_for_a_small_difference():
+    assert Network([(row, 0) for row in range(300)]).run(20, full=(1, 2)) == [300, 0, 0]
+    assert Network([(row, 0) for row in range(6)]).run(20) == [6, 0, 0]

@@ -1,54 +1,146 @@
+import asyncio
+import contextlib
+import errno
+import os
+
 import numpy as np
 import pytest
+import zstandard
 
-from skywatch.core.intake.records import RECEPTION, TICK_S, empty_batch
+from skywatch.base.packing import pack
+from skywatch.core.intake.records import BACKLOG, RECEPTION, UPTIME, Batch
 from skywatch.formats.receptions import Header
-from skywatch.live.ingest.cutter import Cut
-from skywatch.live.ingest.holding import Holding
-from skywatch.live.ingest.recorder import AWAITED_TICKS, OVERLOADED_TICKS, STALLED_TICKS, Recorder
-
-BUSY = empty_batch()._replace(receptions=np.zeros(1, RECEPTION))
-
-
-def states(folder, lag_ticks, batch=BUSY):
-    """Whether it is overloaded, and worth waiting for, at each tick of a log that lags steadily."""
-    recorder, seen = Recorder(None, Header(0.0, 0.0, 0, 0), Holding(folder)), []
-    for tick in range(1000, 1000 + 2 * AWAITED_TICKS):
-        recorder.recorded = Header(0.0, (tick - lag_ticks) * TICK_S, 0, 0)
-        recorder.add(Cut(tick * TICK_S, batch, b""))
-        seen.append((recorder.is_overloaded, recorder.is_worth_waiting_for))
-    return seen
+from skywatch.live.ingest import recorder as recording
+from skywatch.live.ingest.holding import RESERVE_BYTES, Holding
+from skywatch.live.ingest.recorder import Outlet, Recorder
+from tests.live.ingest.rig import until
 
 
-def test_a_node_that_stays_far_behind_is_overloaded_and_then_no_longer_waited_for(tmp_path):
-    seen = states(tmp_path, 30)
-    assert [seen[0], seen[OVERLOADED_TICKS], seen[-1]] == [
-        (False, True),
-        (True, True),
-        (True, False),
+def batch_of(serials, flags=0, time=0.0):
+    receptions = np.zeros(len(serials), RECEPTION)
+    receptions["body"], receptions["flags"] = serials, flags
+    return Batch(receptions, np.array([(time - 16, time, 0)], UPTIME))
+
+
+class Log:
+    def __init__(self):
+        self.entries, self.working = [], asyncio.Event()
+
+    async def commit(self, header, batch):
+        await self.working.wait()
+        self.entries.append((header, batch))
+
+    async def quiet(self, _through):
+        pass
+
+    def serials(self):
+        return [batch.receptions["body"].tolist() for _, batch in self.entries]
+
+    @contextlib.asynccontextmanager
+    async def recorder(self, folder):
+        """It ends as in a crash."""
+        last = self.entries[-1][0] if self.entries else Header(0.0, 0.0, 0, 0)
+        recorder = Recorder(Outlet(self.commit, self.quiet), last, Holding(folder))
+        tasks = asyncio.gather(recorder.commit_each_tick(), recorder.hold_while_slow())
+        yield recorder
+        tasks.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await tasks
+
+    async def tick(self, recorder, batch, time):
+        recorder.add(batch, time, False)
+        await until(lambda: not recorder.ticks_behind)
+
+
+async def test_live_traffic_goes_first_and_no_uptime_covers_what_waits(tmp_path, monkeypatch):
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 6)
+    log = Log()
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        thawed = batch_of(range(15), [BACKLOG] * 14 + [0], 100.0)
+        await log.tick(recorder, thawed, 100.0)
+        for tick in (1, 2):
+            await log.tick(recorder, batch_of([20 + tick], time=100.0 + tick), 100.0 + tick)
+    assert log.serials() == [[0, 1, 2, 3, 4, 5, 14], [6, 7, 8, 9, 10, 11, 21], [12, 13, 22]]
+    assert [header.backlog for header, _ in log.entries] == [True, True, False]
+    assert [batch.uptimes["since"].tolist() for _, batch in log.entries] == [[], [100.0], [86.0]]
+
+
+@pytest.mark.parametrize("entries", [0, 1, 2, 3])
+async def test_a_crash_in_mid_backlog_loses_and_repeats_nothing(tmp_path, monkeypatch, entries):
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 3)
+    monkeypatch.setattr(Holding, "release", lambda *_: None)  # as on an old copy of the disk
+    log, nothing = Log(), batch_of([])
+    async with log.recorder(tmp_path) as recorder:
+        for tick in range(12):
+            recorder.add(batch_of([tick], BACKLOG * (tick % 3 == 1)), 100.0 + tick, False)
+        recorder.add(nothing, 112.0, False)
+        await until(lambda: len(list(tmp_path.glob("*.parcel"))) >= 16)
+        for tick in range(entries):
+            log.working.set()
+            await log.tick(recorder, nothing, 112.1 + tick / 10)
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        while not recorder.is_empty:
+            await log.tick(recorder, nothing, 120.0)
+    assert sorted(serial for entry in log.serials() for serial in entry) == list(range(12))
+
+
+async def test_what_a_full_disk_refused_is_held_later_though_nothing_more_is_read(
+    tmp_path, monkeypatch
+):
+    refusals = []
+
+    def refuse(_file):
+        refusals.append(1)
+        raise OSError(errno.EIO, "Input/output error")
+
+    async with Log().recorder(tmp_path) as recorder:
+        empty = Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME))
+        with monkeypatch.context() as failing:
+            failing.setattr(os, "fsync", refuse)
+            recorder.add(batch_of([7]), 1.0, False)
+            recorder.add(empty, 2.0, False)
+            await until(lambda: refusals)
+        recorder.add(empty, 3.0, False)
+        await until(Holding(tmp_path).numbers)
+    assert Holding(tmp_path).read(0).receptions["body"].tolist() == [7]
+
+
+def test_parcels_are_held_on_a_disk_that_others_keep_full(tmp_path, monkeypatch):
+    holding, reserve = Holding(tmp_path), tmp_path / "reserve"
+    assert holding.reserve()
+    assert reserve.stat().st_blocks * 512 >= RESERVE_BYTES
+
+    def sync(_file):
+        if sum(path.stat().st_size for path in tmp_path.iterdir()) > room:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(os, "fsync", sync)
+    for number in range(50):
+        room = sum(path.stat().st_size for path in tmp_path.iterdir())
+        holding.hold(number, batch_of([number]))
+    assert [holding.read(n).receptions["body"][0] for n in holding.numbers()] == list(range(50))
+    holding.release(holding.numbers())
+    assert holding.reserve()
+    assert [path.stat().st_size for path in tmp_path.iterdir()] == [RESERVE_BYTES]
+
+
+async def test_what_the_first_format_held_is_recorded_unless_the_log_has_it(tmp_path):
+    first = np.dtype([(name, RECEPTION[name]) for name in RECEPTION.names[:-1]], align=True)
+    cuts = [
+        (
+            time,
+            (np.array([(0, time, 0, serial, 0, 0, 0, 0, 0)], first), np.zeros(0, UPTIME)),
+            b"",
+            False,
+        )
+        for serial, time in enumerate([1.0, 1.1, 1.2])
     ]
-
-
-def test_a_node_that_is_a_little_behind_is_always_waited_for(tmp_path):
-    assert set(states(tmp_path, 6)) == {(False, True)}
-
-
-def test_a_node_with_no_receptions_to_record_is_never_waited_for(tmp_path):
-    assert set(states(tmp_path, 30, empty_batch())) == {(False, False)}
-
-
-def test_a_long_thaw_is_no_overload_and_does_not_hide_a_log_that_takes_nothing(tmp_path):
-    recorder = Recorder(None, Header(0.0, 0.0, 0, 0), Holding(tmp_path))
-    for tick in range(1000, 1000 + 2 * AWAITED_TICKS):
-        recorder.add(Cut(tick * TICK_S, BUSY, b"", thawing=True))
-    assert not recorder.is_overloaded and "no majority" in recorder.problem()
-
-
-@pytest.mark.parametrize(("thawing", "ticks"), [(False, STALLED_TICKS + 1), (True, 51)])
-def test_a_node_that_has_thawed_has_longer_to_commit(tmp_path, thawing, ticks):
-    recorder = Recorder(None, Header(0.0, 0.0, 0, 0), Holding(tmp_path))
-    recorder.add(Cut(0.0, BUSY, b"", thawing))
-    for tick in range(1, ticks):
-        assert not recorder.problem()
-        recorder.add(Cut(tick * TICK_S, BUSY, b""))
-    assert "no majority" in recorder.problem()
+    (tmp_path / "1.2.held").write_bytes(zstandard.compress(pack("held/1", cuts)))
+    log = Log()
+    log.entries.append((Header(0.9, 1.0, 0, 1, b"relayed/1\n"), batch_of([0])))
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        await log.tick(recorder, batch_of([]), 9.0)
+    assert log.serials() == [[0], [1, 2]] and not list(tmp_path.glob("*.held"))

@@ -1,7 +1,8 @@
 """The Beast binary format: `1a`, a type byte, then a body in which every `1a` is doubled.
 
 It has no length and no checksum, but a lone `1a` can only start a frame. So the parser looks for
-the start of a radio frame and passes over everything else: status, position, ping and identity
+the start of a radio frame, or of the receiver id that a hub puts before each receiver's frames. It
+passes over everything else: status, position, ping and identity
 frames, and damage alike.
 """
 
@@ -16,6 +17,7 @@ from skywatch.core.intake.records import FRAME
 SHORTEST_FRAME_BYTES: Final = 11
 _ESCAPE: Final = 0x1A
 _MODE_AC, _MODE_S_LONG = 0x31, 0x33
+_RECEIVER_ID: Final = 0xE3
 _STAMP_BYTES: Final = 7  # six of clock and one of signal
 _UUID_FRAME = re.compile(rb"\x1a\xe4([!-~]{36})")
 
@@ -29,29 +31,36 @@ def find_uuid(data: bytes) -> tuple[str, bytes] | None:
 def parse(data: bytes) -> tuple[Array, bytes]:
     """The radio frames in `data`, and the unfinished frame at its end, to put before the next.
 
-    Each FRAME's `id`, `server_time` and `receiver` are left at 0.
+    Each FRAME's `server_time` and `receiver` are left at 0. Its `id` is its receiver id, or 0.
     """
     frames = np.zeros(len(data) // SHORTEST_FRAME_BYTES + 1, FRAME)
-    count, used = parse_into(np.frombuffer(bytearray(data), np.uint8), frames)
+    count, used, _ = parse_into(np.frombuffer(bytearray(data), np.uint8), frames, 0)
     return frames[:count], data[used:]
 
 
 @kernel
-def parse_into(data: Array, frames: Array) -> tuple[int, int]:
-    """Returns the frames written and the bytes used. `frames` needs one row more than can fit."""
+def parse_into(data: Array, frames: Array, source: int) -> tuple[int, int, int]:
+    """Returns the frames written, the bytes used, and the last receiver id, at first `source`.
+
+    `frames` needs one row more than can fit.
+    """
     count = at = 0
     while at + 1 < len(data):
-        kind = data[at + 1]
-        if data[at] != _ESCAPE or not _MODE_AC <= kind <= _MODE_S_LONG:
+        kind, frame = data[at + 1], frames[count]
+        if data[at] != _ESCAPE or not (_MODE_AC <= kind <= _MODE_S_LONG or kind == _RECEIVER_ID):
             at += 1
             continue
-        length = 2 if kind == _MODE_AC else 14 if kind == _MODE_S_LONG else 7
-        end, whole = _read_body(data, at + 2, length, frames[count])
+        is_id = kind == _RECEIVER_ID  # its 8 bytes are read as a stamp and one more
+        length = 1 if is_id else 2 if kind == _MODE_AC else 14 if kind == _MODE_S_LONG else 7
+        end, whole = _read_body(data, at + 2, length, frame)
         if end < 0:
-            return count, at
-        count += whole
+            break
+        if is_id:
+            source = (frame.clock << 8 | frame.signal) << 8 | frame.data[0] if whole else 0
+        else:
+            frame.id, count = source, count + whole
         at = end
-    return count, at
+    return count, at, source
 
 
 @inner

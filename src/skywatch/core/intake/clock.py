@@ -27,8 +27,8 @@ def gps_seconds(clock: int) -> float:
 
 @inner
 def could_be_gps(clock: int) -> bool:
-    """A 12 MHz count fails this for 6 s in every 89."""
-    return clock & 0x3FFF_FFFF < 1_000_000_000
+    """A 12 MHz count fails this for at least 6 s in every 89."""
+    return clock & 0x3FFF_FFFF < 1_000_000_000 and clock >> 30 <= 86_400
 
 
 @inner

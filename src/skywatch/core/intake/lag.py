@@ -10,8 +10,6 @@ above the floor. Frames that stray from the floor form a *run*, which ends when 
 | far above, and the clock went back | a restart, or a jump back | at its second frame |
 | above, and the clock went back | a jump back, or copies out of order | if it lasts |
 | above, and the clock went on | a stall's backlog, or a paused clock | if it never catches up |
-
-Runs that keep coming back to the same other floor are a second radio in the stream.
 """
 
 import math
@@ -21,6 +19,7 @@ import numpy as np
 
 from skywatch.base.jit import Record, inner
 from skywatch.core.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds
+from skywatch.core.intake.rate import TOLERANCE
 
 LIVE_S: Final = 2.5
 """The most lag that batching and the network explain. More than this is a backlog."""
@@ -28,11 +27,11 @@ LIVE_S: Final = 2.5
 NO_EPOCH: Final = -1
 
 _OLDEST_STRAY_S = 30.0  # a frame out of order by more than this is from another clock
-_YOUNG_S, _UNSTEADY_HOLD_S = 10.0, 30.0
 _DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
 _JUMP_BACK_S = 0.3
 _PAUSE_S, _LONG_PAUSE_S = 2.0, 5.0
-_MERGED_RETURNS, _MERGED_HOLD_S = 8.0, 30.0
+_CREEP, _CREEP_FROM_S, _CREEP_UNTIL_S = 1.5 * TOLERANCE, 0.1, 0.8
+_CREEP_AFTER_S, _CREEP_AFTER_FRAMES = 4.5, 16  # both
 _DAY_S = 86_400.0
 
 TRACK = np.dtype(
@@ -45,8 +44,7 @@ TRACK = np.dtype(
         ("run_floor", "f8"),
         ("run_since", "f8"),  # when the run began, or last caught up
         ("run_mark", "f8"),  # its floor then
-        ("merged_until", "f8"),
-        ("unsteady_until", "f8"),
+        ("touched", "f8"),  # server time of the last frame within _CREEP_FROM_S of the floor
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
         ("not_gps_until", "f8"),
@@ -55,7 +53,7 @@ TRACK = np.dtype(
         ("mean_lag_s", "f4"),
         ("disorder_s", "f4"),  # how far out of order frames have lately come
         ("gained_s", "f4"),  # how far the clock has lately outrun the server's
-        ("returns", "f4"),  # rises with each return to another floor, and falls with each frame
+        ("untouched", "i4"),  # frames since `touched`
         ("epoch", "i4"),  # names the floor; 0 until there is one
         ("former_epoch", "i4"),
         ("run_epoch", "i4"),  # what the run will be named if it becomes the floor
@@ -69,20 +67,30 @@ TRACK = np.dtype(
 
 
 @inner
-def follow(track: Record, clock: int, time: float) -> int:
-    """Take in one frame. Returns the epoch of the floor that explains it, now or once confirmed."""
+def read(track: Record, clock: int, time: float) -> float:
+    """A frame's clock in seconds, in the format that the feed seems to use. NaN if it is stuck."""
     if clock != track.clock:
         track.clock, track.changed = clock, time
     elif time - track.changed > _JUMP_BACK_S:
-        return NO_EPOCH
+        return math.nan
     if not could_be_gps(clock):  # tells a Radarcape from a capture replayed at 89 times its speed
         track.not_gps_until = time + 3.0
     if time - track.probe_time >= 0.5:
         _check_format(track, clock, time)
-    seconds = _reading_s(track, clock)
+    return _reading_s(track, clock)
+
+
+@inner
+def forget(track: Record) -> None:
+    track.epoch = track.former_epoch = track.run_frames = 0
+    track.gained_s = track.disorder_s = 0.0
+
+
+@inner
+def follow(track: Record, seconds: float, time: float) -> int:
+    """Take in one frame. Returns the epoch of the floor that explains it, now or once confirmed."""
     lag = time - seconds - track.floor
     usual = min(0.15 + 3.0 * track.mean_lag_s, LIVE_S)
-    track.returns = max(track.returns - 0.05, 0.0)
     if track.epoch and -max(usual, 0.6) <= lag <= usual + _DRIFT * (time - track.seen):
         _stay(track, seconds, time, lag)
         return int(track.epoch)
@@ -92,7 +100,7 @@ def follow(track: Record, clock: int, time: float) -> int:
 @inner
 def lag_of(track: Record, clock: int, time: float, epoch: int) -> float:
     """The lag of a frame that `follow` has lately taken, or NaN if its clock does not tell."""
-    if time < track.unsteady_until or epoch not in (track.epoch, track.former_epoch):
+    if epoch not in (track.epoch, track.former_epoch):
         return math.nan
     floor = track.floor if epoch == track.epoch else track.former_floor
     return float(max(time - _reading_s(track, clock) - floor, 0.0))
@@ -112,7 +120,13 @@ def is_racing(track: Record) -> bool:
 @inner
 def _stay(track: Record, seconds: float, time: float, lag: float) -> None:
     elapsed = time - track.seen
-    track.floor += min(lag, _DRIFT * elapsed)
+    track.untouched += 1
+    if lag < _CREEP_FROM_S:
+        track.touched, track.untouched = time, 0
+    # A counter that is a little slow makes every frame seem later than the one before.
+    creeping = track.untouched > _CREEP_AFTER_FRAMES and track.seen - track.touched > _CREEP_AFTER_S
+    creeping &= track.seen - track.newest - track.floor < _CREEP_UNTIL_S  # else it is a queue
+    track.floor += min(lag, (_CREEP if creeping else _DRIFT) * elapsed)
     track.mean_lag_s += 0.03 * (max(lag, 0.0) - track.mean_lag_s)
     gained = max(track.gained_s - 0.5 * elapsed, 0.0) - min(lag, 0.0)
     track.gained_s = min(gained, LIVE_S + 1.0)
@@ -132,10 +146,6 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
         if queued and offset < track.run_mark - _JUMP_BACK_S:
             track.run_since, track.run_mark = time, offset
     else:
-        if abs(from_run) <= LIVE_S < abs(lag) and (went_back or lag < 0.0):
-            _count_return(track, time)
-        if queued and track.run_frames > 2 and track.seen - track.adopted < _YOUNG_S:
-            track.epoch, track.unsteady_until = 0, time + _UNSTEADY_HOLD_S  # it just runs slow
         track.run_floor = track.run_mark = offset
         track.run_since, track.run_frames = time, 1
         track.run_went_back = went_back
@@ -176,14 +186,7 @@ def _adopt_run(track: Record, seconds: float, time: float) -> None:
     track.former_floor, track.former_epoch = track.floor, track.epoch
     track.floor, track.run_floor = track.run_floor, track.floor
     track.epoch, track.run_frames = track.run_epoch, 0
-    track.adopted, track.seen, track.newest = time, time, seconds
-
-
-@inner
-def _count_return(track: Record, time: float) -> None:
-    track.returns = min(track.returns + 1.0, _MERGED_RETURNS + 1.0)
-    if track.returns >= _MERGED_RETURNS:
-        track.merged_until = time + _MERGED_HOLD_S
+    track.adopted, track.seen, track.touched, track.newest = time, time, time, seconds
 
 
 @inner
@@ -202,7 +205,7 @@ def _check_format(track: Record, clock: int, time: float) -> None:
             wrong = 0.5 * elapsed < step < 1.5 * elapsed and time > track.not_gps_until
             wrong = wrong and not (track.epoch and draining)  # a backlog can come at any speed
         if wrong and track.format_doubted:
-            track.gps, track.epoch, track.run_frames = not track.gps, 0, 0
-            track.gained_s = track.returns = track.merged_until = track.unsteady_until = 0.0
+            track.gps = not track.gps
+            forget(track)
         track.format_doubted = wrong and not track.format_doubted
     track.probe_clock, track.probe_time = clock, time

@@ -63,7 +63,7 @@ EXCESS: Final = 32
 SQUITTER = np.dtype(
     [("server_time", "f8"), ("body", "u8"), ("head", "u4"), ("receiver", "i4")], align=True
 )
-"""An identification squitter. Each ingest node passes equal ones on only every few seconds."""
+"""An identification squitter. A node passes equal ones on from three feeds in each 20 s."""
 
 UPTIME = np.dtype([("since", "f8"), ("through", "f8"), ("receiver", "i4")], align=True)
 """A receiver listened without a break over this span, and its copies from it are all delivered.

@@ -13,7 +13,7 @@ LONGEST_UPTIME_S: Final = 16.0
 """More than any gap within a span. Most uptimes are this long, so their starts take no room."""
 
 _BURST_S, _BURST_FRAMES = 1.0, 700  # either; one read of a busy feed holds under a second
-_UPTIME_EVERY_S = 0.45  # five ticks, with room for rounding
+_UPTIME_EVERY_S = 0.35  # rounded up to whole ticks
 _BREAK_GAPS = 12.0  # by chance, one gap in 160,000 is this many times the mean
 _SHORTEST_BREAK_S, _LONGEST_BREAK_S = 1.5, 10.0
 

@@ -22,7 +22,6 @@ _SILENT = (
     "antenna, that its own map shows aircraft, and that it sends Beast output."
 )
 _ABSENT = "It is not connected. Check that the feeder is running, and its address and UUID."
-_MERGED = "Its stream holds several radios. Give each radio a UUID and a connection of its own."
 
 routes = web.RouteTableDef()
 
@@ -67,8 +66,8 @@ def describe(link: ReceiverState | None, radio: RadioState, clock: ClockState) -
     fix: str | None
     if link is None:
         used, state, fix = "no", "disconnected", _ABSENT
-    elif link.problem or link.merged:
-        used, state, fix = "no", "quarantined", link.problem or _MERGED
+    elif link.problem:
+        used, state, fix = "no", "quarantined", link.problem
     elif link.silent_s is None or link.silent_s > SILENT_S:
         used, state, fix = "no", "connected", _SILENT
     elif radio > RadioState.TRUSTED:

@@ -1,10 +1,10 @@
-"""Accepts feeders' connections, and lets in those that name a registered receiver."""
+"""Accepts feeders' connections, and lets in those that name a registered receiver or hub."""
 
 import asyncio
 import contextlib
 import ctypes
-import ipaddress
 import socket
+import ssl
 import struct
 from collections.abc import Callable
 from typing import Final
@@ -12,7 +12,8 @@ from typing import Final
 from prometheus_client import Counter
 from structlog.typing import FilteringBoundLogger
 
-from skywatch.core.intake.beast import find_uuid
+from skywatch.live.ingest.greeting import Greeter, RefusedError, split_proxy_header, why_unnamed
+from skywatch.live.ingest.sweep import Connection
 
 HANDSHAKE_S: Final = 10.0
 HANDSHAKE_BYTES: Final = 4096
@@ -22,9 +23,7 @@ MOST_HANDSHAKES: Final = 4096
 CLOSING_S: Final = 0.4
 """A round trip, in which connections that were begun are made and no others are."""
 
-UNKNOWN_UUID: Final = "unknown or revoked UUID"
-
-_PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
+_TLS_RECORD_BYTES = 16 * 1024
 _LOG_EVERY_S = 10.0
 _SO_ATTACH_FILTER = 26
 _DROP_SYN = (  # in classic BPF: load the TCP flags, and drop the packet if SYN is among them
@@ -37,21 +36,18 @@ _DROP_SYN = (  # in classic BPF: load the TCP flags, and drop the packet if SYN 
 REFUSED = Counter("skywatch_feeders_refused", "Feeders' connections refused", ["reason"])
 
 
-class _RefusedError(Exception):
-    """The message is a metric's label, so it is one of a few fixed phrases."""
-
-
 class Door:
     def __init__(
         self,
-        row_of: Callable[[str], int | None],
-        admit: Callable[[socket.socket, int, bytes], None],
+        greeter: Greeter,
+        admit: Callable[[Connection], None],
         log: FilteringBoundLogger,
         *,
         proxy_protocol: bool = False,
+        tls: Callable[[], ssl.SSLContext] | None = None,
     ) -> None:
-        self._row_of = row_of
-        self._admit = admit
+        self._greeter, self._admit = greeter, admit
+        self._make_tls = tls  # called at each opening, so that a renewed certificate is used
         self._log = log
         self._proxy_protocol = proxy_protocol
         self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
@@ -64,6 +60,7 @@ class Door:
     async def serve(self, listener: socket.socket) -> None:
         """Accept until cancelled, then close the listener, so that connections are refused."""
         listener.setblocking(False)
+        self._tls = self._make_tls() if self._make_tls else None
         loop = asyncio.get_running_loop()
         knocked = asyncio.Event()
         loop.add_reader(listener.fileno(), knocked.set)
@@ -91,32 +88,38 @@ class Door:
                 return False
             connection.setblocking(False)
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            if self._tls:
+                try:
+                    connection = self._tls.wrap_socket(
+                        connection, server_side=True, do_handshake_on_connect=False
+                    )
+                except OSError:  # it has already been reset
+                    continue
             if len(self._handshakes) >= MOST_HANDSHAKES:
-                oldest = next(iter(self._handshakes))
-                self._handshakes.pop(oldest).shutdown(socket.SHUT_RD)
+                with contextlib.suppress(OSError):
+                    self._handshakes.pop(next(iter(self._handshakes))).shutdown(socket.SHUT_RD)
             task = asyncio.create_task(self._greet(connection, address[0]))
             self._handshakes[task] = connection
             task.add_done_callback(lambda done: self._handshakes.pop(done, None))
         return True
 
-    async def _greet(self, connection: socket.socket, peer: str) -> None:
+    async def _greet(self, link: socket.socket, peer: str) -> None:
         data = b""
         try:
             async with asyncio.timeout(HANDSHAKE_S):
                 while self._proxy_protocol and not (header := split_proxy_header(data)):
-                    data += await _more(connection, data)
+                    data += await _more(link, data)
                 if self._proxy_protocol and header:
                     peer, data = header[0] or peer, header[1]
-                while not (named := find_uuid(data)):
-                    data += await _more(connection, data)
-            if (receiver := self._row_of(named[0])) is None:
-                raise _RefusedError(UNKNOWN_UUID)
-        except (_RefusedError, OSError) as error:
-            connection.close()
+                while not (connection := self._greeter(link, data)):
+                    data += await _more(link, data)
+        except (RefusedError, OSError) as error:
+            link.close()
             if data:  # else it was a load balancer's health check
-                self._refused(str(error) if isinstance(error, _RefusedError) else _why(data), peer)
+                reason = str(error) if isinstance(error, RefusedError) else why_unnamed(data)
+                self._refused(reason, peer)
         else:
-            self._admit(connection, receiver, named[1])
+            self._admit(connection)
 
     def _refused(self, reason: str, peer: str) -> None:
         REFUSED.labels(reason).inc()
@@ -132,32 +135,19 @@ def ignore_new_connections(listener: socket.socket) -> None:
     listener.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
 
 
-async def _more(connection: socket.socket, data: bytes) -> bytes:
-    room = HANDSHAKE_BYTES - len(data)
-    if room <= 0 or not (more := await asyncio.get_running_loop().sock_recv(connection, room)):
-        raise _RefusedError(_why(data))
-    return more
-
-
-def _why(data: bytes) -> str:
-    if b"\x1a" in data:
-        return "no UUID: use readsb's beast_reduce_plus_out, or `skywatch feed`"
-    return "not Beast binary: SBS and AVR text cannot be used"
-
-
-def split_proxy_header(data: bytes) -> tuple[str | None, bytes] | None:
-    """The source address in a PROXY header (v1 or v2) and what follows it. None if unfinished."""
-    if len(data) < 16:
-        return None
-    if data.startswith(_PROXY_V2):
-        end = 16 + int.from_bytes(data[14:16])
-        size = {1: 4, 2: 16}.get(data[13] >> 4)
-        if len(data) < end:
-            return None
-        known = size is not None and end >= 16 + size
-        return str(ipaddress.ip_address(data[16:end][:size])) if known else None, data[end:]
-    if not data.startswith(b"PROXY "):
-        raise _RefusedError("no PROXY header")
-    line, ended, rest = data.partition(b"\r\n")
-    words = line.decode("latin-1").split()
-    return (words[2] if len(words) > 2 else None, rest) if ended else None
+async def _more(link: socket.socket, data: bytes) -> bytes:
+    """Over TLS, reading also makes the handshake."""
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    while len(data) < HANDSHAKE_BYTES:
+        try:
+            if more := link.recv(_TLS_RECORD_BYTES):
+                return more
+            break
+        except (BlockingIOError, ssl.SSLWantReadError):
+            readable.clear()
+            loop.add_reader(link.fileno(), readable.set)
+            try:
+                await readable.wait()
+            finally:
+                loop.remove_reader(link.fileno())
+    raise RefusedError(why_unnamed(data))

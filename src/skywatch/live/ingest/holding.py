@@ -1,7 +1,7 @@
-"""Batches that the log is slow to take, on this node's disk, so that a crash does not lose them.
+"""Parcels that the log is slow to take, on this node's disk, so that a crash does not lose them.
 
 Unless storage is in trouble, the folder has only a file that keeps room for them, since the trouble
-may be a full disk. An old copy of it is harmless: the log's last entry says which ticks it holds.
+may be a full disk. An old copy of it is harmless: the log's last entry says which parcels it lacks.
 """
 
 import contextlib
@@ -9,17 +9,20 @@ import errno
 import os
 import shutil
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
+import numpy as np
 import structlog
 import zstandard
 
 from skywatch.base.errors import FormatError
+from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
-from skywatch.live.ingest.cutter import Cut
+from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
+from skywatch.formats.receptions import Header, decode_batch, encode_entry
 
-FORMAT: Final = "held/1"
+FORMAT: Final = "held/2"
 RESERVE_BYTES: Final = 32 << 20
 """For the few seconds that a node reads before its feeders have left, were it to have them all."""
 
@@ -27,12 +30,20 @@ _SLACK_BYTES = 64 << 10  # for the file system's own records
 _log = structlog.get_logger()
 
 
+class _FirstCut(NamedTuple):
+    """A file of `held/1` is a list of these."""
+
+    through: float
+    batch: tuple[Array, Array]
+    relayed: bytes
+    thawing: bool
+
+
 class Holding:
     """Every method blocks on the disk."""
 
     def __init__(self, folder: Path) -> None:
         self._folder, self._reserve = folder, folder / "reserve"
-        self._refused: list[Cut] = []
 
     def reserve(self) -> bool:
         """Set room aside. False if the disk has too little to spare."""
@@ -44,42 +55,54 @@ class Holding:
                 return True
         return False
 
-    def hold(self, cuts: list[Cut]) -> None:
-        """What the disk refuses goes with the next: a later batch acknowledges relays for it."""
-        cuts, self._refused = self._refused + cuts, []
-        data = zstandard.ZstdCompressor(1, write_checksum=True).compress(pack(FORMAT, cuts))
-        try:
-            self._write(self._folder / f"{cuts[-1].through:.1f}.held", data)
-        except OSError as error:
-            self._refused = cuts
-            _log.error("cannot hold unrecorded receptions on disk", error=str(error))
-
-    def _write(self, path: Path, data: bytes) -> None:
-        """The reserve is given up a little at a time, or other writers would take the rest."""
+    def hold(self, number: int, batch: Batch) -> None:
+        """Raises OSError if the disk refuses. The reserve is given up a little at a time, or other
+        writers would take the rest."""
+        entry = encode_entry(Header(0.0, 0.0, 0, 0), batch, 1)
+        data = zstandard.ZstdCompressor(-1, write_checksum=True).compress(pack(FORMAT, entry))
         while True:
             try:
-                return write_private(path, data)
+                return write_private(self._path(number), data)
             except OSError as error:
                 left = self._reserve.stat().st_size if self._reserve.exists() else 0
                 if error.errno != errno.ENOSPC or not left:
                     raise
                 os.truncate(self._reserve, max(left - len(data) - _SLACK_BYTES, 0))
 
-    def release(self, through: float) -> None:
-        """The log holds everything up to this time."""
-        self._refused = [cut for cut in self._refused if cut.through > through]
-        for path in self._folder.glob("*.held"):
-            with contextlib.suppress(OSError):
-                if float(path.stem) <= round(through, 1):
-                    path.unlink()
+    def read(self, number: int) -> Batch:
+        """Empty if the file is damaged or gone."""
+        try:
+            data = zstandard.decompress(self._path(number).read_bytes())
+            return decode_batch(unpack(FORMAT, data, bytes))
+        except (OSError, zstandard.ZstdError, FormatError) as error:
+            _log.error("held receptions are damaged", parcel=number, error=str(error))
+            return empty_batch()
 
-    def after(self, through: float) -> list[Cut]:
-        """What an earlier run held and the log lacks, in order."""
-        cuts: list[Cut] = []
-        for path in self._folder.glob("*.held"):
+    def numbers(self) -> list[int]:
+        stems = (path.stem for path in self._folder.glob("*.parcel"))
+        return sorted(int(stem) for stem in stems if stem.isdecimal())
+
+    def release(self, numbers: list[int]) -> None:
+        for number in numbers:
+            with contextlib.suppress(OSError):
+                self._path(number).unlink()
+
+    def convert_first_format(self, through: float, number: int) -> None:
+        """Make parcels, from this number on, of what `held/1` files hold beyond this time."""
+        for path in sorted(self._folder.glob("*.held")):
             try:
-                cuts += unpack(FORMAT, zstandard.decompress(path.read_bytes()), list[Cut])
+                cuts = unpack("held/1", zstandard.decompress(path.read_bytes()), list[_FirstCut])
             except (zstandard.ZstdError, FormatError) as error:
                 _log.error("held receptions are damaged", file=path.name, error=str(error))
-        lacking = {cut.through: cut for cut in cuts if cut.through > through}
-        return [lacking[time] for time in sorted(lacking)]
+                cuts = []
+            for cut in cuts:
+                if cut.through > through:
+                    old, uptimes = cut.batch
+                    receptions = np.zeros(len(old), RECEPTION)
+                    receptions[list(old.dtype.names or ())] = old
+                    self.hold(number, Batch(receptions, uptimes))
+                    through, number = cut.through, number + 1
+            path.unlink()
+
+    def _path(self, number: int) -> Path:
+        return self._folder / f"{number}.parcel"

@@ -1,55 +1,68 @@
-"""The ingest role: reads feeders, and commits an entry to its reception log every tick.
+"""The ingest role: each tick it reads its feeders, and commits what they sent to its log.
 
-It takes feeders only while it can record. Otherwise it keeps what it has read, and closes its
-port and its connections, so that feeders try another node.
+It takes feeders while its log keeps up. Otherwise it closes its ports and ends its side of every
+connection, so that feeders try another node. It records whatever it has read when it can.
 """
 
 import asyncio
+import functools
+import math
 import socket
-import time
-from collections.abc import Callable
 from typing import Final
 
-import msgspec
-from prometheus_client import Counter, Gauge
+import numpy as np
+from prometheus_client import Gauge
 
 from skywatch.cluster.config import Port
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
-from skywatch.core.intake.records import TICK_S, Batch
-from skywatch.formats.receptions import Header, decode_header, encode_entry, first_id_of, numbered
-from skywatch.live.ingest.cutter import Cutter, tick_before
-from skywatch.live.ingest.door import HANDSHAKE_S, MOST_HANDSHAKES, Door
-from skywatch.live.ingest.enquiry import SUBJECT, ReceiverState
+from skywatch.cluster.registry import Change
+from skywatch.core.intake.records import RECEPTION, Batch
+from skywatch.formats.receptions import (
+    Header,
+    decode_batch,
+    decode_header,
+    encode_entry,
+    first_id_of,
+    numbered,
+)
+from skywatch.live.ingest import peers
+from skywatch.live.ingest.answers import answer_enquiries
+from skywatch.live.ingest.cutter import Cutter
+from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
+from skywatch.live.ingest.gossip import Gossip
+from skywatch.live.ingest.greeting import greet_beast, greet_relay
 from skywatch.live.ingest.holding import Holding
-from skywatch.live.ingest.peers import Peers
-from skywatch.live.ingest.pulse import Pulse, decode_pulse, publish_pulse, subscribe_to_pulses
-from skywatch.live.ingest.recorder import STALLED_TICKS, Recorder
-from skywatch.live.ingest.relays import Relays
+from skywatch.live.ingest.recorder import Outlet, Recorder
 from skywatch.live.ingest.slices import SliceServer
-from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.ingest.sweep import Connection, Feeders
 from skywatch.storage.log import Inbox, Writer
 
-HANG_UP_SWEEPS: Final = 10
-"""A feeder still writing this long after it was sent away, and after any backlog, never reads."""
-STOP_SWEEPS: Final = 30
-"""Counted in the same way. A node that is stopping then resets all that remain."""
-LONGEST_FAREWELL_S: Final = 150.0
-"""More than the 100 s for which Linux resends what a feeder wrote before it hung up."""
-LAST_COMMIT_S: Final = 5.0
+TICK_S: Final = 0.2
+"""Every node's entries end at whole multiples of this. The limits below count ticks, not seconds,
+since a frozen node cannot blame its log for the time that it lost."""
+SLOW_TICKS: Final = 3
+STALLED_TICKS: Final = 10
+RESTING_TICKS: Final = 150
+"""After it has refused feeders, before it asks the other nodes for some back."""
+STOP_TICKS: Final = 15
+"""A stopping node waits this long for feeders to hang up, not counting a backlog."""
+LAST_COMMIT_TICKS: Final = 25
 
+_LONGEST_STOP_TICKS = 100
+_REPORT_TICKS = 5
 _TIMER_S = 0.004  # more than a timer is usually off by
-_POLL_S = 0.05
-_JUST_NOW_S = 0.005
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
-SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to a node that has fewer")
 
 
 def warm() -> None:
-    cutter = Cutter(0.0)
-    cutter.add(1.0, [], behind=False)
-    cutter.cut(2.0)
+    cutter = Cutter(0, lambda _hub, _source: None)
+    batch = cutter.cut([], 1.0, behind=False)
+    report = Gossip(0, Feeders(), cutter).exchange([], 1.0, prompt=True, has_room=True)
+    cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
+    receptions = np.zeros(1, RECEPTION)
+    decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
 
 
 async def run(node: Node) -> None:
@@ -59,195 +72,180 @@ async def run(node: Node) -> None:
         last = decode_header((await log.get(writer.last)).data)
     else:
         last = Header(0.0, 0.0, first_id_of(node.spec.index), 0)
-    async with subscribe_to_pulses(node.store.bus, only_late=False) as pulses:
-        await _Ingest(node, writer, last).run(pulses)
+    async with node.store.bus.subscribe(peers.SUBJECT) as reports:
+        await _Ingest(node, writer, last).run(reports)
 
 
 class _Ingest:
     def __init__(self, node: Node, writer: Writer, last: Header) -> None:
-        self._node = node
-        self._writer = writer
+        self._node, self._writer = node, writer
+        self._feeders = Feeders()
+        self._cutter = Cutter(node.spec.index, node.registry.row_behind)
+        self._gossip = Gossip(node.spec.index, self._feeders, self._cutter)
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
-        self._feeders, self._peers = Feeders(), Peers()
-        holding = Holding(node.data_dir)
-        held = holding.after(last.through)
-        latest = held[-1] if held else last
-        self._cutter = Cutter(latest.through, latest.relayed)
-        name = f"{node.layout.cluster_id}/{node.name}"
-        self._relays = Relays(name, node.registry.row_of, last.relayed, latest.relayed)
-        self._recorder = Recorder(self._commit, last, holding)
-        for cut in held:
-            self._recorder.add(cut, held=True)
-        self._door = Door(
-            node.registry.row_of, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
-        )
-        self._open, self._marks_young = False, True
-        self._serving: asyncio.Task[None] | None = None
-        node.registry.on_change(lambda _change: self._close_revoked())
+        outlet = Outlet(self._commit, self._slices.publish_watermark)
+        self._recorder = Recorder(outlet, last, Holding(node.data_dir))
+        self._doors = self._make_doors()
+        self._serving: list[asyncio.Task[None]] = []
+        self._unacknowledged: set[Connection] = set()
+        self._open = self._stopping = False
+        self._ticks = self._rested = 0
+        self._ticked = asyncio.Event()
+        node.registry.on_change(self._close_revoked)
         FEEDERS.set_function(lambda: len(self._feeders))
 
-    async def run(self, pulses: Inbox) -> None:
-        async with asyncio.TaskGroup() as group:
-            recording = self._recorder.run(), self._recorder.hold_while_slow()
-            jobs = self._read(pulses), *recording, self._answer_enquiries()
-            work = [group.create_task(job) for job in jobs]
-            group.create_task(self._slices.serve())
+    async def run(self, reports: Inbox) -> None:
+        recorder, answering = (
+            self._recorder,
+            answer_enquiries(self._node, self._feeders, self._cutter),
+        )
+        async with asyncio.TaskGroup() as self._group:
+            jobs = self._read(reports), recorder.commit_each_tick(), recorder.hold_while_slow()
+            work = [
+                self._group.create_task(job) for job in (*jobs, answering, self._slices.serve())
+            ]
             self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
             try:
-                while True:
-                    await self._take_feeders()
+                await asyncio.Future()
             except asyncio.CancelledError:
                 if not any(task.done() for task in work):
-                    await self._drain()
+                    await self._stop()
                 raise
 
     def _problem(self) -> str | None:
-        if (ahead_s := self._cutter.through - self._node.now()) > 1.0:
+        behind = self._recorder.ticks_behind
+        if (ahead_s := self._recorder.through - self._node.now()) > 1.0:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
-        if self._is_cut_off():
+        if behind > SLOW_TICKS and not self._node.store.bus.connected:
             return "cannot record: it is cut off from the other machines"
-        return self._recorder.problem()
+        if behind > STALLED_TICKS:
+            return "cannot record: no majority of storage nodes takes its writes in time"
+        return "cannot record as fast as feeders send" if self._recorder.is_full else None
 
-    def _is_cut_off(self) -> bool:
-        """Known well before a slow commit would show it, so that less is heard by this node alone.
+    async def _read(self, reports: Inbox) -> None:
+        """Sweep just early enough to end before the tick. The next sweep is well after it."""
+        now, sweep_s = self._node.now, 0.0
+        while True:
+            lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
+            await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
+            began = now()
+            connections = [] if self._recorder.is_full else self._feeders.sweep()
+            ended = now()
+            self._record(connections, ended, math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S)
+            sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
+            self._open_or_close()
+            if self._recorder.is_empty:
+                self._acknowledge()  # those whose last Ack was put off, or had nothing to record
+            self._ticks += 1
+            self._node.facts["feeders"] = len(self._feeders)
+            if self._ticks % _REPORT_TICKS == 0:
+                await self._report(reports)
+            self._ticked.set()
+            await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
 
-        A node that has just thawed looks the same, but its log is older.
-        """
-        alone = self._peers.unheard and not self._node.store.bus.connected
-        was_recording = self._recorded_within((STALLED_TICKS + 5) * TICK_S)
-        return alone and was_recording and self._recorder.is_slow
+    def _record(self, connections: list[Connection], now: float, through: float) -> None:
+        batch = self._cutter.cut(connections, now, self._feeders.behind)
+        parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
+        self._feeders.close(each for each in self._cutter.garbled if not each.closed)
+        for connection in connections:
+            if connection.relay:
+                connection.relay.went_into(parcels)
+                self._unacknowledged.add(connection)
 
-    async def _take_feeders(self) -> None:
-        """From when the node can record until it cannot."""
-        await _until(self._can_record)
-        tls = self._node.config.public_tls
-        relaying = await asyncio.start_server(
-            self._relays.serve,
-            sock=self._listen("relay"),
-            ssl=tls.server_context() if tls else None,
-            ssl_handshake_timeout=HANDSHAKE_S if tls else None,
-        )
-        serving = self._serving = asyncio.create_task(self._door.serve(self._listen("feed")))
-        self._open = True
-        self._node.log.info("taking feeders")
-        try:
-            await _until(lambda: self._problem() or serving.done())
-        finally:
+    def _open_or_close(self) -> None:
+        problem = self._problem()
+        if problem and self._gossip.peers.all_slow and not self._recorder.is_full:
+            problem = None  # so that what feeders send is at least held on disk
+        if self._open and problem:
+            self._node.log.error("refusing feeders", reason=problem)
+            self._rested = self._ticks + RESTING_TICKS
+            self._send_all_away()
+        elif not (self._open or problem or self._stopping) and self._doors_are_shut():
+            self._open = True
+            self._serving = [
+                self._group.create_task(door.serve(self._listen(port)))
+                for port, door in self._doors.items()
+            ]
+            self._node.log.info("taking feeders")
+
+    def _send_all_away(self) -> None:
+        if self._open:
             self._open = False
-            serving.cancel()
-            relaying.close()
-            self._relays.close()
-        self._node.log.error("refusing feeders", reason=self._problem())
-        await self._send_feeders_away(until=self._can_record)
+            for task in self._serving:
+                task.cancel()
+        self._feeders.send_away(self._feeders)
 
-    def _can_record(self) -> bool:
-        return not self._problem() and self._recorded_within(1.0)
+    def _doors_are_shut(self) -> bool:
+        return all(task.done() for task in self._serving)
 
-    async def _send_feeders_away(self, until: Callable[[], bool]) -> None:
-        """End our side, and read on. A reset loses what is on its way, so it needs a clear path."""
-        feeders = self._feeders
-        told = feeders.send_away(feeders.receivers)
-        if self._serving:
-            await asyncio.wait([self._serving])
-        clear = 10 * feeders.count_unanswered() < told  # or a prompt answer was luck, or long ago
-        ends = time.monotonic() + LONGEST_FAREWELL_S
-        while (feeders or self._door.is_greeting) and not until() and time.monotonic() < ends:
-            if clear and feeders.calm_sweeps > HANG_UP_SWEEPS:
-                feeders.reset_writers(2 * _JUST_NOW_S)
-            await asyncio.sleep(_JUST_NOW_S)
-        if not self._can_record():
-            feeders.close()
+    async def _stop(self) -> None:
+        self._stopping, calm = True, 0
+        self._send_all_away()
+        for _ in range(_LONGEST_STOP_TICKS):
+            await self._tick()
+            calm = 0 if self._feeders.behind else calm + 1
+            greeting = not self._doors_are_shut() or self._doors["feed"].is_greeting
+            if calm > STOP_TICKS or not (self._feeders or greeting):
+                break
+        self._feeders.close(self._feeders)
+        for _ in range(LAST_COMMIT_TICKS):
+            await self._tick()
+            if self._recorder.is_empty:
+                return
+        self._node.log.error("stopping with unrecorded receptions, held on disk for the next start")
 
-    async def _drain(self) -> None:
-        await self._send_feeders_away(until=lambda: self._feeders.calm_sweeps > STOP_SWEEPS)
-        self._feeders.close()
-        end = tick_before(self._node.now()) + 1.5 * TICK_S
-        try:
-            async with asyncio.timeout(LAST_COMMIT_S):
-                await _until(lambda: self._recorder.recorded.through >= end)
-        except TimeoutError:
-            self._node.log.error(
-                "stopping with unrecorded receptions; the next start records those held on disk"
-            )
+    async def _tick(self) -> None:
+        self._ticked.clear()
+        await self._ticked.wait()
 
-    def _recorded_within(self, seconds: float) -> bool:
-        return self._recorder.recorded.through >= self._node.now() - seconds
+    async def _report(self, reports: Inbox) -> None:
+        heard = [peers.decode_report(message.data) for message in reports.drain()]
+        prompt = self._recorder.ticks_behind <= SLOW_TICKS
+        has_room = self._open and self._ticks >= self._rested
+        report = self._gossip.exchange(heard, self._node.now(), prompt=prompt, has_room=has_room)
+        await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
-    def _admit(self, connection: socket.socket, receiver: int, received: bytes) -> None:
-        self._cutter.intake.reconnected(receiver)
-        if self._marks_young:
-            self._cutter.mark_young(receiver, self._node.now())
-        self._feeders.add(connection, receiver, received)
+    async def _commit(self, header: Header, batch: Batch) -> None:
+        node = self._node
+        shards = node.newest_layout.shards
+        batch = batch._replace(receptions=numbered(batch.receptions, header.first_id, shards))
+        payload = encode_entry(header, batch, shards)
+        number = await self._writer.append(payload)
+        self._slices.add(number, payload)
+        asyncio.get_running_loop().call_soon(self._acknowledge)
+
+    def _acknowledge(self) -> None:
+        now, waiting, self._unacknowledged = self._node.now(), self._unacknowledged, set()
+        for each in waiting:
+            if each.relay and not each.closed:
+                try:
+                    if each.relay.acknowledge(each.socket, self._recorder.is_recorded, now):
+                        self._unacknowledged.add(each)
+                except OSError:
+                    self._feeders.close([each])
+
+    def _make_doors(self) -> dict[Port, Door]:
+        node, tls = self._node, self._node.config.public_tls
+        beast = functools.partial(greet_beast, node.registry)
+        relay = functools.partial(
+            greet_relay, node.registry, f"{node.layout.cluster_id}/{node.name}"
+        )
+        return {
+            "feed": Door(beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol),
+            "relay": Door(relay, self._admit, node.log, tls=tls.server_context if tls else None),
+        }
+
+    def _admit(self, connection: Connection) -> None:
+        self._feeders.add(connection)
         if not self._open:  # closing would discard what it sends before it notices
-            self._feeders.send_away([receiver])
+            self._feeders.send_away([connection])
 
-    def _close_revoked(self) -> None:
-        receivers = self._node.registry.receivers
-        for connections in (self._feeders, self._relays):
-            connections.close(lambda row: receivers[row].uuid_digest is None)
+    def _close_revoked(self, change: Change) -> None:
+        rows = {row for row, receiver in change.receivers.items() if not receiver.uuid_digest}
+        senders = rows | {hub.id for hub in change.hubs if not hub.uuid_digest}
+        self._feeders.close(each for each in self._feeders if each.sender in senders)
 
     def _listen(self, port: Port) -> socket.socket:
         address = self._node.config.listen, self._node.spec.ports[port]
         family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
         return socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
-
-    async def _read(self, pulses: Inbox) -> None:
-        """Sweep just early enough to end before the tick, since what comes after it must wait."""
-        now, sweep_s = self._node.now, 0.0
-        while True:
-            due = tick_before(now()) + TICK_S
-            await asyncio.sleep(max(due - now() - min(1.5 * sweep_s, TICK_S / 2) - _TIMER_S, 0))
-            began = now()
-            self._sweep()
-            sweep_s += 0.2 * (min(now() - began, TICK_S) - sweep_s)
-            await asyncio.sleep(min(max(due - now() + _TIMER_S / 2, 0), TICK_S))
-            if cut := self._cutter.cut(now()):
-                self._recorder.add(cut)
-                await self._keep_in_touch(pulses)
-
-    async def _keep_in_touch(self, pulses: Inbox) -> None:
-        index, recorder = self._node.spec.index, self._recorder
-        receivers = self._feeders.receivers | self._relays.receivers
-        self._node.facts["feeders"] = len(self._feeders)
-        heard = (decode_pulse(message.data) for message in pulses.drain())
-        self._peers.tick(pulse for pulse in heard if pulse.ingest != index)
-        if self._open and (spare := self._peers.to_send_on(receivers, recorder.is_overloaded)):
-            self._feeders.send_away(spare)
-            self._relays.close(spare.__contains__)
-            SENT_ON.inc(len(spare))
-        has_room = self._open and self._peers.wants_more
-        pulse = Pulse(index, len(receivers) if has_room else None, recorder.newest)
-        await publish_pulse(self._node.store.bus, pulse, late=recorder.is_worth_waiting_for)
-
-    def _sweep(self) -> None:
-        """After a freeze, the backlog stays in the sockets until the log can take it."""
-        thawing = self._open and self._cutter.is_thawing(self._node.now())
-        waits = thawing and not self._recorder.is_ready_for_backlog
-        chunks = [] if waits else self._feeders.sweep()
-        behind = waits or self._feeders.behind
-        self._cutter.add(self._node.now(), chunks, behind, *self._relays.sweep())
-
-    async def _commit(self, header: Header, batch: Batch) -> None:
-        node = self._node
-        shards = node.newest_layout.shards
-        header = msgspec.structs.replace(header, marks_young=self._marks_young)
-        batch = batch._replace(receptions=numbered(batch.receptions, header.first_id, shards))
-        payload = encode_entry(header, batch, shards)
-        number = await self._writer.append(payload)
-        self._relays.acknowledge(header.relayed)
-        self._slices.add(number, payload)
-
-    async def _answer_enquiries(self) -> None:
-        bus = self._node.store.bus
-        async with bus.subscribe(f"{SUBJECT}.*") as inbox:
-            async for message in inbox:
-                receiver = int(message.subject.rpartition(".")[2])
-                if self._feeders.has(receiver) or self._relays.has(receiver):
-                    merged = self._cutter.intake.is_merged(receiver, self._node.now())
-                    state = ReceiverState(self._node.name, merged)
-                    await bus.publish(message.reply, msgspec.json.encode(state))
-
-
-async def _until(condition: Callable[[], object]) -> None:
-    while not condition():
-        await asyncio.sleep(_POLL_S)

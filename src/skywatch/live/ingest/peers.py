@@ -1,69 +1,113 @@
-"""An ingest node's view of the others: whether it is alone, and which feeders to send on to them.
+"""What ingest nodes tell one another once a second, and what each makes of it.
 
-Feeders move when a node fails, and never back, so a few faults would leave them all on one node.
-Time is counted in the ticks that this node has lived through, so its own freeze blames nobody.
+Feeders move when a node fails, and never back, so a few faults would leave them all on one node. A
+node with more than its share therefore sends some on. Time is counted in the reports that this
+node has made, so its own freeze blames nobody.
 """
 
-from collections.abc import Collection, Iterable
-from itertools import islice
-from typing import Final
+from collections.abc import Iterable
+from typing import Final, TypeVar
 
-from skywatch.live.ingest.pulse import Pulse
+import msgspec
+import numpy as np
 
-ALONE_TICKS: Final = 5
-SPARE_FEEDERS: Final = 250
-"""Above an even share. A move costs a feeder a reconnection, and this many cost a node little."""
-MOVES_A_TICK: Final = 10
-SPREAD_TICKS: Final = 25
-"""A large excess moves faster: this part of it each tick."""
-SETTLED_TICKS: Final = 50
+from skywatch.base.jit import Array
+from skywatch.base.packing import pack, unpack
+
+SUBJECT: Final = "ingest.reports"
+SPARE_FEEDERS: Final = 5
+"""Above an even share, or an eighth of that share if it is more. A move costs a reconnection."""
+SETTLED_REPORTS: Final = 4
 """With the same nodes taking feeders, before any feeder is moved."""
-RESTING_TICKS: Final = 3000
-"""After an overload, before this node wants feeders back."""
 
-_GONE_TICKS = 20
+_FORMAT = "ingest-report/1"
+_GONE_REPORTS = 3
+_FEWEST_MOVES = 20  # at a time; of a large excess, a third
+
+_C = TypeVar("_C")
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True):
+    ingest: int
+    prompt: bool  # its log is keeping up
+    feeders: int | None  # None while it wants no more
+    connected: Array  # a bit for each receiver
+    described: Array  # some of the receivers that feed it and have another connection too
+    stations: Array  # a STATION for each of those
+
+
+def encode_report(report: Report) -> bytes:
+    return pack(_FORMAT, report)
+
+
+def decode_report(data: bytes) -> Report:
+    return unpack(_FORMAT, data, Report)
+
+
+def as_bits(receivers: Array) -> Array:
+    return np.packbits(np.bincount(receivers) > 0)
 
 
 class Peers:
-    def __init__(self) -> None:
-        self._tick = self._changed = self._rested = 0
-        self._heard: dict[int, tuple[int, Pulse]] = {}
+    def __init__(self, ingest: int) -> None:
+        self._ingest = ingest
+        self._count = self._changed = 0
+        self._heard: dict[int, tuple[int, Report]] = {}
         self._feeders: dict[int, int] = {}  # of the others that take feeders
         self._asked: set[int] = set()
 
-    @property
-    def unheard(self) -> bool:
-        return all(self._tick - tick >= ALONE_TICKS for tick, _ in self._heard.values())
-
-    @property
-    def wants_more(self) -> bool:
-        return self._tick >= self._rested
-
-    def tick(self, pulses: Iterable[Pulse]) -> None:
-        """Take what the others have said since the last tick."""
-        self._tick += 1
-        self._heard |= {pulse.ingest: (self._tick, pulse) for pulse in pulses}
-        feeders = {
-            ingest: pulse.feeders
-            for ingest, (tick, pulse) in self._heard.items()
-            if self._tick - tick < _GONE_TICKS and pulse.feeders is not None
+    def hear(self, reports: Iterable[Report]) -> None:
+        """Take what has been said since this node's last report."""
+        self._count += 1
+        self._heard |= {each.ingest: (self._count, each) for each in reports}
+        self._heard = {
+            ingest: (count, report)
+            for ingest, (count, report) in self._heard.items()
+            if self._count - count < _GONE_REPORTS and ingest != self._ingest
         }
+        feeders = {i: r.feeders for i, (_, r) in self._heard.items() if r.feeders is not None}
         if feeders.keys() != self._feeders.keys():
-            self._changed = self._tick
+            self._changed = self._count
             self._asked.clear()
         self._feeders = feeders
 
-    def to_send_on(self, receivers: Collection[int], overloaded: bool = False) -> set[int]:
-        """Of this node's. Each is asked once, since it may know no other address."""
-        if overloaded:
-            self._rested = self._tick + RESTING_TICKS
-        share = (len(receivers) + sum(self._feeders.values())) // (len(self._feeders) + 1)
-        most_have_room = 2 * len(self._feeders) > len(self._heard)
-        spare = len(receivers) - share - SPARE_FEEDERS
-        excess = len(receivers) if overloaded and most_have_room else spare
-        if excess <= 0 or self._tick - self._changed < SETTLED_TICKS:
-            return set()
-        unasked = (receiver for receiver in receivers if receiver not in self._asked)
-        chosen = set(islice(unasked, min(excess, max(spare // SPREAD_TICKS, MOVES_A_TICK))))
-        self._asked |= chosen
-        return chosen
+    @property
+    def all_slow(self) -> bool:
+        """Others are heard, and none is keeping up. A feeder has nowhere better to go."""
+        return bool(self._heard) and not any(report.prompt for _, report in self._heard.values())
+
+    def elsewhere(self, receivers: Array) -> Array:
+        """For each receiver, another node that it feeds, or -1."""
+        nodes = np.full(len(receivers), -1)
+        for ingest, (_, report) in self._heard.items():
+            bits = np.unpackbits(report.connected, count=int(receivers.max(initial=0)) + 1)
+            nodes[bits[receivers] > 0 if len(report.connected) else []] = ingest
+        return nodes
+
+    def to_send_on(self, connections: list[tuple[int, _C]]) -> list[_C]:
+        """Of this node's connections, given oldest first with their receivers.
+
+        Each receiver is asked once, since it may know no other address.
+        """
+        if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
+            return []
+        newest = dict(connections)
+        # Two connections to one node would fail together, and moving one of them loses nothing.
+        chosen = {row: each for row, each in connections if newest[row] is not each}
+        chosen = {row: each for row, each in chosen.items() if row not in self._asked}
+        share = (len(connections) + sum(self._feeders.values())) // (len(self._feeders) + 1)
+        excess = len(connections) - len(chosen) - share
+        if excess > max(SPARE_FEEDERS, share // 8):
+            rows = [row for row in self._movable(list(newest)) if row not in chosen]
+            chosen |= {
+                row: newest[row] for row in rows[: min(excess, max(excess // 3, _FEWEST_MOVES))]
+            }
+        self._asked.update(chosen)
+        return list(chosen.values())
+
+    def _movable(self, receivers: list[int]) -> list[int]:
+        """Only one of a receiver's two nodes may move it, or both might at once."""
+        rows = np.array([row for row in receivers if row not in self._asked], np.int64)
+        other = self.elsewhere(rows)
+        ours = (other >= 0) & ((other > self._ingest) == (rows % 2 == 0))
+        return [*rows[ours].tolist(), *rows[other < 0].tolist()]

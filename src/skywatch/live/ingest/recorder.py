@@ -1,122 +1,183 @@
-"""Commits each tick's batch to the reception log, and holds those that are waiting."""
+"""Commits at most one entry a tick to the reception log, live traffic first.
+
+What a tick has read waits as numbered *parcels*: one, or several if much of it is a backlog. An
+entry takes every fresh parcel, and a limited amount of the others, oldest first. It names those
+that are still waiting, so after a crash the log says which of the held ones it lacks.
+"""
 
 import asyncio
-from collections import deque
+import math
 from collections.abc import Awaitable, Callable
-from typing import Final
+from dataclasses import dataclass
+from typing import Final, NamedTuple
 
-from prometheus_client import Counter
+import numpy as np
+import structlog
+from prometheus_client import Counter, Gauge
 
-from skywatch.core.intake.records import TICK_S, Batch, joined
+from skywatch.core.intake.records import BACKLOG, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header
-from skywatch.live.ingest.cutter import Cut
 from skywatch.live.ingest.holding import Holding
 
-STALLED_TICKS: Final = 20
-"""One commit this slow means no majority. Ticks, not seconds: a frozen node cuts none."""
-MOST_WAITING: Final = 2_000_000
-"""Receptions (80 MB). Beyond this, the log is too slow for the load."""
-OVERLOADED_TICKS: Final = 50
-"""Over a second behind for this long, which a thaw's backlog is not."""
-AWAITED_TICKS: Final = 150
-"""Then it no longer asks scorers to wait, since one slow node must not hold up all for good."""
-
-_THAWED_TICKS = 50  # its return sets off elections, and its first entries are large
-_LATE_S, _BEHIND_S = 2.5 * TICK_S, 1.0
-_SLOW_TICKS = 4  # longer than a switch of lanes
-_ENTRY_RECEPTIONS = 100_000  # ticks that are waiting share an entry, up to this size
-_BACKLOG_WAITING = 1_200_000  # enough to keep both reading and committing busy
+FRESH_S: Final = 2.0
+"""A parcel that has waited longer no longer goes first."""
+OLD_RECEPTIONS: Final = 75_000
+"""In one entry. More would delay the live verdicts that scorers make from the next."""
+HOLD_AFTER_S: Final = 0.3
+MOST_IN_MEMORY: Final = 2_000_000
+"""Receptions (96 MB). It is reached only if the disk refuses them too."""
+MOST_WAITING: Final = 80_000_000
+"""Receptions (1 GB of disk)."""
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
+WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet committed")
+
+_log = structlog.get_logger()
+
+
+@dataclass(slots=True)
+class _Parcel:
+    time: float  # of its tick
+    count: int
+    batch: Batch | None  # None while it is only on the disk
+    backlog: bool = False
+    held: bool = False
+
+
+class Outlet(NamedTuple):
+    commit: Callable[[Header, Batch], Awaitable[None]]
+    quiet: Callable[[float], Awaitable[None]]  # says that there is nothing to commit up to a time
 
 
 class Recorder:
-    def __init__(
-        self, commit: Callable[[Header, Batch], Awaitable[None]], last: Header, holding: Holding
-    ) -> None:
-        self.recorded = last
-        self.newest = 0.0  # the last tick that had a reception
-        self._commit, self._holding = commit, holding
-        self._unheld: deque[Cut] = deque()  # neither committed nor on this node's disk
-        self._cuts: deque[Cut] = deque()
-        self._waiting = 0  # receptions cut and not yet committed
-        self._ticks_waited = self._ticks_behind = self._ticks_excused = 0
-        self._changed = asyncio.Event()
+    def __init__(self, outlet: Outlet, last: Header, holding: Holding) -> None:
+        """Carry on from the log's last entry, and from what an earlier run held."""
+        self.through = last.through  # the last tick
+        self.ticks_behind = 0  # since the last one that the log has reached
+        self._outlet, self._last, self._holding = outlet, last, holding
+        self._thawing = False
+        self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
+        self._next, *ends = last.parcels if isinstance(last.parcels, list) else [0]
+        holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
+        lacking = [*map(range, ends[::2], ends[1::2]), range(self._next, 1 << 62)]
+        self._on_disk = holding.numbers()
+        self._waiting = {
+            number: _Parcel(last.through, len(holding.read(number).receptions), None, True, True)
+            for number in self._on_disk
+            if any(number in each for each in lacking)
+        }
+        self._next = max([self._next - 1, *self._on_disk]) + 1
+        WAITING.set_function(lambda: sum(parcel.count for parcel in list(self._waiting.values())))
 
-    def add(self, cut: Cut, *, held: bool = False) -> None:
-        if len(cut.batch.receptions):
-            self.newest = cut.through
-            if not held:
-                self._unheld.append(cut)
-        if self._cuts and not any(map(len, self._cuts[-1].batch)):
-            self._cuts.pop()  # it was only a watermark, and this is a later one
-        self._cuts.append(cut)
-        self._waiting += len(cut.batch.receptions)
-        self._ticks_waited += 1
-        self._ticks_excused = _THAWED_TICKS if cut.thawing else max(self._ticks_excused - 1, 0)
-        behind = self.newest - self.recorded.through > _BEHIND_S and not cut.thawing
-        self._ticks_behind = self._ticks_behind + 1 if behind else 0
-        self._changed.set()
+    def add(self, batch: Batch, through: float, thawing: bool) -> range:
+        """Take a tick's batch. Returns the numbers of its parcels."""
+        first = self._next
+        self.through, self._thawing = max(through, self.through), thawing
+        for part, backlog in _parcels_of(batch):
+            self._waiting[self._next] = _Parcel(self.through, len(part.receptions), part, backlog)
+            self._next += 1
+        self.ticks_behind += 1
+        self._ticked.set()
+        self._to_hold.set()
+        return range(first, self._next)
 
-    @property
-    def is_slow(self) -> bool:
-        return self._ticks_waited > _SLOW_TICKS
-
-    @property
-    def is_overloaded(self) -> bool:
-        return self._ticks_behind > OVERLOADED_TICKS
-
-    @property
-    def is_worth_waiting_for(self) -> bool:
-        return self.newest - self.recorded.through > _LATE_S and self._ticks_behind < AWAITED_TICKS
+    def is_recorded(self, parcels: range) -> bool:
+        return self._waiting.keys().isdisjoint(parcels)
 
     @property
-    def is_ready_for_backlog(self) -> bool:
-        """The log has told scorers that one is coming, and has taken most of what was read."""
-        return self.recorded.thawing and self._waiting < _BACKLOG_WAITING
+    def is_empty(self) -> bool:
+        return not self._waiting
 
-    def problem(self) -> str | None:
-        excused = self._ticks_excused and self._ticks_waited <= _THAWED_TICKS
-        if self._ticks_waited > STALLED_TICKS and not excused:
-            return "cannot record: no majority of storage nodes takes its writes"
-        if self._waiting > MOST_WAITING and not self._ticks_excused:
-            return "cannot record as fast as feeders send"
-        return None
+    @property
+    def is_full(self) -> bool:
+        parcels = self._waiting.values()
+        in_memory = sum(parcel.count for parcel in parcels if parcel.batch)
+        return in_memory > MOST_IN_MEMORY or sum(parcel.count for parcel in parcels) > MOST_WAITING
 
-    async def run(self) -> None:
-        while True:
-            while not self._cuts:
-                self._changed.clear()
-                await self._changed.wait()
-            header, batch = self._next_entry()
-            await self._commit(header, batch)
-            self.recorded = header
-            self._waiting -= header.count
-            self._ticks_waited = 0
-            while self._unheld and self._unheld[0].through <= header.through:
-                self._unheld.popleft()
-            RECORDED.inc(header.count)
+    async def commit_each_tick(self) -> None:
+        while await self._ticked.wait():
+            self._ticked.clear()
+            ticks = self.ticks_behind
+            if self._waiting or self._thawing or self._last.backlog:
+                await self._commit()
+            else:
+                await self._outlet.quiet(self.through)
+            self.ticks_behind -= ticks
 
     async def hold_while_slow(self) -> None:
-        holding = True  # an earlier run may have left files
-        while True:
-            await asyncio.sleep(TICK_S)
-            if self._unheld and self.is_slow:
-                cuts, holding = list(self._unheld), True
-                self._unheld.clear()
-                await asyncio.to_thread(self._holding.hold, cuts)
-            elif holding and not self._ticks_waited:
-                holding = bool(self._waiting)
-                await asyncio.to_thread(self._holding.release, self.recorded.through)
-                holding |= not await asyncio.to_thread(self._holding.reserve)
+        reserved = refused = False
+        while await self._to_hold.wait():
+            self._to_hold.clear()
+            try:
+                reserved &= not await self._hold()
+                refused = False
+            except OSError as error:
+                if not refused:
+                    _log.error("cannot hold unrecorded receptions on disk", error=str(error))
+                reserved, refused = False, True
+            if recorded := [number for number in self._on_disk if number not in self._waiting]:
+                self._on_disk = [number for number in self._on_disk if number in self._waiting]
+                await asyncio.to_thread(self._holding.release, recorded)
+            if not (reserved or refused or self._on_disk):
+                reserved = await asyncio.to_thread(self._holding.reserve)
 
-    def _next_entry(self) -> tuple[Header, Batch]:
-        cuts = [self._cuts.popleft()]
-        count = len(cuts[0].batch.receptions)
-        while self._cuts and count < _ENTRY_RECEPTIONS:
-            cuts.append(self._cuts.popleft())
-            count += len(cuts[-1].batch.receptions)
-        first_id = self.recorded.first_id + self.recorded.count
-        since, last, thawing = self.recorded.through, cuts[-1], any(cut.thawing for cut in cuts)
-        header = Header(since, last.through, first_id, count, last.relayed, thawing)
-        return header, joined(cut.batch for cut in cuts)
+    async def _hold(self) -> bool:
+        """Returns whether it wrote anything."""
+        before = len(self._on_disk)
+        for number, parcel in list(self._waiting.items()):
+            is_due = parcel.backlog or parcel.time < self.through - HOLD_AFTER_S
+            if is_due and parcel.batch and not parcel.held and number in self._waiting:
+                await asyncio.to_thread(self._holding.hold, number, parcel.batch)
+                parcel.held = True
+                self._on_disk.append(number)
+            if parcel.held and not self._is_fresh(parcel):
+                parcel.batch = None
+        return len(self._on_disk) > before
+
+    def _is_fresh(self, parcel: _Parcel) -> bool:
+        return not parcel.backlog and parcel.time > self.through - FRESH_S
+
+    async def _commit(self) -> None:
+        taken: dict[int, _Parcel] = {}
+        left: dict[int, _Parcel] = {}
+        room = OLD_RECEPTIONS
+        for number, parcel in self._waiting.items():
+            is_fresh = self._is_fresh(parcel)
+            (taken if is_fresh or room > 0 else left)[number] = parcel
+            room -= 0 if is_fresh else parcel.count
+        parcels, through = [self._next, *_ranges(list(left))], self.through
+        backlog, batches = bool(left) or self._thawing, []
+        for number, parcel in taken.items():
+            batches.append(parcel.batch or await asyncio.to_thread(self._holding.read, number))
+        newest_left = max((parcel.time for parcel in left.values()), default=-math.inf)
+        batch = _listening_only_after(joined(batches), newest_left)
+        first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
+        header = Header(self._last.through, through, first_id, count, parcels, backlog)
+        await self._outlet.commit(header, batch)
+        self._last = header
+        for number in taken:
+            del self._waiting[number]
+        RECORDED.inc(count)
+
+
+def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
+    """The batch in parts, and whether each is a backlog. A small backlog stays with the rest."""
+    old = batch.receptions["flags"] & BACKLOG > 0
+    if np.count_nonzero(old) < OLD_RECEPTIONS // 4:
+        return [(batch, False)] if any(map(len, batch)) else []
+    backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS // 3
+    parts = [backlog[start : start + size].copy() for start in range(0, len(backlog), size)]
+    live = batch._replace(receptions=batch.receptions.compress(~old))
+    return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]
+
+
+def _listening_only_after(batch: Batch, time: float) -> Batch:
+    """An uptime says that a receiver's copies are all in, so it must not cover any that wait."""
+    uptimes = batch.uptimes.compress(batch.uptimes["through"] > time)
+    uptimes["since"] = np.maximum(uptimes["since"], time)
+    return batch._replace(uptimes=uptimes)
+
+
+def _ranges(numbers: list[int]) -> list[int]:
+    """The start and end of each run of consecutive numbers."""
+    return sorted({*numbers} ^ {number + 1 for number in numbers})

@@ -1,4 +1,4 @@
-"""Reads all feeders' sockets in one sweep a tick, and parses what they sent in one call.
+"""Reads all feeders' sockets in one sweep a tick.
 
 An event loop would wake for every flush of every feeder. Between sweeps, the kernel's socket
 buffers hold the bytes instead, and TCP slows any feeder that sends more than a sweep takes.
@@ -7,45 +7,38 @@ buffers hold the bytes instead, and TCP slows any feeder that sends more than a 
 import contextlib
 import select
 import socket
+import ssl
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
-from typing import Final, NamedTuple
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Final
 
-import numpy as np
+from skywatch.live.ingest.relays import Relay
 
-from skywatch.base.jit import Array, kernel
-from skywatch.core.intake.beast import SHORTEST_FRAME_BYTES, parse_into
-from skywatch.core.intake.records import FRAME
-
-MOST_READ_BYTES: Final = 32 * 1024
-"""A connection earns this each sweep: 320 KiB a second, five times what a radio can decode."""
-SAVED_SWEEPS: Final = 128
-"""How many sweeps' earnings it can save, so that a backlog is read at once."""
-SWEEP_BYTES: Final = 8 * 1024 * 1024
+EARNED_BYTES: Final = 64 * 1024
+"""For each receiver and sweep: 320 KiB a second, five times what a radio can decode."""
+SAVED_SWEEPS: Final = 64
+"""How many sweeps' earnings a connection can save, so that a backlog is read at once."""
+SWEEP_BYTES: Final = 16 * 1024 * 1024
 """Shared out equally among those that have more than a first read takes."""
-CONNECTIONS_PER_RECEIVER: Final = 4
+CONNECTIONS_PER_SENDER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
-_READ_BYTES = 8 * 1024
-_TCP_INFO = struct.Struct("B51xI44xI")  # three fields of Linux's struct tcp_info
-_FIN_WAIT1 = 4
+_READ_BYTES = 16 * 1024  # the longest TLS record, so that none is left half read
 
 
 @dataclass(slots=True, eq=False)
-class Stream:
-    """One connection's Beast bytes."""
-
-    receiver: int
-    tail: bytes = b""  # read but not yet parsed
+class Connection:
+    socket: socket.socket  # non-blocking
+    sender: int | str  # a receiver's row, or a hub's id
+    relay: Relay | None = None  # if it speaks the protocol of `skywatch feed`
+    unread: bytes = b""  # taken from the socket, and not yet parsed
+    source: int = 0  # the receiver id that a hub last gave
+    feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
     spent: float = 0.0  # the sweep up to which its earnings are used
     sent_away: bool = False
-    resent: int = 0  # TCP's retransmissions before it was last sent away
-    replaced: bool = False  # its feeder has dialled again since, so what still comes is old
-
-
-Chunk = tuple[Stream, bytes]
+    closed: bool = False
 
 
 class Feeders:
@@ -53,152 +46,92 @@ class Feeders:
 
     def __init__(self) -> None:
         self.behind = False  # the last sweep left some bytes unread
-        self.calm_sweeps = 0  # since one was behind, or a feeder was sent away
         self._sweeps = 0
         self._poller = select.epoll()
-        self._open: dict[int, tuple[socket.socket, Stream]] = {}
-        self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
-        self._read: defaultdict[Stream, list[bytes]] = defaultdict(list)  # for the next sweep
+        self._open: dict[int, Connection] = {}  # by file, oldest first
+        self._by_sender: defaultdict[int | str, list[Connection]] = defaultdict(list)
+        self._changed: dict[Connection, None] = {}
 
     def __len__(self) -> int:
         return len(self._open)
 
-    def has(self, receiver: int) -> bool:
-        return bool(self._by_receiver.get(receiver))
+    def __iter__(self) -> Iterator[Connection]:
+        return iter(list(self._open.values()))
 
-    @property
-    def receivers(self) -> set[int]:
-        return {receiver for receiver, files in self._by_receiver.items() if files}
+    def add(self, connection: Connection) -> None:
+        others = self._by_sender[connection.sender]
+        self.close(others[: 1 - CONNECTIONS_PER_SENDER])
+        others.append(connection)
+        connection.spent = self._sweeps
+        self._open[connection.socket.fileno()] = connection
+        self._poller.register(connection.socket, select.EPOLLIN)
+        self._changed[connection] = None
 
-    def add(self, connection: socket.socket, receiver: int, received: bytes) -> None:
-        """Take over a non-blocking socket, and the bytes that came along with its UUID."""
-        files = self._by_receiver[receiver]
-        if len(files) == CONNECTIONS_PER_RECEIVER:
-            self._close(files[0])
-        for _, earlier in map(self._open.__getitem__, files):
-            earlier.replaced = earlier.sent_away
-        stream = Stream(receiver, spent=self._sweeps)
-        files.append(connection.fileno())
-        self._open[connection.fileno()] = connection, stream
-        self._poller.register(connection, select.EPOLLIN)
-        self._read[stream].append(received)
-
-    def sweep(self) -> list[Chunk]:
-        """What has arrived since the last sweep, as at most one chunk for each stream."""
+    def sweep(self) -> list[Connection]:
+        """Those that have opened, closed or sent something since the last sweep."""
         self._sweeps += 1
         self.behind, room = False, SWEEP_BYTES
-        files = [file for file, _ in self._poller.poll(0, len(self._open) + 1)]
-        while files and room > 0:
-            sizes = [self._take(file) for file in files]
-            room -= sum(sizes)
-            full = (file for file, size in zip(files, sizes, strict=True) if size == _READ_BYTES)
-            files = [file for file in full if self._can_afford_more(self._open[file][1])]
-        self.behind |= bool(files)
-        self.calm_sweeps = 0 if self.behind else self.calm_sweeps + 1
-        read, self._read = self._read, defaultdict(list)
-        return [(stream, b"".join(pieces)) for stream, pieces in read.items()]
+        ready = [self._open[file] for file, _ in self._poller.poll(0, len(self._open) + 1)]
+        changed = self._changed | dict.fromkeys(ready)
+        more: defaultdict[Connection, list[bytes]] = defaultdict(list)
+        while ready and room > 0:
+            reading, ready = ready, []
+            for connection in reading:
+                data = self._read(connection)
+                room -= len(data)
+                if connection in more or len(data) == _READ_BYTES or connection.relay:
+                    more[connection].append(data)
+                    if data and self._can_afford_more(connection, len(data)):
+                        ready.append(connection)
+                else:
+                    connection.unread += data
+        for connection, pieces in more.items():
+            connection.unread += b"".join(pieces)
+        self.behind |= bool(ready)
+        self._changed = {}
+        return list(changed)
 
-    def _take(self, file: int) -> int:
-        connection, stream = self._open[file]
-        try:
-            data = connection.recv(_READ_BYTES)
-        except BlockingIOError:
-            return 0
-        except OSError:
-            data = b""
-        if data:
-            self._read[stream].append(data)
-        else:
-            self._close(file)
-        return len(data)
-
-    def _can_afford_more(self, stream: Stream) -> bool:
-        stream.spent = max(stream.spent, self._sweeps - SAVED_SWEEPS)
-        stream.spent += _READ_BYTES / MOST_READ_BYTES
-        self.behind |= stream.spent >= self._sweeps
-        return stream.spent < self._sweeps
-
-    def send_away(self, receivers: Iterable[int]) -> int:
-        """Tell their feeders to go elsewhere, and read on. Returns how many are newly told."""
-        self.calm_sweeps = told = 0
-        for receiver in receivers:
-            for file in self._by_receiver[receiver]:
-                connection, stream = self._open[file]
-                told += not stream.sent_away
-                stream.sent_away, stream.resent = True, _tcp_info(connection).resent
+    def send_away(self, connections: Iterable[Connection]) -> None:
+        """Tell their feeders to go elsewhere. Plain Beast is read to its end, or some is lost."""
+        for connection in connections:
+            if connection.relay:
+                self.close([connection])
+            elif not connection.sent_away:
+                connection.sent_away = True
                 with contextlib.suppress(OSError):
-                    connection.shutdown(socket.SHUT_WR)
-        return told
+                    connection.socket.shutdown(socket.SHUT_WR)
 
-    def count_unanswered(self) -> int:
-        return sum(not self._has_answered(file) for file in self._open)
+    def close(self, connections: Iterable[Connection]) -> None:
+        """With a reset. After a plain close, the feeder's next write would succeed and be lost."""
+        for connection in connections:
+            with contextlib.suppress(OSError):
+                link = connection.socket
+                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                if not connection.relay:
+                    size = link.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+                    connection.unread += link.recv(size)
+            self._forget(connection)
 
-    def reset_writers(self, within_s: float) -> None:
-        """Those that answered and have just written, so that no write crosses the reset."""
-        for file, _ in self._poller.poll(0, len(self._open) + 1):
-            quiet_ms = _tcp_info(self._open[file][0]).quiet_ms
-            if quiet_ms <= 1000 * within_s and self._has_answered(file):
-                self._reset(file)
+    def _read(self, connection: Connection) -> bytes:
+        try:
+            if data := connection.socket.recv(_READ_BYTES):
+                return data
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return b""
+        except OSError:
+            pass
+        self._forget(connection)
+        return b""
 
-    def _has_answered(self, file: int) -> bool:
-        """Whether it acknowledged being sent away before TCP had to say so again."""
-        connection, stream = self._open[file]
-        info = _tcp_info(connection)
-        return info.state != _FIN_WAIT1 and info.resent == stream.resent
+    def _can_afford_more(self, connection: Connection, size: int) -> bool:
+        earned = EARNED_BYTES * max(len(connection.feeds), 1)
+        connection.spent = max(connection.spent, self._sweeps - SAVED_SWEEPS) + size / earned
+        self.behind |= connection.spent >= self._sweeps
+        return connection.spent < self._sweeps
 
-    def close(self, which: Callable[[int], bool] = lambda _receiver: True) -> None:
-        """The next sweep gives what they had sent."""
-        for file, (_, stream) in list(self._open.items()):
-            if which(stream.receiver):
-                self._reset(file)
-
-    def _reset(self, file: int) -> None:
-        """After a plain close the feeder's next write would succeed, and be lost."""
-        connection, stream = self._open[file]
-        with contextlib.suppress(OSError):
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            size = connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-            self._read[stream].append(connection.recv(size))
-        self._close(file)
-
-    def _close(self, file: int) -> None:
-        connection, stream = self._open.pop(file)
-        self._by_receiver[stream.receiver].remove(file)
-        self._poller.unregister(file)
-        connection.close()
-
-
-class _TcpInfo(NamedTuple):
-    state: int
-    quiet_ms: int  # since data last came
-    resent: int
-
-
-def _tcp_info(connection: socket.socket) -> _TcpInfo:
-    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return _TcpInfo(*_TCP_INFO.unpack(info))
-
-
-def parse_chunks(chunks: list[Chunk], server_time: float) -> Array:
-    """The FRAMEs in the chunks. Each stream keeps its unfinished frame for next time."""
-    pieces = [stream.tail + data for stream, data in chunks]
-    sizes = np.fromiter(map(len, pieces), np.int64, len(pieces))
-    receivers = np.array([stream.receiver for stream, _ in chunks], np.int32)
-    data = np.frombuffer(bytearray().join(pieces), np.uint8)
-    frames = np.zeros(len(data) // SHORTEST_FRAME_BYTES + 1, FRAME)
-    count = _parse_pieces(data, sizes, receivers, server_time, frames)
-    for (stream, _), piece, used in zip(chunks, pieces, sizes.tolist(), strict=True):
-        stream.tail = piece[used:]
-    return frames[:count]
-
-
-@kernel
-def _parse_pieces(data: Array, sizes: Array, receivers: Array, time: float, frames: Array) -> int:
-    """Replaces each piece's size with the number of its bytes that were used."""
-    start = count = 0
-    for piece, size in enumerate(sizes):
-        found, sizes[piece] = parse_into(data[start : start + size], frames[count:])
-        for frame in frames[count : count + found]:
-            frame.receiver, frame.server_time = receivers[piece], time
-        start, count = start + size, count + found
-    return count
+    def _forget(self, connection: Connection) -> None:
+        del self._open[connection.socket.fileno()]
+        self._by_sender[connection.sender].remove(connection)
+        self._poller.unregister(connection.socket)
+        connection.socket.close()
+        connection.closed, self._changed[connection] = True, None

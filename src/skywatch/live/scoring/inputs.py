@@ -94,4 +94,4 @@ def read_slice(number: int, payload: bytes, shard: Shard) -> Slice:
     batch = decode_batch(payload, shard.index, shard.count)
     # A backlog's old receptions ride in later entries, which must not be taken before their time.
     first = float(batch.receptions["server_time"].min(initial=header.through))
-    return Slice(number, max(first, header.since + 1e-6), header.through, batch, header.thawing)
+    return Slice(number, max(first, header.since + 1e-6), header.through, batch, header.backlog)

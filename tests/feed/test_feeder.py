@@ -1,19 +1,22 @@
 import asyncio
 import contextlib
+import sqlite3
 import ssl
 import time
 
+import numpy as np
 import pytest
-import structlog.testing
 
-from skywatch.base.errors import SkywatchError
 from skywatch.cluster.planning.certificates import Authority
+from skywatch.core.intake.beast import parse
 from skywatch.core.intake.records import BACKLOG
-from skywatch.live.ingest.relays import Relays
-from skywatch.live.relay import feeder
-from skywatch.live.relay.feeder import Address, Feeder
-from skywatch.live.relay.spool import Spool
-from tests.core.intake.streams import beast, position
+from skywatch.live.ingest.relays import Relay
+from skywatch_feed import feeder
+from skywatch_feed.decoder import whole_frames
+from skywatch_feed.feeder import Feeder
+from skywatch_feed.network import Address
+from skywatch_feed.spool import Spool, SpoolError
+from tests.core.intake.streams import beast, position, real_capture
 from tests.live.ingest.rig import Rig, until
 from tests.support.cluster import uuid_of
 
@@ -53,23 +56,51 @@ async def feeding(rig, path, tls=None, receiver="r1"):
 
 
 @pytest.mark.parametrize("doubted", ["were recorded", "were not recorded"])
-async def test_a_crash_with_pieces_in_doubt_loses_and_repeats_none(doubted, tmp_path, monkeypatch):
+async def test_pieces_in_doubt_go_to_another_node_at_once(doubted, tmp_path, monkeypatch):
     async with Rig(nodes=2) as rig, feeding(rig, tmp_path / "spool") as (decoder, spool):
         await decoder.hear(10)
         await until(lambda: len(rig.serials(1)) == 10 and not spool.bytes)
         victim = int(rig.receptions()["id"][0] > 2**40)
         with monkeypatch.context() as patch:
-            patch.setattr(Relays, "acknowledge", lambda *_: None)
+            patch.setattr(Relay, "acknowledge", lambda *_: False)
             rig.nodes[victim].store.dead = doubted == "were not recorded"
             await decoder.hear(10)
             await until(lambda: doubted == "were not recorded" or len(rig.serials(1)) > 10)
             await rig.crash(victim)
         await decoder.hear(10)
-        await until(lambda: 29 in rig.serials(1))
-        assert spool.bytes
-        await rig.start(victim)
-        await until(lambda: not spool.bytes)
-    assert sorted(rig.serials(1)) == list(range(30))
+        await until(lambda: 29 in rig.serials(1) and not spool.bytes)
+    assert set(rig.serials(1)) == set(range(30))
+    copies = rig.receptions()[["body", "connection"]].tolist()
+    assert len(set(copies)) == len(copies)  # so that a resend is never taken for a new transmission
+
+
+async def test_a_node_that_goes_silent_is_left(tmp_path, monkeypatch):
+    monkeypatch.setattr(feeder, "ANSWER_S", 0.5)
+    async with Rig(nodes=2) as rig, feeding(rig, tmp_path / "spool") as (decoder, _):
+        monkeypatch.setattr(Relay, "acknowledge", lambda *_: False)
+        await decoder.hear(1)
+        await until(lambda: rig.headers(0) and rig.headers(1))
+
+
+async def test_nothing_is_written_to_the_disk_while_the_cluster_keeps_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(feeder, "SAVE_S", 0.1)
+    monkeypatch.setattr(feeder, "ANSWER_S", 30.0)
+    async with Rig() as rig, feeding(rig, tmp_path / "spool") as (decoder, spool):
+        before = [path.read_bytes() for path in sorted(tmp_path.glob("spool-*"))]
+        for _ in range(3):
+            await decoder.hear(10)
+        await until(lambda: len(rig.serials(1)) == 30 and not spool.bytes)
+        assert [path.read_bytes() for path in sorted(tmp_path.glob("spool-*"))] == before != []
+
+
+def test_whole_frames_are_those_that_the_cluster_parses_wherever_reads_end():
+    data, rest, kept = real_capture()[:300_000], b"", []
+    for start in range(0, len(data), 61):
+        frames, rest = whole_frames(rest + data[start : start + 61])
+        kept.append(frames)
+    expected = parse(data)[0]
+    found = np.concatenate([parse(frames)[0] for frames in kept])
+    assert np.array_equal(found, expected[expected["length"] > 2])
 
 
 async def test_frames_outlive_the_feeder_and_arrive_as_backlog_with_their_age(tmp_path):
@@ -83,20 +114,25 @@ async def test_frames_outlive_the_feeder_and_arrive_as_backlog_with_their_age(tm
         await until(lambda: not spool.bytes)
     receptions = rig.receptions()
     assert sorted(rig.serials(1)) == list(range(2000))
-    assert set(receptions["flags"]) == {BACKLOG}
+    assert all(receptions["flags"] & BACKLOG)
     assert all(receptions["server_time"] - receptions["lag_s"] < heard + 2)
 
 
-async def test_pieces_go_elsewhere_once_their_node_is_given_up(tmp_path, monkeypatch):
-    monkeypatch.setattr(feeder, "GIVE_UP_S", 0.0)
-    with contextlib.closing(Spool(tmp_path / "spool", 1000)) as spool:
-        spool.add(beast(position(1, 7)), time.time())
-        spool.take("a node that is gone", 0, 1, time.time(), bind=True)
-    async with Rig() as rig, feeding(rig, tmp_path / "spool"):
-        await until(lambda: rig.serials(1) == [7])
+async def test_a_spool_of_the_first_release_is_sent_whichever_node_it_waited_for(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "spool")) as db, db:
+        db.executescript(
+            "create table spool (id integer not null); pragma user_version = 1;"
+            "create table pieces (number integer primary key autoincrement, time real, data blob,"
+            " node text, bound real);"
+        )
+        for serial, node in [(7, "a node that is gone"), (8, None)]:
+            piece = serial, time.time(), beast(position(1, serial)), node
+            db.execute("insert into pieces values (?, ?, ?, ?, 0)", piece)
+    async with Rig() as rig, feeding(rig, tmp_path / "spool") as (_, spool):
+        await until(lambda: rig.serials(1) == [7, 8] and not spool.bytes)
 
 
-async def test_tls_needs_the_clusters_authority_and_a_known_uuid(tmp_path):
+async def test_tls_needs_the_clusters_authority_and_a_known_uuid(tmp_path, caplog):
     rig = Rig(folder=tmp_path, machine="a")
     Authority.create("test").enrol(rig.config.layout.machines[0], rig.config.tls)
     trusting = ssl.create_default_context(cafile=rig.config.tls.ca)
@@ -106,10 +142,9 @@ async def test_tls_needs_the_clusters_authority_and_a_known_uuid(tmp_path):
     ]
     async with rig:
         for tls, receiver, cause in refusals:
-            with structlog.testing.capture_logs() as lines:
-                async with feeding(rig, tmp_path / "spool", tls, receiver):
-                    await until(lambda cause=cause, lines=lines: cause in str(lines))
-            assert uuid_of(receiver) not in str(lines)
+            async with feeding(rig, tmp_path / "spool", tls, receiver):
+                await until(lambda cause=cause: cause in caplog.text)
+            assert uuid_of(receiver) not in caplog.text
         async with feeding(rig, tmp_path / "spool", trusting) as (decoder, _):
             await decoder.hear(3)
             await until(lambda: rig.serials(1) == [0, 1, 2])
@@ -120,6 +155,6 @@ def test_a_spool_has_a_limit_and_one_user_and_leaves_other_files_alone(tmp_path)
     assert [spool.add(bytes(size), 0.0) for size in (6, 6, 4)] == [True, False, True]
     (tmp_path / "notes").write_text("not a database, " * 20)
     for name in ("spool", "notes"):
-        with pytest.raises(SkywatchError, match="cannot use"):
+        with pytest.raises(SpoolError, match="cannot use"):
             Spool(tmp_path / name, 10)
     assert (tmp_path / "notes").read_text() == "not a database, " * 20

@@ -1,0 +1,25 @@
+"""All that intake remembers about one feed: one receiver's frames on one connection."""
+
+import numpy as np
+
+from skywatch.core.intake.floods import VIEW
+from skywatch.core.intake.lag import TRACK
+from skywatch.core.intake.merging import MERGING
+from skywatch.core.intake.quarantine import QUARANTINE
+from skywatch.core.intake.rate import RATE
+from skywatch.core.intake.spans import PACE
+
+FEED = np.dtype(
+    [
+        ("pace", PACE),
+        ("track", TRACK),
+        ("rate", RATE),
+        ("merging", MERGING),
+        ("seen", VIEW),
+        ("quarantine", QUARANTINE),
+        ("connected", "f8"),  # 0 in a recording
+        ("live", "f8"),  # the time of its last frame that was not a backlog
+        ("mismatches", "f8"),  # see stations.py
+    ],
+    align=True,
+)

@@ -1,0 +1,118 @@
+"""Limits on what one feed may report, far above anything that a radio hears.
+
+Each limit is a rate, of which a feed can save up `SAVED` for a backlog. It is kept as the time up
+to which the allowance is spent (the generic cell rate algorithm of ITU-T I.371).
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.intake.frames import hash_of
+
+NEW_ADDRESSES_PER_S: Final = 10.0
+"""The busiest receivers meet about one new aircraft in two seconds."""
+COPIES_PER_S: Final = 10.0
+"""Of one address. An aircraft sends two positions a second, and some decoders repeat each twice."""
+SAVED: Final = 4000
+MOST_ADDRESSES: Final = 10_000
+"""In one feed's view at once."""
+IN_VIEW_S: Final = 120.0
+
+_SMALLEST_TABLE = 1 << 10
+
+SIGHTING = np.dtype(
+    [("key", "i8"), ("time", "f8"), ("spent", "f8"), ("reading_s", "f8")], align=True
+)
+"""The last that one feed heard of one address. A row of a hash table, empty if `key` is 0."""
+
+VIEW = np.dtype(
+    [
+        ("spent", "f8"),  # of the allowance of new addresses
+        ("time", "f8"),  # of its last position
+        ("address", "i4"),  # in that position
+        ("addresses", "i4"),
+    ],
+    align=True,
+)
+
+
+class Sightings:
+    def __init__(self) -> None:
+        self.table: Array = np.zeros(_SMALLEST_TABLE, SIGHTING)
+        self._tidied = 0.0
+
+    def make_room(self, views: Array, more: int, now: float) -> None:
+        """For this many new rows. Addresses that have left their feed's view are forgotten."""
+        crowded = 4 * (int(views["addresses"].sum()) + more) > 3 * len(self.table)
+        if crowded or now - self._tidied > IN_VIEW_S / 2:
+            needed = 2 * (_forget(self.table, views) + more)
+            table = np.zeros(max(1 << needed.bit_length(), _SMALLEST_TABLE), SIGHTING)
+            _move(self.table, table)
+            self.table, self._tidied = table, now
+
+
+@inner
+def key_of(feed: int, address: int) -> int:
+    return (feed + 1) << 24 | address
+
+
+@inner
+def home_of(table: Array, key: int) -> int:
+    return hash_of(0, key) >> 32 & len(table) - 1
+
+
+@inner
+def find(table: Array, key: int) -> Record:
+    """The key's row, or the empty one that it would take."""
+    row = home_of(table, key)
+    while table[row].key != key and table[row].key:
+        row = row + 1 & len(table) - 1
+    return table[row]
+
+
+@inner
+def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool:
+    spent = _spent(view.spent, NEW_ADDRESSES_PER_S, time)
+    if spent > time or view.addresses >= MOST_ADDRESSES:
+        return False
+    view.spent, view.addresses = spent, view.addresses + 1
+    sighting.key, sighting.reading_s = key, np.nan
+    return True
+
+
+@inner
+def admit_copy(sighting: Record, time: float) -> bool:
+    spent, sighting.time = _spent(sighting.spent, COPIES_PER_S, time), time
+    if spent <= time:
+        sighting.spent = spent
+    return bool(spent <= time)
+
+
+@inner
+def _spent(spent: float, per_s: float, time: float) -> float:
+    return max(spent, time - SAVED / per_s) + 1.0 / per_s
+
+
+@kernel
+def _forget(table: Array, views: Array) -> int:
+    """Empties rows, and so leaves the table fit only for `_move`. Returns how many are left."""
+    kept = 0
+    for sighting in table:
+        if sighting.key:
+            view = views[(sighting.key >> 24) - 1]
+            if view.time - sighting.time > IN_VIEW_S:
+                sighting.key, view.addresses = 0, view.addresses - 1
+            else:
+                kept += 1
+    return kept
+
+
+@kernel
+def _move(old: Array, new: Array) -> None:
+    for sighting in old:
+        if sighting.key:
+            row = find(new, sighting.key)
+            row.key, row.time = sighting.key, sighting.time
+            row.spent, row.reading_s = sighting.spent, sighting.reading_s

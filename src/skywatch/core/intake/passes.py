@@ -1,0 +1,215 @@
+"""The compiled passes that `Intake` makes over a tick's frames."""
+
+import math
+
+import numpy as np
+
+from skywatch.base.cache import prefetch
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.intake import floods, lag, rate, spans
+from skywatch.core.intake.clock import is_marker, is_time
+from skywatch.core.intake.feeds import FEED
+from skywatch.core.intake.frames import big_endian, hash_of, is_identification, is_position_message
+from skywatch.core.intake.merging import is_merged
+from skywatch.core.intake.quarantine import Reason, impose
+from skywatch.core.intake.records import (
+    BACKLOG,
+    CLOCKED,
+    EXCESS,
+    GPS_CLOCK,
+    HEARSAY,
+    YOUNG,
+)
+
+_YOUNG_S = 1.0
+_OLDEST_BURST_S = 600.0
+_UNTRIED_LAG_S = 0.3
+_SQUITTER_EVERY_S = 19.0  # every fourth of an aircraft's, since it sends one in about 5 s
+_WITNESSES = 3  # feeds that each is passed on from, so that one or two cannot rename an aircraft
+_FEED_BYTES = FEED.itemsize
+
+TOLD = np.dtype(
+    [("key", "i8"), ("time", "f8"), ("feeds", "i4", _WITNESSES), ("count", "i4")], align=True
+)
+_OTHER, _POSITION, _IDENTIFICATION = range(3)
+NOTE = np.dtype([("epoch", "i4"), ("kind", "u1"), ("flags", "u1")], align=True)
+"""What the first pass over the frames tells the second."""
+
+
+@kernel
+def classify(frames: Array, notes: Array) -> tuple[int, int, int]:
+    """Returns how many feeds, positions and identifications there are."""
+    feeds = positions = identifications = 0
+    for row, frame in enumerate(frames):
+        note, feeds = notes[row], max(feeds, frame.receiver + 1)
+        note.epoch, note.kind, note.flags = lag.NO_EPOCH, _OTHER, 0
+        if frame.length == 14 and is_position_message(frame.data):
+            note.kind, positions = _POSITION, positions + 1
+        elif frame.length == 14 and is_identification(frame.data):
+            note.kind, identifications = _IDENTIFICATION, identifications + 1
+    return feeds, positions, identifications
+
+
+@inner
+def _shows_listening(frame: Record) -> bool:
+    """Heartbeats are Mode A/C frames, and so is much of the noise from a radio with no antenna."""
+    return bool(frame.length >= 7 and not is_marker(frame.clock))
+
+
+@inner
+def _key_of(frame: Record) -> int:
+    return floods.key_of(frame.receiver, big_endian(frame.data, 1, 4))
+
+
+@inner
+def _warm(frames: Array, row: int, feeds: Array) -> int:
+    """Fetch what a later frame will need. Returns that frame's row."""
+    ahead = min(row + 12, len(frames) - 1)
+    if frames[ahead].receiver != frames[ahead - 1].receiver:
+        prefetch(feeds[frames[ahead].receiver], 0, _FEED_BYTES)
+    return ahead
+
+
+@kernel
+def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table: Array) -> None:
+    for row, frame in enumerate(frames):
+        ahead = _warm(frames, row, feeds)
+        if notes[ahead].kind != _OTHER:
+            prefetch(table[floods.home_of(table, _key_of(frames[ahead]))], 0, 1)
+        feed, note, reading_s = feeds[frame.receiver], notes[row], math.nan
+        if _shows_listening(frame):
+            spans.note_arrival(feed.pace, frame.server_time)
+            if is_time(frame.clock):
+                reading_s = _follow_counter(frame, feed, radios[frame.receiver], note)
+        if note.kind != _OTHER:
+            note.flags = _meter(frame, feed, table, reading_s if note.kind == _POSITION else -1.0)
+
+
+@inner
+def _follow_counter(frame: Record, feed: Record, radios: Array, note: Record) -> float:
+    """Returns the counter in seconds, or NaN if it is stuck."""
+    track, time, was_gps = feed.track, frame.server_time, feed.track.gps
+    reading_s = lag.read(track, frame.clock, time)
+    if math.isnan(reading_s):
+        return reading_s
+    if track.gps != was_gps:
+        rate.doubt(feed.rate)
+    if is_merged(feed.merging, radios, reading_s, time):
+        impose(feed.quarantine, Reason.MERGED, time)
+    if feed.rate.wrong:
+        lag.forget(track)
+    else:
+        before = track.epoch
+        note.epoch = lag.follow(track, reading_s, time)
+        if track.epoch != before:
+            spans.end_span(feed.pace)
+            if before and feed.rate.proven:
+                rate.doubt(feed.rate)
+    rate.note_frame(feed.rate, reading_s, time)
+    return reading_s
+
+
+@inner
+def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
+    """EXCESS if the frame is beyond its feed's limits. `reading_s` is -1 if it is no position."""
+    key, time = _key_of(frame), frame.server_time
+    sighting = floods.find(table, key)
+    if not sighting.key and not floods.admit_address(feed.seen, sighting, key, time):
+        impose(feed.quarantine, Reason.ADDRESS_FLOOD, time)
+        feed.seen.time = time
+        return EXCESS
+    if reading_s != -1.0:
+        rate.note_step(feed.rate, reading_s - sighting.reading_s)
+        sighting.reading_s, feed.seen.time, feed.seen.address = reading_s, time, key & 0xFFFFFF
+    if floods.admit_copy(sighting, time):
+        return 0
+    impose(feed.quarantine, Reason.COPY_FLOOD, time)
+    return EXCESS
+
+
+@kernel
+def pick(
+    frames: Array, notes: Array, feeds: Array, told: Array, receptions: Array, squitters: Array
+) -> int:
+    """Fills in every reception. Returns how many squitters are to be passed on."""
+    picked = named = 0
+    for row, frame in enumerate(frames):
+        _warm(frames, row, feeds)
+        feed, note, lag_s, flags = feeds[frame.receiver], notes[row], 0.0, HEARSAY
+        if _shows_listening(frame):
+            lag_s, flags = _judge(frame, feed, note.epoch)
+            if not flags & BACKLOG:
+                feed.live = frame.server_time
+            if frame.server_time < feed.quarantine.until:
+                merged = feed.quarantine.reason == Reason.MERGED.value
+                lag_s, flags = (0.0, HEARSAY) if merged else (lag_s, flags | HEARSAY)
+            if flags & (HEARSAY | BACKLOG):
+                spans.end_span(feed.pace)
+            else:
+                spans.extend_span(feed.pace, frame.server_time - lag_s)
+        if note.kind == _POSITION:
+            young = YOUNG if feed.connected and frame.server_time < feed.connected + _YOUNG_S else 0
+            _copy(frame, lag_s, flags | note.flags | young, receptions[picked])
+            picked += 1
+        elif note.kind == _IDENTIFICATION and not flags & HEARSAY:
+            named += _identify(frame, told, squitters[named])
+    return named
+
+
+@inner
+def _judge(frame: Record, feed: Record, epoch: int) -> tuple[float, int]:
+    track, time = feed.track, frame.server_time
+    lag_s = lag.lag_of(track, frame.clock, time, epoch)
+    if epoch != lag.NO_EPOCH and lag.is_racing(track):
+        if rate.may_be_replay(feed.rate):
+            # The newest frame so far dates the others. That can order them, but is no evidence.
+            lag_s = lag.lag_of(track, frame.clock, time, track.epoch)
+            return (_stored(lag_s) if lag_s < _OLDEST_BURST_S else 0.0), BACKLOG
+        lag_s = math.nan
+    elif rate.is_untried(feed.rate):
+        newest_lag_s = time - max(track.newest, feed.rate.reading_s) - track.floor
+        lag_s = math.nan if newest_lag_s > _UNTRIED_LAG_S else lag_s  # as a slow counter's would be
+    if math.isnan(lag_s):
+        return 0.0, BACKLOG if spans.in_burst(feed.pace) else 0
+    flags = CLOCKED | (GPS_CLOCK if track.gps else 0) | (BACKLOG if lag_s > lag.LIVE_S else 0)
+    return _stored(lag_s), flags
+
+
+@inner
+def _stored(lag_s: float) -> float:
+    return math.floor(lag_s * spans.STEPS_PER_S + 0.5) / spans.STEPS_PER_S
+
+
+@inner
+def _copy(frame: Record, lag_s: float, flags: int, reception: Record) -> None:
+    reception.id, reception.receiver = frame.id, frame.receiver
+    reception.server_time, reception.clock = frame.server_time, frame.clock
+    reception.head, reception.body = big_endian(frame.data, 0, 4), big_endian(frame.data, 4, 11)
+    reception.signal, reception.lag_s, reception.flags = frame.signal, lag_s, flags
+
+
+@inner
+def _identify(frame: Record, told: Array, squitter: Record) -> bool:
+    """Fill in the squitter, unless enough equal ones were passed on lately."""
+    head, body = big_endian(frame.data, 0, 4), big_endian(frame.data, 4, 11)
+    key = hash_of(head, body)
+    last = told[key >> 40 & len(told) - 1]
+    if last.key != key or frame.server_time - last.time >= _SQUITTER_EVERY_S:
+        last.key, last.time, last.count = key, frame.server_time, 0
+    if last.count == _WITNESSES or frame.receiver in last.feeds[: last.count]:
+        return False
+    last.feeds[last.count] = frame.receiver
+    last.count += 1
+    squitter.server_time, squitter.receiver = frame.server_time, frame.receiver
+    squitter.head, squitter.body = head, body
+    return True
+
+
+@kernel
+def tell_spans(feeds: Array, now: float, out: Array) -> int:
+    count = 0
+    for row, feed in enumerate(feeds):
+        if spans.tell_span(feed.pace, feed.track.disorder_s, now, out[count]):
+            out[count].receiver = row
+            count += 1
+    return count

@@ -1,0 +1,56 @@
+"""An ingest node's part in the exchange of reports."""
+
+import numpy as np
+from prometheus_client import Counter
+
+from skywatch.base.jit import Array
+from skywatch.live.ingest.cutter import Cutter
+from skywatch.live.ingest.peers import Peers, Report, as_bits
+from skywatch.live.ingest.sweep import Feeders
+
+_MOST_DESCRIBED = 500  # in one report. More take turns.
+
+SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another node")
+
+
+class Gossip:
+    def __init__(self, ingest: int, feeders: Feeders, cutter: Cutter) -> None:
+        self.peers = Peers(ingest)
+        self._ingest, self._feeders, self._cutter = ingest, feeders, cutter
+        self._count = 0
+
+    def exchange(self, heard: list[Report], now: float, *, prompt: bool, has_room: bool) -> Report:
+        """Act on the reports since the last call, this node's own among them, and make the next."""
+        self.peers.hear(heard)
+        feeds, receivers = self._cutter.feeds.all_open()
+        for report in heard:
+            self._compare(report, feeds, receivers, now)
+        staying = [
+            (each.sender, each)
+            for each in self._feeders
+            if isinstance(each.sender, int) and not each.sent_away
+        ]
+        spare = self.peers.to_send_on(staying)
+        self._feeders.send_away(spare)
+        SENT_ON.inc(len(spare))
+        chosen = self._to_describe(receivers)
+        stations = self._cutter.intake.describe(feeds[chosen], now)
+        feeders = len(staying) - len(spare) if has_room else None
+        return Report(
+            self._ingest, prompt, feeders, as_bits(receivers), receivers[chosen], stations
+        )
+
+    def _compare(self, report: Report, feeds: Array, receivers: Array, now: float) -> None:
+        if len(report.described):
+            shared = np.isin(receivers, report.described)
+            stations = report.stations[np.searchsorted(report.described, receivers[shared])]
+            self._cutter.intake.compare(feeds[shared], stations, now)
+
+    def _to_describe(self, receivers: Array) -> Array:
+        """Places in `receivers`, by receiver. One with several feeds here has each in its turn."""
+        self._count += 1
+        twice = (self.peers.elsewhere(receivers) >= 0) | (np.bincount(receivers)[receivers] > 1)
+        turns = 1 + int(np.count_nonzero(twice)) // _MOST_DESCRIBED
+        rounds, turn = divmod(self._count, turns)
+        due = np.flatnonzero(twice & (receivers % turns == turn))[:: 1 if rounds % 2 else -1]
+        return np.asarray(due[np.unique(receivers[due], return_index=True)[1]])

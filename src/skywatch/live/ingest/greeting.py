@@ -1,0 +1,76 @@
+"""How a connection names itself, on each of a node's two ports."""
+
+import contextlib
+import ipaddress
+import socket
+from collections.abc import Callable
+from typing import Final, TypeAlias
+
+from skywatch.cluster.registry import Registry
+from skywatch.core.intake.beast import find_uuid
+from skywatch.live.ingest.relays import Relay
+from skywatch.live.ingest.sweep import Connection
+from skywatch_feed.wire import Hello, Welcome, encode, split
+
+UNKNOWN_UUID: Final = "unknown or revoked UUID"
+
+_PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
+
+Greeter: TypeAlias = Callable[[socket.socket, bytes], Connection | None]
+"""Given what a socket has sent so far. None if more is needed."""
+
+
+class RefusedError(Exception):
+    """The message is a metric's label, so it is one of a few fixed phrases."""
+
+
+def greet_beast(registry: Registry, link: socket.socket, data: bytes) -> Connection | None:
+    if not (named := find_uuid(data)):
+        return None
+    uuid, rest = named
+    sender = registry.hub_of(uuid) or registry.row_of(uuid)
+    if sender is None:
+        raise RefusedError(UNKNOWN_UUID)
+    return Connection(link, sender, unread=rest)
+
+
+def greet_relay(
+    registry: Registry, name: str, link: socket.socket, data: bytes
+) -> Connection | None:
+    try:
+        hellos, rest = split(data, Hello, 1)
+    except ConnectionError:
+        raise RefusedError("not `skywatch feed`: plain Beast goes to the feed port") from None
+    if not hellos:
+        return None
+    (hello,) = hellos
+    receiver = registry.row_of(hello.uuid)
+    with contextlib.suppress(OSError):
+        link.sendall(encode(Welcome(name, refusal=UNKNOWN_UUID if receiver is None else "")))
+    if receiver is None:
+        raise RefusedError(UNKNOWN_UUID)
+    return Connection(link, receiver, Relay(hello), rest)
+
+
+def why_unnamed(data: bytes) -> str:
+    if b"\x1a" in data:
+        return "no UUID: use readsb's beast_reduce_plus_out, or `skywatch feed`"
+    return "not Beast binary: SBS and AVR text cannot be used"
+
+
+def split_proxy_header(data: bytes) -> tuple[str | None, bytes] | None:
+    """The source address in a PROXY header (v1 or v2) and what follows it. None if unfinished."""
+    if len(data) < 16:
+        return None
+    if data.startswith(_PROXY_V2):
+        end = 16 + int.from_bytes(data[14:16])
+        size = {1: 4, 2: 16}.get(data[13] >> 4)
+        if len(data) < end:
+            return None
+        known = size is not None and end >= 16 + size
+        return str(ipaddress.ip_address(data[16:end][:size])) if known else None, data[end:]
+    if not data.startswith(b"PROXY "):
+        raise RefusedError("no PROXY header")
+    line, ended, rest = data.partition(b"\r\n")
+    words = line.decode("latin-1").split()
+    return (words[2] if len(words) > 2 else None, rest) if ended else None

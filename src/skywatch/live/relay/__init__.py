@@ -1,1 +1,0 @@
-"""`skywatch feed`: forwards a decoder's frames, and keeps them until they are recorded."""

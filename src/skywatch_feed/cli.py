@@ -1,0 +1,87 @@
+import asyncio
+import contextlib
+import logging
+import signal
+import sqlite3
+import ssl
+import uuid
+from pathlib import Path
+
+import click
+
+from skywatch_feed.feeder import Feeder
+from skywatch_feed.network import Address
+from skywatch_feed.spool import Spool, SpoolError
+
+_FILE = click.Path(dir_okay=False, path_type=Path)
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+@click.command()
+@click.option(
+    "--from",
+    "decoder",
+    type=Address.parse,
+    default="127.0.0.1:30005",
+    show_default=True,
+    metavar="HOST:PORT",
+    help="The decoder's Beast output.",
+)
+@click.option(
+    "--to",
+    "targets",
+    type=Address.parse,
+    multiple=True,
+    required=True,
+    metavar="HOST:PORT",
+    help="A relay address of the cluster. Give them all.",
+)
+@click.option("--uuid-file", type=_EXISTING_FILE, required=True, help="Holds the receiver's UUID.")
+@click.option(
+    "--spool",
+    type=_FILE,
+    required=True,
+    help="The file that keeps frames until they are recorded.",
+)
+@click.option("--spool-mb", type=click.IntRange(1), default=1000, show_default=True)
+@click.option(
+    "--ca", type=_EXISTING_FILE, help="The cluster's ca.pem, unless it has a public certificate."
+)
+def command(
+    decoder: Address,
+    targets: tuple[Address, ...],
+    uuid_file: Path,
+    spool: Path,
+    spool_mb: int,
+    ca: Path | None,
+) -> None:
+    """Forward a decoder's frames to a cluster, with none lost and none repeated.
+
+    It uses TLS, except to loopback addresses when there is no --ca.
+    """
+    try:
+        secret = str(uuid.UUID(uuid_file.read_text().strip()))
+    except ValueError:
+        raise click.ClickException(f"{uuid_file} does not hold a UUID") from None
+    plain = not ca and all(target.is_loopback for target in targets)
+    try:
+        tls = None if plain else ssl.create_default_context(cafile=ca)
+    except ssl.SSLError:
+        raise click.ClickException(f"{ca} does not hold a certificate") from None
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    try:
+        with contextlib.closing(Spool(spool, spool_mb * 10**6)) as opened:
+            asyncio.run(_run(Feeder(secret, opened, targets, tls), decoder))
+    except* SpoolError as errors:
+        raise click.ClickException(str(errors.exceptions[0])) from None
+    except* sqlite3.Error as errors:
+        raise click.ClickException(f"cannot write the spool: {errors.exceptions[0]}") from None
+
+
+async def _run(feeder: Feeder, decoder: Address) -> None:
+    task = asyncio.create_task(feeder.run(decoder))
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) is not signal.SIG_IGN:
+            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task

@@ -1,0 +1,119 @@
+"""Sends the spool to whichever ingest node takes it."""
+
+import asyncio
+import itertools
+import logging
+import random
+import secrets
+import ssl
+import time
+from collections import deque
+from collections.abc import Sequence
+from typing import Final
+
+from skywatch_feed.decoder import PIECE_S, listen
+from skywatch_feed.network import CONNECT_S, Address, cause_of, connection
+from skywatch_feed.spool import Spool
+from skywatch_feed.wire import Ack, Hello, Piece, Welcome, encode, receive
+
+ACK_S: Final = 0.5
+ANSWER_S: Final = 2.0
+"""A node that owes an Ack for this long is left for another."""
+SAVE_S: Final = 5.0
+"""How often pieces are written to the disk, while some have waited longer than ANSWER_S."""
+
+_WINDOW_BYTES = 256 * 1024  # sent and not yet recorded
+_LONGEST_PAUSE_S = 5.0
+
+_log = logging.getLogger(__name__)
+
+
+class Feeder:
+    def __init__(
+        self, uuid: str, spool: Spool, targets: Sequence[Address], tls: ssl.SSLContext | None
+    ) -> None:
+        self._hello = Hello(uuid, secrets.randbits(63), ack_s=ACK_S)
+        self._spool = spool
+        self._targets = random.sample(targets, len(targets))
+        self._tls = tls
+        self._full = False
+        self._changed = asyncio.Event()
+
+    async def run(self, decoder: Address) -> None:
+        async with asyncio.TaskGroup() as group:
+            for job in (listen(decoder, self._keep), self._forward(), self._save()):
+                group.create_task(job)
+
+    def _keep(self, data: bytes) -> None:
+        was_full, self._full = self._full, not self._spool.add(data, time.time())
+        if self._full and not was_full:
+            _log.error("the spool is full, so new frames are being dropped")
+        self._changed.set()
+
+    async def _save(self) -> None:
+        while True:
+            await asyncio.sleep(SAVE_S)
+            if self._spool.waited_s(time.time()) > ANSWER_S + PIECE_S:
+                self._spool.save()
+
+    async def _forward(self) -> None:
+        pause_s, told = 0.0, dict[Address, str]()
+        for target in itertools.cycle(self._targets):
+            try:
+                async with connection(target, self._tls) as (reader, writer):
+                    writer.write(encode(self._hello))
+                    async with asyncio.timeout(CONNECT_S):
+                        if refusal := (await receive(reader, Welcome)).refusal:
+                            raise ConnectionError(refusal)
+                    _log.info("feeding %s, with %d bytes spooled", target, self._spool.bytes)
+                    pause_s, told = 0.0, {}
+                    await _Session(self._spool, self._changed).run(reader, writer)
+            except* OSError as errors:
+                if (cause := cause_of(errors.exceptions[0])) != told.get(target):
+                    _log.warning("cannot feed %s: %s", target, cause)
+                told[target] = cause
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s + 0.1, _LONGEST_PAUSE_S)
+
+
+class _Session:
+    """One connection. It begins with the oldest piece that no node has acknowledged."""
+
+    def __init__(self, spool: Spool, changed: asyncio.Event) -> None:
+        self._spool, self._changed = spool, changed
+        self._sent: deque[tuple[int, int]] = deque()  # the number and size of each piece in flight
+
+    async def run(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async with asyncio.timeout(None) as self._patience, asyncio.TaskGroup() as group:
+            group.create_task(self._send(writer))
+            group.create_task(self._hear(reader))
+
+    async def _send(self, writer: asyncio.StreamWriter) -> None:
+        number = 0
+        while True:
+            self._changed.clear()
+            has_room = sum(size for _, size in self._sent) < _WINDOW_BYTES
+            if has_room and (pieces := self._spool.after(number, 16)):
+                if not self._sent:
+                    self._expect_ack(True)
+                now, number = time.time(), pieces[-1].number
+                self._sent += ((piece.number, len(piece.data)) for piece in pieces)
+                writer.write(
+                    b"".join(encode(Piece(p.number, abs(now - p.time), p.data)) for p in pieces)
+                )
+            else:
+                await self._changed.wait()
+
+    async def _hear(self, reader: asyncio.StreamReader) -> None:
+        while True:
+            recorded = (await receive(reader, Ack)).recorded
+            while self._sent and self._sent[0][0] <= recorded:
+                self._sent.popleft()
+            self._spool.recorded(recorded)
+            self._expect_ack(bool(self._sent))
+            self._changed.set()
+
+    def _expect_ack(self, expected: bool) -> None:
+        if not self._patience.expired():
+            now = asyncio.get_running_loop().time()
+            self._patience.reschedule(now + ANSWER_S if expected else None)
