@@ -93,9 +93,18 @@ async def test_the_last_to_reach_the_gate_does_not_leave_the_others_behind(tmp_p
 
 
 @pytest.mark.parametrize(
-    ("version", "used"), [("2.10.27", False), ("2.15.0", False), ("2.15.1", True), ("3.0.0", True)]
+    ("version", "used"),
+    [
+        ("2.15.0", False),
+        ("2.15.1", True),
+        ("2.15.1-dev", False),
+        ("2.15.10", False),
+        ("3.0.0", False),
+    ],
 )
-def test_a_server_on_the_path_is_used_unless_it_is_too_old(tmp_path, monkeypatch, version, used):
+def test_a_server_on_the_path_is_used_only_if_its_version_is_tested(
+    tmp_path, monkeypatch, version, used
+):
     monkeypatch.setenv("PATH", str(tmp_path))
     bundled, program = find_server(), tmp_path / "nats-server"
     program.write_text(f"#!/bin/sh\necho nats-server: v{version}")

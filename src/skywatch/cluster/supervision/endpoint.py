@@ -81,7 +81,7 @@ async def endpoint(survey: Survey) -> AsyncIterator[None]:
     for name in ("clocks", "layout", "machine", "cluster", "health", "metrics"):
         app.router.add_get(f"/{name}", getattr(handlers, name))
     app.router.add_post("/start/{name}", handlers.start)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1, keepalive_timeout=30)
     await runner.setup()
     try:
         tls = config.tls and config.tls.server_context(members_only=True)

@@ -62,7 +62,7 @@ def _insist(condition: Callable[[], bool], complaint: str) -> None:
 
 def run_host(config: Config, proposal: Proposal, *, restart: bool) -> None:
     """Run until SIGINT, SIGTERM or SIGHUP. `proposal` is committed to the registry at start."""
-    find_server()  # refuses an old one, and says whose build it is
+    find_server()  # says whose build it is, and which it passed over
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     ports = [port for node in config.local_nodes for port in node.ports.values()]

@@ -6,6 +6,7 @@ from typing import Final, NamedTuple, Protocol
 
 ACCOUNT: Final = "skywatch"  # owns the streams; also the name of its one user
 SYSTEM: Final = "system"  # may ask the servers about themselves
+REPLICAS: Final = 3
 
 
 class Server(NamedTuple):
@@ -36,6 +37,15 @@ class Access(NamedTuple):
 
     def server(self, machine: str) -> Server:
         return next(server for server in self.servers if server.machine == machine)
+
+    def homes_on(self, machine: str) -> list[str]:
+        """A log whose home is one machine starts with replicas there and on the next two."""
+        at = self.servers.index(self.server(machine))
+        return [self.servers[at - back].machine for back in range(min(REPLICAS, len(self.servers)))]
+
+
+def home_tag(machine: str) -> str:
+    return f"home:{machine}"
 
 
 def address(host: str, port: int) -> str:
