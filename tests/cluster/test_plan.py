@@ -1,12 +1,14 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
 from skywatch.cluster.config import Machine, Role
 from skywatch.cluster.planning.plan import (
     plan,
     relieved,
+    with_archivers,
     with_machine,
     with_replacement,
     with_shards,
@@ -52,6 +54,23 @@ def test_a_dead_machines_shards_go_to_different_machines():
     assert len(set(pairs)) == len(pairs)
 
 
+@pytest.mark.parametrize("count", [6, 12, 24])
+def test_a_large_cluster_gives_every_machine_the_same_busy_nodes(count):
+    layout = plan(machines(count), 50_000 * count // 12)
+    for machine in layout.machines:
+        roles = Counter(node.role for node in layout.nodes if node.machine == machine.name)
+        busy = [roles[role] for role in (Role.INGEST, Role.SCORER, Role.GATEWAY, Role.ARCHIVER)]
+        assert busy == [1, 2, 1, 1]
+        assert roles.total() <= 8
+
+
+def test_a_cluster_planned_with_three_archivers_gets_one_on_every_machine():
+    full = plan(machines(5), 10_000)
+    old = replace(full, nodes=full.nodes[:-2])
+    assert with_archivers(old) == replace(full, version=2)
+    assert with_archivers(full) == full
+
+
 def test_adding_a_machine_moves_nothing_until_the_reshard():
     before = plan(machines(3), 4000)
     grown = with_machine(before, machines(4)[3])
@@ -83,7 +102,7 @@ def test_a_removed_machines_jobs_keep_their_ranks_and_stay_apart(count):
         assert len(after.with_role(Role.GATEWAY)) >= 3
         assert len(set(addresses(after))) == len(addresses(after))
         for node in before.workers(gone.name):
-            if node.role is not Role.GATEWAY:
+            if node.role not in (Role.GATEWAY, Role.ARCHIVER):
                 old, new = (each.group(node.role, node.index) for each in (before, after))
                 assert [each.name for each in new] == [each.name for each in old]
                 assert len({each.machine for each in new}) == len(new)

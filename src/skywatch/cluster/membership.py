@@ -30,7 +30,7 @@ async def remove_machine(config: Config, name: str, say: Say) -> None:
                 lambda now: edits.rearrange(now, lambda old: plan.relieved(old, name))
             )
         await moving.vacate(store.links, name, say)
-        # A new archiver copies meanwhile.
+        # The other archivers copy what it held meanwhile.
         while problems := await _problems(config, name, list(Role)):
             say(f"Waiting for {problems[0]}")
             await asyncio.sleep(_LOOK_S)
@@ -44,7 +44,11 @@ async def remove_machine(config: Config, name: str, say: Say) -> None:
 async def balance_replicas(config: Config, say: Say) -> None:
     if problems := await _problems(config, None, _KEEPING_DATA):
         raise SkywatchError(f"every machine must be well first: {'; '.join(problems)}")
-    async with connect(config) as (store, _registry):
+    async with connect(config) as (store, registry):
+        layout = registry.layout or config.layout
+        if plan.with_archivers(layout) != layout:
+            say("Giving every machine an archiver")
+            await registry.edit(lambda now: edits.rearrange(now, plan.with_archivers))
         await moving.balance(store.links, say)
 
 

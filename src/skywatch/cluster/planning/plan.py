@@ -1,8 +1,10 @@
 """Decides how many nodes a network of receivers needs, and which machine runs each."""
 
+import itertools
 import math
 import secrets
 from collections.abc import Sequence
+from string import ascii_lowercase
 from typing import Final
 
 from msgspec.structs import replace
@@ -14,11 +16,11 @@ from skywatch.cluster.planning.ports import BLOCK, unused_ports
 REPLICAS: Final = 3
 RECEIVERS_PER_FIRST_NODE: Final = 1400
 """The first three of a kind come this soon, so that a machine's death disturbs a third."""
-RECEIVERS_PER_INGEST: Final = 2100
-RECEIVERS_PER_SHARD: Final = 4200
-MACHINES_PER_GATEWAY: Final = 3  # each gateway reads every verdict, so more are a cost
-SHARDS_PER_MACHINE: Final = 2
-INGESTS_PER_MACHINE: Final = 3
+RECEIVERS_PER_NEXT_NODE: Final = 2100
+"""Until every machine has one ingest node and one shard."""
+MOST_RECEIVERS_PER_NODE: Final = 4500
+"""Then every machine gets another. Each log sends each shard messages, so few is best."""
+MOST_PER_MACHINE: Final = 3
 
 _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
     Role.STORAGE: ("client", "route"),
@@ -31,8 +33,7 @@ _PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
 def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
     """Lay out a new cluster. Every job has a second node on another machine."""
     count = len(machines)
-    ingests = _needed(receivers, RECEIVERS_PER_INGEST, 2, INGESTS_PER_MACHINE * count)
-    shards = shards or _needed(receivers, RECEIVERS_PER_SHARD, 1, SHARDS_PER_MACHINE * count)
+    ingests, shards = max(_needed(receivers, count), 2), shards or _needed(receivers, count)
     return _lay_out(machines, ingests, [shards])
 
 
@@ -51,7 +52,7 @@ def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int])
         placer.add_next(Role.KEEPER, machine.name)
     for index in range(ingests):
         placer.add_next(Role.INGEST, machines[index % count].name)
-    for index in range(max(min(ingests, REPLICAS), count // MACHINES_PER_GATEWAY)):
+    for index in range(min(ingests, count)):
         placer.add_next(Role.GATEWAY, machines[-1 - index].name)
     for shard in range(shard_counts[-1]):
         placer.add_pair(Role.SCORER, shard)
@@ -62,13 +63,23 @@ def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int])
 
 
 def with_machine(layout: Layout, machine: Machine) -> Layout:
-    """Add a machine that stores, ingests and serves. It takes on scorers at the next reshard."""
+    """Add a machine that stores, ingests, serves and archives. A reshard gives it scorers."""
     machines = [*layout.machines, machine]
     check_apart(machines)
     placer = _Placer(machines, layout.nodes)
     for role in (Role.STORAGE, Role.KEEPER, Role.INGEST, Role.GATEWAY):
         placer.add_next(role, machine.name)
+    placer.add_archivers()
     return replace(layout, version=layout.version + 1, machines=machines, nodes=placer.nodes)
+
+
+def with_archivers(layout: Layout) -> Layout:
+    """Give an archiver to each machine that has none, as in a cluster planned with only three."""
+    placer = _Placer([m for m in layout.machines if layout.workers(m.name)], layout.nodes)
+    placer.add_archivers()
+    if placer.nodes == layout.nodes:
+        return layout
+    return replace(layout, version=layout.version + 1, nodes=placer.nodes)
 
 
 def with_replacement(layout: Layout, machine: Machine) -> Layout:
@@ -129,9 +140,14 @@ def check_apart(machines: Sequence[Machine]) -> None:
                 )
 
 
-def _needed(receivers: int, each: int, least: int, most: int) -> int:
+def _needed(receivers: int, machines: int) -> int:
+    """How many ingest nodes, or shards. If over one a machine, every machine has as many."""
     first = min(math.ceil(receivers / RECEIVERS_PER_FIRST_NODE), REPLICAS)
-    return min(max(math.ceil(receivers / each), first, least), most)
+    if (few := max(math.ceil(receivers / RECEIVERS_PER_NEXT_NODE), first, 1)) <= machines:
+        return few
+    return machines * min(
+        math.ceil(receivers / MOST_RECEIVERS_PER_NODE / machines), MOST_PER_MACHINE
+    )
 
 
 class _Placer:
@@ -145,14 +161,21 @@ class _Placer:
         self._add(f"{role}-{index}", role, index, machine)
 
     def add_pair(self, role: Role, index: int) -> None:
-        """Spread the active nodes evenly, and each machine's standbys over the others."""
+        """Spread the active nodes evenly, and each machine's standbys over the others.
+
+        Shards go round the machines in order, as the replicas of their logs do.
+        """
         names = list(self._machines)
-        firsts = [first for (kind, first, _) in self._pairs if kind is role]
-        first = min(names, key=lambda name: (firsts.count(name), self._load(role, name)))
+        first = names[index % len(names)]
+        if role is not Role.SCORER:
+            first = min(names, key=lambda name: self._load(role, name))
         at = names.index(first)
         second = min(
             names[at + 1 :] + names[:at],
-            key=lambda name: (self._pairs.count((role, first, name)), self._load(role, name)),
+            key=lambda name: (
+                self._pairs.count((role, first, name)),
+                role is not Role.SCORER and self._load(role, name),
+            ),
         )
         self._pairs.append((role, first, second))
         stem = f"{role}-{index}" if role is Role.SCORER else f"{role}-"
@@ -160,13 +183,19 @@ class _Placer:
         self._add(stem + "b", role, index, second)
 
     def add_archivers(self) -> None:
-        """Three, since a segment counts as archived only once two machines hold it."""
-        emptiest = sorted(self._machines, key=lambda name: self._load(Role.ARCHIVER, name))
-        for letter, machine in zip("abc", emptiest, strict=False):
-            self._add(f"{Role.ARCHIVER}-{letter}", Role.ARCHIVER, 0, machine)
+        """One on every machine."""
+        for machine in self._machines:
+            archivers = [node for node in self.nodes if node.role is Role.ARCHIVER]
+            if all(node.machine != machine for node in archivers):
+                names = (
+                    f"{Role.ARCHIVER}-{tag}"
+                    for tag in itertools.chain(ascii_lowercase, itertools.count(27))
+                )
+                name = next(name for name in names if all(n.name != name for n in archivers))
+                self._add(name, Role.ARCHIVER, 0, machine)
 
     def add_heir(self, node: NodeSpec) -> None:
-        """Apart from the rest of its group. A machine has no use for a second gateway."""
+        """Apart from the rest of its group. No machine needs a second gateway or archiver."""
         alike = [other for other in self.nodes if other.role is node.role]
         taken = {n.machine for n in alike if n.index == node.index or n.role is Role.GATEWAY}
         if free := [name for name in self._machines if name not in taken]:
