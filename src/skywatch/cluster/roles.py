@@ -29,7 +29,7 @@ COMPILED: Final = (
     Role.GATEWAY,
 )
 """The roles whose modules have a `warm`, the slowest to compile first."""
-NICENESS: Final = {Role.CALIBRATOR: 3, Role.KEEPER: 3, Role.LEARNER: 10, Role.ARCHIVER: 5}
+NICENESS: Final = {Role.CALIBRATOR: 3, Role.LEARNER: 10, Role.ARCHIVER: 5}
 """No verdict waits for these, so they give way when a machine is short of cores."""
 
 

@@ -167,6 +167,22 @@ async def test_a_writer_that_cannot_write_is_relieved(world):
 
 
 @on_many_seeds
+async def test_the_duty_leaves_a_slow_machine_until_it_is_well(world):
+    pair = await Pair.settled(world)
+    world.slow.add("a")
+    await asyncio.sleep(1.6)
+    assert pair.turns == "ab"
+    await asyncio.sleep(60)
+    assert pair.turns == "ab"
+    world.slow.clear()
+    await asyncio.sleep(4)
+    assert pair.turns == "aba"
+    world.slow.add("b")
+    await asyncio.sleep(20)
+    assert pair.turns == "aba" and pair.longest_pause_s() < 0.4
+
+
+@on_many_seeds
 async def test_rivals_that_cannot_hear_each_other_take_long_turns(world):
     pair = await Pair.settled(world)
     for node in (pair.preferred, pair.standby):

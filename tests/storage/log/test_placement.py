@@ -8,7 +8,7 @@ import pytest
 
 from skywatch.storage.log.jetstream import placement
 from skywatch.storage.log.jetstream.keepers import COPYING
-from skywatch.storage.log.jetstream.placement import Placer
+from skywatch.storage.log.jetstream.placement import Group, Placer, next_move
 from tests.storage.log.fake import now, simulate
 
 HEAD = [(7, b"")]
@@ -26,7 +26,7 @@ class Lane:
 
 
 class Writer:
-    epoch = 1
+    epoch, has_standby = 1, True
 
     def __init__(self, copy):
         self.lanes = [Lane("x", copy), Lane("y", copy)]
@@ -59,7 +59,7 @@ def first_move_s(monkeypatch):
 
         async def scenario(_world):
             links = SimpleNamespace(
-                all=dict.fromkeys("ab", SimpleNamespace(steady=True, linked=True))
+                all=dict.fromkeys("ab", SimpleNamespace(steady=True, linked=True)), slow=set()
             )
             placer, writer = Placer(links, Keeper(complaints)), Writer(copy)
             while now() < 300 and not moves:
@@ -71,6 +71,20 @@ def first_move_s(monkeypatch):
         return min(moves, default=None)
 
     return run
+
+
+def settled(leaders, *wish):
+    while move := next_move([Group(each, list("abc"), []) for each in leaders], "a", *wish):
+        leaders[move[0]] = move[1]
+    return set(leaders)
+
+
+@pytest.mark.parametrize("leaders", ["aa", "ab", "bb", "bc", "ca"])
+def test_leaders_end_apart_off_slow_machines_and_beside_a_writer_with_no_standby(leaders):
+    assert settled(list(leaders)) == {"b", "c"}
+    assert settled(list(leaders), True, {"b"}) == {"a", "c"}
+    assert settled(list(leaders), False) in ({"a", "b"}, {"a", "c"})
+    assert settled(list(leaders), False, {"a"}) == {"b", "c"}
 
 
 def test_a_replica_that_has_the_last_record_leads_at_once(first_move_s):
@@ -103,7 +117,7 @@ def test_a_writer_is_not_placed_while_its_move_waits_for_a_replica(monkeypatch):
             await placer.improve([writer], "c")
 
         links = {"a": SimpleNamespace(linked=True), "b": SimpleNamespace(linked=b_runs)}
-        placer, writer = Placer(SimpleNamespace(all=links), Keeper([])), Writer(list)
+        placer, writer = Placer(SimpleNamespace(all=links, slow=set()), Keeper([])), Writer(list)
         simulate(scenario, 0)
         return writer in placer.placed
 

@@ -83,6 +83,7 @@ async def traffic(servers, machine="a"):
     async with asyncio.timeout(300), Store.connect(servers.access, machine) as store:
         log = await store.log("x")
         made = Traffic(store, log, await log.take_over())
+        made.writer.has_standby = True  # so that both lanes are led from other machines
         async with background(made.follow()):
             yield made
 

@@ -85,7 +85,7 @@ class Duty:
         """Stand by, then take over. When deposed, the body is cancelled and the block ends."""
         async with self._bus.subscribe(self._subject, redundant=True) as inbox:
             writer = await self._stand_by(inbox)
-            self._epoch = max(self._epoch, writer.epoch)
+            self._epoch, writer.has_standby = max(self._epoch, writer.epoch), True
             # A machine that is known to be slow says itself when it is well again.
             relieving = bool(self._rival and not self._rival.slow and self._is_outpacing())
             self._unheard_turns += 1

@@ -6,16 +6,18 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Final, Self
 
-from skywatch.storage.log.access import Access
+from skywatch.storage.log.access import REPLICAS, Access
 from skywatch.storage.log.bus import Bus
+from skywatch.storage.log.jetstream.bus import NatsBus
 from skywatch.storage.log.jetstream.health import Health, survey
-from skywatch.storage.log.jetstream.lanes import REPLICAS, NatsBus, NatsLane, lane_names
+from skywatch.storage.log.jetstream.lanes import NatsLane, lane_names
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import Placer
 from skywatch.storage.log.log import Ledger, Log
 from skywatch.storage.log.writer import Writer
 
 _PLACEMENT_S: Final = 1.0
+_CALM_LOOKS: Final = 10
 
 
 class Store:
@@ -77,13 +79,24 @@ class Store:
         if not re.fullmatch(r"[a-z0-9-]+", name):
             raise ValueError(f"a log's name has only a-z, 0-9 and hyphens, unlike {name!r}")
         lanes = [NatsLane(self.links, f"{name}_{suffix}") for suffix in suffixes]
-        await asyncio.gather(*(lane.create() for lane in lanes))
+        await asyncio.gather(*(lane.create(self._home_of(name)) for lane in lanes))
         return lanes
+
+    def _home_of(self, name: str) -> str | None:
+        """Numbered logs go round the machines as their writers do, which evens out the traffic."""
+        servers, index = self.links.access.servers, name.rpartition("-")[2]
+        if len(servers) <= REPLICAS or not index.isdigit():
+            return None
+        return servers[int(index) % len(servers)].machine
 
     def _writers(self) -> list[Writer]:
         return [log.writer for log in self._logs.values() if log.writer and not log.writer.fenced]
 
     async def _place_leaders(self) -> None:
+        """A look costs each lane's leader a request, so it is rare while nothing has happened."""
+        calm_looks = 0
         while machine := self._machine:
             await asyncio.sleep(_PLACEMENT_S)
-            await self._placer.improve(self._writers(), machine)
+            calm_looks = calm_looks + 1 if self.links.is_calm and not self.problem() else 0
+            if calm_looks < _CALM_LOOKS or calm_looks % _CALM_LOOKS == 0:
+                await self._placer.improve(self._writers(), machine)

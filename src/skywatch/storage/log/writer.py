@@ -33,6 +33,7 @@ class Writer:
         self.lanes = list(lanes)  # the one in use first
         self.epoch = fences[0].record.epoch
         self.fenced = False
+        self.has_standby = False  # on another machine, which must be able to take over
         self._heads = dict(zip(lanes, fences, strict=True))
         self._end = max(fence.record.end for fence in fences)
         self._lock = asyncio.Lock()

@@ -22,15 +22,22 @@ logging.getLogger("asyncio").addFilter(lambda record: "eof_received" not in str(
 
 
 class _Client(Client):
+    broken: asyncio.Event
+
     async def _close(self, status: int, do_cbs: bool = True) -> None:
+        self.broken.set()
         if not self.is_connected:  # or it would write to the broken socket, and stop half way
             self._pending, self._pending_data_size = [], 0
         await super()._close(status, do_cbs)
 
 
 @asynccontextmanager
-async def connection(access: Access, server: Server, user: str) -> AsyncIterator[Client]:
+async def connection(
+    access: Access, server: Server, user: str, broken: asyncio.Event | None = None
+) -> AsyncIterator[Client]:
+    """Sets `broken` when the server closes it."""
     client = _Client()
+    client.broken = broken or asyncio.Event()
     try:
         with cancellable():
             await client.connect(

@@ -4,9 +4,10 @@ import asyncio
 from itertools import chain
 from typing import Final, NamedTuple
 
+from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.keepers import ask_keeper
-from skywatch.storage.log.jetstream.lanes import REPLICAS, lane_names
+from skywatch.storage.log.jetstream.lanes import lane_names
 from skywatch.storage.log.jetstream.links import PROBE_S, Links
 from skywatch.storage.log.jetstream.placement import Group, group_of
 

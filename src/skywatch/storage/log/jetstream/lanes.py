@@ -1,24 +1,24 @@
-"""Lanes and the bus on NATS.
+"""Lanes on JetStream.
 
 Servers do not pass direct gets to each other (see `storage`), so asking through a server's own
 connection reads that server's replica and no other.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from functools import partial
 from typing import Any, Final
 
 import msgspec
 import structlog
 from nats.aio.msg import Msg
 
-from skywatch.storage.log.bus import Bus, Inbox, Message
+from skywatch.storage.log.access import REPLICAS, home_tag
 from skywatch.storage.log.hedging import first_answer
+from skywatch.storage.log.jetstream.link import status_of
 from skywatch.storage.log.jetstream.links import Links
+from skywatch.storage.log.jetstream.traffic import LOG_READ, LOG_WRITTEN
 from skywatch.storage.log.lane import Lane, Raw, backoff
 
-REPLICAS: Final = 3
 BATCH_BYTES: Final = 4 << 20
 DAMAGE_SUBJECT: Final = "damage"
 
@@ -26,16 +26,13 @@ _ACK_S: Final = 1.0
 _READ_S: Final = 3.0
 _API_S: Final = 1.0
 _LOOK_S: Final = 0.1
-_MEMORY_S: Final = 10.0  # for detours, and between reports of the same damage
+_MEMORY_S: Final = 10.0  # for detours and strangers, and between reports of the same damage
 _WRONG_SEQUENCE: Final = (10071, 10164)
+_NO_SUITABLE_PEERS: Final = 10005
 _BEYOND_ALL: Final = 1 << 62
 _NO_RESPONDERS: Final = "503"
 
 _log = structlog.get_logger()
-
-
-def _status(message: Msg) -> str | None:
-    return (message.headers or {}).get("Status")
 
 
 async def call(
@@ -46,7 +43,7 @@ async def call(
 
     async def ask(machine: str) -> dict[str, Any] | None:
         replies = await links.all[machine].ask(f"$JS.API.{endpoint}", data, timeout_s)
-        if not replies or _status(replies[0]):
+        if not replies or status_of(replies[0]):
             return None
         return msgspec.json.decode(replies[0].data, type=dict)
 
@@ -69,20 +66,29 @@ class NatsLane(Lane):
         super().__init__(name)
         self._links = links
         self._detour = 0  # which server to write through; moves on when one gets no answer
-        self._strangers: set[str] = set()  # servers that had no replica when last asked
-        self._forget_at = 0.0  # both of the above, so that traffic returns to the local server
+        self._detour_ends = 0.0  # so that traffic returns to the local server
+        self._holders: set[str] = set()  # servers that had a replica when last asked
+        self._strangers: set[str] = set()  # and those that lately had none
+        self._strangers_until = 0.0
+        self._log_name = name.partition("_")[0]
         self._listening = False
         self._refusal = ""
         self._reports: dict[str, asyncio.Task[object]] = {}
 
-    async def create(self) -> None:
-        """Return once the stream exists.
+    async def create(self, home: str | None = None) -> None:
+        """Return once the stream exists. If new, it is put on its `home` and the next machines.
 
         Creating needs the cluster's own leader, and goes unanswered for seconds without one. A node
         that restarts must not wait for that.
         """
         if not await self._exists():
-            await first_answer((way() for way in (self._make, self._appear)), stagger_s=0)
+            ways = partial(self._make, home), self._appear
+            await first_answer((way() for way in ways), stagger_s=0)
+
+    async def free_from_home(self) -> None:
+        """Let its replicas be moved to any machine."""
+        while not succeeded(await call(self._links, f"STREAM.UPDATE.{self.name}", self._config)):
+            await asyncio.sleep(_LOOK_S)
 
     async def _exists(self) -> bool:
         for replica in self.replicas():
@@ -95,30 +101,28 @@ class NatsLane(Lane):
             await asyncio.sleep(_LOOK_S)
         return True
 
-    async def _make(self) -> bool:
-        config = {
-            "name": self.name,
-            "subjects": [f"lane.{self.name}"],
-            "num_replicas": REPLICAS,
-            "storage": "file",
-            "allow_direct": True,
-            "deny_delete": True,
-            "republish": {"src": f"lane.{self.name}", "dest": self._bell, "headers_only": True},
-        }
-        pauses = backoff(0.05, 0.5)
-        while not succeeded(await call(self._links, f"STREAM.CREATE.{self.name}", config, _READ_S)):
+    async def _make(self, home: str | None) -> bool:
+        placement = {"placement": {"tags": [home_tag(home)]}} if home else {}
+        pauses, endpoint = backoff(0.05, 0.5), f"STREAM.CREATE.{self.name}"
+        while not succeeded(
+            answer := await call(self._links, endpoint, self._config | placement, _READ_S)
+        ):
+            if answer and answer["error"]["err_code"] == _NO_SUITABLE_PEERS:
+                placement = {}  # one of those machines is down, or has not heard of the home yet
             await asyncio.sleep(next(pauses))
         return True
 
     async def append(self, after: int, raw: bytes) -> bool:
-        self._forget()
+        if (now := asyncio.get_running_loop().time()) > self._detour_ends:
+            self._detour, self._detour_ends = 0, now + _MEMORY_S
         if not (usable := self._links.usable()):
             return False
         link = usable[self._detour % len(usable)]
         condition = {"Nats-Expected-Last-Sequence": str(after)}
         detour, self._detour = self._detour, self._detour + 1
+        LOG_WRITTEN.count(len(raw), self._log_name)
         replies = await link.ask(f"lane.{self.name}", raw, _ACK_S, condition)
-        if not replies or _status(replies[0]):
+        if not replies or status_of(replies[0]):
             return False
         self._detour = detour
         answer = msgspec.json.decode(replies[0].data)
@@ -135,8 +139,13 @@ class NatsLane(Lane):
         return succeeded(await call(self._links, f"STREAM.PURGE.{self.name}", {"seq": before}, 10))
 
     def replicas(self) -> list[str]:
-        self._forget()
-        machines = (link.server.machine for link in self._links.usable())
+        """Only those known to hold one, if that is all of them."""
+        machines = [link.server.machine for link in self._links.usable()]
+        known = [machine for machine in machines if machine in self._holders]
+        if len(known) >= REPLICAS:
+            return known
+        if (now := asyncio.get_running_loop().time()) > self._strangers_until:
+            self._strangers, self._strangers_until = set(), now + _MEMORY_S
         return sorted(machines, key=self._strangers.__contains__)
 
     async def fetch(self, replica: str, start: int | None, limit: int) -> Raw | None:
@@ -147,17 +156,21 @@ class NatsLane(Lane):
             f"$JS.API.DIRECT.GET.{self.name}",
             msgspec.json.encode(request),
             _READ_S,
-            is_last=lambda message: start is None or _status(message) is not None,
+            is_last=lambda message: start is None or status_of(message) is not None,
         )
         if not replies:
             return None
-        if _status(replies[0]) == _NO_RESPONDERS:
+        if status_of(replies[0]) == _NO_RESPONDERS:
+            self._holders.discard(replica)
             self._strangers.add(replica)
             return None
+        self._holders.add(replica)
         self._strangers.discard(replica)
+        source = "local" if replica == self._links.machine else "remote"
+        LOG_READ.count(sum(len(message.data) for message in replies), self._log_name, source)
         found = []
         for message in replies:
-            if message.headers and not _status(message):
+            if message.headers and not status_of(message):
                 position = int(message.headers["Nats-Sequence"])
                 self.announce(position + int(message.headers.get("Nats-Num-Pending", 0)))
                 found.append((position, message.data))
@@ -166,7 +179,7 @@ class NatsLane(Lane):
     async def listen(self) -> None:
         if not self._listening:
             self._listening = True
-            await self._links.subscribe(self._on_bell, self._bell, servers=2)
+            await self._links.subscribe(self._on_notice, self._notices, servers=2)
 
     def report_damage(self, replica: str) -> None:
         if replica in self._reports and not self._reports[replica].done():
@@ -181,55 +194,24 @@ class NatsLane(Lane):
 
         self._reports[replica] = asyncio.create_task(report())
 
-    def _forget(self) -> None:
-        if (now := asyncio.get_running_loop().time()) > self._forget_at:
-            self._detour, self._strangers, self._forget_at = 0, set(), now + _MEMORY_S
+    @property
+    def _config(self) -> dict[str, object]:
+        subject = f"lane.{self.name}"
+        return {
+            "name": self.name,
+            "subjects": [subject],
+            "num_replicas": REPLICAS,
+            "storage": "file",
+            "allow_direct": True,
+            "deny_delete": True,
+            "republish": {"src": subject, "dest": self._notices, "headers_only": True},
+        }
 
     @property
-    def _bell(self) -> str:
+    def _notices(self) -> str:
+        """Where the leader announces each new record. The name is fixed in stored streams."""
         return f"bell.{self.name}"
 
-    async def _on_bell(self, message: Msg) -> None:
+    async def _on_notice(self, message: Msg) -> None:
         if message.headers:
             self.announce(int(message.headers["Nats-Sequence"]))
-
-
-class NatsBus(Bus):
-    def __init__(self, links: Links) -> None:
-        self._links = links
-
-    @property
-    def connected(self) -> bool:
-        return any(link.linked for link in self._links.all.values())
-
-    @property
-    def slow(self) -> bool:
-        return self._links.machine in self._links.slow
-
-    async def publish(
-        self, subject: str, data: bytes, *, reply: str = "", redundant: bool = False
-    ) -> None:
-        for link in self._links.usable()[: 1 + redundant]:
-            await link.publish(subject, data, reply)
-
-    async def request(self, subject: str, data: bytes, timeout_s: float, at: str = "") -> bytes:
-        async with asyncio.timeout(timeout_s):
-            if (link := self._links.all.get(at)) and link.responsive:
-                replies = await link.ask(subject, data, 2 * timeout_s)
-                if replies and not _status(replies[0]):
-                    return replies[0].data
-            return await super().request(subject, data, timeout_s)
-
-    @asynccontextmanager
-    async def subscribe(self, subject: str, *, redundant: bool = False) -> AsyncIterator[Inbox]:
-        inbox = Inbox()
-
-        async def deliver(message: Msg) -> None:
-            if not _status(message):
-                inbox.put(Message(message.subject, message.data, message.reply))
-
-        try:
-            await self._links.subscribe(deliver, subject, servers=1 + redundant)
-            yield inbox
-        finally:
-            self._links.unsubscribe(deliver)

@@ -2,136 +2,33 @@
 
 Ten times a second a probe goes out through the server in use, and should come back through all.
 A frozen or cut-off server shows within four probes, long before TCP would notice.
+
+While all is well, only the machine's keeper probes, and it reports to the other processes. Each
+of those probes for itself whenever a report is overdue, or leaves any server in doubt.
 """
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from typing import Final
 
-import structlog
-from nats.aio.client import Client
+import msgspec
 from nats.aio.msg import Msg
-from nats.aio.subscription import Subscription
 
-from skywatch.storage.log.access import ACCOUNT, Access, Server
-from skywatch.storage.log.jetstream.connection import BROKEN, connection
+from skywatch.storage.log.access import Access, Server
+from skywatch.storage.log.jetstream.link import Handler, Link
 
 PROBE_S: Final = 0.1
 _DOUBTED_PROBES: Final = 2  # unheard for this many, and probes go out through every server
-_SILENT_PROBES: Final = 4
-_PROBATION_PROBES: Final = 30  # a server that is back needs a moment for its routes and replicas
-_DEAD_PROBES: Final = 50  # the connection is dropped and made anew
-_RECONNECT_S: Final = 0.25
-
-Handler = Callable[[Msg], Awaitable[None]]
-_log = structlog.get_logger()
+_REPORT_PROBES: Final = 2  # between reports that say the same
+_OVERDUE_S: Final = (_REPORT_PROBES + 1.5) * PROBE_S
+_TIMED_PROBES: Final = 10
 
 
-class Link:
-    """One server. Nothing here waits on a server that has gone silent."""
-
-    def __init__(self, server: Server) -> None:
-        self.server = server
-        self.client: Client | None = None
-        self.unheard = _DEAD_PROBES  # probes since one came back through this server
-        self.unlinked = _DEAD_PROBES  # and since one passed between it and another server
-        self._probation = 0  # probes until it is preferred again
-        self._replies = f"reply.{secrets.token_hex(8)}"
-        self._requests = 0
-        self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
-        self._subscribed: dict[Handler, Subscription] = {}
-
-    @property
-    def responsive(self) -> bool:
-        return self.client is not None and self.unheard < _SILENT_PROBES
-
-    @property
-    def linked(self) -> bool:
-        return self.responsive and self.unlinked < _SILENT_PROBES
-
-    @property
-    def steady(self) -> bool:
-        return self.linked and not self._probation
-
-    async def maintain(self, access: Access, probes: str, on_probe: Handler) -> None:
-        while True:
-            try:
-                async with connection(access, self.server, ACCOUNT) as client:
-                    await client.subscribe(f"{self._replies}.*", cb=self._on_reply)
-                    await client.subscribe(probes, cb=on_probe)
-                    self.client, self.unheard, self._subscribed = client, _SILENT_PROBES, {}
-                    while client.is_connected and self.unheard < _DEAD_PROBES:
-                        await asyncio.sleep(_RECONNECT_S)
-            except BROKEN as error:
-                if "authorization" in str(error).lower():
-                    _log.error("storage refuses our password", server=self.server.machine)
-            finally:
-                self.client = None
-            await asyncio.sleep(_RECONNECT_S)
-
-    def age(self) -> None:
-        self.unheard += 1
-        self.unlinked += 1
-        if self.unlinked == _SILENT_PROBES:
-            self._probation = _PROBATION_PROBES
-        elif self.linked and self._probation:
-            self._probation -= 1
-        if self.client and not self.client.is_connected:
-            self.client = None
-        if not self.responsive:
-            for replies in self._waiting.values():
-                replies.put_nowait(None)
-
-    async def publish(
-        self, subject: str, data: bytes, reply: str = "", headers: dict[str, str] | None = None
-    ) -> bool:
-        if self.client and self.client.is_connected:
-            with suppress(OSError, RuntimeError):
-                await self.client.publish(subject, data, reply, headers)
-                return True
-        return False
-
-    async def ask(
-        self,
-        subject: str,
-        data: bytes,
-        timeout_s: float,
-        headers: dict[str, str] | None = None,
-        is_last: Callable[[Msg], bool] = lambda _: True,
-    ) -> list[Msg]:
-        """The replies up to the last, or until time is up or the server falls silent."""
-        self._requests += 1
-        reply = f"{self._replies}.{self._requests}"
-        replies = self._waiting[reply] = asyncio.Queue()
-        answer = []
-        try:
-            async with asyncio.timeout(timeout_s):
-                sent = await self.publish(subject, data, reply, headers)
-                while sent and (message := await replies.get()):
-                    answer.append(message)
-                    if is_last(message):
-                        break
-        except TimeoutError:
-            pass
-        finally:
-            del self._waiting[reply]
-        return answer
-
-    async def subscribe_to(self, wanted: dict[Handler, str]) -> None:
-        client, subscribed = self.client, self._subscribed
-        with suppress(*BROKEN):
-            for handler in subscribed.keys() - wanted.keys():
-                await subscribed.pop(handler).unsubscribe()
-            for handler in wanted.keys() - subscribed.keys():
-                if client:
-                    subscribed[handler] = await client.subscribe(wanted[handler], cb=handler)
-
-    async def _on_reply(self, message: Msg) -> None:
-        self.unheard = 0
-        if replies := self._waiting.get(message.subject):
-            replies.put_nowait(message)
+class _Report(msgspec.Struct, frozen=True, array_like=True):
+    well: frozenset[str] = frozenset()
+    slow: frozenset[str] = frozenset()
 
 
 class Links:
@@ -140,22 +37,39 @@ class Links:
         start = names.index(machine) if machine in names else secrets.randbelow(len(names))
         nearest_first = access.servers[start:] + access.servers[:start]
         self.access, self.machine = access, machine
-        self.slow: frozenset[str] = frozenset()  # machines
         self.all = {server.machine: Link(server) for server in nearest_first}
+        self.slow: frozenset[str] = frozenset()  # machines, as their keepers say
+        self.is_prober = False  # for its machine
+        self.round_trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_TIMED_PROBES))
+        """Of the latest probes, by the server that they came back through."""
         self._probes = f"probe.{secrets.token_hex(8)}"
+        self._reports = f"links.{machine}"
+        self._report = _Report()  # the last one sent or heard; empty once it is overdue
+        self._overdue: asyncio.TimerHandle | None = None
+        self._in_doubt = asyncio.Event()
         self._subjects: dict[Handler, tuple[str, int]] = {}
         self._subscribing = asyncio.Lock()
 
+    @property
+    def is_calm(self) -> bool:
+        return not self.slow and all(link.steady for link in self.all.values())
+
     def usable(self) -> list[Link]:
-        """Nearest first, except for those that are cut off from the others, or lately were."""
-        responsive = (link for link in self.all.values() if link.responsive)
-        return sorted(responsive, key=lambda link: (not link.linked, not link.steady))
+        """Nearest first, except for those that are slow, or are or lately were cut off."""
+
+        def drawbacks(link: Link) -> tuple[bool, ...]:
+            name = link.server.machine
+            return not link.linked, not link.steady, name in self.slow and name != self.machine
+
+        return sorted((link for link in self.all.values() if link.responsive), key=drawbacks)
 
     def learn(self, servers: Iterable[Server]) -> None:
         """Reach these servers too, or at their new addresses."""
         self.all = dict(self.all)  # others may be half way through it
-        for server in servers:
+        self.access = self.access._replace(servers=tuple(servers))
+        for server in self.access.servers:
             self.all.setdefault(server.machine, Link(server)).server = server
+        self._in_doubt.set()
 
     async def subscribe(self, handler: Handler, subject: str, servers: int) -> None:
         """Through that many of the best servers, whichever they are at the time."""
@@ -164,36 +78,86 @@ class Links:
 
     def unsubscribe(self, handler: Handler) -> None:
         del self._subjects[handler]
+        self._in_doubt.set()
 
     async def run(self) -> None:
         maintained: set[Link] = set()
+        probes = 0
         async with asyncio.TaskGroup() as tasks:
             while True:
+                self._in_doubt.clear()
                 for link in self.all.values():
                     if link not in maintained:
                         maintained.add(link)
-                        hearer = self._hearer(link)
-                        tasks.create_task(link.maintain(self.access, self._probes, hearer))
+                        tasks.create_task(self._maintain(link))
+                await self._resubscribe()
+                if self._is_vouched_for():
+                    await self._in_doubt.wait()
+                    continue
                 await self._probe()
                 await asyncio.sleep(PROBE_S)
                 for link in self.all.values():
                     link.age()
-                await self._resubscribe()
+                probes += 1
+                if self.is_prober:
+                    await self._send_report(is_due=probes % _REPORT_PROBES == 0)
 
-    async def _probe(self) -> None:
-        best = self.usable()[:1]
-        for link in self.all.values():
-            if link in best or max(link.unheard, link.unlinked) >= _DOUBTED_PROBES:
-                await link.publish(self._probes, link.server.machine.encode())
-
-    def _hearer(self, link: Link) -> Handler:
+    async def _maintain(self, link: Link) -> None:
         async def on_probe(message: Msg) -> None:
             link.unheard = 0
-            sender = self.all[message.data.decode()]
-            if sender is not link:
+            through, sent = msgspec.msgpack.decode(message.data)
+            self.round_trips_s[link.server.machine].append(asyncio.get_running_loop().time() - sent)
+            if (sender := self.all[through]) is not link:
                 link.unlinked = sender.unlinked = 0
 
-        return on_probe
+        subjects: dict[str, Handler] = {self._probes: on_probe}
+        if link.server.machine == self.machine:
+            subjects[self._reports] = self._on_report
+        await link.maintain(self.access, subjects, self._in_doubt.set)
+
+    async def _probe(self) -> None:
+        best, now = self.usable()[:1], asyncio.get_running_loop().time()
+        for link in self.all.values():
+            if link in best or max(link.unheard, link.unlinked) >= _DOUBTED_PROBES:
+                await link.publish(self._probes, msgspec.msgpack.encode((link.server.machine, now)))
+
+    async def _send_report(self, is_due: bool) -> None:
+        well = (
+            name
+            for name, link in self.all.items()
+            if link.linked and max(link.unheard, link.unlinked) < _DOUBTED_PROBES
+        )
+        report, before = _Report(frozenset(well), self.slow), self._report
+        if self.machine and (is_due or report != before):
+            self._report = report
+            await self.all[self.machine].publish(self._reports, msgspec.msgpack.encode(report))
+
+    async def _on_report(self, message: Msg) -> None:
+        if self.is_prober:
+            return
+        if self._overdue:
+            self._overdue.cancel()
+        self._overdue = asyncio.get_running_loop().call_later(_OVERDUE_S, self._adopt, _Report())
+        self._adopt(msgspec.msgpack.decode(message.data, type=_Report))
+
+    def _adopt(self, report: _Report) -> None:
+        if report == self._report:
+            return
+        if self._is_vouched_for():  # it starts from where its own probes would have got to
+            for name in (self._report.well - report.well) & self.all.keys():
+                self.all[name].unheard = self.all[name].unlinked = _DOUBTED_PROBES - 1
+        self._report, self.slow = report, report.slow if report.well else self.slow
+        self._in_doubt.set()
+
+    def _is_vouched_for(self) -> bool:
+        return (
+            not self.is_prober
+            and self.machine in self._report.well
+            and all(
+                link.steady if name in self._report.well else link.is_gone
+                for name, link in self.all.items()
+            )
+        )
 
     async def _resubscribe(self) -> None:
         async with self._subscribing:

@@ -1,10 +1,12 @@
-"""Keeping a log's lane leaders apart from each other and from its writer.
+"""Keeping a log's lane leaders apart from each other, and off any slow machine.
 
-Then no one machine's death leaves the log waiting for an election. Safety never depends on this.
+Then no one machine's death leaves the log waiting for an election. A writer that has a standby
+keeps both leaders off its own machine, since a takeover needs both lanes. Any other keeps one
+there, which saves each entry a trip across the network. Safety never depends on this.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
@@ -75,14 +77,17 @@ async def hand_over(links: Links, lane: str, target: str) -> None:
     await call(links, f"STREAM.LEADER.STEPDOWN.{lane}", {"placement": {"preferred": target}})
 
 
-def next_move(groups: Sequence[Group], machine: str) -> tuple[int, str] | None:
+def next_move(
+    groups: Sequence[Group], machine: str, has_standby: bool = True, slow: Collection[str] = ()
+) -> tuple[int, str] | None:
     """Which lane to move, and where, for a writer on `machine`. None if no move would help."""
 
-    def cost(leaders: tuple[str, ...]) -> tuple[int, int, int]:
+    def cost(leaders: tuple[str, ...]) -> tuple[int, ...]:
         # Leaders together stall the log if that machine dies. One beside the writer stalls only a
         # takeover, and with two machines left, one more death ends the majority anyway.
         moves = sum(new != group.leader for new, group in zip(leaders, groups, strict=True))
-        return -len(set(leaders)), leaders.count(machine), moves
+        beside = leaders.count(machine) if has_standby else machine not in leaders
+        return sum(leader in slow for leader in leaders), -len(set(leaders)), beside, moves
 
     best = min(product(*([group.leader, *group.current] for group in groups)), key=cost)
     moves = ((lane, new) for lane, new in enumerate(best) if new != groups[lane].leader)
@@ -104,11 +109,19 @@ class Placer:
             groups = [group for lane in lanes if (group := await group_of(self._links, lane.name))]
             if len(groups) < len(lanes):
                 continue
-            if move := next_move(groups, machine):
+            wish = machine, writer.has_standby, self._links.slow
+            if move := next_move(groups, *wish):
                 await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
-            elif not next_move([self._once_caught_up(group) for group in groups], machine):
+            elif not next_move([self._once_caught_up(group) for group in groups], *wish):
                 placed.add(writer)
+                local = groups[-1].leader == machine and not writer.has_standby
+                if local and self._is_rested(lanes[-1]):
+                    self._moved_at[lanes[-1]] = asyncio.get_running_loop().time()
+                    writer.prefer(lanes[-1])
         self.placed = placed
+
+    def _is_rested(self, lane: Lane) -> bool:
+        return asyncio.get_running_loop().time() >= self._moved_at.get(lane, -_REST_S) + _REST_S
 
     def _once_caught_up(self, group: Group) -> Group:
         """A writer is not placed while it only waits for a replica to move a leader to."""
@@ -116,14 +129,12 @@ class Placer:
         return group._replace(current=group.current + [m for m in group.behind if m in coming])
 
     async def _move(self, writer: Writer, lane: Lane, source: str, target: str) -> None:
-        now = asyncio.get_running_loop().time()
-        rested = now >= self._moved_at.get(lane, -_REST_S) + _REST_S
-        if not (rested and await self._can_lead(lane, source, target)):
+        if not (self._is_rested(lane) and await self._can_lead(lane, source, target)):
             return
         if (await lane.tail()).record.epoch > writer.epoch:
             writer.fenced = True  # an idle writer would not find out, and undo its heir's moves
             return
-        self._moved_at[lane] = now
+        self._moved_at[lane] = asyncio.get_running_loop().time()
         writer.prefer(next(other for other in writer.lanes if other is not lane))
         await hand_over(self._links, lane.name, target)
 
@@ -133,7 +144,8 @@ class Placer:
         One that is damaged would pass its gaps on to any replica that is being mended. And a
         server that copies other lanes has its link and its disk full.
         """
-        if not {source, target} <= {name for name, link in self._links.all.items() if link.steady}:
+        steady = {name for name, link in self._links.all.items() if link.steady}
+        if target not in steady or source not in steady | self._links.slow:
             return False
         problems = await ask_keeper(self._bus, target)
         if COPYING in problems or any(lane.name in problem for problem in problems):

@@ -9,7 +9,7 @@ caught up. Then every majority has a member with the furthest log, and Raft does
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from skywatch.storage.log.jetstream.lanes import REPLICAS
+from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.server.disk import META, Positions
 from skywatch.storage.log.server.files import Position
 

@@ -22,7 +22,7 @@ from skywatch.storage.log.jetstream.system import raft_states
 from skywatch.storage.log.lane import backoff
 
 _LOOK_S: Final = 0.2
-_CALM_LOOK_S: Final = 1.0
+_CALM_LOOK_S: Final = (0.25, 4.0)  # a look lists every group, so it grows rarer while all is well
 _GONE_PROBES: Final = 10  # before a leader's server is given up
 _ANSWER_S: Final = 0.3
 _LEADER: Final = "LEADER"
@@ -57,6 +57,7 @@ class _Vacancy:
 async def _watch(client: Client, links: Links, machine: str) -> None:
     clock = asyncio.get_running_loop().time
     vacancies: dict[str, _Vacancy] = {}
+    pauses = backoff(*_CALM_LOOK_S)
     while True:
         terms = await _vacancies(client, links, machine)
         vacancies = {group: vacancies.get(group) or _Vacancy() for group in terms}
@@ -64,8 +65,12 @@ async def _watch(client: Client, links: Links, machine: str) -> None:
             if vacancies[group].is_stuck(term, clock()):
                 request = _VOTE_REQUEST.pack(term + 1, b"nobody00")
                 await client.publish(f"$NRG.V.{group}", request, reply="nobody")
-        calm = not terms and all(link.steady for link in links.all.values())
-        await asyncio.sleep(_CALM_LOOK_S if calm else _LOOK_S)
+        if terms or not links.is_calm:
+            pauses = backoff(*_CALM_LOOK_S)
+        looks_at = clock() + (0 if terms else next(pauses))
+        await asyncio.sleep(_LOOK_S)
+        while clock() < looks_at and links.is_calm:
+            await asyncio.sleep(2 * _LOOK_S)
 
 
 async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, int]:

@@ -12,9 +12,9 @@ from typing import Final, NamedTuple
 import msgspec
 import structlog
 
-from skywatch.storage.log.access import SYSTEM, Access, Server
+from skywatch.storage.log.access import REPLICAS, SYSTEM, Access, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
-from skywatch.storage.log.jetstream.lanes import REPLICAS, NatsLane
+from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import group_of, hand_over
 from skywatch.storage.log.jetstream.system import lanes_held, raft_states

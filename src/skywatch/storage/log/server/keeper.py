@@ -21,10 +21,11 @@ from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT
 from skywatch.storage.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
-from skywatch.storage.log.jetstream.placement import Group, group_of
+from skywatch.storage.log.jetstream.placement import Group, group_of, hand_over
 from skywatch.storage.log.jetstream.system import ask_server
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.scrub import Pace, is_damaged, is_whole, whole_elsewhere
+from skywatch.storage.log.server.slowness import Slowness
 from skywatch.storage.log.server.storage import PID_FILE
 from skywatch.storage.log.store import Store
 
@@ -34,6 +35,7 @@ _URGENT_BYTES: Final = 256 << 20  # checked at full speed after a start, before 
 _SCRUB_BYTES_PER_S: Final = 10 << 20
 _SCRUB_EVERY_S: Final = 24 * 3600
 _LOOK_S: Final = 1.0
+_BUSY_BYTES: Final = 16 << 10
 _MUTE_LOOKS: Final = 40  # 10 s or more; a replica that is current serves reads within 2 s
 
 GiveWay = Callable[[], Awaitable[None]]
@@ -42,7 +44,10 @@ _log = structlog.get_logger()
 
 async def keep(store: Store, machine: str, data_dir: Path, give_way: GiveWay) -> None:
     keeper = _Keeper(store, machine, Disk(data_dir), give_way)
+    store.links.is_prober = True
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(keeper.slowness.watch())
+        tasks.create_task(keeper.give_up_ledgers())
         for work in (keeper.answer, keeper.take_reports, keeper.scrub, keeper.cure):
             tasks.create_task(work())
 
@@ -53,6 +58,8 @@ class _Keeper:
         self._machine = machine
         self._disk = disk
         self._give_way = give_way
+        self.slowness = Slowness(store, machine, disk.folder, self._is_busy)
+        self._written_bytes = 0
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
         self._complaints = ""  # from the server's own health check
         self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
@@ -68,6 +75,17 @@ class _Keeper:
                 name = report.data.decode()
                 await self._check(name, await group_of(self._store.links, name))
 
+    async def give_up_ledgers(self) -> None:
+        """While this machine is slow. A log's writer moves the leaders of its own lanes."""
+        links = self._store.links
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            groups = await lane_groups(links) if self._machine in links.slow else None
+            for name, group in (groups or {}).items():
+                led = group and group.leader == self._machine and name.endswith("_ledger")
+                if group and led and (heirs := set(group.current) - links.slow):
+                    await hand_over(links, name, min(heirs))
+
     async def scrub(self) -> None:
         """Check every replica after each start of the server, and then daily."""
         while True:
@@ -75,7 +93,7 @@ class _Keeper:
                 checking = asyncio.create_task(self._check_all(server))
                 try:
                     while self._server() == server and not checking.done():
-                        await asyncio.sleep(_LOOK_S / 4)
+                        await asyncio.sleep(_LOOK_S)
                 finally:
                     if not checking.cancel():
                         checking.result()
@@ -100,6 +118,14 @@ class _Keeper:
                 while self._server() == server:
                     await asyncio.sleep(_LOOK_S)
 
+    def _is_busy(self) -> bool:
+        """Whether the server has written much since it was last asked."""
+        before = self._written_bytes
+        with suppress(psutil.Error):
+            if server := self._checked:
+                self._written_bytes = server.io_counters().write_bytes
+        return self._written_bytes > before + _BUSY_BYTES
+
     def _server(self) -> psutil.Process | None:
         with suppress(OSError, ValueError, psutil.Error):
             process = psutil.Process(int((self._disk.folder / PID_FILE).read_text()))
@@ -113,6 +139,8 @@ class _Keeper:
             problems.append("the disk is full")
         if self._has_failed_a_write():
             problems.append("a write has failed")
+        if cause := self.slowness.judge.cause:
+            problems.append(f"its {cause} is much slower than the other machines'")
         if self._is_copying():
             problems.append(COPYING)
         if self._checked != self._server():

@@ -15,10 +15,10 @@ from typing import Final, TypeAlias
 
 import msgspec
 
-from skywatch.storage.log.access import SYSTEM, Access
+from skywatch.storage.log.access import REPLICAS, SYSTEM, Access
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.health import lane_groups
-from skywatch.storage.log.jetstream.lanes import REPLICAS, NatsLane, call, succeeded
+from skywatch.storage.log.jetstream.lanes import NatsLane, call, succeeded
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.server.scrub import is_whole, whole_elsewhere
 
@@ -76,6 +76,7 @@ async def _move(links: Links, name: str, source: str) -> None:
     await lane.mark()  # an empty replica could not be told from one that does not answer
     while len(await whole_elsewhere(lane, source)) < REPLICAS - 1:
         await asyncio.sleep(_LOOK_S)
+    await lane.free_from_home()
     ordered = False
     while source in (held := (await _holders(links))[name]) or len(held) != REPLICAS:
         request = {"peer": source}

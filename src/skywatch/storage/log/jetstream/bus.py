@@ -1,0 +1,65 @@
+"""The bus on NATS."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from nats.aio.msg import Msg
+
+from skywatch.storage.log.bus import Bus, Inbox, Message
+from skywatch.storage.log.jetstream.link import status_of
+from skywatch.storage.log.jetstream.links import Links
+from skywatch.storage.log.jetstream.traffic import BUS_RECEIVED, BUS_SENT
+
+
+class NatsBus(Bus):
+    def __init__(self, links: Links) -> None:
+        self._links = links
+
+    @property
+    def connected(self) -> bool:
+        return any(link.linked for link in self._links.all.values())
+
+    @property
+    def slow(self) -> bool:
+        return self._links.machine in self._links.slow
+
+    async def publish(
+        self, subject: str, data: bytes, *, reply: str = "", redundant: bool = False
+    ) -> None:
+        for link in self._links.usable()[: 1 + redundant]:
+            BUS_SENT.count(len(data), _topic(subject))
+            await link.publish(subject, data, reply)
+
+    async def request(self, subject: str, data: bytes, timeout_s: float, at: str = "") -> bytes:
+        answer = await self._request(subject, data, timeout_s, at)
+        BUS_RECEIVED.count(len(answer), _topic(subject))
+        return answer
+
+    async def _request(self, subject: str, data: bytes, timeout_s: float, at: str) -> bytes:
+        async with asyncio.timeout(timeout_s):
+            if (link := self._links.all.get(at)) and link.responsive:
+                replies = await link.ask(subject, data, 2 * timeout_s)
+                if replies and not status_of(replies[0]):
+                    return replies[0].data
+            return await super().request(subject, data, timeout_s)
+
+    @asynccontextmanager
+    async def subscribe(self, subject: str, *, redundant: bool = False) -> AsyncIterator[Inbox]:
+        inbox = Inbox()
+
+        async def deliver(message: Msg) -> None:
+            if not status_of(message):
+                if not subject.startswith("reply."):  # those count under their request's topic
+                    BUS_RECEIVED.count(len(message.data), _topic(subject))
+                inbox.put(Message(message.subject, message.data, message.reply))
+
+        try:
+            await self._links.subscribe(deliver, subject, servers=1 + redundant)
+            yield inbox
+        finally:
+            self._links.unsubscribe(deliver)
+
+
+def _topic(subject: str) -> str:
+    return subject.partition(".")[0]

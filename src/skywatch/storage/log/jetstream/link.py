@@ -1,0 +1,145 @@
+"""A connection to one server, and how lately a probe has come through it."""
+
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Final
+
+import structlog
+from nats.aio.client import Client
+from nats.aio.msg import Msg
+from nats.aio.subscription import Subscription
+
+from skywatch.storage.log.access import ACCOUNT, Access, Server
+from skywatch.storage.log.jetstream.connection import BROKEN, connection
+
+DEAD_PROBES: Final = 50  # the connection is dropped and made anew
+_SILENT_PROBES: Final = 4
+_PROBATION_PROBES: Final = 30  # a server that is back needs a moment for its routes and replicas
+_RECONNECT_S: Final = 0.25
+
+Handler = Callable[[Msg], Awaitable[None]]
+_log = structlog.get_logger()
+
+
+def status_of(message: Msg) -> str | None:
+    """Set on a message from the server itself, such as that nobody is there to answer."""
+    return (message.headers or {}).get("Status")
+
+
+class Link:
+    """One server. Nothing here waits on a server that has gone silent."""
+
+    def __init__(self, server: Server) -> None:
+        self.server = server
+        self.client: Client | None = None
+        self.unheard = DEAD_PROBES  # probes since one came back through this server
+        self.unlinked = DEAD_PROBES  # and since one passed between it and another server
+        self._broken = asyncio.Event()
+        self._probation = 0  # probes until it is preferred again
+        self._replies = f"reply.{secrets.token_hex(8)}"
+        self._requests = 0
+        self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
+        self._subscribed: dict[Handler, Subscription] = {}
+
+    @property
+    def responsive(self) -> bool:
+        return self.client is not None and self.unheard < _SILENT_PROBES
+
+    @property
+    def linked(self) -> bool:
+        return self.responsive and self.unlinked < _SILENT_PROBES
+
+    @property
+    def steady(self) -> bool:
+        return self.linked and not self._probation
+
+    @property
+    def is_gone(self) -> bool:
+        return self.client is None and self.unlinked >= DEAD_PROBES
+
+    async def maintain(
+        self, access: Access, subjects: dict[str, Handler], changed: Callable[[], None]
+    ) -> None:
+        """`changed` is called when a connection is made or lost."""
+        while True:
+            self._broken = asyncio.Event()
+            try:
+                async with connection(access, self.server, ACCOUNT, self._broken) as client:
+                    await client.subscribe(f"{self._replies}.*", cb=self._on_reply)
+                    for subject, handler in subjects.items():
+                        await client.subscribe(subject, cb=handler)
+                    self.client, self.unheard, self._subscribed = client, _SILENT_PROBES, {}
+                    changed()
+                    await self._broken.wait()
+            except BROKEN as error:
+                if "authorization" in str(error).lower():
+                    _log.error("storage refuses our password", server=self.server.machine)
+            finally:
+                self.client = None
+                changed()
+            await asyncio.sleep(_RECONNECT_S)
+
+    def age(self) -> None:
+        self.unheard += 1
+        self.unlinked += 1
+        if self.unlinked == _SILENT_PROBES:
+            self._probation = _PROBATION_PROBES
+        elif self.linked and self._probation:
+            self._probation -= 1
+        if self.client and not (self.client.is_connected and self.unheard < DEAD_PROBES):
+            self.client = None
+            self._broken.set()
+        if not self.responsive:
+            for replies in self._waiting.values():
+                replies.put_nowait(None)
+
+    async def publish(
+        self, subject: str, data: bytes, reply: str = "", headers: dict[str, str] | None = None
+    ) -> bool:
+        if self.client and self.client.is_connected:
+            with suppress(OSError, RuntimeError):
+                await self.client.publish(subject, data, reply, headers)
+                return True
+        return False
+
+    async def ask(
+        self,
+        subject: str,
+        data: bytes,
+        timeout_s: float,
+        headers: dict[str, str] | None = None,
+        is_last: Callable[[Msg], bool] = lambda _: True,
+    ) -> list[Msg]:
+        """The replies up to the last, or until time is up or the server falls silent."""
+        self._requests += 1
+        reply = f"{self._replies}.{self._requests}"
+        replies = self._waiting[reply] = asyncio.Queue()
+        answer = []
+        try:
+            async with asyncio.timeout(timeout_s):
+                sent = await self.publish(subject, data, reply, headers)
+                while sent and (message := await replies.get()):
+                    answer.append(message)
+                    if is_last(message):
+                        break
+        except TimeoutError:
+            pass
+        finally:
+            del self._waiting[reply]
+        return answer
+
+    async def subscribe_to(self, wanted: dict[Handler, str]) -> None:
+        client, subscribed = self.client, self._subscribed
+        with suppress(*BROKEN):
+            for handler in subscribed.keys() - wanted.keys():
+                await subscribed.pop(handler).unsubscribe()
+            for handler in wanted.keys() - subscribed.keys():
+                if client:
+                    subscribed[handler] = await client.subscribe(wanted[handler], cb=handler)
+
+    async def _on_reply(self, message: Msg) -> None:
+        self.unheard = 0
+        if replies := self._waiting.get(message.subject):
+            replies.put_nowait(message)

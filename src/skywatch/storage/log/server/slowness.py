@@ -1,0 +1,135 @@
+"""Finds out whether this machine is alive but slow, and tells the other machines' keepers.
+
+A slow machine is given no duty and no lane to lead. What is measured goes on being measurable
+once those have left, so they do not come back until the machine is well. And it is compared with
+the other machines', since a cluster that is slow all over has nowhere better to put them.
+"""
+
+import asyncio
+import os
+import statistics
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import structlog
+
+from skywatch.storage.log.store import Store
+
+LOOK_S: Final = 0.5
+SLOW_S: Final = 0.06
+"""Of delay: in being woken, in queues on the way to the best-connected peer, or in one sync."""
+SLOWER_BY: Final = 4
+"""Than the typical other machine."""
+SLOW_LOOKS: Final = 4  # of the last `_RECENT_LOOKS`
+WELL_LOOKS: Final = 30  # in a row, before it is trusted again
+
+_RECENT_LOOKS: Final = 5
+_FLOOR_LOOKS: Final = 1200  # a link's quickest round trip in this many is its length, not a queue
+_SILENT_S: Final = 10.0
+_SUBJECT: Final = "slowness"
+_SYNC_FILE: Final = "sync-probe"
+
+_log = structlog.get_logger()
+
+
+class Delays(msgspec.Struct, frozen=True, array_like=True):
+    processor: float = 0.0
+    network: float = 0.0
+    disk: float = 0.0
+
+
+class _News(msgspec.Struct, frozen=True, array_like=True):
+    machine: str
+    delays: Delays
+    slow: bool
+
+
+class Judge:
+    """Quick to call a machine slow, and slow to call it well."""
+
+    def __init__(self) -> None:
+        self.cause: str | None = None  # a field of `Delays`, while the machine is slow
+        self._recent = deque[str | None](maxlen=WELL_LOOKS)
+
+    def look(self, own: Delays, others: Collection[Delays]) -> None:
+        def is_slow(part: str) -> bool:
+            usual_s = statistics.median_low(getattr(other, part) for other in others)
+            return bool(getattr(own, part) > max(SLOW_S, SLOWER_BY * usual_s))
+
+        self._recent.append(next(filter(is_slow, own.__struct_fields__), None) if others else None)
+        causes = list(filter(None, list(self._recent)[-_RECENT_LOOKS:]))
+        if len(causes) >= SLOW_LOOKS:
+            self.cause = statistics.mode(causes)
+        elif sum(map(bool, self._recent)) <= 1:  # one stray look does not keep it out
+            self.cause = None
+
+
+class Slowness:
+    def __init__(self, store: Store, machine: str, folder: Path, busy: Callable[[], bool]) -> None:
+        """The disk is only tried while storage is `busy`, so that an idle machine writes little."""
+        self.judge = Judge()
+        self._store, self._machine, self._folder, self._busy = store, machine, folder, busy
+        self._heard: dict[str, tuple[float, _News]] = {}
+        self._trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_FLOOR_LOOKS))
+        self._syncing: asyncio.Task[None] | None = None
+        self._sync_began = self._sync_s = 0.0
+
+    async def watch(self) -> None:
+        bus, clock = self._store.bus, asyncio.get_running_loop().time
+        async with bus.subscribe(_SUBJECT) as inbox:
+            while True:
+                due = clock() + LOOK_S
+                await asyncio.sleep(LOOK_S)
+                delays = Delays(clock() - due, self._queueing_s(), self._disk_s(clock()))
+                for message in inbox.drain():
+                    news = msgspec.msgpack.decode(message.data, type=_News)
+                    self._heard[news.machine] = clock(), news
+                own = self._decide(delays, clock() - _SILENT_S)
+                await bus.publish(_SUBJECT, msgspec.msgpack.encode(own))
+
+    def _decide(self, delays: Delays, since: float) -> _News:
+        heard = (news for at, news in self._heard.values() if at > since)
+        others, before = [news for news in heard if news.machine != self._machine], self.judge.cause
+        self.judge.look(delays, [news.delays for news in others])
+        if bool(self.judge.cause) != bool(before):
+            event = "this machine is slow" if self.judge.cause else "this machine is quick again"
+            _log.warning(event, **msgspec.structs.asdict(delays))
+        own = _News(self._machine, delays, bool(self.judge.cause))
+        self._store.links.slow = frozenset(news.machine for news in (own, *others) if news.slow)
+        return own
+
+    def _queueing_s(self) -> float:
+        """One quick peer is enough to show that a delay is not this machine's."""
+        links, delays_s = self._store.links, []
+        for name, link in links.all.items():
+            if name != self._machine and link.client and (trips_s := links.round_trips_s[name]):
+                self._trips_s[name].append(min(trips_s))
+                delays_s.append(statistics.median(trips_s) - min(self._trips_s[name]))
+        return min(delays_s, default=0.0)
+
+    def _disk_s(self, now: float) -> float:
+        if self._syncing and not self._syncing.done():
+            return now - self._sync_began
+        taken_s, self._sync_s = self._sync_s, 0.0
+        if self._busy() or self.judge.cause:
+            self._syncing, self._sync_began = (
+                asyncio.create_task(asyncio.to_thread(self._sync)),
+                now,
+            )
+        return taken_s
+
+    def _sync(self) -> None:
+        with suppress(OSError):  # a full or failed disk is reported in other ways
+            file = os.open(self._folder / _SYNC_FILE, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                began = time.monotonic()
+                os.write(file, b"\0")
+                os.fdatasync(file)
+                self._sync_s = time.monotonic() - began
+            finally:
+                os.close(file)

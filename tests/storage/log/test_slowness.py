@@ -1,0 +1,62 @@
+import asyncio
+
+import pytest
+
+from skywatch.storage.log import Store
+from skywatch.storage.log.server.slowness import SLOW_LOOKS, WELL_LOOKS, Delays, Judge
+
+QUICK, SLOW = Delays(0.001, 0.002, 0.004), Delays(disk=0.4)
+
+
+def causes(looks, others=(QUICK, QUICK)):
+    judge = Judge()
+    return [judge.look(own, others) or judge.cause for own in looks]
+
+
+def test_a_machine_is_slow_after_a_few_looks_and_well_only_after_many():
+    found = causes([SLOW] * 10 + [QUICK] * WELL_LOOKS)
+    assert found[: SLOW_LOOKS - 1] == [None] * (SLOW_LOOKS - 1)
+    assert set(found[SLOW_LOOKS - 1 : -2]) == {"disk"} and found[-1] is None
+
+
+def test_a_machine_that_is_slow_now_and_then_does_not_flap():
+    assert set(causes([SLOW, QUICK, QUICK] * 30)) == {None}
+    assert set(causes([SLOW] * 5 + [SLOW, *[QUICK] * 9] * 10)[5:]) == {"disk"}
+
+
+@pytest.mark.parametrize("others", [(), (SLOW, SLOW)])
+def test_no_machine_is_slow_unless_the_others_are_quicker(others):
+    assert set(causes([SLOW] * 20, others)) == {None}
+
+
+async def test_only_the_keeper_probes_until_a_server_or_the_keeper_falls_silent(servers):
+    async def until(condition):
+        async with asyncio.timeout(30):
+            while not condition():
+                await asyncio.sleep(0.05)
+
+    async def until_it_stops_probing():
+        async with asyncio.timeout(30):
+            while True:
+                links.round_trips_s.clear()
+                await asyncio.sleep(0.5)
+                if not links.round_trips_s:
+                    return
+
+    await servers.healthy()
+    async with Store.connect(servers.access, "a") as store:
+        links = store.links
+        async with Store.connect(servers.access, "a") as keeper:
+            keeper.links.is_prober, keeper.links.slow = True, frozenset("c")
+            await until_it_stops_probing()
+            assert links.slow == {"c"} and [each.server.machine for each in links.usable()] == [
+                *"abc"
+            ]
+            for frozen in "ba":
+                servers.freeze(frozen)
+                await until(lambda frozen=frozen: not links.all[frozen].responsive)
+                assert store.bus.connected
+                servers.thaw(frozen)
+                await until(lambda frozen=frozen: links.all[frozen].steady)
+                await until_it_stops_probing()
+        await until(lambda: len(links.round_trips_s) == 3)
