@@ -13,7 +13,14 @@ import numpy as np
 from skywatch.base.geo import LIGHT_M_S, distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.learning.clocks.consensus import WITNESS
-from skywatch.core.learning.clocks.history import best_island, companion, recall, take_marks
+from skywatch.core.learning.clocks.history import (
+    HISTORY_S,
+    best_island,
+    companion,
+    drop_false,
+    recall,
+    take_marks,
+)
 from skywatch.core.learning.clocks.line import FEWEST_MARKS, MARK, MAX_MARKS, Line, fit_line
 from skywatch.core.learning.clocks.tracks import (
     MAX_NOISE_M,
@@ -73,7 +80,8 @@ def acquire(
             receiver, head = scratch.queue[head], head + 1
             track = tracks[receiver]
             track.queued, track.tries = False, track.tries + 1
-            serials = scratch.serials[: recall(window, track, now, scratch.serials)]
+            serials = scratch.serials[: recall(window, track, now, HISTORY_S, scratch.serials)]
+            serials = serials[: drop_false(window, serials)]
             if len(serials) < FEWEST_MARKS:
                 continue
             island, ruler = best_island(window, tracks, serials, receiver), 0

@@ -10,6 +10,7 @@ from skywatch.core.learning.clocks import islands
 from skywatch.core.learning.clocks.acquire import acquire, new_scratch
 from skywatch.core.learning.clocks.adjust import TERM, UNKNOWN, adjust
 from skywatch.core.learning.clocks.health import age, report
+from skywatch.core.learning.clocks.offsets import Surveyor
 from skywatch.core.learning.clocks.tracks import TRACK, new_tracks
 from skywatch.core.learning.clocks.watch import watch
 from skywatch.core.learning.clocks.window import DISORDER_S, capacity, empty_window, store
@@ -29,6 +30,7 @@ class ClockCalibrator:
         self._split_at = -np.inf
         self._oldest = self._newest = 0.0  # when the samples in use were sent
         self._open_window(len(sites.ids))
+        self._surveyor = Surveyor(len(sites.ids))
         self.add_sites(sites)
 
     def add_sites(self, sites: Sites) -> None:
@@ -36,6 +38,7 @@ class ClockCalibrator:
         known = len(self._tracks)
         self._places = sites.places
         self._tracks = np.append(self._tracks, new_tracks(sites.places[known:], known))
+        self._surveyor.add_sites(sites.places)
         self._scratch = new_scratch(len(self._tracks))
         if capacity(len(self._tracks)) > len(self._window.copies):
             self._open_window(len(self._tracks))
@@ -49,6 +52,7 @@ class ClockCalibrator:
         """Learn from what was observed since the last call. Returns a CLOCK for each site."""
         elapsed_s = 0.0 if self._published is None else max(now - self._published, 0.0)
         self._published = now
+        self._surveyor.survey(self._window, self._tracks, now)
         self._follow()
         due = np.zeros(len(self._tracks), np.bool_)
         age(self._tracks, now, elapsed_s, due)
@@ -65,6 +69,7 @@ class ClockCalibrator:
         bridged_s = min((self._newest - self._oldest) / 2.0, _LONGEST_SILENCE_S)
         if newest - self._newest > max(bridged_s, DISORDER_S):
             self._tracks, self._oldest = new_tracks(self._places, 0), newest - DISORDER_S
+            self._surveyor.restart()
         self._newest = newest
 
     def _open_window(self, receivers: int) -> None:

@@ -8,6 +8,7 @@ from skywatch.core.learning.clocks.consensus import agree, expected, gather, loc
 from skywatch.core.learning.clocks.line import FEWEST_MARKS, MAX_MARKS
 from skywatch.core.learning.clocks.window import (
     DISORDER_S,
+    Basis,
     Window,
     copy_at,
     is_kept,
@@ -15,16 +16,16 @@ from skywatch.core.learning.clocks.window import (
     point_of,
 )
 
-_HISTORY_S: Final = 30.0
+HISTORY_S: Final = 30.0
 _FIXING: Final = 3  # receivers that fix a position by themselves
 _VAGUE_M: Final = 400.0  # a mark less sure than this is no use
 
 
 @inner
-def recall(window: Window, track: Record, now: float, serials: Array) -> int:
+def recall(window: Window, track: Record, now: float, span_s: float, serials: Array) -> int:
     """Fill in and count the serial numbers of the clock's copies, newest first."""
     count, serial = 0, track.latest
-    start = max(track.since, now - _HISTORY_S)
+    start = max(track.since, now - span_s)
     while count < len(serials) and is_kept(window, serial):
         message = message_of(window, serial)
         if message.time < start - DISORDER_S:
@@ -33,6 +34,16 @@ def recall(window: Window, track: Record, now: float, serials: Array) -> int:
             serials[count] = serial
             count += 1
         serial = copy_at(window, serial).previous
+    return count
+
+
+@inner
+def drop_false(window: Window, serials: Array) -> int:
+    """Keep and count the copies whose messages have a position."""
+    count = 0
+    for serial in serials:
+        serials[count] = serial
+        count += message_of(window, serial).basis != Basis.FALSE.value
     return count
 
 
@@ -117,7 +128,7 @@ def take_marks(
         credit -= max(shared, MAX_MARKS)
         copy, message = copy_at(window, serial), message_of(window, serial)
         others = witnesses[: gather(window, tracks, message, island, copy.receiver, witnesses)]
-        believed = believe and not message.doubted
+        believed = believe and message.basis == Basis.BELIEVED.value
         if len(others) < (1 if believed else _FIXING):
             continue
         fit = agree(message, others, believed)

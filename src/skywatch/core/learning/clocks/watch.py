@@ -16,7 +16,14 @@ from skywatch.core.learning.clocks.consensus import (
 )
 from skywatch.core.learning.clocks.islands import link
 from skywatch.core.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose
-from skywatch.core.learning.clocks.window import Window, copy_at, is_kept, message_at, point_of
+from skywatch.core.learning.clocks.window import (
+    Basis,
+    Window,
+    copy_at,
+    is_kept,
+    message_at,
+    point_of,
+)
 
 _STEP_M: Final = 300.0  # the smallest step looked for: a microsecond
 _ALARM_NATS: Final = 12.5
@@ -40,12 +47,12 @@ def watch(
             continue
         _check_counters(window, tracks, message)
         island = _next_island(window, tracks, message, 0)
-        while island:
+        while island and message.basis != Basis.FALSE.value:
             present = witnesses[: gather(window, tracks, message, island, -1, witnesses)]
             island = _next_island(window, tracks, message, island)
             if len(present) < 2:
                 continue
-            fit = agree(message, present, not message.doubted)
+            fit = agree(message, present, message.basis == Basis.BELIEVED.value)
             if fit.agreeing:
                 wary = refit(present, fit, _WARY_M)
                 _judge(tracks, message, present, fit, wary)

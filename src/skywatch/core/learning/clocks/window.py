@@ -1,5 +1,6 @@
 """The last half minute or so of samples, in rings whose size depends only on the receivers."""
 
+from enum import IntEnum
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -18,15 +19,27 @@ DISORDER_S: Final = 3.0
 _COPIES_PER_RECEIVER: Final = 256
 _LOCATED_M: Final = 3000.0
 
+
+class Basis(IntEnum):
+    """What a message's position rests on."""
+
+    BELIEVED = 0  # its claim, with any offset that a survey found
+    DOUBTED = 1  # its claim, which may be kilometres out
+    LOCATED = 2  # the clocks themselves
+    FALSE = 3  # nothing. It is kept in case a survey explains it.
+
+
 MESSAGE = np.dtype(
     [
         *((name, "f8") for name in ("time", "x", "y", "z")),
         ("first", "i8"),  # serial number of its first copy
+        *((name, "f4") for name in ("claim_x", "claim_y", "claim_z")),
         ("east_m_s", "f4"),
         ("north_m_s", "f4"),
         ("aircraft", "u4"),
         ("count", "u1"),
-        ("doubted", "?"),
+        ("doubted", "?"),  # by its scorer
+        ("basis", "u1"),
     ],
     align=True,
 )
@@ -87,6 +100,11 @@ def point_of(place: Record) -> Point:
     return place.x, place.y, place.z
 
 
+@inner
+def claim_of(message: Record) -> Point:
+    return float(message.claim_x), float(message.claim_y), float(message.claim_z)
+
+
 @kernel
 def store(
     window: Window, tracks: Array, samples: Array, copies: Array, prompt: bool, oldest: float
@@ -97,8 +115,6 @@ def store(
     A settled message is kept only for a receiver that prompt ones leave short, as a slow feed is.
     """
     for sample in samples:
-        if sample.standing & SUSPECT and sample.true_radius_m > _LOCATED_M:
-            continue
         parts = (sample.count + MAX_COPIES - 1) // MAX_COPIES
         for part in range(parts):
             dealt = copies[sample.first + part : sample.first + sample.count : parts]
@@ -127,7 +143,10 @@ def _store_message(window: Window, sample: Record, count: int) -> None:
     message = message_at(window, cursor.messages)
     cursor.messages += 1
     message.time, message.x, message.y, message.z = sample.time, sample.x, sample.y, sample.z
+    message.claim_x, message.claim_y, message.claim_z = sample.x, sample.y, sample.z
+    message.basis = Basis.DOUBTED.value if sample.standing & DOUBTED else Basis.BELIEVED.value
     if sample.standing & SUSPECT:
+        message.basis = Basis.LOCATED.value + (sample.true_radius_m > _LOCATED_M)
         message.x, message.y, message.z = sample.true_x, sample.true_y, sample.true_z
     message.first, message.count = cursor.copies, count
     message.aircraft, message.doubted = sample.aircraft, sample.standing & DOUBTED

@@ -27,6 +27,7 @@ SIGHTING = np.dtype(
         ("aircraft", "u4"),
         ("speed_m_s", "f4"),
         ("doubted", "?"),
+        ("located", "?"),  # its place is more than the middle of its hearers
         ("displaced", "?"),  # it is known to be far from its claim
     ],
     align=True,
@@ -71,13 +72,14 @@ def _describe(sighting: Record, message: Record, middle: Point) -> None:
     if struck and message.true_radius_m < _HEARD_WITHIN_M:
         true = float(message.true_x), float(message.true_y), float(message.true_z)
         place, radius_m = _unit(true), message.true_radius_m
-    elif struck:
+    elif struck or message.standing & DOUBTED:
         place, radius_m = _unit(middle), _HEARD_WITHIN_M
     for axis in range(3):
         sighting.claim[axis], sighting.place[axis] = claim[axis], place[axis]
     sighting.time = message.time
     sighting.struck = (sighting.struck or message.time) if struck else 0.0
     sighting.doubted = message.standing & DOUBTED
+    sighting.located = radius_m < _HEARD_WITHIN_M
     sighting.displaced = EARTH_M * distance_m(claim, place) > radius_m + _DISPLACED_M
     velocity = float(message.velocity[0]), float(message.velocity[1]), float(message.velocity[2])
     sighting.speed_m_s = math.sqrt(dot(velocity, velocity))

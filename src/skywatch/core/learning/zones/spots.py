@@ -46,7 +46,7 @@ def _find(doubted: Array, now: float) -> list[Circle]:
     free = np.ones(len(doubted), bool)
     for seed in np.flatnonzero((at_point | on_circle).sum(axis=1) >= FEWEST_AIRCRAFT).tolist():
         members = (at_point[seed] | on_circle[seed]) & free
-        if free[seed] and _is_spot(doubted, seed, members, at_point[seed] & free):
+        if free[seed] and _is_spot(doubted, seed, members):
             middle = middle_of(claims[members])
             radius_m = _away_m(claims[members], middle).max() + _MARGIN_M
             found.append(Circle(middle, radius_m, int(members.sum()), now, now + _LASTS_S))
@@ -54,9 +54,7 @@ def _find(doubted: Array, now: float) -> list[Circle]:
     return found
 
 
-def _is_spot(doubted: Array, seed: int, members: Array, at_point: Array) -> bool:
-    if independent(doubted[at_point]) >= FEWEST_AIRCRAFT:
-        return True
+def _is_spot(doubted: Array, seed: int, members: Array) -> bool:
     group = doubted[members]
     count, claims = independent(group), doubted["claim"]
     if count < FEWEST_AIRCRAFT:
@@ -65,7 +63,8 @@ def _is_spot(doubted: Array, seed: int, members: Array, at_point: Array) -> bool
     stands_out = 2 * len(group) > around.sum()
     lingers = np.median(group["speed_m_s"]) < _SLOW_M_S or count >= _TOO_MANY_FOR_CHANCE
     # Aircraft that share an offset are as close together as their claims.
-    scattered = _away_m(group["place"], middle_of(group["place"])).max() > 2 * _CIRCLE_M
+    places = group["place"][group["located"] | (group["located"].sum() < 2)]
+    scattered = _away_m(places, middle_of(places)).max() > 2 * _CIRCLE_M
     return bool(stands_out and lingers and scattered)
 
 

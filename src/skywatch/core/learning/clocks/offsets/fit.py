@@ -1,0 +1,136 @@
+"""The offset that explains a district's double differences, and which aircraft have it.
+
+Offsets are east and north, true less claimed. One that is fixed in degrees, or in bearing and
+distance, varies by some percent across a district, so it may vary linearly with place.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.learning.clocks.offsets.differences import Differences, Traffic
+
+_TOLERANCE_M: Final = 350.0  # for the latency and height errors of two honest aircraft
+_LEAST_M: Final = 400.0  # the clocks' own fits allow every claim this much
+_LARGEST_M: Final = 300e3
+_HONEST_SHARE: Final = 0.75
+_FEWEST_AIRCRAFT: Final = 4
+_FEWEST_DIFFERENCES: Final = 24
+_GUESSES, _GUESS_ROWS, _FIT_ROWS = 48, 200, 1200
+_VARIATION: Final = 0.2  # of the offset across 1,000 km, one sigma
+
+
+class Offsets(NamedTuple):
+    """For each aircraft."""
+
+    offset_m: Array  # east and north; zero for an honest one
+    known: Array  # its differences bear that out
+
+
+def is_enough(traffic: Traffic) -> bool:
+    found = traffic.differences
+    aircraft = len(np.unique(found.aircraft))
+    return len(found.miss_m) >= _FEWEST_DIFFERENCES and aircraft >= _FEWEST_AIRCRAFT
+
+
+def is_honest(traffic: Traffic) -> bool:
+    return bool(np.mean(np.abs(traffic.differences.miss_m) < _TOLERANCE_M) > _HONEST_SHARE)
+
+
+def shared_offset(traffic: Traffic) -> Offsets | None:
+    """None unless one offset explains much that the claims do not."""
+    found = traffic.differences
+    guess_m = _best_guess(_thinned(found, _GUESS_ROWS))
+    if not _LEAST_M < np.hypot(*guess_m) < _LARGEST_M:
+        return None
+    field_m = _refined(_thinned(found, _FIT_ROWS), _terms(traffic.claims), guess_m)
+    longer_m = _lengthening(found, field_m[found.aircraft])[0]
+    shifted = _labels(found, longer_m, _TOLERANCE_M, len(field_m))
+    fits = np.abs(_left_m(found, longer_m, shifted)) < _TOLERANCE_M
+    fitting, involved = (_by_aircraft(found, each, len(field_m)) for each in (fits, fits | True))
+    known = (fitting >= 2) & (2 * fitting > involved)
+    if np.count_nonzero(known & shifted) < _FEWEST_AIRCRAFT or not _convinces(found, fits):
+        return None
+    return Offsets(field_m * shifted[:, None], known)
+
+
+def _convinces(found: Differences, fits: Array) -> bool:
+    """The gain must survive leaving out any one receiver, whose site may simply be wrong."""
+    gain = 1.0 * fits - (np.abs(found.miss_m) < _TOLERANCE_M)
+    most = np.bincount(found.receivers.ravel(), gain.repeat(2)).max()
+    return bool(fits.mean() > 0.5 and gain.sum() - most > max(0.05 * len(fits), 5.0))
+
+
+def _thinned(found: Differences, most: int) -> Differences:
+    return found.only(slice(None, None, 1 + len(found.miss_m) // most))
+
+
+def _lengthening(found: Differences, offset_m: Array) -> tuple[Array, Array]:
+    """What each aircraft adds to each difference if it is this far out, and the slope of that."""
+    east_m, north_m = offset_m[..., :1], offset_m[..., 1:]
+    along_m2 = east_m * (2 * found.east_m + east_m) + north_m * (2 * found.north_m + north_m)
+    range_m = np.sqrt(found.range_m**2 + along_m2)
+    longer_m = range_m - found.range_m
+    slopes = np.stack([found.east_m + east_m, found.north_m + north_m], -1) / range_m[..., None]
+    signs = np.array([1.0, -1.0])
+    slope = (slopes[..., 0, :] - slopes[..., 1, :]) * signs[:, None]
+    return (longer_m[..., 0] - longer_m[..., 1]) * signs, slope
+
+
+def _best_guess(found: Differences) -> Array:
+    """Solve from random triples of differences, and keep what explains the most."""
+    rows = np.random.default_rng(0).integers(len(found.miss_m), size=(_GUESSES, 3))
+    triples, guesses_m = found.only(rows), np.zeros((_GUESSES, 1, 1, 2))
+    for _ in range(5):
+        longer_m, slope = _lengthening(triples, guesses_m)
+        slope, left_m = slope.sum(axis=2), triples.miss_m - longer_m.sum(axis=2)
+        normal = slope.mT @ slope + 1e-4 * np.eye(2)
+        step_m = np.linalg.solve(normal, slope.mT @ left_m[..., None])
+        guesses_m = (guesses_m + step_m.mT[:, None]).clip(-_LARGEST_M, _LARGEST_M)
+    left_m = found.miss_m - _lengthening(found, guesses_m)[0].sum(axis=2)
+    tolerance_m = _TOLERANCE_M + 0.05 * np.linalg.norm(guesses_m[:, 0], axis=-1)
+    new = (np.abs(left_m) < tolerance_m) & (np.abs(found.miss_m) > tolerance_m)
+    return np.asarray(guesses_m[new.sum(axis=1).argmax(), 0, 0])
+
+
+def _terms(claims: Array) -> Array:
+    """A constant for each aircraft, and its place in the district in thousands of kilometres."""
+    centred = (claims - claims.mean(axis=0)) / 1e6
+    level = np.linalg.svd(claims.mean(axis=0)[None])[2][1:]
+    return np.column_stack([np.ones(len(claims)), centred @ level.T])
+
+
+def _refined(found: Differences, terms: Array, guess_m: Array) -> Array:
+    """Gauss-Newton under a narrowing tolerance. Returns the offset at each aircraft."""
+    size_m = np.hypot(*guess_m)
+    field_m = np.vstack([guess_m, np.zeros((2, 2))])
+    prior = np.diag(np.repeat([1e-3, 1.0, 1.0], 2)) * (_TOLERANCE_M / (_VARIATION * size_m)) ** 2
+    for narrowing in (0.1, 0.05, 0.025, 0.01, 0.0, 0.0):
+        tolerance_m = _TOLERANCE_M + narrowing * size_m
+        longer_m, slope = _lengthening(found, (terms @ field_m)[found.aircraft])
+        shifted = _labels(found, longer_m, tolerance_m, len(terms))
+        left_m = _left_m(found, longer_m, shifted)
+        weight = np.maximum(1 - (left_m / (1.5 * tolerance_m)) ** 2, 0.0) ** 2  # Tukey
+        rows = ((terms * shifted[:, None])[found.aircraft].mT @ slope).reshape(-1, 6)
+        pull = rows.T @ (weight * left_m) - prior[:, 2:] @ field_m[1:].ravel()
+        field_m += np.linalg.solve((rows.T * weight) @ rows + prior, pull).reshape(3, 2)
+    return np.asarray(terms @ field_m)
+
+
+def _labels(found: Differences, longer_m: Array, tolerance_m: float, count: int) -> Array:
+    """Whether each aircraft's differences fit more often with the offset than without."""
+    own_m, other_m, miss_m = longer_m, longer_m[:, ::-1], found.miss_m[:, None]
+    with_it, without = (
+        np.minimum(np.abs(left_m), np.abs(left_m - other_m)) < tolerance_m
+        for left_m in (miss_m - own_m, miss_m)
+    )
+    return np.bincount(found.aircraft.ravel(), (1.0 * with_it - without).ravel(), count) > 0
+
+
+def _left_m(found: Differences, longer_m: Array, shifted: Array) -> Array:
+    return np.asarray(found.miss_m - (longer_m * shifted[found.aircraft]).sum(axis=1))
+
+
+def _by_aircraft(found: Differences, chosen: Array, count: int) -> Array:
+    return np.bincount(found.aircraft[chosen].ravel(), minlength=count)

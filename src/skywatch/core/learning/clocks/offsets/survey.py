@@ -1,0 +1,124 @@
+"""Decides which districts to survey for a shared offset, and acts on what is found."""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.learning.aircraft import new_table
+from skywatch.core.learning.clocks.offsets import corrections, fit
+from skywatch.core.learning.clocks.offsets.differences import SPAN_S, observed
+from skywatch.core.learning.clocks.tracks import FRESH_S, VOUCHERS
+from skywatch.core.learning.clocks.window import Window
+
+_DISTRICT_M: Final = 400e3
+_SURROUNDINGS_M: Final = 600e3
+_MOST_MEMBERS: Final = 32
+_STARVED_SHARE: Final = 0.35  # of a district's clocks, that no three aircraft vouch for
+_FOLLOW_EVERY_S: Final = 3.0
+_ROUTINE_EVERY_S: Final = 10.0
+_LONGEST_WAIT_S: Final = 60.0
+_PATIENCE_S: Final = 15.0  # for a first result, before clocks are acquired without one
+_SURVEYS_A_SECOND: Final = 12
+
+
+@dataclass
+class _District:
+    receivers: Array
+    surroundings: Array  # whose copies it is surveyed from
+    surveyed: float = -np.inf
+    due: float = -np.inf
+    failures: int = 0
+    first_tried: float = np.inf
+    cleared: bool = False  # its claims were once found true, so its clocks were learned rightly
+    offset_until: float = -np.inf
+
+
+class Surveyor:
+    def __init__(self, receivers: int) -> None:
+        self._districts: list[_District] = []
+        self._home = np.zeros(0, np.int64)
+        self._corrections = new_table(corrections.CORRECTION, receivers)
+        self._serials = np.zeros(256, np.int64)
+        self._routine_at = -np.inf
+
+    def add_sites(self, places: Array) -> None:
+        """A district is the receivers round one of them, that no earlier district has taken."""
+        points = np.column_stack([places[axis] for axis in "xyz"])
+        self._home = home = np.append(self._home, np.full(len(places) - len(self._home), -1))
+        seeds = [district.receivers[0] for district in self._districts]
+        squares_m2 = (points**2).sum(axis=1)
+        for number in range(len(places)):
+            if number == len(seeds):
+                if home.min(initial=0) >= 0:
+                    break
+                seeds.append(home.argmin())
+                self._districts.append(_District(home[:0], home[:0]))
+            seed, district = seeds[number], self._districts[number]
+            away_m2 = squares_m2 + squares_m2[seed] - 2 * points @ points[seed]
+            home[(home < 0) & (away_m2 < _DISTRICT_M**2)] = number
+            district.receivers = np.flatnonzero(home == number)
+            district.surroundings = np.flatnonzero(away_m2 < _SURROUNDINGS_M**2)
+
+    def restart(self) -> None:
+        """Forget what was found, since every clock is to be learned again."""
+        self._districts = [_District(old.receivers, old.surroundings) for old in self._districts]
+
+    def survey(self, window: Window, tracks: Array, now: float) -> None:
+        """Call this once a second, before the new messages are used."""
+        for district in self._chosen(tracks, now):
+            self._survey(district, window, tracks, now)
+        for district in self._districts:
+            if district.offset_until > now:
+                rows = district.receivers
+                corrections.apply(self._corrections, window, tracks, rows, now, self._serials)
+
+    def _chosen(self, tracks: Array, now: float) -> list[_District]:
+        """Those whose clocks are starved or that have an offset, and now and then one more."""
+        heard = now - tracks["heard"] < SPAN_S
+        fresh = (tracks["island"] > 0) & (now - tracks["vouched"][:, VOUCHERS - 1] < FRESH_S)
+        hearing, starved = (
+            np.bincount(self._home, each, len(self._districts)) for each in (heard, heard & ~fresh)
+        )
+        active = sorted(np.flatnonzero(hearing), key=lambda row: self._districts[row].surveyed)
+        urgent, routine = [], []
+        for row in active:
+            district = self._districts[row]
+            troubled = starved[row] > _STARVED_SHARE * hearing[row] or district.offset_until > now
+            if troubled and district.due <= now:
+                urgent.append(district)
+            elif district.surveyed + _ROUTINE_EVERY_S <= now:
+                routine.append(district)
+        if now < self._routine_at:
+            return urgent[:_SURVEYS_A_SECOND]
+        self._routine_at = now + 2.0
+        return urgent[:_SURVEYS_A_SECOND] + routine[:1]
+
+    def _survey(self, district: _District, window: Window, tracks: Array, now: float) -> None:
+        members = district.surroundings[now - tracks["heard"][district.surroundings] < SPAN_S]
+        traffic = observed(window, tracks, members[:: 1 + len(members) // _MOST_MEMBERS], now)
+        district.surveyed, district.first_tried = now, min(district.first_tried, now)
+        enough = fit.is_enough(traffic)
+        if enough and fit.is_honest(traffic):
+            district.cleared, district.offset_until = True, -np.inf
+            district.failures, district.due = 0, now + _ROUTINE_EVERY_S
+        elif enough and (found := fit.shared_offset(traffic)):
+            known = found.known
+            corrections.note(
+                self._corrections, traffic.addresses[known], found.offset_m[known], now
+            )
+            if not district.cleared and district.offset_until == -np.inf:
+                _forget_lines(tracks, district.receivers, now)
+            district.offset_until = now + corrections.LASTS_S
+            district.failures, district.due = 0, now + _FOLLOW_EVERY_S
+        elif now < district.first_tried + _PATIENCE_S and not district.cleared:
+            tracks["due"][district.receivers] = now + 1.5
+        else:
+            district.failures += 1
+            district.due = now + min(1.5**district.failures, _LONGEST_WAIT_S)
+
+
+def _forget_lines(tracks: Array, receivers: Array, now: float) -> None:
+    for name, value in {"island": 0, "failures": 0, "faults": 0, "outliers": 0, "due": now}.items():
+        tracks[name][receivers] = value
