@@ -20,6 +20,7 @@ from skywatch.core.model.clocks import ClockState
 _COAST_S: Final = 120.0
 _TRIAL_S: Final = 30.0  # for a new line to be vouched for
 _FORGIVE_S: Final = 90.0
+_BRIDGE_EVERY_S: Final = 2.0
 _SEAM_S: Final = 15.0
 _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
@@ -45,6 +46,8 @@ def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
         track.tries = 0
         sound = track.island and is_fresh(track, now) and track.noise_m2 < USUAL_NOISE_M**2
         needy = track.borders or not sound
+        if track.borders and sound:
+            track.due = min(track.due, now + _BRIDGE_EVERY_S)
         due[receiver] = needy and track.due <= now and now - track.heard < FRESH_S
 
 

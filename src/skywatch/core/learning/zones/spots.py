@@ -31,9 +31,12 @@ def follow(spots: list[Circle], doubted: Array, now: float) -> list[Circle]:
     doubted = doubted.compress(doubted["time"] > now - _AT_ONCE_S)
     for spot in spots:
         near = within(doubted["claim"], spot.middle, spot.radius_m)
-        for sighting in doubted.compress(near & doubted["displaced"]):
+        displaced = doubted.compress(near & doubted["displaced"])
+        for sighting in displaced:
             _widen(spot, sighting["claim"])
             spot.until = now + _LASTS_S
+        if len(displaced) >= FEWEST_AIRCRAFT and not _are_scattered(displaced):
+            spot.until = now
         spot.aircraft = max(int(near.sum()), FEWEST_AIRCRAFT)
         doubted = doubted.compress(~near)
     return spots + _find(doubted, now)
@@ -62,10 +65,13 @@ def _is_spot(doubted: Array, seed: int, members: Array) -> bool:
     around = within(claims, claims[seed], _SURROUNDINGS_M) & doubted["displaced"]
     stands_out = 2 * len(group) > around.sum()
     lingers = np.median(group["speed_m_s"]) < _SLOW_M_S or count >= _TOO_MANY_FOR_CHANCE
-    # Aircraft that share an offset are as close together as their claims.
+    return bool(stands_out and lingers and _are_scattered(group))
+
+
+def _are_scattered(group: Array) -> bool:
+    """Aircraft that only share an offset are as close together as their claims."""
     places = group["place"][group["located"] | (group["located"].sum() < 2)]
-    scattered = _away_m(places, middle_of(places)).max() > 2 * _CIRCLE_M
-    return bool(stands_out and lingers and scattered)
+    return bool(_away_m(places, middle_of(places)).max() > 2 * _CIRCLE_M)
 
 
 def _widen(spot: Circle, claim: Array) -> None:
