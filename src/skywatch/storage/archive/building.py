@@ -41,6 +41,7 @@ class Builder:
 
     async def build(self, before: Segment) -> None:
         """Returns once the segment is synced. Raises Trimmed if others have archived it."""
+        pa.set_memory_pool(pa.system_memory_pool())  # Arrow's own keeps what is freed
         ranges, heard = self._segment.ranges(before), []
         for name in sorted(filter(_is_reception_log, ranges)):
             heard += [row async for row in self._read(name, *ranges[name])]
@@ -87,7 +88,7 @@ class Builder:
 
         await self._node.way.give(unless=self._is_behind)
         part, files = await (asyncio.to_thread if self._is_behind() else to_background)(encode)
-        pa.default_memory_pool().release_unused()
+        pa.system_memory_pool().release_unused()
         await asyncio.to_thread(self._folder.stage, self._segment.name, files)
         self._parts += [part] if files else []
 

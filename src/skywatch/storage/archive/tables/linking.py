@@ -87,12 +87,23 @@ def _implied_lists(ids: Array, owners: Array, lists: pa.ChunkedArray) -> tuple[A
     if not len(ids):
         return used, np.zeros(len(lists), bool)
     named, namers = pc.list_flatten(lists).to_numpy(), pc.list_parent_indices(lists).to_numpy()
-    places = np.searchsorted(ids, named).clip(max=len(ids) - 1)
+    places = _places(ids, named)
     fits = (ids[places] == named) & (owners[places] == namers)
     fits[1:] &= (namers[1:] != namers[:-1]) | (named[1:] > named[:-1])
     implied = np.bincount(namers[~fits], minlength=len(lists)) == 0
     used[places[implied[namers]]] = True
     return used, implied
+
+
+def _places(ids: Array, wanted: Array) -> Array:
+    """Where each wanted id is, if it is there at all.
+
+    Ids come in runs, one for each entry. Searching among those stays in the processor's cache.
+    """
+    starts = np.append(0, np.flatnonzero(np.diff(ids) != 1) + 1)
+    run = np.searchsorted(ids[starts], wanted, "right") - 1
+    places: Array = (starts - ids[starts])[run] + wanted
+    return places.clip(0, len(ids) - 1)
 
 
 def _whole_lists(stored: pa.ChunkedArray, used: Array, owners: Array) -> pa.Array:
