@@ -3,7 +3,10 @@
 import asyncio
 import random
 import re
+from collections import defaultdict
 from collections.abc import Sequence
+from itertools import chain, starmap
+from operator import itemgetter
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -45,21 +48,26 @@ async def find_all(
     """`counts` has each generation's number of shards."""
     searches = asyncio.Semaphore(_SEARCHES)
     wanted = frozenset(_parse(verdict_id)[1] for verdict_id in verdict_ids)
-
-    async def find(verdict_id: str) -> Stored | None:
+    places: dict[tuple[int, Shard], list[str]] = defaultdict(list)
+    for verdict_id in verdict_ids:
         second, aircraft = _parse(verdict_id)
-        async with searches:
-            for generation, count in enumerate(counts):
-                shard = Shard(generation, int(shard_of(np.array([aircraft]), count)[0]), count)
-                log = await history.log(shard.log)
-                first, end = await log.first_issued(second), await log.first_issued(second + 1)
-                for table in [each async for each in log.verdicts(first, end - 1, wanted)]:
-                    if found := table.filter(pc.field("id") == verdict_id.lower()):
-                        return (await _stored(history, shard, found))[0]
-        return None
+        for generation, count in enumerate(counts):
+            shard = Shard(generation, int(shard_of(np.array([aircraft]), count)[0]), count)
+            places[second, shard].append(verdict_id.lower())
 
-    ordered = sorted(set(verdict_ids), key=_parse)  # neighbours in time share archived segments
-    return dict(zip(ordered, await asyncio.gather(*map(find, ordered)), strict=True))
+    async def search(second: int, shard: Shard) -> list[Stored]:
+        async with searches:
+            log, found = await history.log(shard.log), []
+            first, end = await log.first_issued(second), await log.first_issued(second + 1)
+            async for table in log.verdicts(first, end - 1, wanted):
+                if named := table.filter(pc.field("id").isin(places[second, shard])):
+                    found += await _stored(history, shard, named)
+            return found
+
+    ordered = sorted(places, key=itemgetter(0))  # neighbours in time share archived segments
+    found = chain(*await asyncio.gather(*starmap(search, ordered)))
+    by_id = {stored.verdict["id"]: stored for stored in found}
+    return {verdict_id: by_id.get(verdict_id.lower()) for verdict_id in verdict_ids}
 
 
 async def sample(
