@@ -15,9 +15,9 @@ import uvloop
 
 from benchmarks.bottlenecks import archivers, layout_for, tls_servers
 from skywatch.cluster.config import Config
-from skywatch.storage.archive.catalogue import Catalogue, Segment, name_for
-from skywatch.storage.archive.folder import Folder
-from skywatch.storage.archive.manifest import File, Manifest, Part, encode_manifest
+from skywatch.history.archive.catalogue import Catalogue, Segment, name_for
+from skywatch.history.archive.folder import Folder
+from skywatch.history.archive.manifest import File, Manifest, Part, encode_manifest
 from skywatch.storage.log import Store
 from tests.storage.log.servers import Servers
 

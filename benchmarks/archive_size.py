@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from skywatch.storage.archive.manifest import decode_manifest
+from skywatch.history.archive.manifest import decode_manifest
 
 
 def main(folder: Path) -> None:

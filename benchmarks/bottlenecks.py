@@ -43,11 +43,11 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
 from skywatch.formats.tick import Bookmark, Consumed, Progress, Tick, encode_tick
+from skywatch.history.archive import building
+from skywatch.history.archive import node as archiving
+from skywatch.history.archive.catalogue import Catalogue
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.versions import NO_VERSION, next_version
-from skywatch.storage.archive import building
-from skywatch.storage.archive import node as archiving
-from skywatch.storage.archive.catalogue import Catalogue
 from skywatch.storage.log import Access, Store
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import Simulation

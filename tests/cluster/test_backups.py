@@ -1,8 +1,8 @@
 import pytest
 
 from skywatch.base.errors import FormatError, InputError
+from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
 from skywatch.cluster.logs import upstream_rank
-from skywatch.storage.backups.folder import LOGS_FILE, SavedLogs
 
 
 @pytest.fixture

@@ -18,7 +18,7 @@ from skywatch.client import Client
 from skywatch.cluster.access import commit
 from skywatch.cluster.config import load_config
 from skywatch.cluster.registry import Change, Settings
-from skywatch.storage.archive.manifest import decode_manifest
+from skywatch.history.archive.manifest import decode_manifest
 from tests.cluster.released.samples import move_to_free_ports, unpack
 from tests.support.cluster import Cluster, skywatch, wait_until
 

@@ -17,10 +17,10 @@ from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import storage_running
 from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.alerts import Delivery, Notice, alert_table, event_table
+from skywatch.history.archive import export
+from skywatch.history.archive.past import History
+from skywatch.history.archive.recording import Recording
 from skywatch.offline.files.writer import recording_writer, table_writer
-from skywatch.storage.archive import export
-from skywatch.storage.archive.history import History
-from skywatch.storage.archive.recording import Recording
 
 
 def _prepared(_context: click.Context, _option: click.Parameter, out: Path) -> Path:

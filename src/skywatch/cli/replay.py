@@ -11,12 +11,12 @@ from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
 from skywatch.cluster.supervision.stopped import storage_running
-from skywatch.storage.archive.history import History
-from skywatch.storage.archive.tables.verdicts import NOT_IN_API
-from skywatch.storage.replay import choosing
-from skywatch.storage.replay.choosing import Stored
-from skywatch.storage.replay.old_release import OldRelease
-from skywatch.storage.replay.running import replay
+from skywatch.history.archive.past import History
+from skywatch.history.archive.tables.verdicts import NOT_IN_API
+from skywatch.history.replay import choosing
+from skywatch.history.replay.choosing import Stored
+from skywatch.history.replay.old_release import OldRelease
+from skywatch.history.replay.running import replay
 
 _NEEDS_OLD: Final = "only the release that made them can replay them: name its --old-python"
 

@@ -5,9 +5,9 @@ import click
 from skywatch.base.private import copy_folder
 from skywatch.cli._cluster import MachineType
 from skywatch.cli._paths import EXISTING_FOLDER, FOLDER
+from skywatch.cluster.backups import restore
 from skywatch.cluster.config import Machine
 from skywatch.cluster.planning import folders, plan
-from skywatch.storage.backups import restore
 
 
 @click.command()

@@ -1,5 +1,6 @@
 """The names of a cluster's logs and ledgers."""
 
+from dataclasses import dataclass
 from typing import Final
 
 REGISTRY: Final = "registry"
@@ -30,3 +31,26 @@ def upstream_rank(name: str) -> tuple[int, int]:
     order = (ALERTS, "shard", "checkpoints", CALIBRATION, CELLS, "receptions", REGISTRY)
     # A generation of shards starts from the one before.
     return order.index(kind) if kind in order else -1, -int(numbers[0]) if numbers else 0
+
+
+@dataclass(frozen=True)
+class Shard:
+    generation: int
+    index: int
+    count: int
+
+    @property
+    def log(self) -> str:
+        return shard_log(self.generation, self.index)
+
+    @property
+    def checkpoints(self) -> str:
+        return checkpoint_log(self.generation, self.index)
+
+    def parents(self, count: int) -> list["Shard"]:
+        """Those of the generation before, of this many shards, that had any of its aircraft.
+
+        Shards divide the range of a hash evenly, so these are the ones whose spans overlap.
+        """
+        first, end = self.index * count // self.count, -(-(self.index + 1) * count // self.count)
+        return [Shard(self.generation - 1, index, count) for index in range(first, end)]

@@ -19,7 +19,7 @@ _MODULES: Final = {
     Role.LEARNER: "live.scoring.learner",
     Role.DISPATCHER: "live.delivery.node",
     Role.GATEWAY: "live.gateway.node",
-    Role.ARCHIVER: "storage.archive.node",
+    Role.ARCHIVER: "history.archive.node",
 }
 COMPILED: Final = (
     Role.SCORER,

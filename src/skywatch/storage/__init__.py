@@ -1,1 +1,1 @@
-"""The replicated logs, the archive behind them, and what is read back from both."""
+"""The replicated logs, on which everything else keeps its state."""

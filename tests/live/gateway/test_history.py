@@ -8,13 +8,13 @@ import pytest
 import shapely
 from msgspec.structs import replace
 
+from skywatch.cluster.backups.folder import SavedLogs
 from skywatch.cluster.logs import ALERTS, MARKS
 from skywatch.live.delivery import area_events
 from skywatch.live.gateway import geojson, marks, replays
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.history import FILE, History, Search
 from skywatch.live.gateway.index import Index
-from skywatch.storage.backups.folder import SavedLogs
 from skywatch.storage.log import Entry
 from tests.cluster.released.samples import unpack
 from tests.live.delivery.outcomes import EAST, WEST, change

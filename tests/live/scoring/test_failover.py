@@ -16,14 +16,14 @@ from skywatch.cluster.registry import Change
 from skywatch.core.engine import engine as engine_module
 from skywatch.core.engine.engine import Engine
 from skywatch.core.model import model as model_module
+from skywatch.history.archive.past import History
+from skywatch.history.replay.choosing import sample
+from skywatch.history.replay.running import replay
 from skywatch.live.scoring import checkpoints
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
 from skywatch.live.scoring.models import Models
 from skywatch.live.scoring.replica import Replica
 from skywatch.live.scoring.scorer import IDLE_TICK_S
-from skywatch.storage.archive.history import History
-from skywatch.storage.replay.choosing import sample
-from skywatch.storage.replay.running import replay
 from skywatch.testbed.simulator.simulation import START
 from tests.live.scoring.world import SKY, Cluster, receivers, sky
 from tests.storage.log.fake import now, simulate

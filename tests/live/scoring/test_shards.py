@@ -1,7 +1,7 @@
 import numpy as np
 
+from skywatch.cluster.logs import Shard
 from skywatch.core.engine.sharding import shard_of
-from skywatch.live.scoring.history import Shard
 
 
 def test_a_shards_parents_are_exactly_those_that_had_its_aircraft():

@@ -6,12 +6,12 @@ from typing import Final, NoReturn
 import structlog
 
 from skywatch.cluster.access import StoredRegistry, access_of
+from skywatch.cluster.backups.restore import load_if_waiting
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Layout, Machine, Role
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.registry import Change, Proposal
 from skywatch.cluster.supervision.survey import Survey
-from skywatch.storage.backups.restore import load_if_waiting
 from skywatch.storage.log import Store
 
 SETTLE_S: Final = 60.0

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-from skywatch.storage.archive.history import History
+from skywatch.history.archive.past import History
 
 BEFORE_S, AFTER_S = 30, 90
 

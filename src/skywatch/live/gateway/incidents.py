@@ -5,6 +5,8 @@ from typing import Any
 from aiohttp import web
 
 from skywatch.formats.alerts import Alert
+from skywatch.history.archive.past import History
+from skywatch.history.archive.sources import Unavailable
 from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.evidence import AFTER_S, read_evidence
@@ -19,8 +21,6 @@ from skywatch.live.gateway.gateway import (
 from skywatch.live.gateway.history import Search
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Marking
-from skywatch.storage.archive.history import History
-from skywatch.storage.archive.sources import Unavailable
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"

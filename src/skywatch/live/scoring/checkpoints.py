@@ -6,9 +6,9 @@ from typing import Final
 
 import msgspec
 
+from skywatch.cluster.logs import Shard
 from skywatch.formats.checkpoint import Checkpoint, encode_checkpoint
 from skywatch.formats.tick import Bookmark
-from skywatch.live.scoring.history import Shard
 from skywatch.live.scoring.replica import Replica
 from skywatch.storage.log import Bus, Message, Store
 

@@ -5,10 +5,10 @@ import contextlib
 from collections.abc import Callable, Iterable, Mapping
 from typing import Final
 
+from skywatch.cluster.logs import Shard
 from skywatch.formats.receptions import decode_batch, decode_header
 from skywatch.formats.tick import Consumed, Progress
 from skywatch.live.ingest.slices import decode_watermark, follow_slices, subscribe_to_watermarks
-from skywatch.live.scoring.history import Shard
 from skywatch.live.scoring.pacer import Pacer, Slice, TickInput
 from skywatch.storage.log import Store
 

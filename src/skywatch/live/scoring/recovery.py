@@ -14,7 +14,7 @@ import numpy as np
 
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
-from skywatch.cluster.logs import reception_log
+from skywatch.cluster.logs import Shard, reception_log
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.ledger import ledger_after
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
@@ -33,7 +33,6 @@ from skywatch.formats.tick import (
 )
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.checkpoints import save
-from skywatch.live.scoring.history import Shard
 from skywatch.live.scoring.inputs import read_slice
 from skywatch.live.scoring.replica import Diverged, Replica
 from skywatch.storage.log import Fenced, Store

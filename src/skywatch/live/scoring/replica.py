@@ -10,6 +10,7 @@ from typing import Self
 import msgspec
 
 from skywatch.base.errors import SkywatchError
+from skywatch.cluster.logs import Shard
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
@@ -20,7 +21,6 @@ from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.agreement import agree, everyone
-from skywatch.live.scoring.history import Shard
 from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.models import Models
 from skywatch.live.scoring.pacer import Slice, TickInput

@@ -13,6 +13,7 @@ import numpy as np
 from prometheus_client import Counter, Gauge
 
 from skywatch.cluster.config import Role
+from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.engine.engine import Engine
@@ -22,7 +23,6 @@ from skywatch.core.model.sites import make_sites
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring import checkpoints, recovery
-from skywatch.live.scoring.history import Shard
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.replica import Replica
 from skywatch.live.scoring.standby import Sealed, Standby, check_open

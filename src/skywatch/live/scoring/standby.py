@@ -11,10 +11,10 @@ from typing import Final
 from prometheus_client import Counter
 
 from skywatch.base.errors import FormatError
+from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_tick
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint
-from skywatch.live.scoring.history import Shard
 from skywatch.live.scoring.replica import Diverged, Replica
 from skywatch.storage.log import Duty, Log, Trimmed
 from skywatch.storage.log.duty import BEAT_S

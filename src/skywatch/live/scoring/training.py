@@ -9,10 +9,10 @@ import numpy as np
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.cluster.logs import Shard
 from skywatch.core.engine.listening import SPAN
 from skywatch.core.engine.samples import Training, no_training
 from skywatch.core.model.model import ENGINE_VERSION
-from skywatch.live.scoring.history import Shard
 from skywatch.storage.log import Bus, Inbox
 from skywatch.storage.log.bus import MESSAGE_BYTES
 

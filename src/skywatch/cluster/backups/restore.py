@@ -1,0 +1,105 @@
+"""Makes a new cluster from a backup.
+
+`skywatch restore` leaves a copy of the backup in one machine's folder. That machine loads it when
+it first starts, the registry last: no node anywhere runs before the registry has an entry.
+"""
+
+import asyncio
+import os
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Final
+
+import structlog
+
+from skywatch.base.packing import pack, unpack
+from skywatch.base.private import copy_folder
+from skywatch.cluster import logs
+from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
+from skywatch.cluster.config import Config, Layout, Machine, Role
+from skywatch.cluster.planning.plan import plan_successor
+from skywatch.cluster.registry import FORMAT, Change, Registry
+from skywatch.storage.log import Store
+
+WAITING: Final = "to-restore"
+_log = structlog.get_logger()
+
+
+def layout_for(backup: Path, machines: Sequence[Machine]) -> Layout:
+    """Checks every entry on the way, so that a damaged backup is refused before it is used."""
+    with SavedLogs.reading(backup) as saved:
+        for name in saved.logs():
+            for number in saved.span(name):
+                saved.get(name, number)
+        old = _registry(saved).layout
+    assert old
+    return plan_successor(old, machines)
+
+
+def keeper_of_backup(layout: Layout) -> str:
+    """A machine with an archiver, from which the other archivers will copy."""
+    return layout.with_role(Role.ARCHIVER)[0].machine
+
+
+async def load_if_waiting(config: Config, store: Store) -> None:
+    """Safe to interrupt: the next start carries on."""
+    folder = config.folder / WAITING
+    if not folder.exists():
+        return
+    ledger = await store.ledger(logs.REGISTRY)
+    if not await ledger.last():
+        _log.info("restoring a backup")
+        await asyncio.to_thread(_place_archive, config, folder / ARCHIVE_FOLDER)
+        with SavedLogs.reading(folder) as saved:
+            others = (name for name in saved.logs() if name != logs.REGISTRY)
+            await asyncio.gather(*(_load_log(store, saved, name) for name in others))
+            await ledger.append(pack(FORMAT, _whole(_registry(saved), config.layout)), after=0)
+    await asyncio.to_thread(shutil.rmtree, folder)
+
+
+def _place_archive(config: Config, archive: Path) -> None:
+    target = config.data_dir(config.layout.with_role(Role.ARCHIVER)[0])
+    assert target
+    if not archive.exists():
+        return
+    target.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if archive.stat().st_dev == target.stat().st_dev:  # there may be no room for a second copy
+        shutil.copytree(archive, target, copy_function=os.replace, dirs_exist_ok=True)
+    else:
+        copy_folder(archive, target)
+
+
+async def _load_log(store: Store, saved: SavedLogs, name: str) -> None:
+    span = saved.span(name)
+    if saved.logs()[name]:
+        ledger = await store.ledger(name)
+        await ledger.begin_at(span.start)
+        for number in range(await ledger.last() + 1, span.stop):
+            await ledger.append(saved.get(name, number), after=number - 1)
+    else:
+        log = await store.log(name)
+        await log.begin_at(span.start)
+        writer = await log.take_over()
+        for number in range(writer.last + 1, span.stop):
+            await writer.append(saved.get(name, number))
+        writer.fenced = True  # so that this process does not go on placing its lanes' leaders
+
+
+def _registry(saved: SavedLogs) -> Registry:
+    registry = Registry()
+    for number in saved.span(logs.REGISTRY):
+        registry.apply(unpack(FORMAT, saved.get(logs.REGISTRY, number), Change))
+    return registry
+
+
+def _whole(registry: Registry, layout: Layout) -> Change:
+    return Change(
+        receivers=dict(enumerate(registry.receivers)),
+        operators=list(registry.all_operators.values()),
+        tokens=list(registry.tokens.values()),
+        settings=registry.settings,
+        layout=layout,
+        listed=registry.listed,
+        restored=True,
+    )

@@ -1,0 +1,1 @@
+"""The past: the archive behind the logs, replaying from both, and backing them up."""

@@ -1,0 +1,131 @@
+"""The listed segments that are not yet on two machines, and what each archiver is doing about them.
+
+Archivers tell each other over the bus. Only one thing depends on that for safety: a report that an
+archiver holds a segment, which it sends after the files are synced.
+"""
+
+import asyncio
+import contextlib
+from typing import Final
+
+import msgspec
+
+from skywatch.cluster.config import NodeSpec, Role
+from skywatch.cluster.node import Node
+from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.folder import Folder
+from skywatch.history.archive.placement import COPIES, ENOUGH_TO_TRIM, ranked
+
+REPORT_S: Final = 2.0
+_SILENT_S: Final = 3.5 * REPORT_S
+_SUBJECT: Final = "archive.report"
+
+
+class Report(msgspec.Struct, frozen=True):
+    archiver: str
+    archived: int = 0  # the segments up to this one have been on two machines
+    held: frozenset[int] = frozenset()  # the later ones in this archiver's folder
+    writing: int = 0  # a segment's number
+    disk_works: bool = True
+
+
+class Backlog:
+    def __init__(self, node: Node, catalogue: Catalogue, folder: Folder, newest: Segment) -> None:
+        self._node, self._catalogue, self._folder = node, catalogue, folder
+        self.newest = newest  # of the listed segments
+        self.pending: dict[int, Segment] = {}  # by number, rising
+        self.own = Report(node.name, newest.archived)
+        self._heard: dict[str, tuple[float, Report]] = {}
+        self._changed, self._to_tell = asyncio.Event(), asyncio.Event()
+
+    @property
+    def archived(self) -> int:
+        return self.own.archived
+
+    def archivers(self) -> list[NodeSpec]:
+        return self._node.newest_layout.with_role(Role.ARCHIVER)
+
+    def holders(self, number: int) -> int:
+        return sum(number in report.held for report in self._reports())
+
+    def writers(self, number: int) -> int:
+        return sum(number == report.writing for report in self._reports())
+
+    def place(self, number: int | None = None) -> int:
+        """How many working archivers come before this one: for a segment, or else for planning.
+
+        Where all hold everything, the first always writes, and the others never load the encoder.
+        """
+        line = self.archivers()
+        if number is not None and len(line) > COPIES:
+            line = ranked(line, number)
+        names = [archiver.name for archiver in line]
+        ahead = names[: names.index(self._node.name)] if self._node.name in names else names
+        return sum(report.disk_works and report.archiver in ahead for report in self._reports())
+
+    def update(self, **changes: object) -> None:
+        """Change this archiver's own report."""
+        own = msgspec.structs.replace(self.own, **changes)
+        if own != self.own:
+            self.own = own
+            self._to_tell.set()
+        self._settle()
+
+    async def news(self) -> None:
+        """Wait for a change. At the latest, that is the next report."""
+        await self._changed.wait()
+
+    async def all_heard(self) -> None:
+        """Wait until every archiver has reported, or would have."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_SILENT_S):
+                while len(self._reports()) < len(self.archivers()):
+                    await self.news()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for job in (self._follow(), self._listen(), self._tell()):
+                group.create_task(job)
+
+    async def _follow(self) -> None:
+        async for segment in self._catalogue.follow(self.archived + 1):
+            if await asyncio.to_thread(self._folder.sound_bytes, segment.name) is not None:
+                self.update(held=self.own.held | {segment.number})
+            self.pending[segment.number] = segment
+            self.newest = segment if segment.number > self.newest.number else self.newest
+            self.update(archived=max(self.archived, segment.archived))
+
+    async def _listen(self) -> None:
+        async with self._node.store.bus.subscribe(_SUBJECT) as inbox:
+            async for message in inbox:
+                report = msgspec.msgpack.decode(message.data, type=Report)
+                if report.archiver != self._node.name:
+                    self._heard[report.archiver] = _now(), report
+                    self._settle()
+
+    async def _tell(self) -> None:
+        while True:
+            self._to_tell.clear()
+            await self._node.store.bus.publish(_SUBJECT, msgspec.msgpack.encode(self.own))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(REPORT_S):
+                    await self._to_tell.wait()
+            self._settle()
+
+    def _reports(self) -> list[Report]:
+        since = _now() - _SILENT_S
+        return [self.own, *(report for when, report in self._heard.values() if when > since)]
+
+    def _settle(self) -> None:
+        archived = max(report.archived for report in self._reports())
+        while self.holders(archived + 1) >= ENOUGH_TO_TRIM:
+            archived += 1
+        held = frozenset(number for number in self.own.held if number > archived)
+        self.own = msgspec.structs.replace(self.own, archived=archived, held=held)
+        self.pending = {n: segment for n, segment in self.pending.items() if n > archived}
+        changed, self._changed = self._changed, asyncio.Event()
+        changed.set()
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()

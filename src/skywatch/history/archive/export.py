@@ -1,0 +1,87 @@
+"""Everything of one kind that a cluster has stored, from the archive and the logs."""
+
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from skywatch.base.jit import Array
+from skywatch.cluster import logs
+from skywatch.cluster.config import Layout, Role
+from skywatch.formats.alerts import Delivery, Notice
+from skywatch.formats.receptions import decode_header, first_id_of
+from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.opening import Query
+from skywatch.history.archive.past import History
+from skywatch.history.archive.tables.contents import Contents
+from skywatch.history.archive.trimming import shards_of
+from skywatch.live.delivery.steps import decode_step
+from skywatch.storage.log import Store
+
+
+class Extent(NamedTuple):
+    """How much there was to export, at one moment."""
+
+    archived: Segment  # the last to read from the archive
+    shards: dict[str, int]  # by log: the last entry
+    heard: dict[str, int]
+    receptions: int  # the rows of the reception logs, however many of them are the same reception
+
+
+async def extent_of(store: Store, layout: Layout) -> Extent:
+    """Verdicts are counted first, so every reception that they name is inside it."""
+    catalogue = await Catalogue.open(store)
+    archived = await catalogue.get((await catalogue.newest()).archived)
+    shards, heard, count = {}, {}, 0
+    for generation in range(len(layout.shard_counts)):
+        for shard in shards_of(layout, generation):
+            shards[shard.log] = await (await store.log(shard.log)).last()
+    for ingest in layout.with_role(Role.INGEST):
+        if latest := await (await store.log(name := logs.reception_log(ingest.index))).latest():
+            header, heard[name] = decode_header(latest.data), latest.number
+            count += header.first_id + header.count - first_id_of(ingest.index)
+    return Extent(archived, shards, heard, count)
+
+
+async def traffic(history: History, extent: Extent) -> AsyncIterator[Array | pa.Table]:
+    """Arrays of receptions and tables of verdicts, in no order."""
+    async for part in history.archive.scan(extent.archived.number, Query("both")):
+        yield part.receptions
+        for table in _verdicts_of(part):
+            yield table
+    for name, last in extent.heard.items():
+        first = extent.archived.ends.get(name, 0) + 1
+        async for batch in (await history.log(name)).batches(first, last):
+            yield batch.receptions
+    async for table in _logged_verdicts(history, extent):
+        yield table
+
+
+async def verdicts(history: History, extent: Extent) -> AsyncIterator[pa.Table]:
+    """Each aircraft's are in the order of issue."""
+    async for part in history.archive.scan(extent.archived.number, Query("verdicts")):
+        for table in _verdicts_of(part):
+            yield table
+    async for table in _logged_verdicts(history, extent):
+        yield table
+
+
+async def alerts(store: Store, last: int) -> tuple[list[Delivery], list[Notice]]:
+    """From the alert log, which is never trimmed."""
+    deliveries, notices = [], []
+    async for entry in (await store.log(logs.ALERTS)).read(1, last):
+        step = decode_step(entry.data)
+        deliveries += step.deliveries
+        notices += step.notices
+    return deliveries, notices
+
+
+def _verdicts_of(part: Contents) -> list[pa.Table]:
+    return [part.verdicts] if part.verdicts else []
+
+
+async def _logged_verdicts(history: History, extent: Extent) -> AsyncIterator[pa.Table]:
+    for name, last in extent.shards.items():
+        first = extent.archived.ends.get(name, 0) + 1
+        async for table in (await history.log(name)).verdicts(first, last):
+            yield table

@@ -1,0 +1,155 @@
+"""Finds the segments that hold a log's entries, and opens them ahead of their readers."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Iterable
+from typing import Final, Literal, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.intake.records import RECEPTION, SQUITTER, UPTIME, Batch
+from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.manifest import Part
+from skywatch.history.archive.sources import Sources
+from skywatch.history.archive.tables.contents import Contents
+from skywatch.history.archive.tables.entries import Row, span_of
+from skywatch.history.archive.tables.frames import Aircraft
+from skywatch.history.archive.tables.parts import decode_part
+from skywatch.history.archive.tables.records import records_of
+from skywatch.storage.log import Store, Trimmed
+from skywatch.storage.log.search import bisect_numbers
+
+_TRAFFIC: Final = ("entries", "receptions", "verdicts")
+_MIXED: Final = ("traffic", "receptions", "verdicts")  # the kinds of part that have either
+_OPEN_SEGMENTS: Final = 4  # for each query; readers of several logs move through the same few
+
+
+class Query(NamedTuple):
+    """How much of a segment to open."""
+
+    wanted: Literal["entries", "receptions", "verdicts", "both"]
+    log: str = ""  # receptions are opened for every log together
+    aircraft: Aircraft = None
+
+    def tables_of(self, part: Part) -> Iterable[str]:
+        if self.wanted == "entries":
+            return ["entries"] if self.log in part.ranges else []
+        if self.aircraft is not None:
+            index, count = part.shard
+            if index not in shard_of(np.array(list(self.aircraft), np.uint32), count):
+                return []
+        if self.wanted == "both":
+            return [name for name in part.files if name in _TRAFFIC] if part.kind in _MIXED else []
+        if self.wanted == "verdicts":
+            own = "verdicts" in part.files and (not self.log or self.log in part.ranges)
+            return _TRAFFIC if own else []
+        heard = any(name.startswith("receptions") for name in (*part.ranges, *part.files))
+        return part.files if heard or "squitters" in part.files else []
+
+
+class Opened:
+    """The answer to a query from one segment."""
+
+    def __init__(self, parts: list[Contents]) -> None:
+        self.rows = {(row.log, row.number): row for part in parts for row in part.entries}
+        self.verdicts = [part.verdicts for part in parts if part.verdicts]
+        receptions = join([part.receptions for part in parts], RECEPTION)
+        self._receptions = receptions.take(np.argsort(receptions["id"], kind="stable"))
+        self._ids = self._receptions["id"].copy()
+        self._uptimes = _by_entry(parts, "uptimes", UPTIME)
+        self._squitters = _by_entry(parts, "squitters", SQUITTER)
+
+    def batch(self, row: Row) -> Batch:
+        """An entry of a reception log."""
+        span, key = span_of(row), (row.log, row.number)
+        first, end = np.searchsorted(self._ids, [span.first_id, span.first_id + span.count])
+        uptimes, squitters = join(self._uptimes[key], UPTIME), join(self._squitters[key], SQUITTER)
+        return Batch(self._receptions[first:end], uptimes, squitters)
+
+
+class Archive:
+    def __init__(self, store: Store, sources: Sources) -> None:
+        self._store, self._sources = store, sources
+        self._segments = {0: Segment()}  # a listed segment never changes
+        self._open: dict[Query, dict[int, asyncio.Task[Opened]]] = defaultdict(dict)
+
+    async def read(
+        self, log: str, first: int, last: int, query: Query
+    ) -> AsyncGenerator[tuple[Opened, range], None]:
+        """Each segment that has some of these trimmed entries, and their numbers."""
+        number = await self._holding(log, first, last)
+        while first <= last:
+            segment = await self._segment(number := number + 1)
+            if (end := min(segment.ends.get(log, 0), last)) >= first:
+                task = self._opening(segment, query)
+                if end < last:
+                    self._opening(await self._segment(number + 1), query)
+                yield await asyncio.shield(task), range(first, end + 1)
+                first = end + 1
+
+    async def scan(self, last: int, query: Query) -> AsyncGenerator[Contents, None]:
+        """Every part of the segments up to this one, with nothing kept in memory."""
+        async for segment in (await Catalogue.open(self._store)).read(1, last):
+            fetched = await self._sources.fetch(segment.name, query.tables_of)
+            while fetched:
+                yield await asyncio.to_thread(decode_part, fetched.pop(0), query.aircraft)
+
+    async def _holding(self, log: str, first: int, last: int) -> int:
+        """The number of the segment before the one that has entry `first`."""
+
+        async def reached(number: int) -> bool:
+            return (await self._segment(number)).ends.get(log, 0) >= first
+
+        count = max(self._segments)
+        for surely in (False, True):
+            if (await self._segment(count)).ends.get(log, 0) < last:
+                count = await (await Catalogue.open(self._store)).count(surely=surely)
+        if (await self._segment(count)).ends.get(log, 0) < last:
+            raise Trimmed(log, last, last + 1)
+        return await bisect_numbers(1, count, reached) - 1
+
+    async def _segment(self, number: int) -> Segment:
+        if number not in self._segments:
+            self._segments[number] = await (await Catalogue.open(self._store)).get(number)
+        return self._segments[number]
+
+    def _opening(self, segment: Segment, query: Query) -> asyncio.Task[Opened]:
+        recent = self._open[query]
+
+        def forget_failure(task: asyncio.Task[Opened]) -> None:
+            if task.cancelled() or task.exception():
+                recent.pop(segment.number, None)
+
+        if not (task := recent.pop(segment.number, None)):
+            task = asyncio.create_task(self._load(segment, query))
+            task.add_done_callback(forget_failure)
+        recent[segment.number] = task
+        if len(recent) > _OPEN_SEGMENTS:
+            del recent[next(iter(recent))]
+        return task
+
+    async def _load(self, segment: Segment, query: Query) -> Opened:
+        fetched = await self._sources.fetch(segment.name, query.tables_of)
+        parts = [await asyncio.to_thread(decode_part, each, query.aircraft) for each in fetched]
+        if query.wanted == "verdicts":
+            parts = [Contents(verdicts=part.verdicts) for part in parts]
+        return await asyncio.to_thread(Opened, parts)
+
+
+def _by_entry(
+    parts: list[Contents], name: str, dtype: np.dtype[np.void]
+) -> dict[tuple[str, int], list[Array]]:
+    found: dict[tuple[str, int], list[Array]] = defaultdict(list)
+    for table in filter(None, (part.others.get(name) for part in parts)):
+        logs = table["log"].cast(pa.string()).combine_chunks().dictionary_encode()
+        keys = logs.indices.to_numpy().astype(np.int64) << 48 | table["entry"].to_numpy()
+        order = np.argsort(keys, kind="stable")
+        distinct, starts = np.unique(keys[order], return_index=True)
+        groups = np.split(records_of(table, dtype).take(order), starts[1:])
+        for key, records in zip(distinct.tolist(), groups, strict=True):
+            found[logs.dictionary[key >> 48].as_py(), key % (1 << 48)].append(records)
+    return found

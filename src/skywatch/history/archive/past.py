@@ -1,0 +1,198 @@
+"""Reads any log's past: from the log while it has the entries, and else from the archive."""
+
+import asyncio
+import sys
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
+from contextlib import aclosing
+from typing import Final, TypeVar
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.logs import shard_log
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.sharding import shard_of
+from skywatch.core.intake.records import Batch
+from skywatch.formats.receptions import decode_aircraft
+from skywatch.formats.tick import Progress, decode_tick
+from skywatch.history.archive.folder import Folder
+from skywatch.history.archive.opening import Archive, Opened, Query
+from skywatch.history.archive.sources import Sources
+from skywatch.history.archive.tables.entries import Row, Summary, summarize, summary_of
+from skywatch.history.archive.tables.frames import Aircraft, among
+from skywatch.history.archive.tables.verdicts import ticks_table
+from skywatch.storage.log import Entry, Store, Trimmed
+from skywatch.storage.log.log import Readable
+from skywatch.storage.log.search import bisect_numbers
+
+_TICKS_A_TABLE: Final = 50
+_T = TypeVar("_T")
+
+
+class History:
+    """Stands in for a Store, for reading. What neither has any more raises Trimmed."""
+
+    def __init__(self, config: Config, store: Store) -> None:
+        archivers = config.layout.with_role(Role.ARCHIVER)
+        paths = (config.data_dir(node) for node in archivers if node in config.local_nodes)
+        sources = Sources(store.bus, [Folder(path) for path in paths if path], lambda: archivers)
+        self.store, self.archive = store, Archive(store, sources)
+        self._pasts: dict[str, Past] = {}
+
+    async def log(self, name: str) -> "Past":
+        return self._pasts.setdefault(name, Past(self.archive, await self.store.log(name)))
+
+    async def ledger(self, name: str) -> "Past":
+        return self._pasts.setdefault(name, Past(self.archive, await self.store.ledger(name)))
+
+    async def verdicts(
+        self, shard_counts: Sequence[int], aircraft: int, since: float, until: float
+    ) -> pa.Table:
+        """One aircraft's verdicts that were issued from `since` up to `until`, in order."""
+        tables = [ticks_table([])]
+        for generation, count in enumerate(shard_counts):
+            log = await self.log(shard_log(generation, shard_of(np.array([aircraft]), count)[0]))
+            first, end = await log.first_issued(since), await log.first_issued(until)
+            tables += [each async for each in log.verdicts(first, end - 1, frozenset([aircraft]))]
+        return pa.concat_tables(tables, promote_options="default")
+
+
+class Past:
+    """One log, from its first entry."""
+
+    def __init__(self, archive: Archive, log: Readable) -> None:
+        self._archive, self._log = archive, log
+        self._kept = 1  # the log is known to be trimmed up to here
+        self._summaries: dict[int, Summary] = {}  # searches begin with the same few entries
+        self.last, self.last_hint = log.last, log.last_hint
+
+    def read(self, first: int, last: int) -> AsyncGenerator[Entry, None]:
+        """Model versions and checkpoints, which are archived whole."""
+
+        def archived(opened: Opened, numbers: range) -> Iterator[Entry]:
+            return (Entry(row.number, row.data, epoch=0) for row in self._rows(opened, numbers))
+
+        return self._read(first, last, Query("entries", self._log.name), lambda e: e, archived)
+
+    def follow(self, first: int) -> AsyncGenerator[Entry, None]:
+        return self.read(first, sys.maxsize)
+
+    async def get(self, number: int) -> Entry:
+        return await _first(self.read(number, number))
+
+    async def holds(self, number: int) -> bool:
+        """Whether a committed entry can still be read."""
+        self._kept = max(self._kept, await self._log.first())
+        try:
+            return number >= self._kept or bool(await self.get(number))
+        except Trimmed:
+            return False
+
+    def batches(
+        self, first: int, last: int, aircraft: Aircraft = None
+    ) -> AsyncGenerator[Batch, None]:
+        """A reception log's entries."""
+        keep = None if aircraft is None else among(aircraft)
+        return self._read(
+            first,
+            last,
+            Query("receptions", aircraft=aircraft),
+            lambda entry: decode_aircraft(entry.data, keep),
+            lambda opened, numbers: map(opened.batch, self._rows(opened, numbers)),
+        )
+
+    def summaries(self, first: int, last: int) -> AsyncGenerator[Summary, None]:
+        """A shard log's entries, without the cost of their verdicts."""
+        return self._read(
+            first,
+            last,
+            Query("entries", self._log.name),
+            lambda entry: summarize(entry.number, entry.data),
+            lambda opened, numbers: map(summary_of, self._rows(opened, numbers)),
+        )
+
+    async def summary_at(self, number: int) -> Summary:
+        if number not in self._summaries:
+            self._summaries[number] = await _first(self.summaries(number, number))
+        return self._summaries[number]
+
+    async def progress_at(self, number: int) -> Progress:
+        return (await self.summary_at(number)).progress
+
+    async def verdicts(
+        self, first: int, last: int, aircraft: Aircraft = None
+    ) -> AsyncGenerator[pa.Table, None]:
+        """The verdicts of a shard log's entries, as `ticks_table` gives them, in order."""
+
+        def logged(entry: Entry) -> tuple[int, Outcome] | pa.Table:
+            return entry.number, decode_tick(entry.data).outcome
+
+        def archived(opened: Opened, numbers: range) -> Iterator[pa.Table]:
+            wanted = (pc.field("tick") >= numbers.start) & (pc.field("tick") < numbers.stop)
+            return (table.filter(wanted) for table in opened.verdicts)
+
+        ticks, query = [], Query("verdicts", self._log.name, aircraft)
+        async with aclosing(self._read(first, last, query, logged, archived)) as source:
+            async for found in source:
+                await asyncio.sleep(0)  # in a gateway, the streams come first
+                is_tick = isinstance(found, tuple)
+                ticks += [found] if is_tick else []
+                if ticks and (not is_tick or len(ticks) == _TICKS_A_TABLE):
+                    yield ticks_table(ticks, aircraft)
+                    ticks = []
+                if not is_tick:
+                    yield found
+        if ticks:
+            yield ticks_table(ticks, aircraft)
+
+    async def first_issued(self, issued: float) -> int:
+        """A shard log's first entry that was issued at this time or later."""
+        return await self.first_where(lambda summary: summary.progress.issued >= issued)
+
+    async def first_where(self, holds: Callable[[Summary], bool]) -> int:
+        """A shard log's first entry from which this holds, or else the one after the last."""
+
+        async def reached(number: int) -> bool:
+            return holds(await self.summary_at(number))
+
+        kept, last = max(await self._log.first(), 1), await self.last_hint()
+        first = await bisect_numbers(kept, last, reached)  # the log is quicker than the archive
+        return await bisect_numbers(1, kept - 1, reached) if first == kept else first
+
+    def _rows(self, opened: Opened, numbers: range) -> Iterator[Row]:
+        for number in numbers:
+            if not (row := opened.rows.get((self._log.name, number))):
+                raise Trimmed(self._log.name, number, number + 1)
+            yield row
+
+    async def _read(
+        self,
+        first: int,
+        last: int,
+        query: Query,
+        logged: Callable[[Entry], _T],
+        archived: Callable[[Opened, range], Iterator[_T]],
+    ) -> AsyncGenerator[_T, None]:
+        while first <= last:
+            if first < self._kept:
+                end = min(self._kept - 1, last)
+                async with aclosing(self._archive.read(self._log.name, first, end, query)) as found:
+                    async for opened, numbers in found:
+                        for each in archived(opened, numbers):
+                            yield each
+                first = end + 1
+                continue
+            try:
+                async with aclosing(self._log.read(first, last)) as entries:
+                    async for entry in entries:
+                        yield logged(entry)
+                        first = entry.number + 1
+            except Trimmed as trimmed:
+                self._kept = max(self._kept, trimmed.first)
+
+
+async def _first(source: AsyncGenerator[_T, None]) -> _T:
+    async with aclosing(source):
+        return await anext(source)

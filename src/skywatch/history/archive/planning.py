@@ -1,0 +1,143 @@
+"""Decides where the next segment ends.
+
+A segment takes each shard's next ticks, and the receptions and model versions that those used. So
+a verdict is never archived ahead of what replays it, which retention relies on.
+"""
+
+import asyncio
+import math
+from typing import Final, NamedTuple
+
+from skywatch.cluster import logs
+from skywatch.cluster.config import Layout
+from skywatch.formats.receptions import decode_header
+from skywatch.formats.tick import Progress, decode_progress
+from skywatch.history.archive.catalogue import Segment, name_for
+from skywatch.history.archive.trimming import entry_of, needed_by, shards_of
+from skywatch.live.scoring.versions import decode_stamp
+from skywatch.storage.log import Store
+
+MOST_RECEPTIONS: Final = 20_000_000
+MOST_TICKS: Final = 6000
+"""Of one shard in one segment. A backlog is archived a piece at a time, and trimmed as it goes."""
+ANCHOR_S: Final = 600.0
+"""From one archived checkpoint to the next, which is how far a replay may have to run."""
+
+_WORTH_A_SEGMENT: Final = 1.5e6  # receptions times seconds, so 50,000 in 30 s, or 5,000 in 300 s
+_DUE_S: Final = (120.0, 3600.0)
+_DUE_GROWTH: Final = 4  # times the last segment's span, so that a stall under load soon shows
+_MOST_ALERT_STEPS: Final = 20_000
+
+
+class _Reach(NamedTuple):
+    """A possible end for a segment."""
+
+    ends: dict[str, int]
+    progress: list[Progress | None]  # of each shard there, unless its log is empty
+    receptions: int
+
+
+class Planner:
+    """Plans one segment. Raises Trimmed if other archivers have gone on meanwhile."""
+
+    def __init__(self, store: Store, layout: Layout, before: Segment) -> None:
+        self._store, self._layout, self._before = store, layout, before
+        self._shards = shards_of(layout, before.generation)
+
+    async def plan(self, now: float, author: str, archived: int) -> Segment | None:
+        """None if there is too little to be worth a segment's files yet."""
+        before, shards = self._before, self._shards
+        lasts = await asyncio.gather(*(self._last(shard.log) for shard in shards))
+        reach = await self._bounded(lasts)
+        unfinished = [
+            progress.issued
+            for shard, progress, last in zip(shards, reach.progress, lasts, strict=True)
+            if progress and reach.ends[shard.log] < last
+        ]
+        sealed = all(progress and progress.successors for progress in reach.progress)
+        worth_it = reach.receptions * (now - before.through) >= _WORTH_A_SEGMENT
+        if not (unfinished or sealed or worth_it or now >= before.due):
+            return None
+        needed = await needed_by(self._store, self._layout, shards, reach.progress)
+        anchor = bool(needed) and now >= before.anchored + ANCHOR_S
+        checkpoints = await self._checkpoints(reach, anchor)
+        ends = reach.ends | await self._other_ends(reach)
+        through = max(min(unfinished, default=now), before.through)
+        span_s = through - before.through if before.number else 0.0
+        return Segment(
+            number=before.number + 1,
+            name=name_for(before.number + 1, now),
+            time=max(now, before.time),
+            author=author,
+            ends=ends | {name: numbers[-1] for name, numbers in checkpoints.items()},
+            generation=before.generation + sealed,
+            needed=needed or before.needed,
+            anchor=anchor,
+            anchored=now if anchor else before.anchored,
+            checkpoints=checkpoints,
+            through=through,
+            due=through + min(max(_DUE_GROWTH * span_s, _DUE_S[0]), _DUE_S[1]),
+            archived=archived,
+        )
+
+    async def _bounded(self, lasts: list[int]) -> _Reach:
+        """The first of as many equal pieces as the backlog needs."""
+        starts = [self._end(shard.log) for shard in self._shards]
+        ticks = [min(last - start, MOST_TICKS) for start, last in zip(starts, lasts, strict=True)]
+        while True:
+            reach = await self._reach([sum(each) for each in zip(starts, ticks, strict=True)])
+            pieces = math.ceil(reach.receptions / MOST_RECEPTIONS)
+            if pieces <= 1 or max(ticks) <= 1:
+                return reach
+            ticks = [math.ceil(count / pieces) for count in ticks]
+
+    async def _reach(self, lasts: list[int]) -> _Reach:
+        ends = {shard.log: last for shard, last in zip(self._shards, lasts, strict=True)}
+        reached = await asyncio.gather(*(self._progress(*place) for place in ends.items()))
+        heard: dict[str, int] = {}
+        for progress in filter(None, reached):
+            for ingest, read in progress.consumed.items():
+                name = logs.reception_log(ingest)
+                heard[name] = max(read.number, heard.get(name, self._end(name)))
+        counts = await asyncio.gather(*(self._count(*place) for place in heard.items()))
+        return _Reach(self._before.ends | ends | heard, reached, sum(counts))
+
+    async def _count(self, name: str, end: int) -> int:
+        if end == self._end(name):
+            return 0
+        first = decode_header(await entry_of(self._store, name, self._end(name) + 1))
+        last = decode_header(await entry_of(self._store, name, end))
+        return last.first_id + last.count - first.first_id
+
+    async def _other_ends(self, reach: _Reach) -> dict[str, int]:
+        alerts = min(await self._last(logs.ALERTS), self._end(logs.ALERTS) + _MOST_ALERT_STEPS)
+        calibration = max((each.calibration for each in reach.progress if each), default=0)
+        if calibration <= self._end(logs.CALIBRATION):
+            return {logs.ALERTS: alerts}
+        stamp = decode_stamp(await entry_of(self._store, logs.CALIBRATION, calibration))
+        cells = max(stamp.cells, self._end(logs.CELLS))
+        return {logs.ALERTS: alerts, logs.CALIBRATION: calibration, logs.CELLS: cells}
+
+    async def _checkpoints(self, reach: _Reach, anchor: bool) -> dict[str, list[int]]:
+        """The newest if this is an anchor, and any that a replay could not run up to."""
+        kept = {}
+        for shard, progress in zip(self._shards, reach.progress, strict=True):
+            numbers = {progress.checkpoint.number} if anchor and progress else set()
+            while progress:
+                mark = progress.checkpoint
+                numbers |= {mark.number} if mark.fresh else set()
+                if mark.tick <= self._end(shard.log):  # earlier ones were named by earlier ticks
+                    break
+                progress = await self._progress(shard.log, mark.tick)
+            if new := sorted(n for n in numbers if n > self._end(shard.checkpoints)):
+                kept[shard.checkpoints] = new
+        return kept
+
+    async def _progress(self, name: str, number: int) -> Progress | None:
+        return decode_progress(await entry_of(self._store, name, number)) if number else None
+
+    async def _last(self, name: str) -> int:
+        return max(await (await self._store.log(name)).last_hint(), self._end(name))
+
+    def _end(self, name: str) -> int:
+        return self._before.ends.get(name, 0)

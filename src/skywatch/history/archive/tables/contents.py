@@ -1,0 +1,59 @@
+"""What a part holds, whichever format it is stored in, and how it is gathered from the logs."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.intake.records import RECEPTION
+from skywatch.formats.alerts import alert_table, event_table
+from skywatch.formats.receptions import decode_shard, decode_uptimes
+from skywatch.formats.tick import decode_tick
+from skywatch.history.archive.tables.entries import Row, span_row
+from skywatch.history.archive.tables.records import entry_table
+from skywatch.history.archive.tables.verdicts import ticks_table
+from skywatch.live.delivery.steps import decode_step
+
+
+class Contents(NamedTuple):
+    entries: Sequence[Row] = ()
+    receptions: Array = np.zeros(0, RECEPTION)  # in the order of their ids
+    verdicts: pa.Table | None = None  # as `ticks_table` gives; each aircraft's are in order
+    others: dict[str, pa.Table] = {}  # noqa: RUF012  # uptimes, squitters, alerts, area_events
+
+    def suspects(self) -> set[int]:
+        if self.verdicts is None:
+            return set()
+        named = self.verdicts["aircraft"].filter(self.verdicts["incident"].is_valid())
+        return {int(address, 16) for address in named.unique().to_pylist()}
+
+
+def index(heard: list[Row], ticks: list[Row]) -> Contents:
+    """`heard` are entries of reception logs, and `ticks` are from `tick_row`."""
+    if not heard:
+        return Contents(ticks)
+    uptimes = entry_table(heard, [decode_uptimes(row.data) for row in heard], "receiver")
+    return Contents([*map(span_row, heard), *ticks], others={"uptimes": uptimes})
+
+
+def traffic(heard: list[Row], ticks: list[Row], shard: int, shards: int) -> Contents:
+    """One shard's share of some reception entries, and the verdicts of some of its ticks."""
+    verdicts = ticks_table([(row.number, decode_tick(row.data).outcome) for row in ticks])
+    if not heard:
+        return Contents(verdicts=verdicts)
+    heard = sorted(heard, key=lambda row: int(row.log.rpartition("-")[2]))  # so that ids rise
+    batches = [decode_shard(row.data, shard, shards) for row in heard]
+    squitters = entry_table(heard, [batch.squitters for batch in batches], "head")
+    receptions = join([batch.receptions for batch in batches])
+    return Contents((), receptions, verdicts, {"squitters": squitters})
+
+
+def alerts(rows: list[Row]) -> Contents:
+    """Each alert once, though it may be sent again to operators who join its incident."""
+    steps = [decode_step(row.data) for row in rows]
+    made = alert_table(each for step in steps for each in step.deliveries if not each.repeat)
+    events = event_table(notice for step in steps for notice in step.notices)
+    return Contents(others={"alerts": made, "area_events": events})

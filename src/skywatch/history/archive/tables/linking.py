@@ -1,0 +1,145 @@
+"""Receptions point at their verdict, so that neither frames nor lists of ids are stored twice.
+
+Both tables have a column `message`. A reception with a `message` has the frame of the verdict with
+the same one, and any other has its own. A verdict whose `receptions` is null used exactly the
+receptions with its `message` that are marked `used`, in the order of their ids. Whatever does not
+fit that is spelled out, so nothing depends on what the engine did.
+"""
+
+from typing import Final
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from skywatch.base.jit import Array
+from skywatch.base.records import runs
+from skywatch.core.intake.records import RECEPTION
+from skywatch.history.archive.tables.frames import Aircraft, among, frame_column, heads_and_bodies
+from skywatch.history.archive.tables.records import by_receiver, columns_of, records_of
+from skywatch.history.archive.tables.verdicts import replaced
+
+_BAND_DEGREES: Final = 5
+_MIXER: Final = np.uint64(0x9E3779B97F4A7C15)
+
+
+def link(receptions: Array, verdicts: pa.Table, first_message: int) -> tuple[pa.Table, pa.Table]:
+    """The two tables to store. `receptions` are in the order of their ids."""
+    heads, bodies = heads_and_bodies(verdicts["frame"])
+    owners = _owners(receptions, heads, bodies)
+    used, implied = _implied_lists(receptions["id"].copy(), owners, verdicts["receptions"])
+    order, messages = _arranged(verdicts, heads & 0xFFFFFF)
+    messages += first_message
+    pointed_at = np.bincount(owners + 1, minlength=len(verdicts) + 1)[1:] > 0
+    lists = verdicts["receptions"].take(pa.array(np.arange(len(verdicts)), mask=implied))
+    verdicts = replaced(verdicts, "receptions", lists)
+    verdicts = verdicts.append_column("message", pa.array(messages, mask=~pointed_at)).take(order)
+
+    order = by_receiver(receptions)
+    owners = owners[order]
+    columns = columns_of(receptions, order, without=("head", "body")) | {
+        "message": pa.array(np.append(messages, 0)[owners], mask=owners < 0),
+        "used": used[order],
+        "own_frame": _own_frames(receptions.take(order[owners < 0]), owners < 0),
+    }
+    return pa.table(columns), verdicts
+
+
+def unlink(table: pa.Table, verdicts: pa.Table, aircraft: Aircraft) -> tuple[Array, pa.Table]:
+    """These aircraft's receptions in the order of their ids, and their verdicts with every list."""
+    own = table["message"].is_null().to_numpy()
+    heads, bodies = np.zeros(len(table), np.uint32), np.zeros(len(table), np.uint64)
+    heads[own], bodies[own] = heads_and_bodies(table["own_frame"].drop_null())
+    if aircraft is not None:
+        verdicts = verdicts.filter(among(aircraft)(heads_and_bodies(verdicts["frame"])[0]))
+    found = pc.index_in(table["message"], verdicts["message"].combine_chunks(), skip_nulls=True)
+    owners = found.fill_null(-1).to_numpy()
+    kept = np.flatnonzero(
+        (owners >= 0) | (own if aircraft is None else own & among(aircraft)(heads))
+    )
+    kept = kept[np.argsort(table["id"].to_numpy()[kept], kind="stable")]
+    table, owners = table.drop_columns("own_frame").take(kept), owners[kept]
+
+    receptions = records_of(table, RECEPTION)
+    receptions["head"], receptions["body"] = heads[kept], bodies[kept]
+    pointing = np.flatnonzero(owners >= 0)
+    for name, values in zip(("head", "body"), heads_and_bodies(verdicts["frame"]), strict=True):
+        receptions[name][pointing] = values[owners[pointing]]
+    used = table["used"].to_numpy()
+    lists = _whole_lists(verdicts["receptions"], receptions["id"][used], owners[used])
+    return receptions, replaced(verdicts, "receptions", lists).drop_columns("message")
+
+
+def _owners(receptions: Array, heads: Array, bodies: Array) -> Array:
+    """For each reception, the row of the last verdict on the same frame, or -1."""
+    if not len(heads):
+        return np.full(len(receptions), -1)
+    keys = receptions["head"] * _MIXER ^ receptions["body"]
+    found = pc.index_in(keys, pa.array((heads * _MIXER ^ bodies)[::-1].copy()))
+    rows: Array = len(heads) - 1 - found.fill_null(len(heads)).to_numpy()
+    rows[(heads[rows] != receptions["head"]) | (bodies[rows] != receptions["body"])] = -1
+    return rows
+
+
+def _implied_lists(ids: Array, owners: Array, lists: pa.ChunkedArray) -> tuple[Array, Array]:
+    """Which receptions to mark as used, and which verdicts' lists those marks give."""
+    used = np.zeros(len(ids), bool)
+    if not len(ids):
+        return used, np.zeros(len(lists), bool)
+    named, namers = pc.list_flatten(lists).to_numpy(), pc.list_parent_indices(lists).to_numpy()
+    places = _places(ids, named)
+    fits = (ids[places] == named) & (owners[places] == namers)
+    fits[1:] &= (namers[1:] != namers[:-1]) | (named[1:] > named[:-1])
+    implied = np.bincount(namers[~fits], minlength=len(lists)) == 0
+    used[places[implied[namers]]] = True
+    return used, implied
+
+
+def _places(ids: Array, wanted: Array) -> Array:
+    """Where each wanted id is, if it is there at all.
+
+    Ids come in runs, one for each entry. Searching among those stays in the processor's cache.
+    """
+    starts = np.append(0, np.flatnonzero(np.diff(ids) != 1) + 1)
+    run = np.searchsorted(ids[starts], wanted, "right") - 1
+    places: Array = (starts - ids[starts])[run] + wanted
+    return places.clip(0, len(ids) - 1)
+
+
+def _whole_lists(stored: pa.ChunkedArray, used: Array, owners: Array) -> pa.Array:
+    counts = np.bincount(owners, minlength=len(stored))
+    offsets = np.append(0, counts.cumsum()).astype(np.int32)
+    implied = pa.ListArray.from_arrays(offsets, used[np.argsort(owners, kind="stable")])
+    both = pa.concat_arrays([implied, stored.combine_chunks().cast(implied.type)])
+    return both.take(np.arange(len(stored)) + len(stored) * stored.is_valid().to_numpy())
+
+
+def _arranged(verdicts: pa.Table, addresses: Array) -> tuple[Array, Array]:
+    """An order of rows, by aircraft from west to east in bands, and each row's `message`.
+
+    Its low byte counts an aircraft's verdicts, and the rest counts aircraft. So one receiver's
+    pointers, which go to neighbours at about one time, differ little in every byte.
+    """
+    order = np.argsort(addresses, kind="stable")
+    _, starts, counts = np.unique(addresses[order], return_index=True, return_counts=True)
+    lasts = order[starts + counts - 1]
+    lat, lon = (verdicts[name].take(lasts).cast(pa.float64()).to_numpy() for name in ("lat", "lon"))
+    arranged = np.lexsort((lon, np.floor(lat / _BAND_DEGREES)))
+    starts, counts = starts[arranged], counts[arranged]
+    order, room = order[runs(starts, counts)], -(-counts // 256) * 256
+    messages = np.empty(len(order), np.int64)
+    messages[order] = runs(room.cumsum() - room, counts)
+    return order, messages
+
+
+def _own_frames(receptions: Array, own: Array) -> pa.Array:
+    """`receptions` are the rows that `own` picks. The dictionary is sorted, and so compresses."""
+    coded = (
+        frame_column(receptions["head"], receptions["body"]).cast(pa.binary()).dictionary_encode()
+    )
+    order = pc.sort_indices(coded.dictionary).to_numpy()
+    indices = np.zeros(len(own), np.int32)
+    indices[own] = np.argsort(order)[coded.indices.to_numpy()]
+    return pa.DictionaryArray.from_arrays(
+        pa.array(indices, mask=~own), coded.dictionary.take(order)
+    )

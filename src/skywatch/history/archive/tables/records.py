@@ -1,0 +1,61 @@
+"""Arrays of records as tables, with a column for each field."""
+
+from collections.abc import Collection, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.history.archive.tables.entries import Row
+
+
+def columns_of(records: Array, order: Array, without: Collection[str] = ()) -> dict[str, Array]:
+    """In this order of rows. The field `receiver` is the column `receiver_row`."""
+    names = [name for name in records.dtype.names or () if name not in without]
+    return {_column_name(name): records[name].take(order) for name in names}
+
+
+def records_of(table: pa.Table, dtype: np.dtype[np.void]) -> Array:
+    """A field that the table lacks is zero."""
+    records = np.zeros(len(table), dtype)
+    for name in dtype.names or ():
+        if _column_name(name) in table.column_names:
+            records[name] = table[_column_name(name)].to_numpy()
+    return records
+
+
+def by_receiver(records: Array) -> Array:
+    """An order that keeps each receiver's rows together, and in their order.
+
+    NumPy sorts 16-bit keys by radix, which is several times faster.
+    """
+    order = np.argsort(records["receiver"].astype(np.uint16), kind="stable")
+    if len(records) and records["receiver"].max() >> 16:
+        order = order[np.argsort((records["receiver"][order] >> 16).astype("u2"), kind="stable")]
+    return order
+
+
+def entry_table(rows: Sequence[Row], arrays: Sequence[Array], key: str) -> pa.Table:
+    """Each entry's records, sorted by one field, with the columns `log` and `entry`."""
+    records = join(arrays)
+    order = by_receiver(records) if key == "receiver" else np.argsort(records[key], kind="stable")
+    places = np.repeat(np.arange(len(rows)), list(map(len, arrays)))[order]
+    return with_entries(pa.table(columns_of(records, order)), rows, places)
+
+
+def with_entries(table: pa.Table, rows: Sequence[Row], places: Array) -> pa.Table:
+    logs = pa.array([row.log for row in rows], pa.string()).dictionary_encode()
+    numbers = np.array([row.number for row in rows], np.int64)
+    return table.append_column("log", logs.take(places)).append_column("entry", [numbers[places]])
+
+
+def with_receiver_ids(table: pa.Table, ids: Sequence[str]) -> pa.Table:
+    """For people who read the files. Skywatch itself reads `receiver_row`."""
+    rows = table["receiver_row"].combine_chunks()
+    named = pa.DictionaryArray.from_arrays(rows, pa.array(ids, pa.string()))
+    return table.add_column(0, "receiver", named)
+
+
+def _column_name(field: str) -> str:
+    return "receiver_row" if field == "receiver" else field

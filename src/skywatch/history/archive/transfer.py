@@ -1,0 +1,130 @@
+"""Files from other archivers' folders, a chunk for each request.
+
+A request goes to the storage server on the holder's own machine. So the bytes cross the network
+once, on the reader's connection, and never share a route with commits.
+"""
+
+import asyncio
+import math
+from typing import Final
+
+import msgspec
+
+from skywatch.cluster.config import NodeSpec
+from skywatch.history.archive.folder import Folder
+from skywatch.storage.log import Bus, Inbox
+
+MOST_CHUNKS: Final = 8  # asked of one archiver at once
+
+_CHUNK_BYTES: Final = 1 << 20  # every release must agree, since a shorter chunk ends a file
+_ASK_S: Final = 2.0
+_CHUNK_S: Final = 10.0
+_CHECK_S: Final = 30.0
+_DOUBT_S: Final = 30.0
+_SOUND: Final = b"sound"
+
+
+class _Request(msgspec.Struct, frozen=True):
+    segment: str
+    file: str
+    offset: int
+
+
+async def serve(bus: Bus, archiver: str, folder: Folder) -> None:
+    async def answer(inbox: Inbox) -> None:
+        async for message in inbox:
+            request = msgspec.msgpack.decode(message.data, type=_Request)
+            place = request.segment, request.file, request.offset
+            chunk = await asyncio.to_thread(folder.read, *place, _CHUNK_BYTES)
+            await bus.publish(message.reply, chunk)
+
+    async def check() -> None:
+        async with bus.subscribe(_check_subject(archiver)) as inbox:
+            async for message in inbox:
+                size = await asyncio.to_thread(folder.sound_bytes, message.data.decode())
+                await bus.publish(message.reply, b"lacking" if size is None else _SOUND)
+
+    async with bus.subscribe(_subject(archiver)) as inbox, asyncio.TaskGroup() as group:
+        group.create_task(check())
+        for _ in range(MOST_CHUNKS):
+            group.create_task(answer(inbox))
+
+
+class Remote:
+    """Another archiver's folder.
+
+    Asks for more chunks at once while they come within `patience_s`, and for fewer if not. A slow
+    chunk means a queue, on the network or the disk, that commits may be in too.
+    """
+
+    def __init__(self, bus: Bus, spec: NodeSpec, patience_s: float) -> None:
+        self._bus, self._spec, self._patience_s = bus, spec, patience_s
+        self._window = 1.0
+        self._asked = self._files = 0
+        self._answered = asyncio.Event()
+        self._failed_at = -math.inf
+
+    @property
+    def failed_lately(self) -> bool:
+        return _now() < self._failed_at + _DOUBT_S
+
+    @property
+    def load(self) -> float:
+        return self._files / self._window
+
+    async def has_sound_copy(self, segment: str) -> bool:
+        """It reads the whole segment against its checksums before it answers."""
+        try:
+            subject = _check_subject(self._spec.name)
+            return await self._bus.request(subject, segment.encode(), _CHECK_S) == _SOUND
+        except TimeoutError:
+            return False
+
+    async def read(self, segment: str, file: str) -> bytes:
+        """Empty if it cannot be had."""
+        chunks: list[bytes] = []
+        self._files += 1
+        try:
+            while not chunks or len(chunks[-1]) == _CHUNK_BYTES:
+                await self._wait_for_room()
+                chunks.append(await self._ask(_Request(segment, file, len(chunks) * _CHUNK_BYTES)))
+        except TimeoutError:
+            return b""
+        finally:
+            self._files -= 1
+        return b"".join(chunks)
+
+    async def _wait_for_room(self) -> None:
+        failed_at = self._failed_at
+        while self._asked + 1 > self._window:
+            self._answered.clear()
+            await self._answered.wait()
+            if self._failed_at > failed_at:  # or each would wait out a dead archiver in turn
+                raise TimeoutError
+
+    async def _ask(self, request: _Request) -> bytes:
+        subject, data = _subject(self._spec.name), msgspec.msgpack.encode(request)
+        began, wait_s = _now(), _CHUNK_S if request.offset else _ASK_S
+        self._asked += 1
+        try:
+            return await self._bus.request(subject, data, wait_s, at=self._spec.machine)
+        except TimeoutError:
+            self._failed_at = _now()
+            raise
+        finally:
+            step = 1 / self._window if _now() - began < self._patience_s else -0.5
+            self._window = min(max(self._window + step, 1), MOST_CHUNKS)
+            self._asked -= 1
+            self._answered.set()
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()
+
+
+def _subject(archiver: str) -> str:
+    return f"archive.read.{archiver}"
+
+
+def _check_subject(archiver: str) -> str:
+    return f"archive.check.{archiver}"

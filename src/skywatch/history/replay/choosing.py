@@ -1,0 +1,128 @@
+"""Finds the stored verdicts to replay: by id, or at random."""
+
+import asyncio
+import random
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import chain, starmap
+from operator import itemgetter
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from skywatch.base.errors import InputError
+from skywatch.cluster.logs import Shard
+from skywatch.core.engine.sharding import shard_of
+from skywatch.formats.tick import Bookmark
+from skywatch.history.archive.past import History
+
+STRETCHES: Final = 10
+"""A sample comes from about this many random stretches of the logs, however long those are."""
+STRETCH_TICKS: Final = 100
+
+_SEARCHES: Final = 6  # at once, since each is mostly round trips
+_ID: Final = re.compile(r"([0-9a-f]{6})-(?:late)?\d{1,10}-\d{1,3}-(\d{1,12})")
+
+
+class Stored(NamedTuple):
+    shard: Shard
+    checkpoint: Bookmark
+    is_old: bool  # the first release of the engine made it
+    verdict: dict[str, Any]  # a row of `ticks_table`
+
+    @property
+    def tick(self) -> int:
+        return int(self.verdict["tick"])
+
+    @property
+    def aircraft(self) -> int:
+        return int(self.verdict["aircraft"], 16)
+
+
+async def find_all(
+    history: History, counts: Sequence[int], verdict_ids: Sequence[str]
+) -> dict[str, Stored | None]:
+    """`counts` has each generation's number of shards."""
+    searches = asyncio.Semaphore(_SEARCHES)
+    wanted = frozenset(_parse(verdict_id)[1] for verdict_id in verdict_ids)
+    places: dict[tuple[int, Shard], list[str]] = defaultdict(list)
+    for verdict_id in verdict_ids:
+        second, aircraft = _parse(verdict_id)
+        for generation, count in enumerate(counts):
+            shard = Shard(generation, int(shard_of(np.array([aircraft]), count)[0]), count)
+            places[second, shard].append(verdict_id.lower())
+
+    async def search(second: int, shard: Shard) -> list[Stored]:
+        async with searches:
+            log, found = await history.log(shard.log), []
+            first, end = await log.first_issued(second), await log.first_issued(second + 1)
+            async for table in log.verdicts(first, end - 1, wanted):
+                if named := table.filter(pc.field("id").isin(places[second, shard])):
+                    found += await _stored(history, shard, named)
+            return found
+
+    ordered = sorted(places, key=itemgetter(0))  # neighbours in time share archived segments
+    found = chain(*await asyncio.gather(*starmap(search, ordered)))
+    by_id = {stored.verdict["id"]: stored for stored in found}
+    return {verdict_id: by_id.get(verdict_id.lower()) for verdict_id in verdict_ids}
+
+
+async def sample(
+    history: History, counts: Sequence[int], size: int, *, with_old: bool = False
+) -> list[Stored]:
+    """Random verdicts: this many, or all that there are."""
+    stretches: list[tuple[Shard, int, int]] = []
+    for shard in _shards(counts):
+        log = await history.log(shard.log)
+        start = 1 if with_old else await log.first_where(lambda summary: not summary.old)
+        last = await log.last_hint()
+        firsts = range(start, last + 1, STRETCH_TICKS)
+        stretches += [(shard, first, min(first + STRETCH_TICKS - 1, last)) for first in firsts]
+    random.shuffle(stretches)
+    share = -(-size // STRETCHES)
+    chosen: list[Stored] = []
+    spare: list[Stored] = []
+    while stretches and len(chosen) < size:
+        found = await _draw(history, *stretches.pop(), size - len(chosen))
+        chosen += found[:share]
+        spare += found[share:]
+    return (chosen + spare)[:size]
+
+
+async def has_old_ticks(history: History, counts: Sequence[int]) -> bool:
+    for shard in _shards(counts):
+        log = await history.log(shard.log)
+        if await log.last_hint() and (await log.summary_at(1)).old:
+            return True
+    return False
+
+
+def _shards(counts: Sequence[int]) -> list[Shard]:
+    return [Shard(generation, i, n) for generation, n in enumerate(counts) for i in range(n)]
+
+
+def _parse(verdict_id: str) -> tuple[int, int]:
+    """The second of issue, and the aircraft."""
+    if not (match := _ID.fullmatch(verdict_id.lower())):
+        raise InputError(f"{verdict_id!r} is not a verdict's id, such as 4ca1fa-17-0-1799150000")
+    return int(match[2]), int(match[1], 16)
+
+
+async def _draw(history: History, shard: Shard, first: int, last: int, most: int) -> list[Stored]:
+    tables = [each async for each in (await history.log(shard.log)).verdicts(first, last)]
+    if not (count := sum(map(len, tables))):
+        return []
+    table = pa.concat_tables(tables, promote_options="default")
+    return await _stored(history, shard, table.take(random.sample(range(count), min(most, count))))
+
+
+async def _stored(history: History, shard: Shard, verdicts: pa.Table) -> list[Stored]:
+    log, ticks = await history.log(shard.log), verdicts["tick"].to_pylist()
+    summaries = {each.number: each async for each in log.summaries(min(ticks), max(ticks))}
+    return [
+        Stored(shard, summaries[tick].progress.checkpoint, bool(summaries[tick].old), verdict)
+        for tick, verdict in zip(ticks, verdicts.to_pylist(), strict=True)
+    ]

@@ -1,0 +1,136 @@
+"""Runs the engine from a checkpoint up to each stored verdict, for the aircraft asked about alone.
+
+The stored verdicts are used for nothing but comparison. All runs move through time together, so
+that the receptions and models that several shards need are read once.
+"""
+
+import asyncio
+import heapq
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import aclosing
+from itertools import groupby
+from typing import Any, NamedTuple
+
+from skywatch.cluster.logs import Shard
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.intake.records import Batch, empty_batch, joined
+from skywatch.formats.checkpoint import decode_checkpoint
+from skywatch.formats.tick import Bookmark
+from skywatch.history.archive.past import History
+from skywatch.history.archive.tables.entries import Summary
+from skywatch.history.archive.tables.frames import among
+from skywatch.history.archive.tables.verdicts import ticks_table
+from skywatch.history.replay.choosing import Stored
+from skywatch.history.replay.old_release import OldRelease, OldRun
+from skywatch.history.replay.tape import Tape
+from skywatch.storage.log import Trimmed
+
+
+class Replayed(NamedTuple):
+    stored: dict[str, Any]
+    computed: dict[str, Any] | None  # None if the tick no longer gives that verdict at all
+
+    @property
+    def identical(self) -> bool:
+        return self.computed is not None and self.stored.items() <= self.computed.items()
+
+
+class _Run:
+    """Today's engine, from one checkpoint on."""
+
+    def __init__(self, tape: Tape, checkpoint: bytes, aircraft: frozenset[int]) -> None:
+        start = decode_checkpoint(checkpoint)
+        self.consumed = {ingest: read.number for ingest, read in start.progress.consumed.items()}
+        self._tape, self._owed = tape, start.owed.only(among(aircraft))
+        self._engine = Engine.restore([start.snapshot], among(aircraft))
+
+    async def tick(self, batch: Batch, summary: Summary) -> Outcome:
+        batch, self._owed, progress = joined([self._owed, batch]), empty_batch(), summary.progress
+        model = await self._tape.model(progress.calibration)
+        await asyncio.sleep(0)  # so that reading ahead goes on
+        return self._engine.tick(batch, model, progress.now, progress.issued)[0]
+
+
+async def replay(
+    history: History, verdicts: Sequence[Stored], old_release: OldRelease | None = None
+) -> AsyncIterator[Replayed]:
+    """In the order in which they were issued. Old ones need `old_release`."""
+    named = {(stored.shard, stored.checkpoint) for stored in verdicts}
+    kept = {each: await _kept_checkpoint(history, *each) for each in named}
+    runs = _runs([s._replace(checkpoint=kept[s.shard, s.checkpoint]) for s in verdicts])
+    async with aclosing(Tape(history, frozenset(each.aircraft for each in verdicts))) as tape:
+        steps = [_steps(history, tape, run, old_release) for run in runs]
+        waiting = [((await anext(each))[0], place) for place, each in enumerate(steps)]
+        heapq.heapify(waiting)
+        while waiting:
+            _, place = heapq.heappop(waiting)
+            if step := await anext(steps[place], None):
+                heapq.heappush(waiting, (step[0], place))
+                for result in step[1]:
+                    yield result
+
+
+async def _steps(
+    history: History, tape: Tape, verdicts: list[Stored], old_release: OldRelease | None
+) -> AsyncIterator[tuple[float, list[Replayed]]]:
+    """Each tick's time of issue, with the wanted verdicts that it gave."""
+    shard, mark = verdicts[0].shard, verdicts[0].checkpoint
+    log = await history.log(shard.log)
+    yield (await log.progress_at(mark.tick + 1)).issued, []  # load nothing until its turn comes
+    aircraft = frozenset(stored.aircraft for stored in verdicts)
+    wanted = {tick: list(group) for tick, group in groupby(verdicts, lambda stored: stored.tick)}
+    mark, checkpoint = await _load(history, shard, mark)
+    run: _Run | OldRun
+    if verdicts[0].is_old:
+        assert old_release
+        run = await old_release.start(checkpoint, aircraft)
+    else:
+        run = await asyncio.to_thread(_Run, tape, checkpoint, aircraft)
+    del checkpoint
+    consumed = run.consumed
+    async for summary in log.summaries(mark.tick + 1, verdicts[-1].tick):
+        reached = {ingest: read.number for ingest, read in summary.progress.consumed.items()}
+        batch = joined(await tape.taken(consumed, reached)).only(among(aircraft))
+        outcome, consumed = await run.tick(batch, summary), reached
+        yield summary.progress.issued, _compare(wanted.get(summary.number, []), outcome)
+
+
+async def _kept_checkpoint(history: History, shard: Shard, mark: Bookmark) -> Bookmark:
+    """The archive keeps only some checkpoints, so an earlier one may have to do."""
+    log, checkpoints = await history.log(shard.log), await history.ledger(shard.checkpoints)
+    while not (mark.fresh or await checkpoints.holds(mark.number)):
+        mark = (await log.progress_at(mark.tick)).checkpoint
+    return mark
+
+
+async def _load(history: History, shard: Shard, mark: Bookmark) -> tuple[Bookmark, bytes]:
+    """Trimming goes on, so the checkpoint may have gone since it was chosen."""
+    checkpoints = await history.ledger(shard.checkpoints)
+    while True:
+        try:
+            return mark, (await checkpoints.get(mark.number)).data
+        except Trimmed:
+            if mark.fresh:
+                raise
+            mark = await _kept_checkpoint(history, shard, mark)
+
+
+def _runs(verdicts: Sequence[Stored]) -> Iterator[list[Stored]]:
+    """Groups that are quicker to reach in one pass than each from its own checkpoint."""
+    run: list[Stored] = []
+    for stored in sorted(verdicts, key=lambda stored: (stored.shard.log, stored.tick)):
+        if run and (stored.shard != run[-1].shard or stored.checkpoint.tick >= run[-1].tick):
+            yield run
+            run = []
+        run.append(stored)
+    if run:
+        yield run
+
+
+def _compare(wanted: list[Stored], outcome: Outcome) -> list[Replayed]:
+    if not wanted:
+        return []
+    rows = ticks_table([(wanted[0].tick, outcome)])
+    computed = {row["id"]: row for row in rows.to_pylist()}
+    return [Replayed(each.verdict, computed.get(each.verdict["id"])) for each in wanted]

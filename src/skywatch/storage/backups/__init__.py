@@ -1,1 +1,0 @@
-"""Copying a running cluster to a folder, and making a new cluster from one."""

@@ -1,0 +1,238 @@
+"""What goes into the archive comes back, and the logs keep what their readers need."""
+
+import asyncio
+import re
+from contextlib import aclosing
+from functools import partial
+from pathlib import Path
+
+import duckdb
+import numpy as np
+import pytest
+
+from skywatch.cluster.registry import Change, Settings
+from skywatch.core.intake.frames import frame_bytes
+from skywatch.formats.receptions import decode_batch
+from skywatch.formats.tick import decode_progress
+from skywatch.history.archive import export, planning
+from skywatch.history.archive.tables.frames import among
+from skywatch.history.replay import tape
+from skywatch.live.gateway.evidence import AFTER_S, read_evidence
+from skywatch.live.scoring.versions import decode_stamp
+from skywatch.storage.log import Trimmed
+from tests.core.intake.streams import START
+from tests.history.archive.rig import RECEPTION_LOGS, STEP_S, batch_meaning, by_aircraft
+from tests.live.ingest.made_up import AIRCRAFT
+
+MANUAL = Path(__file__).parents[3] / "docs/archive.md"
+
+
+def written(rig):
+    entries = (entry for log in RECEPTION_LOGS for entry in rig.world.entries(log))
+    return np.sort(np.concatenate([decode_batch(each).receptions for each in entries]), order="id")
+
+
+def test_the_manuals_views_give_every_reception_and_verdict_whole(run):
+    async def story(rig):
+        await asyncio.sleep(110)
+        rig.pipeline.kill()
+        await asyncio.sleep(40)
+        views = re.search(r"```sql\n(create view.*?)```", MANUAL.read_text(), re.DOTALL)[1]
+        database = duckdb.connect()
+        database.sql(views.replace("cluster/data/archiver-a", str(rig.folder("c"))))
+
+        rows = written(rig)
+        frames = frame_bytes(rows["head"], rows["body"])
+        query = "select id, receiver, server_time, clock, frame from receptions order by id"
+        assert database.sql(query).fetchall() == [
+            (row["id"], f"r{row['receiver']}", row["server_time"], row["clock"], bytes(frame))
+            for row, frame in zip(rows, frames, strict=True)
+        ]
+        names = ["id", "seq", "after_seq", "incident", "receptions", "lat", "frame"]
+        query = f"select {', '.join(names[:-2])}, lat::double, lower(hex(frame)) from verdicts"
+        made = [rig.written_verdicts(f"shard-0-{i}").select(names).to_pylist() for i in range(2)]
+        expected = [tuple(row.values()) for row in made[0] + made[1]]
+        assert sorted(database.sql(query).fetchall(), key=str) == sorted(expected, key=str)
+        stored = f"'{rig.folder('c')}/segments/*/*/verdicts-*.parquet'"
+        ((implied, total),) = duckdb.sql(
+            f"select count_if(receptions is null), count() from {stored}"
+        ).fetchall()
+        assert 0.1 < implied / total < 0.8  # so both forms were tried
+
+    run(story, shards=2)
+
+
+def test_export_reads_each_row_once_from_the_archive_and_the_logs(run):
+    async def story(rig):
+        await asyncio.sleep(140)
+        rig.pipeline.kill()
+        extent = await export.extent_of(rig.store, rig.layout)
+        assert 1 < extent.archived.ends["receptions-0"] < extent.heard["receptions-0"]
+        found = [each async for each in export.traffic(rig.history(), extent)]
+        rows = np.concatenate([each for each in found if isinstance(each, np.ndarray)])
+        assert np.sort(rows, order="id").tolist() == written(rig).tolist()
+        assert extent.receptions == len(rows)
+        made = by_aircraft([rig.written_verdicts(f"shard-0-{i}") for i in range(2)])
+        assert by_aircraft(each for each in found if not isinstance(each, np.ndarray)) == made
+        assert by_aircraft([each async for each in export.verdicts(rig.history(), extent)]) == made
+
+    run(story, shards=2)
+
+
+def test_logs_keep_what_scorers_the_dispatcher_and_operators_may_read(run):
+    async def story(rig):
+        await asyncio.sleep(240)
+        rig.pipeline.freeze()
+        await asyncio.sleep(40)
+        ticks = rig.world.entries("shard-0-0")
+        bookmark = decode_progress(ticks[-1]).checkpoint
+        start = decode_progress(ticks[bookmark.tick - 1])
+        whole = decode_stamp(rig.world.entries("calibration")[start.calibration - 1]).whole
+        assert await rig.first("receptions-1") == start.consumed[1].number + 1
+        assert await rig.first("calibration") == whole > 1
+        assert await (await rig.store.ledger("checkpoints-0-0")).first() == bookmark.number
+        rig.dispatching = False
+        rig.pipeline.revive()
+        await asyncio.sleep(70)
+        rig.skipped_s = 3200
+        await asyncio.sleep(40)
+        assert await rig.first("shard-0-0") <= 1
+        rig.skipped_s = 7200
+        await asyncio.sleep(40)
+        assert len(ticks) <= await rig.first("shard-0-0") <= len(ticks) + 1
+        await rig.assert_nothing_is_lost(rig.history())
+
+    run(story)
+
+
+def test_a_backlog_is_cut_into_segments_of_bounded_size(run, monkeypatch):
+    monkeypatch.setattr(planning, "MOST_RECEPTIONS", 300)
+
+    async def story(rig):
+        for archiver in rig.archivers.values():
+            archiver.kill()
+        await asyncio.sleep(200)
+        for archiver in rig.archivers.values():
+            archiver.revive()
+        await asyncio.sleep(20)
+        query = f"select count() from '{rig.folder('a')}/segments/*/*/receptions-*.parquet'"
+        counts = duckdb.sql(f"{query} group by parse_dirpath(filename)").fetchnumpy()
+        assert 200 < counts["count_star()"].max() <= 300
+        assert await rig.first("receptions-0") > 150 / STEP_S
+        await rig.assert_nothing_is_lost(rig.history())
+
+    run(story)
+
+
+def test_an_idle_cluster_makes_few_files(run):
+    async def story(rig):
+        rig.hearing = False
+        for _ in range(24 * 6):
+            rig.skipped_s += 600
+            await asyncio.sleep(1)
+        assert 24 <= len(rig.segments()) <= 30
+        assert sum(len(rig.files(machine)) for machine in "abc") <= 500
+
+    run(story)
+
+
+def test_an_old_incidents_evidence_comes_from_the_archive(run):
+    async def story(rig):
+        await asyncio.sleep(240)
+        began = int(rig.now()) - 130
+        ask = partial(read_evidence, shard_counts=[1], aircraft=int(AIRCRAFT[0]), began=began)
+        from_log = await ask(rig.history())
+        rig.skipped_s = 7200
+        await asyncio.sleep(40)
+        assert await rig.first("shard-0-0") > (began + AFTER_S - START) / STEP_S
+        assert await ask(rig.history()) == from_log != []
+
+    run(story)
+
+
+def test_times_are_found_alike_in_the_archive_and_the_log(run):
+    async def story(rig):
+        await asyncio.sleep(240)
+        rig.skipped_s = 7200
+        await asyncio.sleep(40)
+        written = [decode_progress(data) for data in rig.world.entries("shard-0-0")]
+        log, kept = await rig.history().log("shard-0-0"), await rig.first("shard-0-0")
+        assert 50 < kept < len(written)
+        for number in (1, 37, kept - 1, kept, kept + 1, len(written)):
+            assert await log.first_issued(written[number - 1].issued) == number
+
+    run(story)
+
+
+def test_a_replay_gets_each_ticks_input_for_its_aircraft_in_any_order(run, monkeypatch):
+    monkeypatch.setattr(tape, "_RECENT_ENTRIES", 5)
+    aircraft = frozenset(AIRCRAFT[:2].tolist())
+
+    async def story(rig):
+        await asyncio.sleep(240)
+        entries = [rig.world.entries(log) for log in RECEPTION_LOGS]
+        assert 20 < await rig.first("receptions-0") < len(entries[1])
+        hops = np.cumsum(rig.random.choice([1, 1, 1, 0, -2, 3, 30], 150)) % len(entries[1])
+        async with aclosing(tape.Tape(rig.history(), aircraft)) as past:
+            for hop in hops.tolist():
+                taken = await past.taken({0: hop, 1: hop}, {0: hop + 1, 1: hop + 1})
+                for log, batch in zip(entries, taken, strict=True):
+                    wanted = decode_batch(log[hop]).only(among(aircraft))
+                    assert batch_meaning(batch) == batch_meaning(wanted)
+
+    run(story, shards=3)
+
+
+def test_it_follows_a_change_of_shards_and_keeps_each_first_checkpoint(run):
+    async def story(rig):
+        await asyncio.sleep(50)
+        rig.change_layout(shard_counts=[1, 2])
+        await asyncio.sleep(180)
+        assert (await rig.newest()).ends["shard-1-1"] > 30
+        assert await rig.first("receptions-0") > 40
+        await rig.assert_nothing_is_lost(rig.history())
+        for name in ("checkpoints-0-0", "checkpoints-1-0", "checkpoints-1-1"):
+            checkpoints = await rig.history().ledger(name)
+            assert (await checkpoints.get(1)).data == b"first"
+        with pytest.raises(Trimmed):
+            await checkpoints.get(3)
+
+    run(story)
+
+
+def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
+    suspect = frozenset(AIRCRAFT[:1].tolist())
+
+    async def story(rig):
+        await asyncio.sleep(400)
+        rig.suspect, began = AIRCRAFT[0], len(rig.world.entries("shard-0-0")) + 1
+        await asyncio.sleep(20)
+        rig.suspect, ended = 0, len(rig.world.entries("shard-0-0"))
+        await asyncio.sleep(150)
+        rig.skipped_s = 3 * 86_400
+        await asyncio.sleep(70)
+        await rig.assert_nothing_is_lost(rig.history())
+        rig.registry.apply(Change(settings=Settings(retention_days=2)))
+        rig.empty_the_disk("a")  # which is read first below, and refills while the others thin
+        await asyncio.sleep(60)
+
+        history, ticks = rig.history(), rig.world.entries("shard-0-0")
+        checkpoints = await history.ledger("checkpoints-0-0")
+        bookmark = decode_progress(ticks[began - 1]).checkpoint
+        while not await checkpoints.holds(bookmark.number):
+            bookmark = decode_progress(ticks[bookmark.tick - 1]).checkpoint
+        assert bookmark.tick > 0
+        kept = [each async for each in (await history.log("shard-0-0")).verdicts(began, ended)]
+        made = by_aircraft([rig.written_verdicts("shard-0-0")])
+        assert by_aircraft(kept) == [row for row in made if row["incident"]] != []
+        receptions = await history.log("receptions-1")
+        kept = [batch_meaning(each) async for each in receptions.batches(bookmark.tick + 1, ended)]
+        made = map(decode_batch, rig.world.entries("receptions-1")[bookmark.tick : ended])
+        assert kept == [batch_meaning(batch.only(among(suspect))) for batch in made]
+        calibration = await history.log("calibration")
+        whole = decode_stamp((await calibration.get(bookmark.tick)).data).whole
+        assert len([entry async for entry in calibration.read(whole, ended)]) == ended - whole + 1
+        assert not any([any(map(len, batch)) async for batch in receptions.batches(1, 20)])
+        assert not await calibration.holds(1)
+
+    run(story)

@@ -1,0 +1,86 @@
+"""`export receptions` gives each reception once, however many connections carried it."""
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
+from skywatch.core.engine.tables import verdict_table
+from skywatch.core.intake.records import CLOCKED, RECEPTION
+from skywatch.history.archive import recording
+from skywatch.history.archive.recording import Recording, once
+
+HEAD = 0x8D4CA000
+
+
+def rows_of(*copies, clock=0, flags=0):
+    """Each is (server time, connection), or those and its lag. Ids count from 0."""
+    rows = np.zeros(len(copies), RECEPTION)
+    rows["id"], rows["head"], rows["clock"], rows["flags"] = range(len(rows)), HEAD, clock, flags
+    for row, (time, connection, *lag) in zip(rows, copies, strict=True):
+        row["server_time"], row["connection"], row["lag_s"] = time, connection, sum(lag)
+    return rows
+
+
+def kept(rows, named=()):
+    return sorted(once(rows, np.array(named, np.int64))[["id", "server_time"]].tolist())
+
+
+@pytest.mark.parametrize(("named", "kept_id"), [([], 1), ([1], 1), ([0], 0), ([2], 2)])
+def test_copies_with_one_counter_keep_the_named_id_and_the_first_time(named, kept_id):
+    rows = rows_of((10.2, 1), (10.1, 2), (9000, 3), clock=77, flags=CLOCKED)
+    assert kept(rows, named) == [(kept_id, 10.1)]
+
+
+@pytest.mark.parametrize("flags", [0, CLOCKED])
+def test_a_frame_that_its_receiver_reports_twice_is_one_reception(flags):
+    assert kept(rows_of((10, 1), (10, 1), clock=77, flags=flags)) == [(0, 10)]
+
+
+def test_every_named_id_stays():
+    assert kept(rows_of((10, 1), (900, 2), clock=77), named=[0, 1]) == [(0, 10), (1, 900)]
+
+
+@pytest.mark.parametrize("clock", [0, 77], ids=["no counter", "a stuck counter"])
+def test_a_frozen_position_is_a_reception_for_each_repeat_on_a_connection(clock):
+    rows = rows_of((1, 1), (1.1, 2), (1.5, 2), (1.6, 1), (2, 1), (62, 2, 59.9), clock=clock)
+    assert kept(rows) == [(0, 1), (2, 1.5), (4, 2)]
+
+
+def test_with_no_counter_equal_bytes_are_one_reception_only_within_ten_minutes():
+    assert kept(rows_of((1, 1), (500, 2), (700, 3))) == [(0, 1), (2, 700)]
+
+
+@pytest.mark.parametrize("field", ["receiver", "clock", "body", "head"])
+def test_rows_that_differ_are_never_merged(field):
+    rows = rows_of((1, 1), (1, 2), clock=77, flags=CLOCKED)
+    rows[field][1] += 1
+    assert len(kept(rows)) == 2
+
+
+@pytest.mark.parametrize("count", [0, 3000])
+def test_a_recording_of_many_pieces_is_in_order_and_whole(tmp_path, monkeypatch, count):
+    monkeypatch.setattr(recording, "PIECE_ROWS", 500)
+    random, first = np.random.default_rng(0), np.zeros(count, RECEPTION)
+    first["id"], first["flags"], first["clock"] = (
+        range(count),
+        CLOCKED,
+        random.permutation(count) + 1,
+    )
+    first["head"], first["receiver"] = HEAD + random.integers(0, 50, count), first["id"] % 3
+    first["server_time"] = random.integers(0, 200, count)
+    second = first.copy()
+    second["id"] += count
+    second["server_time"] += random.choice([0.5, 7200], count)
+    verdicts = np.zeros(count // 2, VERDICT)
+    verdicts["head"], verdicts["used"] = second["head"][::2], 1
+
+    made = Recording(tmp_path, 2 * count)
+    for rows in np.array_split(random.permutation(np.append(first, second)), 17):
+        made.add_receptions(rows)
+    made.add_verdicts(
+        verdict_table(Outcome(1, "", verdicts, second["id"][::2].copy(), np.zeros(0, LOST), []))
+    )
+
+    first["id"][::2] += count
+    fields = ["server_time", "receiver", "clock", "id"]
+    assert np.concatenate([*made.frames()])[fields].tolist() == sorted(first[fields].tolist())

@@ -1,0 +1,165 @@
+"""Where the copies are, as machines come and go."""
+
+import asyncio
+import re
+import shutil
+from collections import Counter
+from statistics import median
+
+import pytest
+
+from skywatch.cluster.config import NodeSpec, Role
+from skywatch.history.archive.placement import COPIES, holders
+from tests.storage.log.fake import FakeBus
+
+
+class Downloads:
+    """Watches, and slows, what one archiver asks of the others' folders."""
+
+    def __init__(self, monkeypatch, machine):
+        self.delay_s = lambda request: 0
+        self.asked, self.at_once, self._waiting = Counter(), [], 0
+        request = FakeBus.request
+
+        async def watched(bus, subject, data, timeout_s, at=""):
+            if bus.store.machine != machine or not subject.startswith("archive.read"):
+                return await request(bus, subject, data, timeout_s)
+            self.asked[at] += 1
+            self._waiting += 1
+            self.at_once.append(self._waiting)
+            try:
+                async with asyncio.timeout(timeout_s):
+                    await asyncio.sleep(self.delay_s(data))
+                    return await request(bus, subject, data, timeout_s)
+            finally:
+                self._waiting -= 1
+
+        monkeypatch.setattr(FakeBus, "request", watched)
+
+
+def archivers(count):
+    return [NodeSpec(f"archiver-{i}", Role.ARCHIVER, 0, f"m{i}", {}) for i in range(count)]
+
+
+def assert_each_copy_is_in_its_place(rig):
+    specs = rig.layout.with_role(Role.ARCHIVER)
+    for segment in rig.segments():
+        found = {machine for machine in rig.archivers if segment.number in rig.held(machine)}
+        assert found == {spec.machine for spec in holders(specs, segment.number)}
+    assert not rig.problems()
+
+
+@pytest.mark.parametrize("machines", [4, 6, 12, 24])
+def test_no_machine_has_much_over_its_share_of_twenty_minutes_at_its_load(machines):
+    specs, segments = archivers(machines), 10 * machines
+    shares = Counter(each.name for n in range(1, segments + 1) for each in holders(specs, n))
+    assert max(shares.values()) <= 1.3 * COPIES * segments / machines
+
+
+def test_a_new_machine_takes_copies_and_no_others_move():
+    for number in range(500):
+        before, after = ({each.name for each in holders(archivers(n), number)} for n in (7, 8))
+        assert after - before <= {"archiver-7"}
+
+
+def test_copies_move_as_machines_are_added_and_removed(run):
+    async def story(rig):
+        await asyncio.sleep(280)
+        rig.pipeline.kill()
+        await asyncio.sleep(40)
+        for machines in ("abcde", "bcde", "cdef", "def"):
+            rig.set_machines(machines)
+            assert rig.problems()
+            await asyncio.sleep(20)
+            assert_each_copy_is_in_its_place(rig)
+            await rig.assert_nothing_is_lost(rig.history("elsewhere"))
+
+    run(story)
+
+
+def test_new_segments_have_three_copies_while_a_machine_is_dead(run):
+    async def story(rig):
+        rig.archivers["d"].kill()
+        await asyncio.sleep(280)
+        rig.pipeline.kill()
+        await asyncio.sleep(40)
+        copies = Counter(number for machine in "abce" for number in rig.held(machine))
+        assert len(copies) > 8 and set(copies.values()) == {COPIES}
+        rig.archivers["d"].revive()
+        await asyncio.sleep(40)
+        assert_each_copy_is_in_its_place(rig)
+
+    run(story, machines="abcde")
+
+
+def test_a_copy_that_belongs_elsewhere_stays_while_a_rightful_one_is_damaged(run):
+    async def story(rig):
+        await asyncio.sleep(100)
+        segment = rig.segments()[1]
+        rightful = [each.machine for each in holders(rig.layout.nodes[:4], segment.number)]
+        (other,) = set("abcd") - set(rightful)
+        place = f"segments/{segment.name}"
+        shutil.copytree(rig.folder(rightful[0]) / place, rig.folder(other) / place)
+        for machine in rightful:
+            file = next((rig.folder(machine) / place).glob("receptions-*"))
+            file.write_bytes(file.read_bytes()[::-1])
+        rig.archivers[other].kill()
+        rig.archivers[other].revive()
+        await asyncio.sleep(60)
+        await rig.assert_nothing_is_lost(rig.history())
+
+    run(story, machines="abcd")
+
+
+@pytest.mark.parametrize("congested", [False, True])
+def test_a_refill_asks_both_holders_for_much_at_once_unless_answers_are_slow(
+    run, monkeypatch, congested
+):
+    async def story(rig):
+        await asyncio.sleep(190)
+        rig.pipeline.kill()
+        await asyncio.sleep(40)
+        downloads = Downloads(monkeypatch, "c")
+        downloads.delay_s = lambda _: 0.3 if congested else 0.05
+        rig.empty_the_disk("c")
+        await asyncio.sleep(20)
+        assert min(downloads.asked[m] for m in "ab") > downloads.asked.total() / 4
+        assert median(downloads.at_once) <= 2 if congested else median(downloads.at_once) > 6
+
+    run(story)
+
+
+def test_status_says_how_much_is_left_until_nothing_is(run, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(310)
+        Downloads(monkeypatch, "c").delay_s = lambda _: 0.5
+        rig.empty_the_disk("c")
+        old, estimates = rig.held("a"), []
+        await asyncio.sleep(1)
+        while problems := rig.nodes["c"].problems():
+            said = r"lacks \d+ .* about [\d.]+ GB to copy, in about 0:00:(\d+)"
+            if found := re.fullmatch(said, problems[0]):
+                estimates.append(rig.now() + int(found[1]))
+            await asyncio.sleep(1)
+        assert rig.held("c") >= old
+        assert abs(estimates[-1] - rig.now()) < 10
+
+    run(story)
+
+
+def test_new_segments_go_ahead_of_a_refill_that_is_slow(run, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(250)
+        rig.skipped_s = 3 * 86_400
+        rig.archivers["b"].kill()
+        old = [b"/%08d" % number for number in rig.held("a")]
+        downloads = Downloads(monkeypatch, "c")
+        downloads.delay_s = lambda request: 1.9 * any(name in request for name in old)
+        rig.empty_the_disk("c")
+        before = await rig.first("receptions-0")
+        await asyncio.sleep(80)
+        assert await rig.first("receptions-0") > before
+        assert max(rig.held("c")) == max(rig.held("a"))
+        assert "lacks" in rig.nodes["c"].problems()[0]
+
+    run(story)
