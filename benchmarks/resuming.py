@@ -8,26 +8,29 @@ import gc
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from functools import partial
+from itertools import cycle, islice, product
 from pathlib import Path
 
 import numpy as np
 import uvloop
 
-from benchmarks.delivery import LOADS, make_operators, make_outcome
-from skywatch.cluster.logs import ALERTS, shard_log
+from benchmarks.delivery import LOADS, TICKS_PER_S, make_operators, make_ticks
+from skywatch.cluster.access import StoredRegistry
+from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
+from skywatch.formats.tick import encode_tick
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.regions import Regions
+from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.shards import Position
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
-from skywatch.live.gateway.encoding import Audience
 from skywatch.live.gateway.events import Place
-from skywatch.live.gateway.feed import Feed
+from skywatch.live.gateway.feed import Feed, Ring
 from skywatch.live.gateway.verdicts import VerdictStream
 from skywatch.storage.log import Store
 from tests.live.delivery.outcomes import WEST, change, outcome
-from tests.live.gateway.rig import REGIONS, make_layout, tick_entry
+from tests.live.gateway.rig import REGIONS, founding, make_layout, make_node
 from tests.storage.log.servers import Servers
 
 STEPS = (1_023, 20_479)  # each just short of a checkpoint, which is the worst case
@@ -68,30 +71,36 @@ async def alerts(store: Store) -> None:
 
 
 async def verdicts(store: Store) -> None:
-    rate, copies, operator_count, shards = LOADS["peak"]
-    rng = np.random.default_rng()
-    regions, ticks = Regions(make_operators(operator_count, rng)), BACKLOG_S * 10
-    for shard in range(shards):
+    load, layout = LOADS["peak"], make_layout(LOADS["peak"].shards)
+    operators = make_operators(load.operators, np.random.default_rng())
+    await StoredRegistry(await store.ledger(REGISTRY)).edit(lambda _: founding(layout, operators))
+    node, ticks = await make_node(store, layout, time.time, "a"), BACKLOG_S * TICKS_PER_S
+    made, publishing = make_ticks(load, operators, 50), []
+    for shard in range(load.shards):
         writer = await (await store.log(shard_log(0, shard))).take_over()
-        for _ in range(ticks):
-            decided = make_outcome(rate // shards // 10, copies, rng)
-            await writer.append(tick_entry(decided, regions=regions))
+        publisher = Publisher(store.bus, writer.name, 0, "a")
+        publishing.append(asyncio.create_task(publisher.run()))
+        for tick in islice(cycle(made), ticks):
+            publisher.add(await writer.append(encode_tick(tick)), tick)
 
-    async def resume(feed: Feed, operator: int) -> None:
-        place = Place(make_layout(shards), Position(0, [0] * shards))
-        stream = VerdictStream(feed, Audience(f"op{operator}", 100), place)
-        while min(place.position.numbers) < ticks:
-            stream.poll()
-            await stream.pause()
-        stream.close()
+    async def resume(feed: Feed, operator: str, behind_s: int) -> int:
+        place = Place(layout, Position(0, [ticks - behind_s * TICKS_PER_S] * load.shards))
+        with closing(VerdictStream(feed, operator, place)) as stream:
+            sent = stream.poll().count(b'"seq"')
+            while min(place.position.numbers) < ticks:
+                await stream.pause()
+                sent += stream.poll().count(b'"seq"')
+        return sent
 
-    async def resume_all(clients: int) -> None:
-        feed = Feed(store, time.time)
-        feed.generation = -1  # so that everything is read from the logs
-        await asyncio.gather(*(resume(feed, operator) for operator in range(clients)))
+    async def resume_all(clients: int, behind_s: int) -> None:
+        feed, began = Feed(node), time.process_time()
+        feed.rings = [Ring(ticks) for _ in range(load.shards)]
+        sent = await asyncio.gather(*(resume(feed, o.id, behind_s) for o in operators[:clients]))
+        print(f"  {(time.process_time() - began) / sum(sent) * 1e6:.1f} us of CPU a verdict")
 
-    for clients in CLIENTS:
-        await report(f"{clients} resuming {BACKLOG_S} s of peak", partial(resume_all, clients))
+    for behind_s, clients in product((20, BACKLOG_S), CLIENTS):
+        work = partial(resume_all, clients, behind_s)
+        await report(f"{clients} resuming {behind_s} s of peak", work)
 
 
 async def main(servers: Servers) -> None:

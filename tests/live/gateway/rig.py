@@ -41,11 +41,11 @@ def founding(layout, operators=OPERATORS):
     return Change(operators=operators, tokens=tokens, layout=layout)
 
 
-async def make_node(store, layout, now):
+async def make_node(store, layout, now, machine=None):
     registry = await StoredRegistry.open(store)
     await registry.read_through(1)
     config = Config(folder=Path("unused"), layout=layout, password="")
-    spec = layout.node(f"dispatcher-{store.machine}")
+    spec = layout.node(f"dispatcher-{machine or store.machine}")
     return Node(config, spec, store, registry, structlog.get_logger(), now)
 
 
