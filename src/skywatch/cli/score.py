@@ -7,12 +7,13 @@ from skywatch.base.jit import Array
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cli._progress import progress_bar
 from skywatch.core.model.model import Model
+from skywatch.core.model.radios import describe_set_aside
 from skywatch.live.delivery.regions import Regions
 from skywatch.offline.files.receivers import read_receivers
 from skywatch.offline.files.recordings import count_rows, read_frames
 from skywatch.offline.overlap import ahead
 from skywatch.offline.pipeline import Pipeline
-from skywatch.offline.results import write_results
+from skywatch.offline.results import Totals, write_results
 
 
 @click.command()
@@ -41,7 +42,24 @@ def command(
     totals = write_results(pipeline.run(_frames(recordings, sites.ids)), out, regions)
     if save_model:
         pipeline.final_model().save(save_model)
-    click.echo(f"{totals.verdicts:,} verdicts and {totals.incidents:,} incidents written to {out}")
+    click.echo(_summary(totals, out))
+    for line in describe_set_aside(sites.ids, pipeline.model.radios):
+        click.echo(line)
+
+
+def _summary(totals: Totals, out: Path) -> str:
+    clean, suspect = totals.kinds["clean"], totals.kinds["suspect"]
+    messages = totals.kinds.total()
+    lines = [
+        f"{messages + totals.revisions:,} verdicts and {totals.incidents:,} incidents "
+        f"written to {out}",
+        f"{messages:,} messages: {clean:,} clean, {suspect:,} suspect, "
+        f"{messages - clean - suspect:,} insufficient_coverage; "
+        f"{totals.late:,} were late, and {totals.revisions:,} were revised",
+    ]
+    if messages and not clean + suspect:
+        lines.append("No position could be checked, so this says nothing about spoofing.")
+    return "\n".join(lines)
 
 
 def _frames(recordings: tuple[Path, ...], ids: list[str]) -> Iterator[Array]:

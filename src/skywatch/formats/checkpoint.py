@@ -3,12 +3,14 @@
 from typing import Final, NamedTuple
 
 import msgspec
+import numpy as np
 import zstandard
 
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.ledger import with_departed
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.intake.records import Batch
 from skywatch.formats.tick import Progress
@@ -28,11 +30,13 @@ class _Stored(msgspec.Struct, frozen=True):
 
     ledger: Array
     state: memoryview
+    departed: memoryview | None = None  # compressed; the first release kept them in the ledger
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
-    state = zstandard.compress(pack(FORMAT, checkpoint), 1)
-    return pack(FORMAT, _Stored(checkpoint.snapshot.ledger, memoryview(state)))
+    ledger, departed = checkpoint.snapshot.ledger, checkpoint.snapshot.departed
+    state, gone = (zstandard.compress(pack(FORMAT, part), 1) for part in (checkpoint, departed))
+    return pack(FORMAT, _Stored(ledger, memoryview(state), memoryview(gone)))
 
 
 def decode_checkpoint(payload: bytes) -> Checkpoint:
@@ -44,7 +48,11 @@ def decode_checkpoint(payload: bytes) -> Checkpoint:
 
 
 def decode_ledger(payload: bytes) -> Array:
-    return unpack(FORMAT, payload, _Stored).ledger
+    stored = unpack(FORMAT, payload, _Stored)
+    if stored.departed is None:
+        return stored.ledger
+    departed = unpack(FORMAT, zstandard.decompress(stored.departed), np.ndarray)
+    return with_departed(stored.ledger, departed)
 
 
 def _layout(snapshot: Snapshot) -> list[object]:

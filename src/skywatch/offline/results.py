@@ -1,14 +1,17 @@
-"""Writes a run's `verdicts.parquet` and `alerts.parquet`. Neither appears until it is whole."""
+"""Writes a run's verdicts, alerts and area events. No file appears until it is whole."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
 
+import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.tables import verdict_table
-from skywatch.formats.alerts import alert_table
+from skywatch.formats.alerts import alert_table, event_table
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.regions import Regions
 from skywatch.offline.overlap import ahead
@@ -18,31 +21,49 @@ _GROUP_TICKS = 3000
 _UNCOMPRESSED = ("frame", "lat", "lon", "receptions")  # it would take long and gain little
 
 
-class Totals(NamedTuple):
-    verdicts: int
-    incidents: int
+@dataclass
+class Totals:
+    kinds: Counter[str] = field(default_factory=Counter)  # of each message's first verdict
+    late: int = 0
+    revisions: int = 0
+    incidents: int = 0
+
+    def count(self, verdicts: pa.Table) -> None:
+        first = verdicts["verdict"].filter(pc.equal(verdicts["revision"], 0))
+        self.kinds.update(
+            {row["values"]: row["counts"] for row in first.value_counts().to_pylist()}
+        )
+        self.late += verdicts["seq"].null_count
+        self.revisions += len(verdicts) - len(first)
 
 
 def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | None) -> Totals:
     folder.mkdir(parents=True, exist_ok=True)
-    draft = folder / "verdicts.parquet.partial"
-    dispatcher, deliveries = Dispatcher(), []
-    verdicts = incidents = 0
+    drafts = [folder / f"{name}.parquet.partial" for name in ("verdicts", "late")]
+    dispatcher, deliveries, notices, totals = Dispatcher(), [], [], Totals()
     try:
-        with _verdict_writer(draft) as writer:
+        with _verdict_writer(drafts[0]) as numbered, _verdict_writer(drafts[1]) as late:
             for group in ahead(_row_groups(outcomes)):
                 for outcome in group:
                     routes = regions.route(outcome) if regions else None
                     deliveries += dispatcher.dispatch(outcome, routes)
-                    incidents += sum(change.state == "opened" for change in outcome.incidents)
-                    verdicts += len(outcome.verdicts)
-                writer.write_table(verdict_table(*group))
+                    notices += dispatcher.review(outcome.issued)
+                    totals.incidents += sum(each.state == "opened" for each in outcome.incidents)
+                table = verdict_table(*group)
+                totals.count(table)
+                if table["seq"].null_count:
+                    late.write_table(table.filter(table["seq"].is_null()))
+                    table = table.filter(table["seq"].is_valid())
+                numbered.write_table(table)
         alerts = alert_table(deliveries, operators=regions is not None)
         pq.write_table(alerts, folder / "alerts.parquet")
-        draft.replace(folder / "verdicts.parquet")
+        pq.write_table(event_table(notices), folder / "area_events.parquet")
+        for draft in drafts:
+            draft.replace(draft.with_suffix(""))
     finally:
-        draft.unlink(missing_ok=True)
-    return Totals(verdicts, incidents)
+        for draft in drafts:
+            draft.unlink(missing_ok=True)
+    return totals
 
 
 def _row_groups(outcomes: Iterable[Outcome]) -> Iterator[list[Outcome]]:
@@ -64,6 +85,6 @@ def _verdict_writer(path: Path) -> pq.ParquetWriter:
         schema,
         compression={name: "snappy" for name in schema.names if name not in _UNCOMPRESSED},
         column_encoding={"receptions.list.element": "DELTA_BINARY_PACKED"},
-        use_dictionary=["verdict", "model"],
+        use_dictionary=["verdict", "model", "callsign", "altitude_ft"],
         write_statistics=["time", "issued"],
     )

@@ -1,13 +1,14 @@
 """A small crowd whose clocks are known, on which a test scripts exactly who hears what and when."""
 
 import math
+from operator import itemgetter
 
 import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, UPTIME, Batch
+from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, SQUITTER, UPTIME, Batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.testbed.simulator.squitter import position_body
@@ -41,7 +42,7 @@ class Stage:
         self.model.radios["delay_spread_s"] = 0.02
         self.trust_clocks()
         self.frames = []
-        self._rows = []
+        self._rows, self._squitters = [], []
         self._rng = np.random.default_rng(1)
 
     def trust_clocks(self):
@@ -90,9 +91,28 @@ class Stage:
             reading_s = 1000 + t + flight_m / LIGHT_M_S + self.clock_errors_s[receiver]
             self.hear(T0 + t, body, receiver, clock=round(reading_s * 12e6), **how)
 
-    def hear(self, time, body, receiver, clock=0, late_s=0.0, head=HEAD, clocked=True, flags=0):
+    def hear(
+        self,
+        time,
+        body,
+        receiver,
+        clock=0,
+        late_s=0.0,
+        head=HEAD,
+        clocked=True,
+        flags=0,
+        connection=0,
+    ):
         lag_s, flags = late_s * clocked, flags | CLOCKED * clocked
-        self._rows.append((0, time + late_s + 0.01, clock, body, head, receiver, lag_s, 60, flags))
+        self._rows.append(
+            (0, time + late_s + 0.01, clock, body, head, receiver, lag_s, 60, flags, connection)
+        )
+
+    def identify(self, t, callsign, by):
+        letters = (ord(letter) & 63 for letter in callsign.ljust(8))
+        body = 4 << 51 | sum(code << 42 - 6 * place for place, code in enumerate(letters))
+        self._squitters += [(T0 + t, body, HEAD, receiver) for receiver in by]
+        return self
 
     def hold_back(self, copies, until_s):
         """Deliver the last few copies at this time, with nothing to show that they are late."""
@@ -100,12 +120,16 @@ class Stage:
 
     def batches(self):
         """Each tick's time and batch, leaping over silences."""
-        rows = np.array(sorted(self._rows, key=lambda row: row[1]), RECEPTION)
+        rows = np.array(
+            [(*row, 0)[:10] for row in sorted(self._rows, key=itemgetter(1))], RECEPTION
+        )
         rows["id"] = np.arange(len(rows))
         ticks = np.ceil(rows["server_time"] * 10).astype(int)
+        squitters = np.array(self._squitters, SQUITTER)
         for tick in np.unique(np.unique(ticks)[:, None] + np.arange(130)):
             first, last = np.searchsorted(ticks, [tick, tick + 1])
-            yield tick / 10, Batch(rows[first:last], np.zeros(0, UPTIME))
+            heard = squitters[np.ceil(squitters["server_time"] * 10) == tick]
+            yield tick / 10, Batch(rows[first:last], np.zeros(0, UPTIME), heard)
 
     def run(self):
         self.engine = Engine()
@@ -117,8 +141,13 @@ class Stage:
 
 
 def first(verdicts, start_s=-math.inf, end_s=math.inf):
-    """The first verdicts on messages sent in this span."""
-    return [v for v in verdicts if not v["revision"] and start_s <= v["time"] - T0 + 0.1 < end_s]
+    """The first verdicts on the messages sent in this span that took a seq."""
+    numbered = [v for v in verdicts if v["seq"] and not v["revision"]]
+    return [v for v in numbered if start_s <= v["time"] - T0 + 0.1 < end_s]
+
+
+def late(verdicts):
+    return [v for v in verdicts if v["seq"] is None]
 
 
 def kinds(verdicts, *span):

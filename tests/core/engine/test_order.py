@@ -8,7 +8,7 @@ import pytest
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.ordering import AHEAD_S
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, empty_batch, joined
+from skywatch.core.intake.records import BACKLOG, HEARSAY, empty_batch, joined
 from tests.core.engine.stage import (
     EVERYONE,
     HEAD,
@@ -59,7 +59,7 @@ def test_a_message_that_a_twin_overtakes_while_it_waits_for_a_witness_gets_no_ve
 
 
 def test_a_message_that_only_a_slow_feed_heard_keeps_its_place():
-    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=2.0).fly(10.5, 20)
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=1.4).fly(10.5, 20)
     assert bodies(stage.run()) == stage.frames
 
 
@@ -99,14 +99,14 @@ def test_identical_bytes_sent_twice_are_two_messages(clocked):
     assert bodies(stage.run()) == stage.frames
 
 
-@pytest.mark.parametrize(("flags", "messages"), [(0, 2), (YOUNG, 1)])
-def test_a_new_connections_late_copy_is_not_taken_for_a_repeat(flags, messages):
+@pytest.mark.parametrize(("counted_s", "messages"), [(12.35, 2), (12.0, 1)])
+def test_a_late_copy_is_a_repeat_only_if_its_counter_shows_it(counted_s, messages):
     stage = Stage().fly(0, 10, by=range(7))
     for t in (10, 10.5):  # so that the aircraft is known to repeat itself
         stage.send(t, cruise(10), cruise(t), by=range(7), odd=0)
     stage.fly(11, 12.1, by=range(7))
     frame = stage.frames[-1]
-    stage.hear(T0 + 12.35, int(frame, 16), 7, flags=flags)
+    stage.hear(T0 + 12.35, int(frame, 16), 7, clock=round((1000 + counted_s) * 12e6))
     first = [v["frame"] for v in stage.fly(12.5, 20, by=range(7)).run() if not v["revision"]]
     assert sum(frame in each for each in first) == messages
 

@@ -5,20 +5,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.core.engine.copies import CLAIM, COPY
 from skywatch.core.engine.fingerprint.crowd import Crowd
 from skywatch.core.engine.fingerprint.panel import Scratch
 from skywatch.core.engine.fingerprint.tally import TALLY
+from skywatch.core.engine.history.chains import MOST_ENTRIES
+from skywatch.core.engine.history.pages import CURSOR, ENTRY
 from skywatch.core.engine.outcome import LOST, VERDICT
-from skywatch.core.engine.samples import SAMPLE, SAMPLED_COPY
-from skywatch.core.engine.state import MAX_COPIES, MAX_OPEN
+from skywatch.core.engine.samples import OUTVOTED, SAMPLE, SAMPLED_COPY
+from skywatch.core.engine.state import MAX_COPIES
 from skywatch.core.engine.timing.ranges import MAX_RANGES, RANGE
 from skywatch.core.engine.timing.rivals import DEBT
 from skywatch.core.engine.track_state import TRACK
 from skywatch.core.model.model import Model
+from skywatch.core.model.radios import is_set_aside
 
-FEED = np.dtype([(name, "f4") for name in ("delay_s", "spread_s", "share")], align=True)
+FEED = np.dtype(
+    [*((name, "f4") for name in ("delay_s", "spread_s", "share")), ("set_aside", "?")], align=True
+)
 
 UNKNOWN_SPREAD_S = 0.6  # of a feed whose delay is not learned yet, and may be 2 s
 BLOCK = 64
@@ -31,7 +36,14 @@ def feeds_of(model: Model) -> Array:
     feeds["delay_s"] = model.radios["delay_s"]
     feeds["spread_s"] = np.nan_to_num(model.radios["delay_spread_s"], posinf=UNKNOWN_SPREAD_S)
     feeds["share"] = model.clocks["share"]
+    _mark_set_aside(feeds, model.radios)
     return feeds
+
+
+@kernel
+def _mark_set_aside(feeds: Array, radios: Array) -> None:
+    for row, radio in enumerate(radios):
+        feeds[row].set_aside = is_set_aside(radio)
 
 
 class Tick(NamedTuple):
@@ -47,11 +59,12 @@ class Tick(NamedTuple):
 
 
 class Work(NamedTuple):
-    open: Array  # the visited aircraft's open messages, oldest first
+    line: Array  # the visited aircraft's open messages, oldest first
+    open: Array  # those of them that are neither late nor contested
+    cursor: Array  # for reading history
+    entries: Array
     cursors: Array
     heard: Array  # COPY: one message's witnesses
-    seen: Array  # by receiver: the `gatherings` count at which it was last put in `heard`
-    gatherings: Array
     ranges: Array
     debts: Array
     claims: Array
@@ -60,13 +73,14 @@ class Work(NamedTuple):
     trial: Array  # a copy of a track, on which unsettled messages are weighed
 
 
-def new_work(receivers: int) -> Work:
+def new_work(messages: int) -> Work:
     return Work(
-        np.zeros(MAX_OPEN, np.int32),
+        np.zeros(messages, np.int32),
+        np.zeros(messages, np.int32),
+        np.zeros(1, CURSOR),
+        np.zeros(MOST_ENTRIES, ENTRY),
         np.zeros(BLOCK, np.int32),
         np.zeros(MAX_COPIES, COPY),
-        np.zeros(receivers, np.int64),
-        np.zeros(1, np.int64),
         np.zeros(MAX_RANGES + 1, RANGE),
         np.zeros(64, DEBT),
         np.zeros(1, CLAIM),
@@ -124,6 +138,7 @@ class Output(NamedTuple):
     settled: Array
     settled_copies: Array
     tallies: Array
+    outvoted: Array
     counts: Array
 
 
@@ -139,5 +154,6 @@ def new_output(aircraft: int, messages: int, copies: int) -> Output:
         np.zeros(messages, SAMPLE),
         np.zeros(copies, SAMPLED_COPY),
         np.zeros(messages, TALLY),
+        np.zeros(2 * messages, OUTVOTED),
         np.zeros(1, [(name, "i8") for name in Output._fields[:-1]]),
     )

@@ -9,6 +9,8 @@ COPY = np.dtype(
         ("heard", "f8"),  # `server_time - lag_s`
         ("lag_s", "f4"),
         ("receiver", "i4"),
+        ("counter", "u4"),  # the low bits of the raw counter
+        ("connection", "u2"),
         ("signal", "u1"),
         ("flags", "u1"),
     ],

@@ -14,14 +14,16 @@ from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.panel import new_scratch
 from skywatch.core.engine.grouping import group
 from skywatch.core.engine.listening import Listening
+from skywatch.core.engine.naming import vote
 from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.resuming import take_up
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.samples import Samples, Training
 from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.engine.state import MAX_COPIES
 from skywatch.core.engine.visit import visit
 from skywatch.core.engine.wording import describe
-from skywatch.core.intake.records import Batch
+from skywatch.core.intake.records import EXCESS, Batch
 from skywatch.core.model.model import ENGINE_VERSION, Model
 
 _LEAST_GROWTH = 64  # messages
@@ -53,14 +55,15 @@ class Engine:
         """
         self._use(model)
         self.listening.update(batch.uptimes, len(model.clocks))
-        self._group(batch.receptions, now)
-        self._make_room()
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
             self.listening.spans, self._crowd, self._scratch, model.zones,
         )  # fmt: skip
-        sky = self._roster.sky
-        if visit(sky, (sky.due <= now).nonzero()[0], tick, self._work, self._out):
+        self._group(batch.receptions, tick)
+        self._name(batch.squitters, now)
+        due = (self._roster.sky.due <= now).nonzero()[0]
+        self._make_room(len(due))
+        if visit(self._roster.sky, due, tick, self._work, self._out):
             self._roster.release_gone()
         self._oversized_ticks = self._oversized_ticks + 1 if self._roster.is_oversized else 0
         if self._oversized_ticks > _SHRINK_AFTER_TICKS:
@@ -74,7 +77,7 @@ class Engine:
 
     @property
     def unsettled(self) -> int:
-        """How many messages may still get a verdict or a revision."""
+        """How many messages are open: they may still get a verdict or a revision."""
         return self._roster.open_messages
 
     def snapshot(self) -> Snapshot:
@@ -94,40 +97,54 @@ class Engine:
         return engine
 
     @classmethod
-    def from_ledger(cls, ledger: Array) -> Self:
-        """An engine with no evidence, which carries on every `seq` and incident."""
+    def from_ledger(cls, ledger: Array, recent: Iterable[Outcome] = ()) -> Self:
+        """An engine with no evidence, which carries on every `seq` and incident.
+
+        `recent` is the last ticks that the ledger counts, in order. Their input can be given again,
+        and only the messages that they left unjudged will get a verdict. Their aircraft get `lost`.
+        """
         engine = cls()
         engine._roster.resume(ledger)
+        for outcome in recent:
+            take_up(engine._roster, outcome)
         return engine
 
     def _use(self, model: Model) -> None:
         if model is not self._model:
             self._model, self._feeds, self._crowd = model, feeds_of(model), crowd_of(model)
-            if len(self._work.seen) < len(model.clocks):
-                self._work = new_work(len(model.clocks))
 
-    def _group(self, receptions: Array, now: float) -> None:
-        roster, feeds, cursors, done = self._roster, self._feeds, self._work.cursors, 0
-        slots, count = roster.slots_for(receptions), len(receptions)
+    def _group(self, receptions: Array, tick: Tick) -> None:
+        if (excess := receptions["flags"] & EXCESS).any():
+            receptions = receptions.compress(excess == 0)
+        roster, cursors, done = self._roster, self._work.cursors, 0
+        slots, count = roster.slots_for(receptions["head"]), len(receptions)
         sampled = roster.sky.aircraft["open"][slots[::64]]
         if sampled.sum() > _CROWDED * len(sampled):  # so that each long list is fetched once
             order = np.argsort(slots, kind="stable")
             receptions, slots = receptions.take(order), slots[order]
-        while (done := group(roster.sky, receptions, slots, done, feeds, cursors, now)) < count:
+        while (done := group(roster.sky, receptions, slots, done, tick, cursors)) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
 
-    def _make_room(self) -> None:
+    def _name(self, squitters: Array, now: float) -> None:
+        order = np.lexsort([squitters[name] for name in ("body", "receiver", "server_time")])
+        squitters = squitters.take(order)
+        slots = self._roster.known_slots(squitters["head"])
+        vote(self._roster.sky.aircraft, squitters, slots, self._feeds, float(now))
+
+    def _make_room(self, visits: int) -> None:
+        self._roster.reserve_for_visits(visits)
         sky = self._roster.sky
         sizes = len(sky.due), len(sky.messages), len(sky.copies)
         if sizes != (len(self._out.lost), len(self._out.prompt), len(self._out.prompt_copies)):
             self._out = new_output(*sizes)
+            self._work = new_work(len(sky.messages))
         self._out.counts.fill(0)
 
     def _collect(self, model: Model, issued: float) -> tuple[Outcome, Training]:
-        verdicts, receptions, lost, changes, *samples, tallies = (
+        verdicts, receptions, lost, changes, *samples, tallies, outvoted = (
             join([rows[:count]])
             for rows, count in zip(self._out[:-1], self._out.counts[0].tolist(), strict=True)
         )
         incidents = [describe(row, issued) for row in changes]
         outcome = Outcome(issued, model.version, verdicts, receptions, lost, incidents)
-        return outcome, Training(Samples(*samples[:2]), Samples(*samples[2:]), tallies)
+        return outcome, Training(Samples(*samples[:2]), Samples(*samples[2:]), tallies, outvoted)

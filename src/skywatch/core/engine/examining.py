@@ -103,7 +103,7 @@ def _preview(sky: Sky, slot: int, judged: Record, count: int, tick: Tick, work: 
             continue
         if not _read_claim(track, message, claim):
             continue
-        heard = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
+        heard = gather(message, sky.copies, work.heard)
         timed = ranges.load(work.ranges, work.heard, heard, tick.clocks, claim.time, tick.now)
         against = grounds(trial, warned, work.ranges[0], claim.time, tick.zones)
         shared = is_shared(trial, tracks[1 - judged.track])

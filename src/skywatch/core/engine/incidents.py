@@ -85,7 +85,7 @@ def abandon(aircraft: Record, address: int, out: Output) -> None:
     verdict = _announce(
         aircraft.incident, Change.ABANDONED.value, aircraft.last_time, aircraft.last_issued, out
     ).verdict
-    verdict.head, verdict.seq, verdict.revision = address, aircraft.next_seq - 1, 0
+    verdict.head, verdict.seq, verdict.revision = address, aircraft.last_seq, 0
     verdict.incident, verdict.time, verdict.late = began, aircraft.last_time, False
     verdict.lat = verdict.lon = math.nan
     verdict.body = verdict.callsign = 0

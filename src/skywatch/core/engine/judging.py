@@ -116,7 +116,7 @@ def _sample_previous(sky: Sky, slot: int, count: int, tick: Tick, work: Work, ou
     aircraft, tracks = sky.aircraft[slot], sky.tracks[slot]
     for place in range(count - 1, -1, -1):
         message = sky.messages[work.open[place]]
-        if message.judged and message.seq + 1 == aircraft.next_seq:
+        if message.judged and message.seq == aircraft.last_seq:
             which = tracking.track_of(tracks, message)
             age_s = tick.now - message.claim.time
             fresh = -ordering.AHEAD_S <= age_s < _PROMPT_S

@@ -91,7 +91,7 @@ def test(
             old, message, here
         ):
             continue
-        witnesses = gather(message, sky.copies, work.heard, work.seen, work.gatherings)
+        witnesses = gather(message, sky.copies, work.heard)
         loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time, tick.now)
         chi2 = rivals.prefers_old(work.ranges, loaded, old, message, here, work.debts)
         timed, total_chi2 = timed + (chi2 > _MESSAGE_CHI2), total_chi2 + chi2

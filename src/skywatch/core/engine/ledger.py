@@ -5,6 +5,7 @@ old snapshot starts from its ledger, so this layout never changes.
 """
 
 import numpy as np
+from numpy.lib.recfunctions import require_fields
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.outcome import Outcome
@@ -22,16 +23,29 @@ LEDGER = np.dtype(
 )
 
 
+def with_departed(ledger: Array, departed: Array) -> Array:
+    """The ledger of every address ever heard, from the two parts that a snapshot has."""
+    return _overlaid(require_fields(departed, LEDGER), ledger)
+
+
 def ledger_after(ledger: Array, outcome: Outcome) -> Array:
     """Bring a ledger up to date with a committed tick, without running it."""
     first = outcome.verdicts[(outcome.verdicts["revision"] == 0) & ~outcome.verdicts["late"]]
     rows = np.zeros(len(first), LEDGER)
     rows["aircraft"], rows["next_seq"] = first["head"] & 0xFFFFFF, first["seq"] + 1
     rows["last_time"], rows["last_issued"] = first["time"], outcome.issued
-    rows["incident"] = first["incident"]  # its offset is unknown, so only fine evidence closes it
-    newest_first = np.concatenate([ledger, rows], dtype=LEDGER)[::-1]
-    ledger = newest_first[np.unique(newest_first["aircraft"], return_index=True)[1]]
+    before, ledger = ledger, _overlaid(ledger, rows)
+    places = ledger["aircraft"].searchsorted(before["aircraft"])
+    # An incident's offset may have changed since, so only fine evidence closes it.
+    ledger["incident"][places] = before["incident"]
     for change in outcome.incidents:
         began = 0 if change.state == "closed" else int(change.incident.partition("-")[2])
         ledger["incident"][ledger["aircraft"] == int(change.aircraft, 16)] = began
     return ledger
+
+
+def _overlaid(older: Array, newer: Array) -> Array:
+    """Each aircraft's last row."""
+    newest_first = np.concatenate([older, newer], dtype=LEDGER)[::-1]
+    rows: Array = newest_first[np.unique(newest_first["aircraft"], return_index=True)[1]]
+    return rows

@@ -1,4 +1,4 @@
-"""Takes and gives back the rows that hold open messages and their copies.
+"""Takes and gives back the rows that hold open messages, their copies, and pages of history.
 
 A message's copies lie side by side in one block, in order of arrival, and move to a block twice
 the size when it is full. Free blocks of each size form a list, linked through their first `id`.
@@ -39,16 +39,22 @@ def has_room(sky: Sky) -> bool:
 
 
 @inner
-def take_message(spare: Array) -> int:
+def take(spare: Array) -> int:
+    """A free row of a pool of messages or pages."""
     spare[0] -= 1
     return int(spare[spare[0] + 1])
 
 
 @inner
+def give(spare: Array, index: int) -> None:
+    spare[0] += 1
+    spare[spare[0]] = index
+
+
+@inner
 def give_message(sky: Sky, index: int) -> None:
     """With its copies. It must already be out of its aircraft's list."""
-    sky.spare_messages[0] += 1
-    sky.spare_messages[sky.spare_messages[0]] = index
+    give(sky.spare_messages, index)
     _give_block(sky.messages[index], sky.copies, sky.spare_copies)
 
 

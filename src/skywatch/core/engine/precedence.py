@@ -1,115 +1,155 @@
 """Which of an aircraft's messages was sent first.
 
-The witnesses, best first:
+Messages keep their order of arrival unless the copies prove another. There are three signs:
 
-1. One receiver's counter, which is right even when its feed is late or replayed.
-2. Times of sending, unless they are too rough for the gap between them.
-3. Places along the track. An aircraft moves 100 m between messages, and CPR resolves 5 m.
-4. Receivers that heard both.
+- counters: of one receiver that heard both, or of two calibrated ones
+- places along the track, since an aircraft moves 100 m between messages and CPR resolves 5 m
+- times of sending, which one jumped clock can falsify, and so are no proof for a lone copy
 
 A message from a backlog that no clock dates has only a latest possible time.
 """
 
 import math
+from typing import Final
 
+from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine.position.tracks import is_established, lead_s
 from skywatch.core.engine.state import SETTLE_S, UNKNOWN_AGE_S
 from skywatch.core.intake.records import BACKLOG
+from skywatch.core.model.clocks import arrival_m
 
-_ROUGH_S = 0.12  # two spreads that add up to more than this may have swapped their messages
-_VERY_ROUGH_S = 0.5
+TOGETHER_S: Final = 0.09
+"""Messages that arrive closer than this have no order of arrival."""
+ROUGH_S: Final = 0.12
+"""Two spreads that add up to more than this may have swapped their messages."""
+
+_CLEAR_S = 0.15  # less is lost in the noise of a time or a place
+_FAR_S = 0.25
 _STILL_GOING_S = 2.0  # an aircraft judged this lately is being heard live
 _WAITING_S = 5.0  # the same, allowing for later messages that are waiting after a gap
 _TWIN_S = 0.25  # a message this close to the last is another aircraft's, with the same address
-_SAME_PLACE_S = 0.1
 _LATENCY_S = 1.5  # how far back an honest position may step
-_NEAR_S = 4.0
 _NEXT_COUNTS = 1 << 36  # a minute or more on any real counter, which a random one seldom hits
 _VOTERS = 12
 
 
 @inner
-def is_before(tracks: Array, copies: Array, message: Record, other: Record, by_place: bool) -> bool:
-    """A tie goes to `other`, which arrived first."""
+def goes_before(message: Record, other: Record, copies: Array, clocks: Array) -> bool:
+    """A tie goes to `other`."""
+    shown = shown_order(message, other, copies, clocks)
+    if shown:
+        return shown > 0
+    arrived_s = other.first_seen - message.first_seen
+    if abs(arrived_s) >= TOGETHER_S:
+        return bool(arrived_s > 0.0)
     if _follows(message.stamp, other.stamp):
         return False
     apart_s, spread_s = other.claim.time - message.claim.time, message.spread_s + other.spread_s
-    if by_place and _is_rough(apart_s, spread_s):
-        own_s, others_s = placed_s(tracks, message, spread_s), placed_s(tracks, other, spread_s)
-        if abs(others_s - own_s) > _SAME_PLACE_S:
-            return others_s > own_s
-        if spread_s >= UNKNOWN_AGE_S and math.isnan(own_s) != math.isnan(others_s):
-            return math.isnan(others_s)  # the track comes before a jump from it
-        votes = _passed_on_first(copies, message, other)
-        if votes != 0:
-            return votes > 0
+    if _is_rough(apart_s, spread_s) and abs(other.lead_s - message.lead_s) > 0.5 * _CLEAR_S:
+        return bool(other.lead_s > message.lead_s)
+    if spread_s >= UNKNOWN_AGE_S and math.isnan(message.lead_s) != math.isnan(other.lead_s):
+        return math.isnan(other.lead_s)  # the track comes before a jump from it
     return bool(apart_s > 0.01)
 
 
 @inner
-def is_before_last(aircraft: Record, tracks: Array, message: Record, by_place: bool) -> bool:
-    """Whether a later message has already been judged."""
-    if _follows(message.stamp, aircraft.last_stamp):
+def shown_order(message: Record, other: Record, copies: Array, clocks: Array) -> int:
+    """1 if `message` was provably sent before `other`, -1 if after, and otherwise 0."""
+    apart_s, spread_s = other.claim.time - message.claim.time, message.spread_s + other.spread_s
+    slack_s = math.inf if spread_s >= UNKNOWN_AGE_S else SETTLE_S + spread_s
+    placed_s = other.lead_s - message.lead_s
+    by_place = (
+        _sign(placed_s, max(_CLEAR_S, message.blur_s)) if abs(placed_s - apart_s) < slack_s else 0
+    )
+    by_time = _sign(apart_s, _CLEAR_S + 4.0 * spread_s) if spread_s < UNKNOWN_AGE_S else 0
+    if by_place and by_place == by_time:
+        return by_place
+    by_counter = _by_one_receiver(message, other, copies, apart_s, slack_s)
+    if not by_counter:
+        counted_s = _by_calibrated_clocks(message, other, copies, clocks)
+        by_counter = _sign(counted_s, 1e-2) if abs(counted_s - apart_s) < slack_s else 0
+    if by_counter:
+        return 0 if by_counter == -by_place and by_counter != by_time else by_counter
+    if by_place:
+        return 0 if by_time or abs(placed_s) < _FAR_S else by_place
+    both_agreed = message.corroborated and other.corroborated and message.clocked and other.clocked
+    return by_time if both_agreed else 0
+
+
+@inner
+def is_passed(aircraft: Record, message: Record) -> bool:
+    """Whether a later message seems to have its `seq`. A mistake costs only a late verdict."""
+    apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
+    if apart_s > -SETTLE_S and _follows(message.stamp, aircraft.last_stamp):
         return False
-    spread_s = message.spread_s + aircraft.last_spread_s
     if message.spread_s >= UNKNOWN_AGE_S:
-        room_s = message.claim.time - aircraft.last_dated
-        return by_place and _is_old(placed_s(tracks, message, spread_s), room_s)
-    apart_s = message.claim.time - aircraft.last_time
+        return _is_old(lead_s, message.claim.time - aircraft.last_dated)
+    spread_s = message.spread_s + aircraft.last_spread_s
     rough = _is_rough(apart_s, spread_s)
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
     doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
-    if by_place and (rough or doubted) and apart_s > -SETTLE_S and not is_shared(tracks):
-        by_place_s = placed_s(tracks, message, spread_s)
-        if doubted and by_place_s < -(_SAME_PLACE_S if rough else _LATENCY_S):
-            return True
-        if rough and _SAME_PLACE_S < by_place_s < _NEAR_S:
-            return False
+    if doubted and lead_s < -(max(_CLEAR_S, message.blur_s) if rough else _LATENCY_S):
+        return True
+    if rough and apart_s > -SETTLE_S and _CLEAR_S < lead_s < _WAITING_S:
+        return False
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return bool(apart_s < -max(_TWIN_S, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))
 
 
 @inner
-def is_shared(tracks: Array) -> bool:
-    """Whether two aircraft are using the address, so that neither's track speaks for both."""
-    one, other = tracks[0], tracks[1]
-    together_s = min(one.motion.time, other.motion.time) - max(one.began, other.began)
-    both_going = abs(one.motion.time - other.motion.time) < _NEAR_S
-    return bool(together_s > 1.0 and both_going and is_established(one) and is_established(other))
+def is_after_last(aircraft: Record, message: Record) -> bool:
+    """Whether its time or its place puts it clearly after the last numbered message."""
+    apart_s = message.claim.time - aircraft.last_time
+    spread_s = message.spread_s + aircraft.last_spread_s
+    by_time = spread_s < UNKNOWN_AGE_S and apart_s > _CLEAR_S + 4.0 * spread_s
+    return bool((by_time and not message.lead_s < -_CLEAR_S) or message.lead_s > _FAR_S)
 
 
 @inner
-def placed_s(tracks: Array, message: Record, spread_s: float) -> float:
-    """A slow aircraft's steps are lost in its position's noise, but beat a very rough time."""
-    return lead_s(tracks, message, 15.0 if spread_s > _VERY_ROUGH_S else 50.0)
-
-
-@inner
-def _is_old(by_place_s: float, room_s: float) -> bool:
+def _is_old(lead_s: float, room_s: float) -> bool:
     """For a message of unknown age, which came `room_s` after the aircraft was last heard live.
 
     One further ahead than the aircraft could have flown by then is from before a turn.
     """
-    if math.isnan(by_place_s):
+    if math.isnan(lead_s):
         return room_s < _STILL_GOING_S
-    return by_place_s < -_SAME_PLACE_S or by_place_s > 1.2 * room_s + _STILL_GOING_S
+    return lead_s < -_CLEAR_S or lead_s > 1.2 * room_s + _STILL_GOING_S
 
 
 @inner
-def _passed_on_first(copies: Array, message: Record, other: Record) -> int:
-    """How many more receivers put `message` before `other` than after it."""
-    votes = 0
+def _by_one_receiver(
+    message: Record, other: Record, copies: Array, apart_s: float, slack_s: float
+) -> int:
+    """The order that the receivers which heard both agree on, if there are any."""
+    before = after = 0
     for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
         for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
             if own.receiver == others.receiver:
-                by_clock_s = others.reading_s - own.reading_s
-                if abs(by_clock_s) < SETTLE_S:
-                    votes += 1 if by_clock_s > 0.0 else -1
-                elif own.flags & others.flags & BACKLOG:  # a queue keeps its order
-                    votes += 1 if own.id < others.id else -1
-    return votes
+                counted_s = others.reading_s - own.reading_s
+                if abs(counted_s - apart_s) < slack_s:
+                    before, after = before + (counted_s > 0.0), after + (counted_s < 0.0)
+                elif own.flags & others.flags & BACKLOG and own.connection == others.connection:
+                    before, after = before + (own.id < others.id), after + (own.id > others.id)
+    return int(before > 2 * after) - int(after > 2 * before)
+
+
+@inner
+def _by_calibrated_clocks(message: Record, other: Record, copies: Array, clocks: Array) -> float:
+    """How long after `message` the `other` was sent. NaN if no two clocks compare."""
+    for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
+        for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
+            if max(own.receiver, others.receiver) < len(clocks):
+                one, two = clocks[own.receiver], clocks[others.receiver]
+                apart_m = arrival_m(two, others.reading_s) - arrival_m(one, own.reading_s)
+                if one.island and one.island == two.island and not math.isnan(apart_m):
+                    return apart_m / LIGHT_M_S
+    return math.nan
+
+
+@inner
+def _sign(seconds: float, least_s: float) -> int:
+    return int(seconds > least_s) - int(seconds < -least_s)
 
 
 @inner
@@ -120,5 +160,5 @@ def _follows(stamp: Record, earlier: Record) -> bool:
 
 @inner
 def _is_rough(apart_s: float, spread_s: float) -> bool:
-    close = spread_s > _ROUGH_S and abs(apart_s) < min(4.0 * spread_s, _STILL_GOING_S)
+    close = spread_s > ROUGH_S and abs(apart_s) < min(4.0 * spread_s, _STILL_GOING_S)
     return close or spread_s >= UNKNOWN_AGE_S

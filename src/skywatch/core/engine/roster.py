@@ -1,4 +1,4 @@
-"""Storage for the sky: a slot for each aircraft being heard, and pools of messages and copies."""
+"""Storage for the sky: a slot for each aircraft being heard, and pools for what it has open."""
 
 import numpy as np
 
@@ -6,6 +6,8 @@ from skywatch.base.cache import lined_zeros, prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine import pools
 from skywatch.core.engine.copies import COPY
+from skywatch.core.engine.departed import Departed
+from skywatch.core.engine.history.pages import FEWEST_ENTRIES, PAGE
 from skywatch.core.engine.incidents import LEAST_OFFSET_KM
 from skywatch.core.engine.ledger import LEDGER
 from skywatch.core.engine.state import AIRCRAFT, GONE, MESSAGE, NONE, ROUTE, Sky
@@ -13,7 +15,9 @@ from skywatch.core.engine.track_state import TRACK
 
 _ENTRY = np.dtype([("address", "i4"), ("slot", "i4")], align=True)
 _BLANK_AIRCRAFT, _BLANK_TRACK = np.zeros(1, AIRCRAFT), np.zeros(1, TRACK)
-_BLANK_AIRCRAFT["newest"], _BLANK_AIRCRAFT["lost"] = NONE, True
+_BLANK_AIRCRAFT["newest"], _BLANK_AIRCRAFT["pages"], _BLANK_AIRCRAFT["lost"] = NONE, NONE, True
+for _name in ROUTE.names or ():
+    _BLANK_AIRCRAFT["route"][_name] = np.nan
 _SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking
 
 
@@ -26,16 +30,22 @@ class Roster:
             due=np.zeros(0),
             messages=np.zeros(0, MESSAGE),
             copies=np.zeros(0, COPY),
+            pages=np.zeros(0, PAGE),
+            spare_pages=np.zeros(1, np.int32),
             spare_messages=np.zeros(1, np.int32),
             spare_copies=pools.no_spare_copies(),
         )
         self._index = np.full(1, NONE, _ENTRY)  # open addressing
         self._present = 0
-        self._absent: dict[int, int] = {}  # the next seq of every aircraft that has no slot
+        self.departed = Departed()
 
     @property
     def open_messages(self) -> int:
         return len(self.sky.messages) - int(self.sky.spare_messages[0])
+
+    @property
+    def written_pages(self) -> int:
+        return len(self.sky.pages) - int(self.sky.spare_pages[0])
 
     @property
     def is_oversized(self) -> bool:
@@ -44,12 +54,18 @@ class Roster:
             return True
         return len(self.sky.messages) > max(8 * self.open_messages, _SMALL_ROWS)
 
-    def slots_for(self, receptions: Array) -> Array:
-        """Each reception's slot. Admits new aircraft."""
-        slots = np.empty(len(receptions), np.int32)
-        if _look_up(self._index, receptions, slots, False):
-            self.admit(np.unique(receptions["head"][slots == NONE] & 0xFFFFFF))
-            _look_up(self._index, receptions, slots, True)
+    def slots_for(self, heads: Array) -> Array:
+        """The slot for each address or `head`. Admits new aircraft."""
+        heads, slots = np.ascontiguousarray(heads), np.empty(len(heads), np.int32)
+        if _look_up(self._index, heads, slots, False):
+            self.admit(np.unique(heads[slots == NONE] & 0xFFFFFF))
+            _look_up(self._index, heads, slots, True)
+        return slots
+
+    def known_slots(self, heads: Array) -> Array:
+        """The same, with NONE for an aircraft that has none."""
+        slots = np.empty(len(heads), np.int32)
+        _look_up(self._index, np.ascontiguousarray(heads), slots, False)
         return slots
 
     def admit(self, addresses: Array) -> Array:
@@ -57,8 +73,7 @@ class Roster:
         if len(slots) < len(addresses):
             self._add_slots(len(addresses) - len(slots) + len(self.sky.due) // 4)
             return self.admit(addresses)
-        seqs = np.array([self._absent.pop(address, 1) for address in addresses.tolist()], np.int64)
-        _clear(self.sky, slots, seqs)
+        _clear(self.sky, slots, self.departed.next_seqs(addresses))
         self.sky.addresses[slots], self.sky.due[slots] = addresses, 0.0
         self._present += len(slots)
         _enter(self._index, self.sky.addresses, slots)
@@ -67,8 +82,7 @@ class Roster:
     def release_gone(self) -> None:
         sky = self.sky
         slots = np.flatnonzero(sky.due == GONE)
-        seqs = sky.aircraft["next_seq"][slots]
-        self._absent.update(zip(sky.addresses[slots].tolist(), seqs.tolist(), strict=True))
+        self.departed.note(sky.addresses[slots], sky.aircraft["next_seq"][slots])
         sky.addresses[slots], sky.due[slots] = NONE, np.inf
         self._present -= len(slots)
         self._index_afresh()
@@ -82,32 +96,39 @@ class Roster:
         if pools.unused_rows(sky) < copy_rows:
             self.sky = self.sky._replace(copies=_extended(sky.copies, copy_rows + len(sky.copies)))
 
+    def reserve_pages(self, pages: int) -> None:
+        if self.sky.spare_pages[0] < pages:
+            pool, spare = _grown(self.sky.pages, self.sky.spare_pages, pages)
+            self.sky = self.sky._replace(pages=pool, spare_pages=spare)
+
+    def reserve_for_visits(self, aircraft: int) -> None:
+        """Enough pages for every open message, if only so many aircraft are visited."""
+        chains, messages = len(_BLANK_AIRCRAFT["pages"][0]), self.open_messages
+        self.reserve_pages(1 + min(messages, chains * aircraft + messages // FEWEST_ENTRIES))
+
     def ledger(self) -> Array:
+        """Of the aircraft that have a slot."""
         slots = np.flatnonzero(self.sky.addresses != NONE)
-        aircraft = self.sky.aircraft
-        rows = np.zeros(len(slots) + len(self._absent), LEDGER)
-        present, absent = rows[: len(slots)], rows[len(slots) :]
-        present["aircraft"] = self.sky.addresses[slots]
+        aircraft, rows = self.sky.aircraft, np.zeros(len(slots), LEDGER)
+        rows["aircraft"] = self.sky.addresses[slots]
         for name in ("next_seq", "last_time", "last_issued"):
-            present[name] = aircraft[name][slots]
-        present["incident"] = aircraft["incident"]["began"][slots]
-        present["offset_km"] = aircraft["incident"]["offset_km"][slots]
-        absent["aircraft"], absent["next_seq"] = list(self._absent), list(self._absent.values())
+            rows[name] = aircraft[name][slots]
+        rows["incident"] = aircraft["incident"]["began"][slots]
+        rows["offset_km"] = aircraft["incident"]["offset_km"][slots]
         return rows
 
     def resume(self, ledger: Array) -> None:
         """Carry on from ledger rows of aircraft that have no slot."""
-        seqs = zip(ledger["aircraft"].tolist(), ledger["next_seq"].tolist(), strict=True)
-        self._absent.update(seqs)
+        self.departed.note(ledger["aircraft"], ledger["next_seq"])
         recent = ledger[ledger["last_time"] > 0]
         slots = self.admit(recent["aircraft"])
         aircraft = self.sky.aircraft
-        aircraft["last_time"][slots] = aircraft["last_heard"][slots] = recent["last_time"]
+        for name in ("last_time", "last_dated", "last_heard", "last_judged"):
+            aircraft[name][slots] = recent["last_time"]
         aircraft["last_issued"][slots] = recent["last_issued"]
+        aircraft["last_seq"][slots] = recent["next_seq"] - 1
         aircraft["incident"]["began"][slots] = recent["incident"]
         aircraft["incident"]["offset_km"][slots] = np.maximum(recent["offset_km"], LEAST_OFFSET_KM)
-        for name in ROUTE.names or ():
-            aircraft["route"][name][slots] = np.nan
 
     def _add_slots(self, count: int) -> None:
         sky = self.sky
@@ -163,14 +184,13 @@ def _entry_for(index: Array, address: int) -> Record:
 
 
 @kernel
-def _look_up(index: Array, receptions: Array, slots: Array, again: bool) -> int:
+def _look_up(index: Array, heads: Array, slots: Array, again: bool) -> int:
     """Returns how many have no slot. A second look is only at those."""
     unknown = 0
-    for row in range(len(receptions)):
-        ahead = receptions[min(row + 16, len(receptions) - 1)]
-        prefetch(index[_home(index, ahead.head & 0xFFFFFF)], 0, 1)
+    for row in range(len(heads)):
+        prefetch(index[_home(index, heads[min(row + 16, len(heads) - 1)] & 0xFFFFFF)], 0, 1)
         if not again or slots[row] == NONE:
-            slots[row] = _entry_for(index, receptions[row].head & 0xFFFFFF).slot
+            slots[row] = _entry_for(index, heads[row] & 0xFFFFFF).slot
             unknown += slots[row] == NONE
     return unknown
 

@@ -45,6 +45,9 @@ SAMPLED_COPY = np.dtype(
     align=True,
 )
 
+OUTVOTED = np.dtype([("receiver", "i4"), ("aircraft", "u4")], align=True)
+"""A witness to a message that lay off the crowd's track, while that track went on."""
+
 
 class Samples(NamedTuple):
     """Decoded messages, with about as many copies as each receiver's `share` asks for."""
@@ -59,6 +62,7 @@ class Training(NamedTuple):
     prompt: Samples  # sent with the next message's verdict
     settled: Samples  # a fifth as many, sent once late copies are in
     tallies: Array  # TALLY: who heard a track and who did not, over a few seconds
+    outvoted: Array = np.zeros(0, OUTVOTED)
 
 
 def no_training() -> Training:

@@ -26,7 +26,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
     track.well_heard += 0.1 * (message.corroborated - track.well_heard)
     to_time = warned or steady.is_wanted(track, claim.time)
     if to_time or claim.time >= track.fingerprint.rest_until:
-        count = grouping.gather(message, sky.copies, work.heard, work.seen, work.gatherings)
+        count = grouping.gather(message, sky.copies, work.heard)
         if to_time:
             timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time, tick.now)
             grounds = examining.grounds(track, warned, work.ranges[0], claim.time, tick.zones)

@@ -8,6 +8,7 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.base.records import runs
 from skywatch.core.engine import pools
+from skywatch.core.engine.history.pages import PAGE
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.state import MESSAGE, NONE, Sky
 
@@ -17,7 +18,8 @@ Keep = Callable[[Array], Array]
 
 class Snapshot(NamedTuple):
     engine: str  # the version that wrote it. Any other can use only the ledger.
-    ledger: Array  # LEDGER: the aircraft below, in order, then those that are not being heard
+    ledger: Array  # LEDGER: the aircraft below, in order
+    departed: Array  # DEPARTED: every other address ever heard
     spans: Array
     aircraft: Array
     due: Array
@@ -25,50 +27,74 @@ class Snapshot(NamedTuple):
     tracks: Array
     messages: Array  # each aircraft's in turn, newest first
     copies: Array  # each message's in turn, in order of arrival
+    pages: Array  # each aircraft's chains in turn, newest first
 
 
 def take(roster: Roster, engine: str, spans: Array) -> Snapshot:
     sky = roster.sky
     slots = np.flatnonzero(sky.addresses != NONE)
     messages = np.zeros(roster.open_messages, MESSAGE)
-    _flatten(sky, slots, messages)
+    aircraft, pages = np.take(sky.aircraft, slots), np.empty(roster.written_pages, PAGE)
+    _flatten(sky, aircraft, messages, pages)
     copies = np.take(sky.copies, runs(messages["copies"], messages["count"]))
     messages["older"] = messages["copies"] = 0  # links pack badly
     has_track = sky.tracks["generation"][slots] != 0
     rows, columns = np.nonzero(has_track)
     tracks = np.take(sky.tracks.reshape(-1), 2 * slots[rows] + columns)
-    aircraft = np.take(sky.aircraft, slots)
     return Snapshot(
-        engine, roster.ledger(), spans.copy(), aircraft, sky.due[slots], has_track, tracks,
-        messages, copies,
+        engine, roster.ledger(), roster.departed.rows(), spans.copy(), aircraft, sky.due[slots],
+        has_track, tracks, messages, copies, pages,
     )  # fmt: skip
 
 
 def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
     kept = keep(snapshot.ledger["aircraft"])
-    present = len(snapshot.aircraft)
-    roster.resume(snapshot.ledger[present:][kept[present:]])
-    kept = kept[:present]
+    departed = snapshot.departed[keep(snapshot.departed["aircraft"])]
+    roster.departed.note(departed["aircraft"], departed["next_seq"])
+    pages = snapshot.pages.compress(np.repeat(kept, snapshot.aircraft["pages"].sum(axis=1)))
+    roster.reserve_pages(len(pages))
     kept_messages = np.repeat(kept, snapshot.aircraft["open"])
     messages = snapshot.messages[kept_messages]
     copies = snapshot.copies[np.repeat(kept_messages, snapshot.messages["count"])]
-    slots = roster.admit(snapshot.ledger["aircraft"][:present][kept])
+    slots = roster.admit(snapshot.ledger["aircraft"][kept])
     roster.reserve(len(messages), pools.most_rows(len(messages), len(copies)))
     sky = roster.sky
     sky.aircraft[slots], sky.due[slots] = snapshot.aircraft[kept], snapshot.due[kept]
     rows, columns = np.nonzero(snapshot.has_track[kept])
     sky.tracks[slots[rows], columns] = snapshot.tracks[kept[np.nonzero(snapshot.has_track)[0]]]
     _link(sky, slots, messages, copies)
+    _link_pages(sky, slots, pages)
 
 
 @kernel
-def _flatten(sky: Sky, slots: Array, messages: Array) -> None:
-    count = 0
-    for slot in slots:
-        index = sky.aircraft[slot].newest
+def _flatten(sky: Sky, fleet: Array, messages: Array, pages: Array) -> None:
+    """In these copies of the aircraft's rows, the links to pages become counts of them."""
+    message_count = page_count = 0
+    for aircraft in fleet:
+        index, aircraft.newest = aircraft.newest, 0
         while index != NONE:
-            messages[count] = sky.messages[index]
-            count, index = count + 1, sky.messages[index].older
+            messages[message_count] = sky.messages[index]
+            message_count, index = message_count + 1, sky.messages[index].older
+        for chain, newest in enumerate(aircraft.pages):
+            index, first = newest, page_count
+            while index != NONE:
+                pages[page_count] = sky.pages[index]
+                index, pages[page_count].older = sky.pages[index].older, 0
+                page_count += 1
+            aircraft.pages[chain] = page_count - first
+
+
+@kernel
+def _link_pages(sky: Sky, slots: Array, pages: Array) -> None:
+    end = 0
+    for slot in slots:
+        chains = sky.aircraft[slot].pages
+        for chain, count in enumerate(chains):
+            end, chains[chain] = end + count, NONE
+            for place in range(end - 1, end - count - 1, -1):
+                index = pools.take(sky.spare_pages)
+                sky.pages[index] = pages[place]
+                sky.pages[index].older, chains[chain] = chains[chain], index
 
 
 @kernel
@@ -80,7 +106,7 @@ def _link(sky: Sky, slots: Array, messages: Array, copies: Array) -> None:
         aircraft.newest = NONE
         for _ in range(aircraft.open):
             message_count -= 1
-            index = pools.take_message(sky.spare_messages)
+            index = pools.take(sky.spare_messages)
             sky.messages[index] = messages[message_count]
             message, count = sky.messages[index], messages[message_count].count
             message.older, aircraft.newest, message.count = aircraft.newest, index, 0

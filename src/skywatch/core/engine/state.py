@@ -4,6 +4,7 @@ Nothing here is shared between aircraft but storage. That is what lets a replay 
 alone, and lets shards be split and merged.
 """
 
+from enum import IntEnum
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ import numpy as np
 from skywatch.base.cache import whole_lines
 from skywatch.base.jit import Array, inner
 from skywatch.core.engine.copies import CLAIM
+from skywatch.core.engine.history.pages import CURSOR
 from skywatch.core.engine.track_state import INCIDENT, STILL
 
 NONE: Final = -1
@@ -18,42 +20,64 @@ NONE: Final = -1
 GONE: Final = -1.0
 """The `due` of an aircraft whose slot can be freed."""
 
-MAX_OPEN: Final = 2048
-"""Unsettled messages of one aircraft: 17 minutes of backlog at once. More take no `seq`."""
 MAX_COPIES: Final = 1024
 """Copies of one message that the engine looks at."""
-REMEMBERED: Final = 128
-"""The latest judged messages of one aircraft, whose late copies are still recognised."""
 
 SETTLE_S: Final = 2.3
 """By this long after it was sent, a message has all the copies that count as evidence."""
 UNKNOWN_AGE_S: Final = 5.0
 """The `spread_s` of a message from a backlog that no clock dates."""
+SURE_S: Final = 0.2
+"""A time with less `spread_s` than this tells one message from the next."""
+SAME_S: Final = 0.2
+"""Half the least interval between two messages."""
+
+
+class Role(IntEnum):
+    """What an open message is waiting for. `triage` explains the middle four."""
+
+    UNSORTED = 0
+    IN_LINE = 1
+    COPY = 2
+    PASSED = 3
+    CONTESTED = 4
+    ANSWERED = 5  # it has its late or outvoted verdict
+    CLOSED = 6
+
 
 ROUTE = np.dtype([(name, "f4") for name in ("lat", "lon", "true_lat", "true_lon")], align=True)
 
-STAMP = np.dtype([("receiver", "i8"), ("clock", "i8")], align=True)
+STAMP = np.dtype([("receiver", "i4"), ("connection", "i4"), ("clock", "i8")], align=True)
 """A message's first copy, on its receiver's raw counter. It still orders a feed with no time."""
+
+VOTE = np.dtype([("callsign", "i8"), ("time", "f8"), ("receiver", "i4")], align=True)
 
 MESSAGE = whole_lines(
     [
         ("body", "i8"),
-        ("older", "i4"),  # the aircraft's previous open message, in order of arrival
+        ("older", "i4"),  # the aircraft's previous open message
         ("copies", "i4"),  # the first row of its block
-        ("kept_until", "f8"),  # it is not settled before this
+        ("receiver_bits", "i8"),  # `bit_of` each copy's receiver, to spare a search of them
+        ("counter_bits", "i8"),  # and of each one's counter
+        ("head", "u4"),
         ("spread_s", "f4"),  # one sigma of `claim.time`
         ("share", "f4"),  # the most that calibration wants of any of its copies
-        ("witness", "i4"),  # the first receiver to hear it with its own radio
+        ("third", "i4"),  # the third receiver to hear it with its own radio
         ("count", "u2"),
+        ("role", "u1"),
         ("placed", "?"),  # its order and time are fixed, and it is decoded if it can be
-        ("corroborated", "?"),  # another receiver did too
-        ("judged", "?"),
-        ("missed", "?"),  # it came after a later message's verdict, and so takes no seq
-        ("head", "u4"),
+        ("corroborated", "?"),  # it has a second witness
+        ("judged", "?"),  # it has a seq in its own right
+        ("clocked", "?"),  # a steady counter dates it
+        ("repeats", "?"),  # an open message had the same bytes, and this is not a copy of that
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
+        ("witness", "i4"),  # the first and the second
+        ("second", "i4"),
         ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
         ("earliest", "f8"),  # time of sending that any copy has suggested
-        ("arrived", "f8"),
+        ("first_seen", "f8"),  # the least `server_time` of its copies
+        ("arrived", "f8"),  # the engine's time at its first copy
+        ("kept_until", "f8"),  # it is not settled before this
         ("stamp", STAMP),
         ("track", "i1"),
         ("verdict", "u1"),
@@ -62,26 +86,47 @@ MESSAGE = whole_lines(
         ("generation", "u4"),  # of that track
         ("seq", "u4"),
         ("route", ROUTE),
+        ("lead_s", "f4"),  # see `tracks.fit`, for these four
+        ("blur_s", "f4"),
+        ("miss", "f4"),
+        ("fit", "i1"),
+        ("unique", "?"),  # its bytes are not in the history
+        ("count_sorted", "u2"),  # how many copies it had when its role was last decided
+        ("overtaken", "?"),  # a message that arrived after it has a seq
+        ("dissents", "?"),  # it does not simply continue the crowd's track
+        ("backed", "?"),  # the crowd is behind it
     ]
 )
 """A search of the open messages needs only the first line, which ends with `claim.time`."""
 
 AIRCRAFT = whole_lines(
     [
-        ("remembered", "u4", REMEMBERED),
         ("newest", "i8"),  # open message
         ("open", "i8"),
         ("open_bits", "i8"),  # `bit_of` each open message, to spare a search of them
         ("hovering", "?"),
+        ("moving", "?"),  # neither, until a track shows which
         ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
-        ("repeated_at", "f8"),
-        ("last_time", "f8"),  # of the last verdict's message
+        ("last_time", "f8"),  # of the last message that took a seq in its own right
         ("last_dated", "f8"),  # the same, leaving out those of unknown age
         ("last_spread_s", "f8"),
         ("last_stamp", STAMP),
         ("last_issued", "f8"),
         ("last_heard", "f8"),
+        ("latest_seen", "f8"),  # the greatest `first_seen` of any message with a seq
+        ("last_judged", "f8"),  # the engine's time at its last verdict of any kind
         ("last_body", "i8", 2),  # by parity
+        ("last_stamps", STAMP, 2),
+        ("last_seq", "u4"),
+        ("last_generation", "u4"),
+        ("crowd_at", "f8"),  # the engine's time when the crowd last heard it
+        ("strayed_at", "f8"),  # when the crowd last heard a message that fitted no track
+        ("doubted_at", "f8"),
+        ("doubted", "i8"),  # `bit_of` each receiver that was lately outvoted about its place
+        ("main_generation", "u4"),  # of the track that the crowd last heard
+        ("late_verdicts", "u4"),
+        ("callsign", "i8"),
+        ("corroborated", "?"),  # some message of it had two witnesses
         ("loose_body", "i8", 2),  # the last message of each parity that joined no track
         ("loose_time", "f8", 2),
         ("loose_clock", "i8", 2),
@@ -92,6 +137,9 @@ AIRCRAFT = whole_lines(
         ("route", ROUTE),
         ("still", STILL),
         ("incident", INCIDENT),
+        ("pages", "i4", 3),  # the newest of each chain of its history
+        ("cursors", CURSOR, 3),
+        ("votes", VOTE, 6),
     ]
 )
 
@@ -103,22 +151,21 @@ class Sky(NamedTuple):
     due: Array  # by slot: when it next needs a visit
     messages: Array  # MESSAGE pool
     copies: Array  # COPY pool
+    pages: Array  # PAGE pool
+    spare_pages: Array
     spare_messages: Array  # a count, then that many free rows of the pool
     spare_copies: Array  # free blocks
 
 
 @inner
-def digest_of(body: int) -> np.uint32:
-    return np.uint32(body * 0x2545F4914F6CDD1D >> 32)
-
-
-@inner
-def bit_of(body: int) -> int:
-    return 1 << (int(digest_of(body)) >> 26)
+def bit_of(value: int) -> int:
+    """One of 64 bits, by a hash."""
+    return 1 << (value * 0x2545F4914F6CDD1D >> 58 & 63)
 
 
 BLANK_MESSAGE = np.zeros(1, MESSAGE)
-BLANK_MESSAGE["witness"] = BLANK_MESSAGE["track"] = NONE
-BLANK_MESSAGE["rank"] = BLANK_MESSAGE["earliest"] = np.inf
+for _name in ("witness", "second", "third", "track", "fit"):
+    BLANK_MESSAGE[_name] = NONE
+BLANK_MESSAGE["rank"] = BLANK_MESSAGE["earliest"] = BLANK_MESSAGE["first_seen"] = np.inf
 for _name in CLAIM.names or ():
     BLANK_MESSAGE["claim"][_name] = np.nan

@@ -11,11 +11,22 @@ from skywatch.core.engine.timing.misfit import MISFIT
 from skywatch.core.engine.timing.truth import TRUTH
 from skywatch.core.engine.timing.window import WINDOW
 
+CROWD = np.dtype(
+    [
+        ("times", "f8", 3),  # at which its three latest hearers last heard it
+        ("beat", "f8"),  # when a transponder would have got through the messages that it has had
+        ("receivers", "i4", 3),
+        ("strong", "?"),  # three of them heard its last message
+    ],
+    align=True,
+)
+
 TRACK = whole_lines(
     [
         ("generation", "u4"),  # 0 for a free track; renewed whenever evidence is discarded
         ("messages", "u4"),
         ("motion", MOTION),
+        ("crowd", CROWD),
         *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
         ("corroborated", "i4"),  # credit for messages with two witnesses
         ("jumped", "?"),

@@ -2,14 +2,18 @@
 
 import math
 
-from skywatch.base.geo import moved, to_lat_lon
+from skywatch.base.geo import distance_m, moved, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import incidents
 from skywatch.core.engine.context import Output
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr
+from skywatch.core.engine.state import NONE
+from skywatch.core.intake.records import HEARSAY
 
 _ROUTE_LASTS_S = 60.0
+_EARSHOT_M = 600_000.0
+_VOTERS = 16
 _HEARD_GRID_DEGREES = 0.25  # so that a rough true position gives away nobody's home
 
 
@@ -29,8 +33,13 @@ def begin(message: Record, copies: Array, kind: int, resolution_km: float, out: 
     verdict.witnesses = verdict.unexpected = verdict.missing = 0
     verdict.callsign = verdict.late_number = 0
     verdict.late = verdict.outvoted = False
-    for place in range(message.count):
-        out.receptions[counts.receptions + place] = copies[message.copies + place].id
+    ids = out.receptions[counts.receptions :]
+    for end, copy in enumerate(copies[message.copies : message.copies + message.count]):
+        place = end
+        while place and ids[place - 1] > copy.id:  # the archive packs ascending ids best
+            ids[place] = ids[place - 1]
+            place -= 1
+        ids[place] = copy.id
     counts.receptions += message.count
     return verdict
 
@@ -42,14 +51,16 @@ def route(aircraft: Record, message: Record, verdict: Record, copies: Array, sit
     to.lat, to.lon = verdict.lat, verdict.lon
     if math.isnan(to.lat) and verdict.time - aircraft.last_time < _ROUTE_LASTS_S:
         to.lat, to.lon = aircraft.route.lat, aircraft.route.lon
-    newest = message.copies + message.count - 1
-    if math.isnan(to.lat) and copies[newest].receiver < len(sites):
-        site = sites[copies[newest].receiver]
-        to.lat, to.lon = cpr.decode_near(message.body, site.lat, site.lon)
-    to.true_lat, to.true_lon = verdict.true_lat, verdict.true_lon
-    if verdict.verdict == Verdict.SUSPECT.value and math.isnan(to.true_lat):
-        to.true_lat, to.true_lon = _middle_of_witnesses(message, copies, sites)
+    _complete(message, verdict, copies, sites)
     aircraft.route = to
+
+
+@inner
+def route_alone(message: Record, verdict: Record, copies: Array, sites: Array) -> None:
+    """Address a late or outvoted verdict, which says nothing of where its aircraft is now."""
+    message.route.lat, message.route.lon = verdict.lat, verdict.lon
+    _complete(message, verdict, copies, sites)
+    _address(verdict, message.route)
 
 
 @inner
@@ -62,19 +73,60 @@ def finish(
     issued: float,
     out: Output,
 ) -> None:
-    to = message.route
-    verdict.route_lat, verdict.route_lon = to.lat, to.lon
-    verdict.route_true_lat, verdict.route_true_lon = to.true_lat, to.true_lon
-    verdict.seq = message.seq
+    _address(verdict, message.route)
+    verdict.seq, verdict.callsign = message.seq, aircraft.callsign
     message.judged, message.verdict, message.count_judged = True, verdict.verdict, message.count
     incidents.follow(aircraft.incident, verdict, offset_km, reason, issued, out)
 
 
 @inner
-def _middle_of_witnesses(message: Record, copies: Array, sites: Array) -> tuple[float, float]:
-    middle, count = (0.0, 0.0, 0.0), 0
-    for copy in copies[message.copies : message.copies + message.count]:
+def _address(verdict: Record, to: Record) -> None:
+    verdict.route_lat, verdict.route_lon = to.lat, to.lon
+    verdict.route_true_lat, verdict.route_true_lon = to.true_lat, to.true_lon
+
+
+@inner
+def _complete(message: Record, verdict: Record, copies: Array, sites: Array) -> None:
+    """Fill in what the verdict does not know from where its message was heard."""
+    to, own = message.route, copies[message.copies : message.copies + min(message.count, _VOTERS)]
+    to.true_lat, to.true_lon = verdict.true_lat, verdict.true_lon
+    unlocated = verdict.verdict == Verdict.SUSPECT.value and math.isnan(to.true_lat)
+    central = _most_central(own, sites) if math.isnan(to.lat) or unlocated else NONE
+    if central != NONE and math.isnan(to.lat):
+        to.lat, to.lon = cpr.decode_near(message.body, sites[central].lat, sites[central].lon)
+        if math.isnan(to.lat):  # it has no fix
+            to.lat, to.lon = _middle_around(central, own, sites)
+    if central != NONE and unlocated:
+        to.true_lat, to.true_lon = _middle_around(central, own, sites)
+
+
+@inner
+def _apart_m(sites: Array, one: int, other: int) -> float:
+    a, b = sites[one], sites[other]
+    return distance_m((a.x, a.y, a.z), (b.x, b.y, b.z))
+
+
+@inner
+def _most_central(copies: Array, sites: Array) -> int:
+    """The receiver nearest to the others, so that a far-off minority cannot move a route."""
+    best, least_m = NONE, math.inf
+    for copy in copies:
         if copy.receiver < len(sites):
+            total_m = 1e9 if copy.flags & HEARSAY else 0.0
+            for other in copies:
+                if not other.flags & HEARSAY:
+                    total_m += _apart_m(sites, copy.receiver, other.receiver)
+            if total_m < least_m:
+                best, least_m = copy.receiver, total_m
+    return best
+
+
+@inner
+def _middle_around(central: int, copies: Array, sites: Array) -> tuple[float, float]:
+    middle, count = (0.0, 0.0, 0.0), 0
+    for copy in copies:
+        counts = copy.receiver == central or not copy.flags & HEARSAY
+        if counts and _apart_m(sites, copy.receiver, central) < _EARSHOT_M:
             site = sites[copy.receiver]
             middle = moved(middle, (site.x, site.y, site.z), 1.0)
             count += 1

@@ -14,15 +14,17 @@ from skywatch.base.cache import LINE, offset_of, prefetch
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.fingerprint.evidence import FINGERPRINT
-from skywatch.core.engine.state import AIRCRAFT, MESSAGE, NONE, REMEMBERED, Sky, bit_of
+from skywatch.core.engine.history.pages import PAGE
+from skywatch.core.engine.state import AIRCRAFT, MESSAGE, NONE, Sky, bit_of
 from skywatch.core.engine.timing import steady
 from skywatch.core.engine.track_state import TRACK
 
-_AIRCRAFT_BYTES, _MESSAGE_BYTES, _COPY_BYTES = AIRCRAFT.itemsize, MESSAGE.itemsize, COPY.itemsize
-_NEWEST_AT = offset_of(AIRCRAFT, "newest")
+_MESSAGE_BYTES, _COPY_BYTES = MESSAGE.itemsize, COPY.itemsize
+_CURSORS_AT = offset_of(AIRCRAFT, "cursors")
 _WINDOW_AT, _FINGERPRINT_AT = offset_of(TRACK, "window"), offset_of(TRACK, "fingerprint")
 _TALLY_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "tally")
 _RIVALS_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "rivals")
+_DATA_AT = offset_of(PAGE, "data")
 _DEPTH = 8
 
 
@@ -30,7 +32,7 @@ _DEPTH = 8
 def warm_receptions(sky: Sky, receptions: Array, slots: Array, cursors: Array) -> None:
     """The open message that each is a copy of, or else what it takes to open one."""
     for slot in slots:
-        prefetch(sky.aircraft[slot], _NEWEST_AT, _NEWEST_AT + 1)
+        prefetch(sky.aircraft[slot], 0, 1)
     for row, slot in enumerate(slots):
         aircraft = sky.aircraft[slot]
         body: Any = np.int64(receptions[row].body)
@@ -38,9 +40,8 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, cursors: Array) -
         cursors[row] = aircraft.newest if is_open else NONE
         prefetch(sky.messages[max(cursors[row], 0)], 0, 1)
     spare = sky.spare_messages[0]
-    for row, slot in enumerate(slots):
+    for row in range(len(slots)):
         if cursors[row] == NONE:
-            prefetch(sky.aircraft[slot], 0, _NEWEST_AT + 2 * LINE)
             prefetch(sky.messages[sky.spare_messages[spare]], 0, _MESSAGE_BYTES)
             spare = max(spare - 1, 1)
     for _ in range(3):
@@ -51,6 +52,7 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, cursors: Array) -
             prefetch(sky.messages[max(cursors[row], 0)], 0, 1)
     for row in range(len(slots)):
         message = sky.messages[max(cursors[row], 0)]
+        prefetch(message, LINE, 3 * LINE)
         prefetch(sky.copies[message.copies + message.count - 1], _COPY_BYTES, _COPY_BYTES + 1)
 
 
@@ -58,7 +60,7 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, cursors: Array) -
 def warm_visits(sky: Sky, slots: Array, cursors: Array) -> None:
     """What it takes to judge each aircraft's newest message, and to settle its oldest."""
     for slot in slots:
-        prefetch(sky.aircraft[slot], _NEWEST_AT, _AIRCRAFT_BYTES)
+        prefetch(sky.aircraft[slot], 0, _CURSORS_AT + LINE)
         prefetch(sky.tracks[slot, 0], 0, _WINDOW_AT + LINE)
         prefetch(sky.tracks[slot, 0], _FINGERPRINT_AT, _TALLY_AT + LINE)
         prefetch(sky.tracks[slot, 1], 0, 1)
@@ -66,8 +68,10 @@ def warm_visits(sky: Sky, slots: Array, cursors: Array) -> None:
         aircraft = sky.aircraft[slot]
         cursors[place] = aircraft.newest
         prefetch(sky.messages[max(aircraft.newest, 0)], 0, _MESSAGE_BYTES)
-        remembered_at = 4 * (aircraft.next_seq % REMEMBERED)
-        prefetch(aircraft, remembered_at, remembered_at + 1)
+        prefetch(sky.pages[max(aircraft.pages[0], 0)], 0, 1)
+    for slot in slots:
+        page = sky.pages[max(sky.aircraft[slot].pages[0], 0)]
+        prefetch(page, _DATA_AT + page.used, _DATA_AT + page.used + 1)
     for depth in range(_DEPTH):
         for place, slot in enumerate(slots):
             if cursors[place] != NONE:

@@ -47,7 +47,7 @@ def decode(message: Record, partner: int, apart_s: float) -> tuple[float, float,
 
 @inner
 def is_ghost(
-    aircraft: Record, messages: Array, message: Record, lat: float, lon: float, sites: Array
+    messages: Array, open_: Array, message: Record, lat: float, lon: float, sites: Array
 ) -> bool:
     """Whether another partner puts the message in a zone that is nearer to where it was heard.
 
@@ -60,8 +60,8 @@ def is_ghost(
     away_m = distance_m(heard, read)
     if away_m < _HALF_ZONE_M:
         return False
-    other, index = 1 - cpr.is_odd(message.body), aircraft.newest
-    while index != NONE:
+    other = 1 - cpr.is_odd(message.body)
+    for index in open_:
         partner = messages[index]
         if partner.corroborated and cpr.is_odd(partner.body) == other:
             apart_s = seconds_apart(message, partner.claim.time, partner.stamp.clock)
@@ -70,5 +70,4 @@ def is_ghost(
                 there = to_point(lat, lon, 0.0)
                 if distance_m(there, read) > _HALF_ZONE_M and distance_m(heard, there) < away_m:
                     return True
-        index = partner.older
     return False

@@ -26,12 +26,19 @@ _FASTEST_M_S = 450.0
 _PATH_S = 150.0  # further than this much flight is a jump
 _TURN_M_S2 = 5.0
 _HOVERING_M_S = 15.0
+_PLACE_NOISE_M = 12.0  # the two parities round to different grids
 _USUAL_HEIGHT_M = 6000.0
 
 
 @inner
 def place(
-    aircraft: Record, tracks: Array, messages: Array, index: int, tick: Tick, work: Work
+    aircraft: Record,
+    tracks: Array,
+    messages: Array,
+    index: int,
+    open_: Array,
+    tick: Tick,
+    work: Work,
 ) -> None:
     """Decode a message and set its track. Messages must come in order."""
     message = messages[index]
@@ -39,24 +46,26 @@ def place(
     message.placed = True
     if not cpr.has_position(message.body):
         return
-    which, lat, lon, point = _continued(tracks, message)
+    which, lat, lon, point, _ = _continued(tracks, message)
     unproven = which != NONE and not tracks[which].clean_since
-    if unproven and pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
+    if unproven and pairs.is_ghost(messages, open_, message, lat, lon, tick.sites):
         tracks[which] = work.blank_track[0]
-        which, lat, lon, point = _continued(tracks, message)
+        which, lat, lon, point, _ = _continued(tracks, message)
     odd = cpr.is_odd(message.body)
     parities = 1 << odd | (0 if which == NONE else tracks[which].parities)
     if which == NONE:
-        lat, lon, partner_corroborated = _decode_stray(aircraft, tracks, messages, message)
+        lat, lon, partner_corroborated = _decode_stray(aircraft, tracks, messages, open_, message)
         parities = _BOTH if message.corroborated and partner_corroborated else 0
         aircraft.loose_corroborated[odd] = message.corroborated
         aircraft.loose_clock[odd] = message.stamp.clock
         aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
         if math.isnan(lat):
             return
-        if pairs.is_ghost(aircraft, messages, message, lat, lon, tick.sites):
+        if pairs.is_ghost(messages, open_, message, lat, lon, tick.sites):
             return
-        which = 0 if _worth(tracks[0], claim.time) <= _worth(tracks[1], claim.time) else 1
+        which = int(
+            _worth(aircraft, tracks[0], claim.time) > _worth(aircraft, tracks[1], claim.time)
+        )
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
         tracks[which].alt_m = _USUAL_HEIGHT_M
@@ -67,13 +76,16 @@ def place(
         _inherit(tracks[which], work.old_track[0])
     else:
         message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
+        message.hurried &= message.third == NONE or tracks[which].crowd.strong
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
     track.messages, track.parities = track.messages + 1, parities
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
-    credit = -2 if message.hurried else int(message.corroborated)
+    aircraft.moving = track.messages > 4 and not aircraft.hovering
+    track.crowd.strong = message.third != NONE
+    credit = -2 if message.hurried and not message.backed else int(message.corroborated)
     track.corroborated = min(max(track.corroborated + credit, 0), _FULL_CREDIT)
     claim.lat, claim.lon, claim.alt_m = lat, lon, track.alt_m
     claim.x, claim.y, claim.z = point
@@ -89,22 +101,28 @@ def decode_on(track: Record, body: int) -> tuple[float, float, Point]:
 
 
 @inner
-def lead_s(tracks: Array, message: Record, slowest_m_s: float) -> float:
-    """How long after its track's latest claim a message was sent, to judge by its position alone.
+def fit(tracks: Array, message: Record) -> None:
+    """Note how a message that is still waiting would go on the tracks as they stand.
 
-    NaN if the track is too slow or its heading unsure, or if the message is off its path.
+    `fit` is the track that it continues, and `miss` says how narrowly. `lead_s` is how long after
+    the latest claim it was sent, to judge by its position alone, give or take `blur_s`. That is NaN
+    if the track is too slow or its heading unsure, or if the message is off its path.
     """
-    track = tracks[0 if tracks[0].motion.time > tracks[1].motion.time else 1]
+    which, _, _, point, message.miss = _continued(tracks, message)
+    latest = 0 if tracks[0].motion.time > tracks[1].motion.time else 1
+    track, message.fit, message.lead_s = tracks[latest], which, math.nan
     speed = motion.velocity(track.motion)
     speed2 = dot(speed, speed)
-    if speed2 < max(slowest_m_s * slowest_m_s, 4.0 * track.motion.speed_m2_s2):
-        return math.nan
-    step = minus(decode_on(track, message.body)[2], to_point(track.lat, track.lon, track.alt_m))
+    if which == 1 - latest or speed2 < max(_HOVERING_M_S**2, 4.0 * track.motion.speed_m2_s2):
+        return
+    if which == NONE:
+        point = decode_on(track, message.body)[2]
+    step = minus(point, to_point(track.lat, track.lon, track.alt_m))
     along_s, flown_s2 = dot(step, speed) / speed2, dot(step, step) / speed2
     width_m = 300.0 + _TURN_M_S2 * flown_s2 / 2.0
-    if (flown_s2 - along_s * along_s) * speed2 > width_m * width_m or flown_s2 > _PATH_S * _PATH_S:
-        return math.nan
-    return math.copysign(math.sqrt(flown_s2), along_s)
+    if (flown_s2 - along_s * along_s) * speed2 < width_m * width_m and flown_s2 < _PATH_S**2:
+        message.lead_s = math.copysign(math.sqrt(flown_s2), along_s)
+        message.blur_s = _PLACE_NOISE_M / math.sqrt(speed2)
 
 
 @inner
@@ -129,9 +147,10 @@ def track_of(tracks: Array, message: Record) -> int:
 
 
 @inner
-def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point]:
+def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point, float]:
+    """The track, the position on it, and its miss as a share of the most that is no jump."""
     time = message.claim.time
-    best, least = (NONE, math.nan, math.nan, (0.0, 0.0, 0.0)), math.inf
+    best, least = (NONE, math.nan, math.nan, (0.0, 0.0, 0.0), math.inf), math.inf
     for which in range(2):
         track = tracks[which]
         if _is_live(track, time):
@@ -141,13 +160,13 @@ def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point
             # The surer track wins, or an abandoned one's widening reach would steal messages.
             cost = miss_m + reach_m + 1e6 * (track.messages > 2 and not is_confirmed(track))
             if miss_m < reach_m and cost < least:
-                best, least = (which, lat, lon, point), cost
+                best, least = (which, lat, lon, point, miss_m / reach_m), cost
     return best
 
 
 @inner
 def _decode_stray(
-    aircraft: Record, tracks: Array, messages: Array, message: Record
+    aircraft: Record, tracks: Array, messages: Array, open_: Array, message: Record
 ) -> tuple[float, float, bool]:
     """Pair with the nearest stray in time: the last one judged, or one that is still waiting.
 
@@ -157,8 +176,8 @@ def _decode_stray(
     other = 1 - cpr.is_odd(message.body)
     apart_s = pairs.seconds_apart(message, aircraft.loose_time[other], aircraft.loose_clock[other])
     lat, lon, apart_m = pairs.decode(message, aircraft.loose_body[other], apart_s)
-    index, corroborated = aircraft.newest, aircraft.loose_corroborated[other] != 0
-    while index != NONE:
+    corroborated = aircraft.loose_corroborated[other] != 0
+    for index in open_[::-1]:
         waiting = messages[index]
         away_s = pairs.seconds_apart(message, waiting.claim.time, waiting.stamp.clock)
         timely = away_s < min(max(apart_s, _BEAT_S), pairs.LONGEST_S)
@@ -167,7 +186,6 @@ def _decode_stray(
             pair = pairs.decode(message, waiting.body, away_s)
             if apart_s >= _BEAT_S or pair[2] < apart_m:
                 (lat, lon, apart_m), apart_s, corroborated = pair, away_s, waiting.corroborated
-        index = waiting.older
     return lat, lon, corroborated
 
 
@@ -196,9 +214,10 @@ def _is_live(track: Record, time: float) -> bool:
 
 
 @inner
-def _worth(track: Record, time: float) -> float:
+def _worth(aircraft: Record, track: Record, time: float) -> float:
     """Seconds of credit. A lone receiver's inventions cannot push out a corroborated track."""
-    return float(track.corroborated - min(time - track.motion.time, 1e3))
+    besieged = track.generation == aircraft.main_generation and time - aircraft.doubted_at < GAP_S
+    return float(track.corroborated + 1e3 * besieged - min(time - track.motion.time, 1e3))
 
 
 @inner

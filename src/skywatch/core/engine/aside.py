@@ -1,0 +1,157 @@
+"""Verdicts on the messages that do not stand in line: late ones, and outvoted ones."""
+
+import math
+
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine import ordering, outvoting, precedence, verdicts
+from skywatch.core.engine.context import Output, Tick, Work
+from skywatch.core.engine.history import chains, hindsight
+from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.position import cpr, pairs
+from skywatch.core.engine.position.tracks import decode_on
+from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S, Role, Sky
+
+_GATHERING_S = 0.5  # for a late message's other copies, which may show that it is not late
+_NEIGHBOURS = 8
+
+
+@inner
+def outvote_before(
+    sky: Sky,
+    slot: int,
+    line: Array,
+    next_: Record,
+    open_: Array,
+    tick: Tick,
+    work: Work,
+    out: Output,
+) -> None:
+    """Number the contested messages that the crowd's next one is about to pass.
+
+    They go out in the same tick as it does, so that they are never the aircraft's last verdict.
+    """
+    aircraft = sky.aircraft[slot]
+    for place, index in enumerate(line):
+        message = sky.messages[index]
+        if message.role != Role.CONTESTED.value or message.claim.time > next_.claim.time:
+            continue
+        if message.dissents and message.fit != next_.fit:
+            outvoting.doubt(aircraft, message, tick.now)
+            _report(message, out)
+        late = not _may_go_first(sky, aircraft, message, open_, tick.clocks)
+        _answer(sky, slot, line, place, late, tick, work, out)
+
+
+@inner
+def answer_overdue(sky: Sky, slot: int, line: Array, tick: Tick, work: Work, out: Output) -> float:
+    """Answer and close what has waited long enough. Returns when more will have."""
+    aircraft, due = sky.aircraft[slot], math.inf
+    for place, index in enumerate(line):
+        message = sky.messages[index]
+        if message.role <= Role.IN_LINE.value or message.role == Role.CLOSED.value:
+            continue
+        if _waits_until(message) <= tick.now:
+            if message.role == Role.PASSED.value:
+                _answer(sky, slot, line, place, True, tick, work, out)
+            elif message.role == Role.CONTESTED.value:
+                doubted = outvoting.is_doubted(aircraft, message, tick.now)
+                if doubted:
+                    outvoting.doubt(aircraft, message, tick.now)
+                late = doubted or _is_anyone_waiting(sky.messages, line)
+                late = late or not _may_go_first(sky, aircraft, message, line[:0], tick.clocks)
+                _answer(sky, slot, line, place, late, tick, work, out)
+        if _waits_until(message) <= tick.now:
+            message.role = Role.CLOSED.value
+        else:
+            due = min(due, _waits_until(message))
+        lapses = aircraft.crowd_at + outvoting.SILENT_S
+        if message.role == Role.CONTESTED.value and lapses > tick.now:
+            due = min(due, lapses)
+    return due
+
+
+@inner
+def _waits_until(message: Record) -> float:
+    if message.role == Role.ANSWERED.value:
+        return ordering.settles_at(message)  # it may yet lend its witnesses, or pair with another
+    if message.role == Role.CONTESTED.value:
+        return float(max(message.arrived + _GATHERING_S, ordering.all_in_at(message)))
+    return float(message.arrived + _GATHERING_S)
+
+
+@inner
+def _is_anyone_waiting(messages: Array, line: Array) -> bool:
+    waiting = False
+    for index in line:
+        waiting |= messages[index].role <= Role.IN_LINE.value and not messages[index].judged
+    return waiting
+
+
+@inner
+def _may_go_first(sky: Sky, aircraft: Record, message: Record, open_: Array, clocks: Array) -> bool:
+    """Whether a `seq` now would keep the rule on order, and cost no other message its own."""
+    for index in open_:
+        other = sky.messages[index]
+        if not other.judged and other.first_seen + precedence.TOGETHER_S <= message.first_seen:
+            return False
+    return not ordering.is_overtaken(sky, aircraft, message, open_, clocks)
+
+
+@inner
+def _answer(
+    sky: Sky, slot: int, line: Array, place: int, late: bool, tick: Tick, work: Work, out: Output
+) -> None:
+    aircraft, message = sky.aircraft[slot], sky.messages[line[place]]
+    claim, outvoted = message.claim, message.role == Role.CONTESTED.value
+    kind, resolution_km, chain = Verdict.INSUFFICIENT_COVERAGE.value, math.nan, chains.DOUBTFUL
+    claim.lat, claim.lon = _decode_by_pair(sky.messages, line, place)
+    seq = aircraft.next_seq
+    if late:
+        gap = hindsight.find_gap(sky.pages, aircraft, message, work)
+        seq = hindsight.after_seq(gap, aircraft.next_seq)
+        if gap.on_path or math.isnan(claim.lat):
+            claim.lat, claim.lon = hindsight.decode(gap, message.body)
+        if not outvoted and (gap.on_path or message.corroborated):
+            claim.time, chain = gap.time, chains.LATE
+            kind, resolution_km = hindsight.verdict_then(gap, message)
+        aircraft.late_verdicts += 1
+    else:
+        aircraft.next_seq += 1
+        aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
+    if outvoted and message.fit != NONE:
+        track = sky.tracks[slot, message.fit]
+        claim.lat, claim.lon, _ = decode_on(track, message.body)
+        outvoting.count_beat(track.crowd, claim.time)
+    verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)
+    verdict.seq, verdict.late, verdict.outvoted = seq, late, outvoted
+    verdict.late_number, verdict.callsign = aircraft.late_verdicts * late, aircraft.callsign
+    verdict.incident = aircraft.incident.began * (kind == Verdict.SUSPECT.value)
+    verdicts.route_alone(message, verdict, sky.copies, tick.sites)
+    chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])
+    message.role = Role.ANSWERED.value
+
+
+@inner
+def _decode_by_pair(messages: Array, line: Array, place: int) -> tuple[float, float]:
+    """With the nearest partner that the same receiver heard, since others may be another's."""
+    message = messages[line[place]]
+    best = math.nan, math.nan, math.inf
+    for index in line[max(place - _NEIGHBOURS, 0) : place + _NEIGHBOURS]:
+        other = messages[index]
+        shared = other.receiver_bits & message.receiver_bits and other.role > Role.IN_LINE.value
+        dated = max(message.spread_s, other.spread_s) < UNKNOWN_AGE_S
+        if shared and dated and cpr.is_odd(other.body) != cpr.is_odd(message.body):
+            pair = pairs.decode(message, other.body, abs(message.claim.time - other.claim.time))
+            best = pair if pair[2] < best[2] else best
+    return best[0], best[1]
+
+
+@inner
+def _report(message: Record, out: Output) -> None:
+    """Tell learning, which sets aside a receiver that is outvoted about many aircraft."""
+    counts = out.counts[0]
+    for receiver in (message.witness, message.second):
+        if receiver != NONE:
+            row = out.outvoted[counts.outvoted]
+            row.receiver, row.aircraft = receiver, message.head & 0xFFFFFF
+            counts.outvoted += 1

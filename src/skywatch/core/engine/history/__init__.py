@@ -1,0 +1,1 @@
+"""The last ten minutes of judged messages, which late copies and late messages are held against."""

@@ -1,0 +1,157 @@
+"""Where a late message falls among those that were numbered, and how the track stood there."""
+
+import math
+from typing import NamedTuple
+
+from skywatch.base.geo import Point, distance_m, dot, minus, moved, to_point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import Work
+from skywatch.core.engine.history import chains
+from skywatch.core.engine.history.pages import cpr_steps
+from skywatch.core.engine.outcome import UNTOLD, Verdict
+from skywatch.core.engine.position import cpr
+from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S
+
+_LEAST_APART_S = 0.25  # of two messages, with room for the rounding of stored times
+_NEIGHBOURS = 8  # entries either side of the nearest one of the same parity
+_WIDTH_M, _SLIP_M, _OVERSHOOT_M = 200.0, 400.0, 15.0
+_TURN_M_S2, _FASTEST_M_S = 5.0, 450.0
+_STANDING_LASTS_S = 10.0
+_REACHABLE_S = 120.0
+_CLIMB_M = 300.0
+
+
+class Gap(NamedTuple):
+    """The place between two numbered messages that a late one belongs in."""
+
+    entries: Array
+    after: int  # the first entry sent after it, up to len(entries); NONE if that cannot be told
+    time: float  # of the late message
+    on_path: bool  # its position lies between theirs
+
+
+@inner
+def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap:
+    """By its time if its position agrees, or else by its position, or else by its time alone."""
+    time, by_time = message.claim.time, NONE
+    if message.spread_s < UNKNOWN_AGE_S:
+        first = chains.read_numbered(pages, aircraft, time, work.cursor, work.entries)
+        entries = work.entries[first:]
+        by_time = _by_time(entries, time, _LEAST_APART_S)
+        if 0 < by_time < len(entries):
+            earlier, later = entries[by_time - 1], entries[by_time]
+            share, length_m = _along(earlier, later, message.body)
+            slip_m = (share - (time - earlier.time) / (later.time - earlier.time)) * length_m
+            if abs(slip_m) < _SLIP_M and _is_between(share, length_m):
+                return Gap(entries, by_time, time, True)
+    first = chains.read_numbered(pages, aircraft, -math.inf, work.cursor, work.entries)
+    entries = work.entries[first:]
+    after, share = _by_place(entries, message.body)
+    if after != NONE:
+        earlier, later = entries[after - 1], entries[after]
+        return Gap(entries, after, earlier.time + share * (later.time - earlier.time), True)
+    if by_time != NONE:
+        by_time = _by_time(entries, time, _LEAST_APART_S + 3.0 * message.spread_s)
+    return Gap(entries, by_time, time, False)
+
+
+@inner
+def after_seq(gap: Gap, next_seq: int) -> int:
+    """Outvoted messages may have taken seqs in the gap, and their times prove nothing."""
+    if gap.after == NONE:
+        return UNTOLD
+    earlier = gap.entries[gap.after - 1].seq if gap.after else 0
+    later = gap.entries[gap.after].seq if gap.after < len(gap.entries) else next_seq
+    return int(earlier) if later == earlier + 1 else UNTOLD
+
+
+@inner
+def verdict_then(gap: Gap, message: Record) -> tuple[int, float]:
+    """A claim between two others is as right as they were, if both were judged alike."""
+    if gap.on_path and message.corroborated:
+        earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
+        body = chains.body_of(earlier.key)
+        climb_m = abs(cpr.altitude_m(body) - cpr.altitude_m(message.body))
+        alike = cpr.type_code(body) == cpr.type_code(message.body) and climb_m < _CLIMB_M
+        lasting = later.time - earlier.time <= _STANDING_LASTS_S
+        if alike and lasting and earlier.decided and later.decided:
+            coarsest = max(earlier.standing, later.standing)
+            if coarsest == chains.SUSPECT:
+                return Verdict.SUSPECT.value, math.nan
+            if min(earlier.standing, later.standing) >= chains.CLEAN:
+                return Verdict.CLEAN.value, float(chains.RESOLUTIONS_KM[coarsest - chains.CLEAN])
+    return Verdict.INSUFFICIENT_COVERAGE.value, math.nan
+
+
+@inner
+def decode(gap: Gap, body: int) -> tuple[float, float]:
+    """The position, if the aircraft could have flown there from the message before or after."""
+    if gap.after != NONE:
+        for entry in gap.entries[max(gap.after - 1, 0) : gap.after + 1]:
+            apart_s = abs(gap.time - entry.time)
+            if entry.standing != chains.UNDECODED and (gap.on_path or apart_s < _REACHABLE_S):
+                away_m = distance_m(_point(entry, entry.key), _point(entry, body))
+                if away_m < 2.0 * _SLIP_M + _FASTEST_M_S * apart_s:
+                    return cpr.decode_near(body, entry.lat, entry.lon)
+    return math.nan, math.nan
+
+
+@inner
+def path_at(gap: Gap) -> Point:
+    """Where the aircraft then claimed to be, on the ground. The gap must have both its ends."""
+    earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
+    start, share = _point(earlier, earlier.key), gap.time - earlier.time
+    return moved(start, minus(_point(later, later.key), start), share / (later.time - earlier.time))
+
+
+@inner
+def _by_time(entries: Array, time: float, margin_s: float) -> int:
+    after = len(entries)
+    while after and entries[after - 1].time > time - margin_s:
+        after -= 1
+    return NONE if after < len(entries) and entries[after].time < time + margin_s else after
+
+
+@inner
+def _by_place(entries: Array, body: int) -> tuple[int, float]:
+    """The only gap that the position lies in, and how far along it."""
+    nearest, least = 0, 1 << 17
+    for index in range(len(entries)):
+        key = entries[index].key
+        if cpr.is_odd(key) == cpr.is_odd(body) and cpr_steps(key, body) < least:
+            nearest, least = index, cpr_steps(key, body)
+    found, found_share = NONE, 0.0
+    for after in range(max(nearest - _NEIGHBOURS, 1), min(nearest + _NEIGHBOURS, len(entries))):
+        earlier, later = entries[after - 1], entries[after]
+        if later.time - earlier.time > 2.5 * _LEAST_APART_S:
+            share, length_m = _along(earlier, later, body)
+            if length_m > 4.0 * _OVERSHOOT_M and _is_between(share, length_m):
+                if found != NONE:
+                    return NONE, 0.0
+                found, found_share = after, min(max(share, 0.01), 0.99)
+    return found, found_share
+
+
+@inner
+def _is_between(share: float, length_m: float) -> bool:
+    return -_OVERSHOOT_M < share * length_m < length_m + _OVERSHOOT_M
+
+
+@inner
+def _along(earlier: Record, later: Record, body: int) -> tuple[float, float]:
+    """A position's share of the way between two others, or NaN if it is off it; and the length."""
+    start, apart_s = _point(earlier, earlier.key), later.time - earlier.time
+    way, step = minus(_point(later, later.key), start), minus(_point(earlier, body), start)
+    length_m = math.sqrt(dot(way, way)) + 1e-3
+    share = dot(step, way) / (length_m * length_m)
+    aside = moved(step, way, -share)
+    width_m = _WIDTH_M + 0.5 * _TURN_M_S2 * max(share * (1.0 - share), 0.0) * apart_s * apart_s
+    decoded = min(earlier.standing, later.standing) != chains.UNDECODED
+    flown = decoded and length_m < _SLIP_M + _FASTEST_M_S * apart_s
+    return (share if flown and dot(aside, aside) < width_m * width_m else math.nan), length_m
+
+
+@inner
+def _point(entry: Record, body: int) -> Point:
+    lat, lon = cpr.decode_near(body, entry.lat, entry.lon)
+    return (math.nan, math.nan, math.nan) if math.isnan(lat) else to_point(lat, lon, 0.0)

@@ -1,0 +1,212 @@
+"""Judged messages, packed without loss into pages of about three bytes each.
+
+A hash as small would now and then mistake a new message for an old one, and leave it unjudged. An
+aircraft's next position is nearly known from its last, so the exact bytes cost less.
+
+A record is a byte of flags, then signed varints:
+
+| part | when | holds |
+| --- | --- | --- |
+| flags | always | parity, which parts follow, `decided`, and eighths of a second since the last |
+| time | if that is not 0 to 14 | the same |
+| latitude, longitude | always | CPR fields, less their prediction from this parity's last |
+| top | if it changed | the rest of the key, which holds the altitude |
+| context | if it changed | the step in `seq`, the standing, and a place to decode near |
+
+Each page starts from a blank cursor, so it can be read and dropped alone.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner
+
+_DATA_BYTES: Final = 480
+_LONGEST_RECORD: Final = 32
+MOST_ENTRIES: Final = _DATA_BYTES // 3
+FEWEST_ENTRIES: Final = _DATA_BYTES // _LONGEST_RECORD
+"""In a full page."""
+
+PAGE = np.dtype(
+    [
+        ("older", "i4"),  # the chain's previous page
+        ("used", "u2"),
+        ("count", "u2"),
+        ("cells", "i8"),  # `cell_bit` of each key, to spare reading most pages
+        ("written", "f8"),  # the engine's time at its last record
+        ("began", "f8"),  # the time of its first message
+        ("data", "u1", _DATA_BYTES),
+    ],
+    align=True,
+)
+
+ENTRY = np.dtype(
+    [
+        ("key", "i8"),  # the frame's first byte, then its body
+        ("time", "f8"),
+        ("seq", "u4"),  # 0 for a late verdict
+        ("lat", "i2"),  # whole degrees, near enough to decode the key by
+        ("lon", "i2"),
+        ("standing", "u1"),  # of its track
+        ("decided", "?"),  # its own verdict was that standing, and not insufficient coverage
+    ],
+    align=True,
+)
+
+CURSOR = np.dtype(
+    [
+        ("tick", "i8"),
+        ("at", "i8", 2),  # by parity, as are the CPR fields
+        ("y", "i4", 2),
+        ("x", "i4", 2),
+        ("y_speed", "i4"),  # sixteenths of a CPR step in a tick
+        ("x_speed", "i4"),
+        ("top", "i4"),
+        ("seq", "u4"),
+        ("lat", "i2"),
+        ("lon", "i2"),
+        ("standing", "u1"),
+    ],
+    align=True,
+)
+"""What the next record is measured from. Writer and reader move theirs alike."""
+
+_BLANK_CURSOR, _BLANK_PAGE = np.zeros(1, CURSOR), np.zeros(1, PAGE)
+_ODD, _TOP, _CONTEXT, _DECIDED = 1, 2, 4, 8
+_LONG_STEP = 15
+_TICKS_PER_S = 8
+_FIELD = 0x1FFFF
+_PREDICTED_TICKS, _SMOOTHING_TICKS, _JUMP = 256, 24, 2048
+
+
+@inner
+def cell_bit(key: int) -> int:
+    """One of 64 bits, the same for a square of about 20 km."""
+    return 1 << (key >> 29 & 7 | (key >> 12 & 7) << 3)
+
+
+@inner
+def has_room(page: Record) -> bool:
+    return bool(page.used <= _DATA_BYTES - _LONGEST_RECORD)
+
+
+@inner
+def start(pages: Array, index: int, cursors: Array, chain: int, time: float) -> None:
+    pages[index], cursors[chain] = _BLANK_PAGE[0], _BLANK_CURSOR[0]
+    pages[index].began = time
+
+
+@inner
+def write(page: Record, cursor: Record, entry: Record) -> None:
+    key, tick = entry.key, int(entry.time * _TICKS_PER_S + 0.5)
+    odd, top, step = key >> 34 & 1, key >> 35, tick - cursor.tick
+    skipped = entry.seq - _next_seq(cursor)
+    moved = entry.lat != cursor.lat or entry.lon != cursor.lon
+    context = skipped != 0 or moved or entry.standing != cursor.standing
+    short = step if 0 <= step < _LONG_STEP else _LONG_STEP
+    flags = odd | _TOP * (top != cursor.top) | _CONTEXT * context | _DECIDED * entry.decided
+    data, at = page.data, page.used + 1
+    data[page.used] = flags | short << 4
+    if short == _LONG_STEP:
+        at = _put(data, at, step)
+    y, x = _predict(cursor, odd, tick)
+    y_miss, x_miss = _wrapped((key >> 17) - y), _wrapped(key - x)
+    at = _put(data, _put(data, at, y_miss), x_miss)
+    if flags & _TOP:
+        at = _put(data, at, top - cursor.top)
+    if context:
+        at = _put(data, _put(data, at, skipped), entry.standing)
+        at = _put(data, _put(data, at, entry.lat - cursor.lat), entry.lon - cursor.lon)
+    _advance(cursor, odd, tick, y_miss, x_miss)
+    cursor.top, cursor.seq, cursor.standing = top, entry.seq, entry.standing
+    cursor.lat, cursor.lon = entry.lat, entry.lon
+    page.used, page.count, page.cells = at, page.count + 1, page.cells | cell_bit(key)
+
+
+@inner
+def read(page: Record, cursors: Array, entries: Array) -> None:
+    """Fill the first `page.count` entries. `cursors` is scratch space."""
+    cursors[0] = _BLANK_CURSOR[0]
+    cursor, data, at = cursors[0], page.data, 0
+    for entry in entries[: page.count]:
+        flags, at = np.int64(data[at]), at + 1
+        odd, step = int(flags & _ODD), int(flags >> 4)
+        if step == _LONG_STEP:
+            step, at = _get(data, at)
+        y_miss, at = _get(data, at)
+        x_miss, at = _get(data, at)
+        _advance(cursor, odd, cursor.tick + step, y_miss, x_miss)
+        cursor.seq = _next_seq(cursor)
+        if flags & _TOP:
+            change, at = _get(data, at)
+            cursor.top += change
+        if flags & _CONTEXT:
+            skipped, at = _get(data, at)
+            cursor.standing, at = _get(data, at)
+            north, at = _get(data, at)
+            east, at = _get(data, at)
+            cursor.seq += skipped
+            cursor.lat, cursor.lon = cursor.lat + north, cursor.lon + east
+        entry.key = cursor.top << 35 | odd << 34 | cursor.y[odd] << 17 | cursor.x[odd]
+        entry.time, entry.seq = cursor.tick / _TICKS_PER_S, cursor.seq
+        entry.lat, entry.lon = cursor.lat, cursor.lon
+        entry.standing, entry.decided = cursor.standing, flags & _DECIDED != 0
+
+
+@inner
+def cpr_steps(key: int, other: int) -> int:
+    """How far apart two keys of one parity are, in steps of about 5 m."""
+    return max(abs(_wrapped((key >> 17) - (other >> 17))), abs(_wrapped(key - other)))
+
+
+@inner
+def _next_seq(cursor: Record) -> int:
+    return int(cursor.seq + 1) if cursor.seq else 0
+
+
+@inner
+def _predict(cursor: Record, odd: int, tick: int) -> tuple[int, int]:
+    ticks = tick - cursor.at[odd]
+    ticks = ticks if abs(ticks) < _PREDICTED_TICKS else 0
+    return (
+        cursor.y[odd] + (cursor.y_speed * ticks >> 4),
+        cursor.x[odd] + (cursor.x_speed * ticks >> 4),
+    )
+
+
+@inner
+def _advance(cursor: Record, odd: int, tick: int, y_miss: int, x_miss: int) -> None:
+    y, x = _predict(cursor, odd, tick)
+    ticks = tick - cursor.at[odd]
+    if 0 < ticks < _PREDICTED_TICKS and max(abs(y_miss), abs(x_miss)) < _JUMP:
+        gain = 16.0 / (ticks + _SMOOTHING_TICKS)
+        cursor.y_speed += int(y_miss * gain)
+        cursor.x_speed += int(x_miss * gain)
+    cursor.y[odd], cursor.x[odd] = y + y_miss & _FIELD, x + x_miss & _FIELD
+    cursor.at[odd] = cursor.tick = tick
+
+
+@inner
+def _wrapped(steps: int) -> int:
+    return (steps + 0x10000 & _FIELD) - 0x10000
+
+
+@inner
+def _put(data: Array, at: int, value: int) -> int:
+    rest = value << 1 ^ value >> 63
+    while rest > 0x7F:
+        data[at] = rest & 0x7F | 0x80
+        at, rest = at + 1, rest >> 7
+    data[at] = rest
+    return at + 1
+
+
+@inner
+def _get(data: Array, at: int) -> tuple[int, int]:
+    folded = shift = 0
+    while True:
+        byte = int(np.int64(data[at]))
+        folded, shift, at = folded | (byte & 0x7F) << shift, shift + 7, at + 1
+        if byte < 0x80:
+            return folded >> 1 ^ -(folded & 1), at

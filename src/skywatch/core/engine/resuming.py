@@ -1,0 +1,39 @@
+"""Takes up what another engine has already said, without judging anything again."""
+
+import numpy as np
+
+from skywatch.base.jit import Array, kernel
+from skywatch.core.engine.history import chains
+from skywatch.core.engine.history.pages import ENTRY
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.position import cpr
+from skywatch.core.engine.roster import Roster
+from skywatch.core.engine.state import NONE, Sky
+
+
+def take_up(roster: Roster, outcome: Outcome) -> None:
+    """Its messages take no second `seq`, and its aircraft are `lost` in due course."""
+    first = outcome.verdicts[outcome.verdicts["revision"] == 0]
+    slots = roster.slots_for(first["head"])
+    roster.reserve_pages(len(first))
+    _remember(roster.sky, slots, first, outcome.issued, np.zeros(1, ENTRY))
+    slots = roster.known_slots(outcome.lost["aircraft"])
+    roster.sky.aircraft["lost"][slots[slots != NONE]] = True
+
+
+@kernel
+def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: Array) -> None:
+    for row, verdict in enumerate(verdicts):
+        aircraft = sky.aircraft[slots[row]]
+        aircraft.corroborated |= verdict.used > 1
+        aircraft.callsign = verdict.callsign
+        aircraft.late_verdicts = max(aircraft.late_verdicts, verdict.late_number)
+        chain = chains.DOUBTFUL if verdict.outvoted else chains.LATE
+        if not (verdict.late or verdict.outvoted):
+            chain, route, body = chains.NUMBERED, aircraft.route, np.int64(verdict.body)
+            aircraft.last_seq, aircraft.last_issued, aircraft.lost = verdict.seq, issued, False
+            aircraft.last_time = aircraft.last_dated = aircraft.last_heard = verdict.time
+            aircraft.last_body[cpr.is_odd(int(body))] = body
+            route.lat, route.lon = verdict.route_lat, verdict.route_lon
+            route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
+        chains.remember(sky, aircraft, chain, verdict, issued, entries[0])

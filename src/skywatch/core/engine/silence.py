@@ -1,0 +1,50 @@
+"""What becomes of an aircraft that is no longer heard.
+
+| unheard for | it loses |
+| --- | --- |
+| 10 s | its standing: operators are sent `lost` |
+| 3 minutes | its tracks |
+| 10 minutes | its slot and its history, and keeps only its next `seq` |
+| 30 minutes | its incident, which keeps the slot until then |
+"""
+
+import math
+from typing import Final
+
+from skywatch.base.jit import inner
+from skywatch.core.engine import incidents
+from skywatch.core.engine.context import Output, Work
+from skywatch.core.engine.history import chains
+from skywatch.core.engine.state import GONE, Sky
+
+LOST_S: Final = 10.0
+
+_TRACKS_KEPT_S = 180.0
+
+
+@inner
+def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
+    """For an aircraft with no message in line. Returns when it is next due, or GONE."""
+    aircraft, tracks, address = sky.aircraft[slot], sky.tracks[slot], sky.addresses[slot]
+    if not aircraft.lost:
+        if now < aircraft.last_heard + LOST_S:
+            return float(aircraft.last_heard + LOST_S)
+        aircraft.lost = True
+        lost, route = out.lost[out.counts[0].lost], aircraft.route
+        out.counts[0].lost += 1
+        lost.aircraft, lost.route_lat, lost.route_lon = address, route.lat, route.lon
+        lost.route_true_lat, lost.route_true_lon = route.true_lat, route.true_lon
+    if tracks[0].generation or tracks[1].generation:
+        if now < aircraft.last_heard + _TRACKS_KEPT_S:
+            return float(aircraft.last_heard + _TRACKS_KEPT_S)
+        tracks[0] = tracks[1] = work.blank_track[0]
+    if aircraft.incident.began:
+        if now < aircraft.last_heard + incidents.UNHEARD_S:
+            return float(aircraft.last_heard + incidents.UNHEARD_S)
+        incidents.abandon(aircraft, address, out)
+    if aircraft.open:
+        return math.inf
+    if now < aircraft.last_judged + chains.KEPT_S:
+        return float(aircraft.last_judged + chains.KEPT_S)
+    chains.forget(sky, aircraft)
+    return GONE

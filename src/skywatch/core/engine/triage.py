@@ -1,0 +1,78 @@
+"""Sorts an aircraft's open messages into those that stand in line for a `seq`, and the rest.
+
+| role | it is | what becomes of it |
+| --- | --- | --- |
+| IN_LINE | none of the below | judged in order, then settled |
+| COPY | more copies of a message that is already closed | dropped |
+| PASSED | sent before a message that has its `seq` | a late verdict |
+| CONTESTED | one or two receivers' word against the crowd | an outvoted verdict |
+
+A role holds only until the verdict, since the next copy may date or bear out a message better.
+"""
+
+import math
+from typing import Final
+
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine import outvoting, precedence, repeats
+from skywatch.core.engine.context import Work
+from skywatch.core.engine.position import tracks as tracking
+from skywatch.core.engine.state import NONE, SETTLE_S, Role, Sky
+
+WINDOW: Final = 64
+"""How many waiting messages are compared at once. It bounds the cost of a backlog."""
+
+_AHEAD_S = 2.5  # or each new message could go first, and keep the others waiting for ever
+
+
+@inner
+def line_up(aircraft: Record, messages: Array, line: Array) -> None:
+    """Put the open messages in `line`, by their times of sending, and then in order of arrival."""
+    index = aircraft.newest
+    for place in range(aircraft.open - 1, -1, -1):
+        line[place], index = index, messages[index].older
+    for end in range(1, aircraft.open):
+        index, place = line[end], end
+        while place and messages[line[place - 1]].claim.time > messages[index].claim.time:
+            line[place] = line[place - 1]
+            place -= 1
+        line[place] = index
+
+
+@inner
+def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[int, int]:
+    """Put the messages in line into `work.open`. Returns their count, and how many are waiting."""
+    count = waiting = 0
+    horizon = math.inf
+    for place, index in enumerate(line):
+        message = sky.messages[index]
+        if message.role < Role.ANSWERED.value and not message.placed:
+            if waiting == WINDOW or message.claim.time > horizon:
+                continue
+            aside = message.role > Role.IN_LINE.value and message.count == message.count_sorted
+            if not aside or len(line) <= WINDOW:
+                message.role = _role(sky, slot, line, place, now, work)
+                message.count_sorted = message.count
+        if message.role == Role.IN_LINE.value:
+            work.open[count] = index
+            count += 1
+            if not message.judged:
+                waiting, horizon = waiting + 1, min(horizon, message.claim.time + _AHEAD_S)
+    return count, waiting
+
+
+@inner
+def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) -> int:
+    aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[line[place]]
+    tracking.fit(tracks, message)
+    if repeats.is_copy(sky.pages, aircraft, tracks, message, now, work):
+        return Role.COPY.value
+    if message.overtaken or precedence.is_passed(aircraft, message):
+        if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
+            aircraft.crowd_at, aircraft.main_generation = now, 0  # prompt feeders passed the crowd
+        return Role.PASSED.value
+    if outvoting.is_contested(aircraft, tracks, sky.messages, line, place, now):
+        return Role.CONTESTED.value
+    if message.backed:
+        aircraft.crowd_at = max(aircraft.crowd_at, message.arrived)
+    return Role.IN_LINE.value
