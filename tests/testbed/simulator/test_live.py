@@ -1,17 +1,23 @@
+import asyncio
 import contextlib
 import selectors
 import socket
+import ssl
 import threading
 
 import numpy as np
 import pytest
 
 from skywatch.base.errors import SkywatchError
+from skywatch.cluster.planning.certificates import Authority
+from skywatch.cluster.registry import Change, Receiver, uuid_digest
 from skywatch.core.intake import beast
+from skywatch.core.intake.intake import Intake
 from skywatch.testbed.simulator.links import Links
-from skywatch.testbed.simulator.live import feed
+from skywatch.testbed.simulator.live import Route, feed
 from skywatch.testbed.simulator.scenario import Scenario
 from skywatch.testbed.simulator.simulation import Simulation
+from tests.live.ingest.rig import Rig, until
 
 SMALL = Scenario(receivers=8, aircraft=30, duration_s=3, other_frames=1, routine_faults=False)
 
@@ -87,6 +93,48 @@ def test_feeders_move_to_another_address_and_report_what_they_wrote_there():
         if connection.address == survivor.address:
             uuid = simulation.uuids[connection.receiver]
             assert contents(received[uuid]) == contents(frames[numbers == number])
+
+
+def test_with_two_connections_the_survivor_gets_everything():
+    doomed, survivor, simulation = Server(), Server(), Simulation(SMALL)
+    fed = []
+    for item in feed(simulation, [doomed.address, survivor.address], route=Route.TWICE):
+        fed.append(item)
+        doomed.crashed.set()
+    frames = np.concatenate([item.second.frames for item in fed])
+    survivor.frames()
+
+    assert np.all(fed[0].twin >= 0) and np.all(fed[0].twin != fed[0].connection)
+    for uuid, data in (beast.find_uuid(bytes(stream)) for stream in survivor.streams[:8]):
+        received = beast.parse(data)[0]
+        sent = frames[frames["receiver"] == simulation.uuids.index(uuid)]
+        assert contents(received[received["length"] > 2]) == contents(sent)
+
+
+@pytest.mark.parametrize("encrypted", [False, True])
+async def test_relays_lose_nothing_when_a_node_crashes(encrypted, tmp_path):
+    rig, simulation, tls = Rig(nodes=2, folder=tmp_path, machine="a"), Simulation(SMALL), None
+    if encrypted:
+        Authority.create("test").enrol(rig.config.layout.machines[0], rig.config.tls)
+        tls = ssl.create_default_context(cafile=rig.config.tls.ca)
+    else:
+        rig = Rig(nodes=2)
+    rows = (
+        Receiver(f"r{i}", 0, 0, 0, uuid_digest(uuid)) for i, uuid in enumerate(simulation.uuids)
+    )
+    rig.registry.apply(Change(receivers=dict(enumerate(rows))))
+    addresses = [f"127.0.0.1:{spec.ports['relay']}" for spec in rig.specs]
+    async with rig:
+        feeding = asyncio.create_task(
+            asyncio.to_thread(list, feed(simulation, addresses, route=Route.RELAY, tls=tls))
+        )
+        await until(lambda: rig.headers(0))
+        await rig.crash(0)
+        frames = np.concatenate([item.second.frames for item in await feeding])
+    fields = ["receiver", "clock", "body"]
+    assert set(rig.receptions()[fields].tolist()) == set(
+        Intake().take(frames, 0)[0][fields].tolist()
+    )
 
 
 def test_a_server_that_stops_reading_is_dropped():

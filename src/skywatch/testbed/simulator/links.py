@@ -3,6 +3,7 @@
 import contextlib
 import selectors
 import socket
+import ssl
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -29,7 +30,7 @@ class Connection:
 
 
 @dataclass
-class _Link:
+class Link:
     receiver: int
     uuid: str
     turn: int  # which address to try
@@ -46,7 +47,7 @@ class Links:
     def __init__(self, uuids: Mapping[int, str], addresses: Sequence[str]) -> None:
         self.connections: list[Connection] = []
         self._addresses = [(address, *_resolve(address)) for address in addresses]
-        self._links = {row: _Link(row, uuid, i) for i, (row, uuid) in enumerate(uuids.items())}
+        self._links = {row: Link(row, uuid, i) for i, (row, uuid) in enumerate(uuids.items())}
         self._ailing = set(self._links)  # not connected, or stuck
         self._selector = selectors.DefaultSelector()
         self._tended = self._beaten = 0.0
@@ -62,7 +63,7 @@ class Links:
             return -1
         try:
             sent = 0 if link.unsent else link.sock.send(data)
-        except BlockingIOError:
+        except (BlockingIOError, ssl.SSLWantWriteError):
             sent = 0
         except OSError:
             self._fail(link)
@@ -97,13 +98,13 @@ class Links:
         self.hang_up(self._links, 0.0)
         self._selector.close()
 
-    def _tend(self, link: _Link, now: float) -> None:
+    def _tend(self, link: Link, now: float) -> None:
         if link.number >= 0:
             self._drain(link, now)
         elif now >= link.due:
             (self._fail if link.sock else self._dial)(link)
 
-    def _drain(self, link: _Link, now: float) -> None:
+    def _drain(self, link: Link, now: float) -> None:
         assert link.sock
         connection = self.connections[link.number]
         with contextlib.suppress(OSError):
@@ -114,35 +115,48 @@ class Links:
         elif now - (connection.stuck_since or now) > _STUCK_S:
             self._fail(link)
 
-    def _dial(self, link: _Link) -> None:
-        _, family, target = self._addresses[link.turn % len(self._addresses)]
+    def _dial(self, link: Link) -> None:
+        _, family, target = self._address_of(link)
         link.sock, link.due = socket.socket(family), time.time() + _CONNECT_S
         link.sock.setblocking(False)
         link.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         link.sock.connect_ex(target)
         self._selector.register(link.sock, selectors.EVENT_WRITE, link)
 
-    def _opened(self, link: _Link) -> None:
+    def _opened(self, link: Link) -> None:
         assert link.sock
         try:
-            link.sock.send(greeting(link.uuid))
+            link.sock.send(self._greeting(link))
         except OSError:
             self._fail(link)
             return
         self._selector.modify(link.sock, selectors.EVENT_READ, link)
         link.number = len(self.connections)
-        address = self._addresses[link.turn % len(self._addresses)][0]
+        address = self._address_of(link)[0]
         self.connections.append(Connection(link.receiver, address, time.time()))
         self._ailing.discard(link.receiver)
 
-    def _read(self, link: _Link) -> None:
+    def _read(self, link: Link) -> None:
         assert link.sock
-        with contextlib.suppress(OSError):
-            if link.sock.recv(4096):
-                return
-        self._fail(link)
+        try:
+            if data := link.sock.recv(4096):
+                return self._hear(link, data)
+        except ssl.SSLWantReadError:
+            return None
+        except OSError:
+            pass
+        return self._fail(link)
 
-    def _fail(self, link: _Link) -> None:
+    def _hear(self, link: Link, data: bytes) -> None:
+        """A Beast feeder ignores what it is sent."""
+
+    def _greeting(self, link: Link) -> bytes:
+        return greeting(link.uuid)
+
+    def _address_of(self, link: Link) -> tuple[str, socket.AddressFamily, tuple[object, ...]]:
+        return self._addresses[link.turn % len(self._addresses)]
+
+    def _fail(self, link: Link) -> None:
         """Try the next address at once, and back off only when all have failed."""
         now = time.time()
         lasted = link.number >= 0 and now - self.connections[link.number].opened > _LONG_LIVED_S
@@ -153,7 +167,7 @@ class Links:
         link.turn += 1
         link.due = now + (backoff_s if rounds and not tried else 0.0)
 
-    def _close(self, link: _Link) -> None:
+    def _close(self, link: Link) -> None:
         if link.sock:
             self._selector.unregister(link.sock)
             link.sock.close()

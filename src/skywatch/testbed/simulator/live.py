@@ -3,9 +3,11 @@
 import contextlib
 import math
 import resource
+import ssl
 import time
 from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from enum import StrEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +17,21 @@ from skywatch.base.jit import Array
 from skywatch.testbed.simulator import beast
 from skywatch.testbed.simulator.faults import Fault
 from skywatch.testbed.simulator.links import Connection, Links
+from skywatch.testbed.simulator.relay_links import RelayLinks
 from skywatch.testbed.simulator.scenario import Scenario
 from skywatch.testbed.simulator.simulation import Second, Simulation
 
 _CONNECTING_S = 20.0
 _LEAD_S = 1.5  # to simulate the first second
 _LAST_FLUSH_S = 2.0  # after a receiver goes down, for what it had heard to be delivered
+
+
+class Route(StrEnum):
+    """How each receiver reaches the cluster."""
+
+    ONCE = "once"  # Beast, on one connection
+    TWICE = "twice"  # Beast, on two connections that start at different addresses
+    RELAY = "relay"  # as `skywatch feed` does, to the `relay` addresses
 
 
 class Fed(NamedTuple):
@@ -30,6 +41,7 @@ class Fed(NamedTuple):
     written: Array  # for each frame, the Unix time of its write; NaN if there was no connection
     connection: Array  # for each frame, an index into `connections`, or -1
     connections: list[Connection]  # all so far; the feeder goes on updating this list
+    twin: Array  # for each frame, a second connection that took it too, or -1
 
     @property
     def late_s(self) -> Array:
@@ -45,31 +57,43 @@ class _Encoded(NamedTuple):
 
 
 def feed(
-    simulation: Simulation, addresses: Sequence[str], start: float | None = None
+    simulation: Simulation,
+    addresses: Sequence[str],
+    start: float | None = None,
+    route: Route = Route.ONCE,
+    tls: ssl.SSLContext | None = None,
 ) -> Generator[Fed]:
     """Blocks, and yields once a second. Time spent on an item makes the next frames late.
 
     The run begins at `start`, or once the receivers have connected, and sets `simulation.start`.
     Parts of one simulation may be fed from several processes or machines, given one `start`.
+    `tls` is for the relay.
     """
     warm()
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     uuids = simulation.uuids
-    links = Links({row: uuids[row] for row in simulation.feeding.tolist()}, addresses)
-    with contextlib.closing(links):
+    own = {row: uuids[row] for row in simulation.feeding.tolist()}
+    sets = [RelayLinks(own, addresses, tls) if route is Route.RELAY else Links(own, addresses)]
+    if route is Route.TWICE:
+        sets.append(Links(own, [*addresses[1:], addresses[0]]))
+        sets[1].connections = sets[0].connections
+    with contextlib.ExitStack() as stack:
+        for links in sets:
+            stack.callback(links.close)
         deadline = start - _LEAD_S if start else time.time() + _CONNECTING_S
-        while links.connected < len(simulation.feeding) and time.time() < deadline:
-            links.wait(0.02)
-        if not start and not links.connected:
+        while any(links.connected < len(own) for links in sets) and time.time() < deadline:
+            _wait(sets, 0.02)
+        if not start and not any(links.connected for links in sets):
             raise SkywatchError(f"no receiver could connect to {', '.join(addresses)}")
         simulation.start = start or float(math.ceil(time.time() + _LEAD_S))
         outages = _outages(simulation)
         for encoded in _one_ahead(map(_encode, simulation)):
             down_s = encoded.second.until - 1 - _LAST_FLUSH_S - outages["time"]
             for outage in outages[(down_s >= 0) & (down_s < 1)]:
-                links.hang_up([outage["receiver"]], outage["time"] + outage["size"] - 0.5)
-            yield _send(links, encoded)
+                for links in sets:
+                    links.hang_up([outage["receiver"]], outage["time"] + outage["size"] - 0.5)
+            yield _send(sets, encoded)
 
 
 def warm() -> None:
@@ -101,19 +125,24 @@ def _one_ahead(items: Iterator[_Encoded]) -> Iterator[_Encoded]:
             yield item
 
 
-def _send(links: Links, encoded: _Encoded) -> Fed:
+def _wait(sets: list[Links], timeout_s: float) -> None:
+    for links in sets:
+        links.wait(timeout_s / len(sets))
+
+
+def _send(sets: list[Links], encoded: _Encoded) -> Fed:
     second, data, edges, _ = encoded
     due = second.frames["server_time"][edges[:-1]]
     receivers, offsets = second.frames["receiver"][edges[:-1]].tolist(), encoded.offsets.tolist()
-    written, numbers = np.zeros(len(due)), np.zeros(len(due), np.int32)
+    written, numbers = np.zeros(len(due)), np.full((2, len(due)), -1, np.int32)
     done = 0
     while done < len(due) or time.time() < second.until - 0.005:
-        links.wait(0.002 if done == len(due) or time.time() < due[done] else 0)
+        _wait(sets, 0.002 if done == len(due) or time.time() < due[done] else 0)
         ready = max(min(int(due.searchsorted(time.time(), "right")), done + 200), done)
-        numbers[done:ready] = [
-            links.write(receivers[i], data[offsets[i] : offsets[i + 1]]) for i in range(done, ready)
-        ]
+        writes = [(receivers[i], data[offsets[i] : offsets[i + 1]]) for i in range(done, ready)]
+        for row, links in enumerate(sets):
+            numbers[row, done:ready] = [links.write(*each) for each in writes]
         written[done:ready], done = time.time(), ready
-    written[numbers < 0] = np.nan
-    sizes = np.diff(edges)
-    return Fed(second, written.repeat(sizes), numbers.repeat(sizes), links.connections)
+    first, twin = np.where(numbers[0] >= 0, numbers, numbers[::-1]).repeat(np.diff(edges), axis=1)
+    written = np.where(first >= 0, written.repeat(np.diff(edges)), np.nan)
+    return Fed(second, written, first, sets[0].connections, twin)
