@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.registry import Change, Token, token_digest
+from skywatch.core.engine.ordering import JUDGED_BY_S, LONGEST_HOLD_S
 from skywatch.core.engine.outcome import UNTOLD
 from skywatch.core.engine.tables import verdict_table
 from skywatch.live.delivery import publisher
 from skywatch.live.gateway import gateway as gateway_module
 from skywatch.live.gateway import node, streams
 from skywatch.live.gateway.encoding import verdict_objects
-from skywatch.live.gateway.feed import JUDGED_BY_S, LONGEST_HOLD_S
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.index import Index
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, late, lost, outcome, verdict

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
+from skywatch.core.engine.ordering import JUDGED_BY_S, LONGEST_HOLD_S
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.live.delivery.excerpts import Excerpt, Part, Query
 from skywatch.live.delivery.shards import Position, ShardReader
@@ -21,8 +22,6 @@ from skywatch.live.gateway.pages import Page, apply_limits, encode
 
 ROUND_S: Final = 0.2
 STALL_S: Final = 2.0
-LONGEST_HOLD_S: Final = 2.2
-JUDGED_BY_S: Final = 3.25
 DELAYED_S: Final = 5.0 - JUDGED_BY_S
 """With more lag than this, a verdict may be missing 5 s after its message."""
 KEEP_S: Final = 12.0
