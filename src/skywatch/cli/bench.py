@@ -7,9 +7,11 @@ import click
 import msgspec
 
 from skywatch.cli._paths import FOLDER
+from skywatch.cli.simulate import route_option
 from skywatch.testbed.bench import local
 from skywatch.testbed.bench.plan import Plan
 from skywatch.testbed.bench.report import Failure, Figures, figures
+from skywatch.testbed.simulator.live import Route
 from skywatch.testbed.simulator.saving import write_world
 from skywatch.testbed.simulator.scenario import SCENARIOS, changed
 from skywatch.testbed.simulator.simulation import Simulation
@@ -25,6 +27,7 @@ _ATTACKED_A_MINUTE = 0.01  # of the aircraft, so that a short run times enough a
     "--set", "changes", multiple=True, metavar="NAME=VALUE", help="As for `skywatch simulate`."
 )
 @click.option("--dir", "folder", type=FOLDER, help="A running cluster, in place of a new one.")
+@route_option
 @click.option("--start", type=float, help="The Unix time at which the load begins.")
 @click.option(
     "--only",
@@ -45,6 +48,7 @@ def command(
     out: Path,
     changes: tuple[str, ...],
     folder: Path | None,
+    route: Route,
     start: float | None,
     only: str | None,
     part: tuple[int, int],
@@ -66,7 +70,7 @@ def command(
         if folder is None and only is None:
             write_world(out, Simulation(chosen))
             folder = stack.enter_context(local.new_cluster(out)).folder
-        plan = Plan(chosen, out, start or math.ceil(time.time() + local.LEAD_S))
+        plan = Plan(chosen, out, start or math.ceil(time.time() + local.LEAD_S), route)
         if folder and only != "report":
             click.echo(f"The load starts at {plan.start:.0f}.", err=True)
             local.run_parts(plan, folder, None if only == "meter" else part, meter=only != "load")

@@ -9,12 +9,20 @@ import numpy as np
 from skywatch.cli._paths import FOLDER
 from skywatch.cli._progress import progress_bar
 from skywatch.offline.files.writer import recording_writer
-from skywatch.testbed.simulator.live import feed
+from skywatch.testbed.simulator.live import Route, feed
 from skywatch.testbed.simulator.saving import truth_writer, write_world
 from skywatch.testbed.simulator.scenario import SCENARIOS, changed
 from skywatch.testbed.simulator.simulation import START, Simulation
 
 _T = TypeVar("_T")
+
+
+route_option = click.option(
+    "--route",
+    type=click.Choice(Route, case_sensitive=False),
+    default="once",
+    help="How each receiver feeds: on one connection, on two, or as `skywatch feed` does.",
+)
 
 
 @click.command()
@@ -41,6 +49,7 @@ _T = TypeVar("_T")
     metavar="HOST:PORT",
     help="Feed a cluster in real time, and write no recording. Give each of its feed addresses.",
 )
+@route_option
 @click.option("--start", type=float, help="The Unix time at which the run begins.")
 @click.option(
     "--part",
@@ -56,6 +65,7 @@ def command(
     changes: tuple[str, ...],
     world_only: bool,
     addresses: tuple[str, ...],
+    route: Route,
     start: float | None,
     part: tuple[int, int],
 ) -> None:
@@ -68,7 +78,7 @@ def command(
     simulation = Simulation(chosen, START if start is None else start, part)
     write_world(out, simulation)
     if addresses:
-        _feed(simulation, out, addresses, start)
+        _feed(simulation, out, addresses, start, route)
     elif not world_only:
         _record(simulation, out)
 
@@ -86,10 +96,12 @@ def _record(simulation: Simulation, out: Path) -> None:
     click.echo(f"Wrote {count:,} frames, with {len(simulation.episodes):,} attacks, to {out}.")
 
 
-def _feed(simulation: Simulation, out: Path, addresses: Iterable[str], start: float | None) -> None:
+def _feed(
+    simulation: Simulation, out: Path, addresses: Iterable[str], start: float | None, route: Route
+) -> None:
     written, dropped, latest_s = 0, 0, 0.0
     with truth_writer(out, simulation) as tell, contextlib.suppress(KeyboardInterrupt):
-        for fed in _with_bar(feed(simulation, list(addresses), start), simulation):
+        for fed in _with_bar(feed(simulation, list(addresses), start, route), simulation):
             tell(fed.second.messages)
             written += len(fed.late_s)
             dropped += int(np.isnan(fed.written).sum())

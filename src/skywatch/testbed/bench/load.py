@@ -7,12 +7,12 @@ import numpy as np
 import pyarrow as pa
 
 from skywatch.base.jit import Array
-from skywatch.cluster.config import Layout, Role
+from skywatch.cluster.config import Config, Port, Role
 from skywatch.core.engine.sharding import shard_of
 from skywatch.offline.files.writer import table_writer
 from skywatch.testbed.bench.plan import Part, Plan, frame_keys, message_keys
 from skywatch.testbed.simulator.flight import MESSAGE
-from skywatch.testbed.simulator.live import Fed, feed
+from skywatch.testbed.simulator.live import Fed, Route, feed
 from skywatch.testbed.simulator.simulation import Simulation
 
 HUB_DEG: Final = 1.0
@@ -33,11 +33,14 @@ _SECONDS = pa.schema(
 )
 
 
-def run_load(plan: Plan, layout: Layout, part: Part) -> None:
+def run_load(plan: Plan, config: Config, part: Part) -> None:
+    layout = config.layout
+    port: Port = "relay" if plan.route == Route.RELAY else "feed"
+    tls = config.tls.client_context() if config.tls else None
     simulation = Simulation(plan.scenario, part=part)
     names = [machine.name for machine in layout.machines]
     bits = {
-        layout.address(node, "feed"): 1 << names.index(node.machine)
+        layout.address(node, port): 1 << names.index(node.machine)
         for node in layout.with_role(Role.INGEST)
     }
     with ExitStack() as stack:
@@ -47,7 +50,7 @@ def run_load(plan: Plan, layout: Layout, part: Part) -> None:
             schema = _sent(plan, np.zeros(0, MESSAGE)).schema
             sent = stack.enter_context(table_writer(plan.path("sent", 0), schema))
         bit_of: list[int] = []
-        for fed in feed(simulation, list(bits), plan.start):
+        for fed in feed(simulation, list(bits), plan.start, plan.route, tls):
             bit_of += [bits[each.address] for each in fed.connections[len(bit_of) :]]
             data = fed.second.frames["data"]
             is_position = _SQUITTERS[data[:, 0]] & _POSITION_TYPES[data[:, 4]]
@@ -56,7 +59,7 @@ def run_load(plan: Plan, layout: Layout, part: Part) -> None:
             messages = fed.second.messages
             spoofed = np.isin(addresses, messages["aircraft"][messages["episode"] >= 0])
             noted = rows[spoofed | (addresses % plan.one_in == 0)]
-            copies(_copies(fed, noted, np.array(bit_of, np.uint64)))
+            copies(_copies(fed, noted, np.array([*bit_of, 0], np.uint64)))
             seconds(
                 _second(fed, np.bincount(shard_of(addresses, layout.shards), None, layout.shards))
             )
@@ -65,11 +68,14 @@ def run_load(plan: Plan, layout: Layout, part: Part) -> None:
 
 
 def _copies(fed: Fed, rows: Array, bit_of: Array) -> pa.Table:
-    """One row for each message: its first write, and the machines that its copies went to."""
+    """One row for each message: its first write, and the machines that its copies went to.
+
+    `bit_of` is by connection, and ends with a zero for none.
+    """
     keys = frame_keys(fed.second.frames["data"][rows])
     keys, firsts, groups = np.unique(keys, return_index=True, return_inverse=True)
     machines = np.zeros(len(keys), np.uint64)
-    np.bitwise_or.at(machines, groups, bit_of[fed.connection[rows]])
+    np.bitwise_or.at(machines, groups, bit_of[fed.connection[rows]] | bit_of[fed.twin[rows]])
     return pa.table(
         [keys, fed.written[rows[firsts]], machines, np.bincount(groups)], schema=_COPIES
     )

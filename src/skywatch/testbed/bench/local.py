@@ -22,6 +22,7 @@ from skywatch.testbed.bench.clients import run_clients
 from skywatch.testbed.bench.load import run_load
 from skywatch.testbed.bench.meter import run_meter
 from skywatch.testbed.bench.plan import Part, Plan
+from skywatch.testbed.simulator.live import Route
 from skywatch.testbed.simulator.scenario import Scenario
 
 LEAD_S: Final = 15.0
@@ -57,11 +58,11 @@ def new_cluster(folder: Path) -> Iterator[Config]:
 
 def run_parts(plan: Plan, folder: Path, share: Part | None, *, meter: bool) -> None:
     """Run this machine's share of the feeders and of the operators, each in enough processes."""
-    feeders = _split(share, _feeders_needed(plan.scenario))
+    feeders = _split(share, _feeders_needed(plan.scenario) * (1 + (plan.route != Route.ONCE)))
     listeners = _split(share, plan.scenario.aircraft / _AIRCRAFT_PER_LISTENER)
     config, spawn = load_config(folder), multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(len(feeders) + len(listeners) + 1, spawn, _end_with_parent) as pool:
-        jobs = [pool.submit(run_load, plan, config.layout, part) for part in feeders]
+        jobs = [pool.submit(run_load, plan, config, part) for part in feeders]
         jobs += [pool.submit(_listen, plan, config, part) for part in listeners]
         if meter:
             jobs.append(pool.submit(run_meter, plan, config))

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 
 from skywatch.base.errors import InputError
 from skywatch.base.jit import Array
+from skywatch.testbed.simulator.live import Route
 from skywatch.testbed.simulator.scenario import Scenario
 
 TIMED_MESSAGES: Final = 500_000
@@ -29,6 +30,7 @@ class Plan:
     scenario: Scenario
     folder: Path
     start: float  # Unix time
+    route: Route = Route.ONCE
 
     @property
     def measured_from(self) -> float:
