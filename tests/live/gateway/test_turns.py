@@ -1,6 +1,7 @@
 """What a gateway reads and encodes: only its clients' rows, and each once however far behind."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -143,3 +144,16 @@ async def test_a_backlog_has_statuses_all_through_it_however_quickly_it_is_writt
     while len(sent) < 1 << 20:
         sent += await reply.content.readany()
     assert max(map(len, sent.split(b"event: status"))) < 128 << 10
+
+
+async def test_the_picture_is_whole_at_once_on_a_gateway_that_has_had_no_clients(rig, monkeypatch):
+    monkeypatch.setattr(publisher, "KEEP_TICKS", 2)
+    running = await rig.gateway("a")
+    await (await rig.store.log(rig.shards[0].writer.name)).trim(await rig.shards[0].say())
+    await rig.shards[0].say(
+        [verdict(each, at, time=time.time()) for each, at in enumerate([WEST, EAST])]
+    )
+    await asyncio.sleep(1)
+    for gateway in (running, await rig.gateway("b")):
+        picture = await (await gateway.get("/v1/traffic")).json()
+        assert [each["aircraft"] for each in picture["verdicts"]] == ["000000"]

@@ -9,9 +9,9 @@ from typing import Final
 
 from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import Registry
-from skywatch.live.delivery.excerpts import Query
+from skywatch.live.delivery.excerpts import Part, Query
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
-from skywatch.live.gateway.pages import Page, encode
+from skywatch.live.gateway.pages import Page, apply_limits, encode
 from skywatch.storage.log import Trimmed
 
 NEAR_TICKS: Final = 2 * READ_TICKS
@@ -33,6 +33,18 @@ class Backlog:
         if self._serving is None or self._serving.done():
             self._serving = asyncio.create_task(self._serve())
         return wanted
+
+    async def parts(self, operator: str, after: int, last: int) -> list[Part]:
+        """The operator's rows up to that entry or further, less any that are trimmed."""
+        parts: list[Part] = []
+        while after < last:
+            try:
+                excerpt = await self.reader.read(Query(after, {operator: after}))
+                parts, after = parts + excerpt.parts, excerpt.last
+            except Trimmed as trimmed:
+                after = trimmed.first - 1
+        apply_limits(parts, self._registry)
+        return parts
 
     def _leave(self, wanted: asyncio.Future[Page]) -> None:
         del self._waiting[wanted]

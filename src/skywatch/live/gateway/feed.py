@@ -15,10 +15,11 @@ from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
 from skywatch.core.engine.ordering import JUDGED_BY_S, LONGEST_HOLD_S
 from skywatch.core.engine.outcome import Outcome, with_verdicts
-from skywatch.live.delivery.excerpts import Excerpt, Part, Query
+from skywatch.core.intake.records import TICK_S
+from skywatch.live.delivery.excerpts import Part, Query
 from skywatch.live.delivery.shards import Position, ShardReader
 from skywatch.live.gateway.backlog import Backlog
-from skywatch.live.gateway.pages import Page, apply_limits, encode
+from skywatch.live.gateway.pages import Page, encode
 
 ROUND_S: Final = 0.2
 STALL_S: Final = 2.0
@@ -31,7 +32,6 @@ _GATHER_S: Final = 0.1  # a slower shard's answer goes into the next round
 _IDLE_ROUNDS: Final = 2  # with no client, only one in this many asks the shards
 _SKIP_S: Final = 20.0  # further behind, the feed goes to the newest tick and leaves a backlog
 _WATCH_S: Final = 30.0
-_TICKS_PER_S: Final = 10  # at most
 
 
 class Ring:
@@ -168,17 +168,13 @@ class Feed:
         pages = [page for page in ring.pages if page.watermark.issued >= since]
         if not pages:
             return []
-        whole = len(pages) < len(ring.pages)
-        if whole and all(page.covers(operator, page.query.after) for page in pages):
+        if len(pages) == len(ring.pages):  # the ring is too young to know where that time begins
+            after = max(ring.last - round(seconds / TICK_S), 0)
+        elif all(page.covers(operator, page.query.after) for page in pages):
             return [part for page in pages for part in page.excerpt.parts]
-        after = max(ring.last - round(seconds * _TICKS_PER_S), pages[0].query.after * whole)
-        reader, parts = self.backlog(self.generation, shard).reader, []
-        excerpt = Excerpt(after, more=True)
-        while excerpt.more and excerpt.last < pages[-1].last:
-            excerpt = await reader.read(Query(excerpt.last, {operator: excerpt.last}))
-            parts += excerpt.parts
-        apply_limits(parts, self._node.registry)
-        return parts
+        else:
+            after = pages[0].query.after
+        return await self.backlog(self.generation, shard).parts(operator, after, pages[-1].last)
 
     async def _end(self, generation: int, shard: int) -> int:
         return await (await self._node.store.log(shard_log(generation, shard))).last_hint()
