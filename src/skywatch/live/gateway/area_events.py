@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from skywatch.formats.alerts import AreaEvent
 from skywatch.live.delivery.stories import summarise
 from skywatch.live.gateway import geojson
-from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, patience, read_query
+from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
 from skywatch.live.gateway.history import Search, Window
 from skywatch.live.gateway.incidents import GEOJSON, dated, summary
 from skywatch.live.gateway.index import INDEX
@@ -26,7 +26,7 @@ async def area_events(request: web.Request) -> web.Response:
     head = dated(gateway)
     found = _current(gateway, operator)
     if request.query:
-        async with patience():
+        async with gateway.patience():
             past, head["next"] = await request.app[INDEX].ask(lambda h: h.events(operator, window))
         found = {each.area_event: found.get(each.area_event, each) for each in past}
     events = [_marked(gateway, operator, event) for event in found.values()]
@@ -40,7 +40,7 @@ async def area_event(request: web.Request) -> web.Response:
     gateway, index = request.app[GATEWAY], request.app[INDEX]
     operator, name = (await gateway.operator(request)).id, request.match_info["area_event"]
     search = Search(area_event=name, order="newest")
-    async with patience():
+    async with gateway.patience():
         stories, more = await index.ask(lambda history: history.incidents(operator, search))
         if not stories:
             await gateway.alerts.catch_up()

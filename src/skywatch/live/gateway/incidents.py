@@ -14,7 +14,6 @@ from skywatch.live.gateway.gateway import (
     GATEWAY,
     Gateway,
     json_response,
-    patience,
     read_body,
     read_query,
 )
@@ -35,7 +34,7 @@ async def incidents(request: web.Request) -> web.Response:
     head = dated(gateway)
     stories: list[Story]
     if request.query:
-        async with patience():
+        async with gateway.patience():
             index = request.app[INDEX]
             stories, head["next"] = await index.ask(lambda h: h.incidents(operator, search))
     else:
@@ -60,7 +59,7 @@ async def evidence(request: web.Request) -> web.Response:
     complete = node.now() > began + AFTER_S and not gateway.feed.stalled()
     history, aircraft = History(node.config, node.store), int(opened.aircraft, 16)
     try:
-        async with patience():
+        async with gateway.patience():
             samples = await read_evidence(history, node.newest_layout.shard_counts, aircraft, began)
     except Unavailable as error:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
@@ -71,7 +70,7 @@ async def evidence(request: web.Request) -> web.Response:
 async def marks(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator, marking = (await gateway.operator(request)).id, await read_body(request, Marking)
-    async with patience():
+    async with gateway.patience():
         await gateway.alerts.catch_up()
         current = gateway.alerts.current(operator)
         events = (each.latest.area_event for each in current.values())
@@ -94,7 +93,7 @@ async def find(request: web.Request) -> tuple[Gateway, str, Story, list[Alert]]:
     """An incident, with the alerts that the asking operator was sent. Others' incidents are 404."""
     gateway, index = request.app[GATEWAY], request.app[INDEX]
     operator, name = (await gateway.operator(request)).id, request.match_info["incident"]
-    async with patience():
+    async with gateway.patience():
         if not (found := await index.ask(lambda history: history.incident(operator, name))):
             await gateway.alerts.catch_up()
             found = await index.ask(lambda history: history.incident(operator, name))

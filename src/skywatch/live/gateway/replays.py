@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import web
 
-from skywatch.live.gateway.gateway import json_response, patience, read_body
+from skywatch.live.gateway.gateway import json_response, read_body
 from skywatch.live.gateway.incidents import INCIDENT, find
 
 REPLAY_S = 120.0
@@ -54,7 +54,7 @@ async def replay(request: web.Request) -> web.Response:
     verdict_id = (await read_body(request, _Replay)).verdict_id
     if verdict_id not in {alert.verdict_id for alert in alerts}:
         raise web.HTTPNotFound(text="none of this incident's alerts names that verdict")
-    async with patience(REPLAY_S), request.app[QUEUE].turn(operator):
+    async with gateway.patience(REPLAY_S), request.app[QUEUE].turn(operator):
         identical, output = await run_replay(str(gateway.node.config.folder), verdict_id)
     if not output:
         reason = "the replay could not run; the gateway's log says why"

@@ -8,7 +8,7 @@ from aiohttp import web
 from skywatch.cluster.logs import CALIBRATION
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.radios import ADVICE, RadioState
-from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, patience, unauthorized
+from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, unauthorized
 from skywatch.live.ingest.enquiry import ReceiverState, ask_about
 from skywatch.live.scoring.models import read_calibration
 from skywatch.live.scoring.versions import Versions
@@ -54,7 +54,7 @@ async def receiver(request: web.Request) -> web.Response:
         await gateway.refresh_registry()
     if (row := registry.row_of(uuid)) is None:
         raise unauthorized("no receiver has that UUID")
-    async with patience():
+    async with gateway.patience():
         while not (link := await ask_about(bus, row)) and gateway.feed.stalled():
             await asyncio.sleep(0.1)  # the silence may be this gateway's own
         status = describe(link, *await request.app[CALIBRATED].of(row))
