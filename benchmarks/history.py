@@ -3,7 +3,8 @@
     python -m benchmarks.history
 
 The log holds 100,000 incidents of four alerts each, all sent to one operator, in 121,000 steps.
-A page's time runs from the question to its JSON.
+A page's time runs from the question to its JSON. Filling the log takes most of the run,
+which is about 20 minutes on a busy machine.
 """
 
 import asyncio
