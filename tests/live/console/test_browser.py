@@ -58,7 +58,7 @@ def fly(rig, rows):
             fresh = rows(seq)
             for row in fresh:
                 row["time"] = time.time()
-            await rig.shards[0].say(fresh)
+            await asyncio.shield(rig.shards[0].say(fresh))  # a cancelled append ends the writer
             await asyncio.sleep(0.3)
 
     return rig.create_task(send())
