@@ -45,14 +45,14 @@ def old(request, tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def old_python(tmp_path_factory):
+def old_python(pytestconfig):
     """This Python, with the last release's source from the repository's history."""
-    folder = tmp_path_factory.mktemp("old-release")
+    folder = pytestconfig.cache.mkdir(LAST_RELEASE)  # where its compiled code lasts between runs
     command = ["git", "archive", LAST_RELEASE, "src"]
     source = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True)
     if source.returncode:
         pytest.skip(f"this clone lacks the last release, {LAST_RELEASE}: {source.stderr.decode()}")
-    subprocess.run(["tar", "x"], cwd=folder, input=source.stdout, check=True)
+    subprocess.run(["tar", "x", "--skip-old-files"], cwd=folder, input=source.stdout, check=True)
     python = folder / "python"
     python.write_text(f'#!/bin/sh\nPYTHONPATH="{folder}/src" exec "{sys.executable}" "$@"\n')
     python.chmod(0o700)
@@ -131,6 +131,8 @@ async def test_its_token_gets_its_alerts(old):
 async def test_alerts_go_on_after_what_was_acknowledged(old):
     (alert,) = await alerts(old, 1, after=None)
     assert alert["seq"] == old.acknowledged + 1
+    if len(old.alerts) == old.acknowledged:  # so this one is today's: the aircraft is long unheard
+        assert (alert["incident"], alert["state"]) == (old.alerts[0]["incident"], "closed")
 
 
 async def test_its_marks_are_kept(old):

@@ -70,6 +70,8 @@ async def _replay(
             if not result.identical:
                 was = result.stored
                 problems.append(f"{was['id']} differs from the stored verdict: {_as_json(was)}")
+                if not was["incident"] and was["issued"] < await history.archive.whole_from():
+                    problems.append("It is past the retention, so some of its input is deleted.")
     return problems
 
 

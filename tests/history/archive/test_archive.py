@@ -17,6 +17,7 @@ from skywatch.formats.tick import decode_progress
 from skywatch.history.archive import export, planning
 from skywatch.history.archive.tables.frames import among
 from skywatch.history.replay import tape
+from skywatch.history.replay.choosing import sample
 from skywatch.live.gateway.evidence import AFTER_S, read_evidence
 from skywatch.live.scoring.versions import decode_stamp
 from skywatch.storage.log import Trimmed
@@ -234,5 +235,9 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         assert len([entry async for entry in calibration.read(whole, ended)]) == ended - whole + 1
         assert not any([any(map(len, batch)) async for batch in receptions.batches(1, 20)])
         assert not await calibration.holds(1)
+        rig.skipped_s += 3600
+        await asyncio.sleep(150)
+        drawn = await sample(rig.history(), [1], 1000)
+        assert min(each.verdict["issued"] for each in drawn) > START + 3 * 86_400
 
     run(story)

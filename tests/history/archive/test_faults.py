@@ -11,6 +11,7 @@ from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.history.archive import building, folder, node, planning, trimming
 from skywatch.history.archive.sources import Unavailable
 from tests.history.archive.rig import STEP_S
+from tests.storage.log.fake import FakeBus
 
 
 def slow_writers(monkeypatch, seconds_by_machine):
@@ -207,6 +208,28 @@ def test_a_writer_that_never_finishes_holds_up_nothing_for_long(run, monkeypatch
     async def story(rig):
         await asyncio.sleep(node.SLOW_S + 100)
         assert await untrimmed_s(rig) < 100
+
+    run(story)
+
+
+def test_a_slow_machine_leaves_the_writing_to_another(run, monkeypatch):
+    monkeypatch.setattr(FakeBus, "slow", property(lambda bus: bus.store.machine == "a"))
+    writers = slow_writers(monkeypatch, {})
+
+    async def story(rig):
+        await asyncio.sleep(130)
+        assert {machine for number, machine in writers if number > 1} == {"b"}
+        assert rig.held("a") == rig.held("b")
+
+    run(story)
+
+
+def test_it_goes_on_after_the_clock_was_set_back(run):
+    async def story(rig):
+        await asyncio.sleep(70)
+        rig.skipped_s = -3600
+        await asyncio.sleep(150)
+        assert await untrimmed_s(rig) < 70
 
     run(story)
 

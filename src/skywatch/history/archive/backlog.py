@@ -26,7 +26,7 @@ class Report(msgspec.Struct, frozen=True):
     archived: int = 0  # the segments up to this one have been on two machines
     held: frozenset[int] = frozenset()  # the later ones in this archiver's folder
     writing: int = 0  # a segment's number
-    disk_works: bool = True
+    fit: bool = True  # its disk works, and its machine is not slow
 
 
 class Backlog:
@@ -52,7 +52,7 @@ class Backlog:
         return sum(number == report.writing for report in self._reports())
 
     def place(self, number: int | None = None) -> int:
-        """How many working archivers come before this one: for a segment, or else for planning.
+        """How many fit archivers come before this one: for a segment, or else for planning.
 
         Where all hold everything, the first always writes, and the others never load the encoder.
         """
@@ -60,8 +60,9 @@ class Backlog:
         if number is not None and len(line) > COPIES:
             line = ranked(line, number)
         names = [archiver.name for archiver in line]
-        ahead = names[: names.index(self._node.name)] if self._node.name in names else names
-        return sum(report.disk_works and report.archiver in ahead for report in self._reports())
+        if self.own.fit and self._node.name in names:
+            names = names[: names.index(self._node.name)]
+        return sum(report.fit and report.archiver in names for report in self._reports())
 
     def update(self, **changes: object) -> None:
         """Change this archiver's own report."""

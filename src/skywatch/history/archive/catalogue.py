@@ -42,6 +42,11 @@ class Segment(msgspec.Struct, frozen=True):
         firsts = {log: before.ends.get(log, 0) + 1 for log in self.ends}
         return {log: (firsts[log], end) for log, end in self.ends.items() if end >= firsts[log]}
 
+    def is_independent_of(self, ends: dict[str, int]) -> bool:
+        """Whether going on from its checkpoints needs none of these entries that are thinned."""
+        thinned = ends.keys() - {logs.CELLS, logs.ALERTS}
+        return all(self.needed.get(log, 0) > ends[log] for log in thinned)
+
 
 def name_for(number: int, now: float) -> str:
     return f"{time.strftime('%Y-%m-%d', time.gmtime(now))}/{number:08d}"

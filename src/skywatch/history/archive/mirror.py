@@ -20,6 +20,7 @@ SCRUB_BYTES_PER_S: Final = 32e6
 SCRUB_PAUSE_S: Final = 3600.0
 _RETRY_S: Final = 2.0
 _DAY_S: Final = 86_400.0
+_REPLAY_REACH_S: Final = 3 * 3600.0  # a replay starts this long before its verdict, at most
 _FRESH_S: Final = 120.0
 _REFILLS_AT_ONCE: Final = 4
 _REFILL_PATIENCE_S: Final = 0.2  # old segments can wait, so they give way first
@@ -206,7 +207,9 @@ class Mirror:
 
     def _is_past(self, segment: Segment) -> bool:
         days = self._node.registry.settings.retention_days
-        return days is not None and segment.time < self._node.now() - days * _DAY_S
+        return (
+            days is not None and segment.time < self._node.now() - days * _DAY_S - _REPLAY_REACH_S
+        )
 
     async def _thin(self, segment: Segment) -> None:
         async with self.lock(segment):

@@ -89,7 +89,7 @@ class Archiver:
                 with contextlib.suppress(OSError):
                     await asyncio.to_thread(self._folder.check_writable)
                     self._disk_error = ""
-                    backlog.update(disk_works=True)
+            backlog.update(fit=not (self._disk_error or self._node.store.bus.slow))
             duty = "standby" if backlog.place() else "active"
             self._node.facts |= {"duty": duty, "segments": self._archived.number}
             await backlog.news()
@@ -98,7 +98,8 @@ class Archiver:
         node, backlog, looked = self._node, self._backlog, 0.0
         while True:
             before, now = backlog.newest, node.now()
-            start = max(before.through + SEGMENT_S, looked + SEGMENT_S)
+            since = before.through if before.through <= now else 0.0  # the clock was set back
+            start = max(since, looked) + SEGMENT_S
             if place := backlog.place():  # only once the first in line has let it slip
                 start = max(start, before.due + place * STAND_IN_S, before.time + STAND_IN_S)
             known = before.generation <= node.newest_layout.generation
@@ -108,13 +109,13 @@ class Archiver:
             from skywatch.history.archive.planning import Planner
 
             planner = Planner(node.store, node.newest_layout, before)
-            with contextlib.suppress(Conflict, Trimmed):
-                if not (segment := await planner.plan(now, node.name, backlog.archived)):
-                    looked = now
-                    continue
-                await self._catalogue.add(segment)
-            while backlog.newest.number == before.number:
-                await backlog.news()
+            looked = now
+            with contextlib.suppress(Conflict, Trimmed):  # another archiver was first
+                if segment := await planner.plan(now, node.name, backlog.archived):
+                    await self._catalogue.add(segment)
+                    looked = 0.0
+                    while backlog.newest.number < segment.number:
+                        await backlog.news()
 
     async def _write(self) -> None:
         backlog = self._backlog
@@ -129,7 +130,7 @@ class Archiver:
             try:
                 with self._storing(segment, "writing"):
                     await self._build(segment)
-            except Trimmed:  # which happens only behind two copies
+            except Trimmed:  # only archivers trim what is archived, and only behind two copies
                 backlog.update(archived=max(backlog.archived, segment.number))
             backlog.update(writing=0)
 
@@ -195,7 +196,7 @@ class Archiver:
             self._disk_error = f"cannot write the archive: {error.strerror}"
             self._node.log.error(self._disk_error)
             self._folder.discard_staged(segment.name)
-            self._backlog.update(disk_works=False)
+            self._backlog.update(fit=False)
         else:
             self._backlog.update(held=self._backlog.own.held | {segment.number})
 

@@ -98,6 +98,22 @@ class Archive:
             while fetched:
                 yield await asyncio.to_thread(decode_part, fetched.pop(0), query.aircraft)
 
+    async def whole_from(self) -> float:
+        """Any verdict issued since then can be replayed. Earlier ones' input may be thinned."""
+        catalogue = await Catalogue.open(self._store)
+
+        async def is_whole(number: int) -> bool:
+            return not (await self._sources.manifest((await self._segment(number)).name)).thinned
+
+        newest = await catalogue.newest()
+        if not newest.archived or await is_whole(1):
+            return 0.0
+        last_thinned = await self._segment(await bisect_numbers(1, newest.archived, is_whole) - 1)
+        async for later in catalogue.read(last_thinned.number, newest.number):
+            if later.anchor and later.is_independent_of(last_thinned.ends):
+                return later.time
+        return newest.time
+
     async def _holding(self, log: str, first: int, last: int) -> int:
         """The number of the segment before the one that has entry `first`."""
 

@@ -56,13 +56,13 @@ class Planner:
         ]
         sealed = all(progress and progress.successors for progress in reach.progress)
         worth_it = reach.receptions * (now - before.through) >= _WORTH_A_SEGMENT
-        if not (unfinished or sealed or worth_it or now >= before.due):
+        if not (unfinished or sealed or worth_it or not before.time <= now < before.due):
             return None
         needed = await needed_by(self._store, self._layout, shards, reach.progress)
         anchor = bool(needed) and now >= before.anchored + ANCHOR_S
         checkpoints = await self._checkpoints(reach, anchor)
         ends = reach.ends | await self._other_ends(reach)
-        through = max(min(unfinished, default=now), before.through)
+        through = min([now, *unfinished])
         span_s = through - before.through if before.number else 0.0
         return Segment(
             number=before.number + 1,

@@ -6,7 +6,7 @@ A segment in the first format comes out in today's.
 
 import asyncio
 
-from skywatch.cluster.logs import ALERTS, CELLS
+from skywatch.cluster.logs import CELLS
 from skywatch.cluster.node import Node
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.folder import Folder
@@ -49,11 +49,11 @@ class Thinner:
     async def _replayed_from(self, segment: Segment, archived: int) -> tuple[frozenset[int], bool]:
         """The suspects whose replay may read this segment, and whether future ones still could."""
         gained = segment.ranges(await self._catalogue.get(segment.number - 1))
-        ends = {log: end for log, (_, end) in gained.items() if log not in (CELLS, ALERTS)}
+        ends = {log: end for log, (_, end) in gained.items()}
         suspects: set[int] = set()
         for number in range(segment.number, archived + 1):
             later = await self._catalogue.get(number)
             suspects.update(later.suspects, (await self._sources.manifest(later.name)).suspects)
-            if later.anchor and all(later.needed.get(log, 0) > end for log, end in ends.items()):
+            if later.anchor and later.is_independent_of(ends):
                 return frozenset(suspects), False
         return frozenset(suspects), True

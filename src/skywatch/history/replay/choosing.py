@@ -18,6 +18,7 @@ from skywatch.cluster.logs import Shard
 from skywatch.core.engine.sharding import shard_of
 from skywatch.formats.tick import Bookmark
 from skywatch.history.archive.past import History
+from skywatch.history.archive.tables.entries import Summary
 
 STRETCHES: Final = 10
 """A sample comes from about this many random stretches of the logs, however long those are."""
@@ -73,12 +74,16 @@ async def find_all(
 async def sample(
     history: History, counts: Sequence[int], size: int, *, with_old: bool = False
 ) -> list[Stored]:
-    """Random verdicts: this many, or all that there are."""
+    """Random verdicts: this many, or all that there are. None is from before the retention."""
+    since = await history.archive.whole_from()
+
+    def replays(summary: Summary) -> bool:
+        return summary.progress.issued >= since and (with_old or not summary.old)
+
     stretches: list[tuple[Shard, int, int]] = []
     for shard in _shards(counts):
         log = await history.log(shard.log)
-        start = 1 if with_old else await log.first_where(lambda summary: not summary.old)
-        last = await log.last_hint()
+        start, last = await log.first_where(replays), await log.last_hint()
         firsts = range(start, last + 1, STRETCH_TICKS)
         stretches += [(shard, first, min(first + STRETCH_TICKS - 1, last)) for first in firsts]
     random.shuffle(stretches)
