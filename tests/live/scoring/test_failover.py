@@ -20,6 +20,7 @@ from skywatch.history.archive.past import History
 from skywatch.history.replay.choosing import sample
 from skywatch.history.replay.running import replay
 from skywatch.live.scoring import checkpoints
+from skywatch.live.scoring import replica as replica_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
 from skywatch.live.scoring.models import Models
 from skywatch.live.scoring.replica import Replica
@@ -86,6 +87,17 @@ def longest_pause_s(ticks, since_s):
 def first_verdicts(cluster):
     verdicts = cluster.verdicts().to_pylist()
     return sorted((v["aircraft"], v["frame"]) for v in verdicts if not v["revision"])
+
+
+def last_words(cluster):
+    """Whether each aircraft was last given a verdict or a `lost`, which must not come twice."""
+    said = {}
+    for tick in cluster.all_ticks():
+        said |= dict.fromkeys((tick.outcome.verdicts["head"] & 0xFFFFFF).tolist(), "verdict")
+        for aircraft in tick.outcome.lost["aircraft"].tolist():
+            assert said[aircraft] == "verdict"
+            said[aircraft] = "lost"
+    return set(said.values())
 
 
 @pytest.fixture(scope="module")
@@ -327,10 +339,11 @@ def test_changing_the_number_of_shards_keeps_order_and_incidents(counts, calm):
         assert seals == [0] * (len(seals) - 1) + [counts[1]]
 
 
-def test_a_newer_engine_carries_on_every_seq_and_incident(monkeypatch):
+@pytest.mark.parametrize("at_s", [27, SKY.duration_s + 0.1, SKY.duration_s + 4])
+def test_a_newer_engine_judges_what_was_waiting_and_carries_on(at_s, calm, monkeypatch):
     async def scenario(world):
         cluster = Cluster(world)
-        await asyncio.sleep(27)
+        await asyncio.sleep(at_s)
         assert any(tick.outcome.incidents for tick in cluster.all_ticks())
         for node in world.nodes:
             node.kill()
@@ -338,10 +351,12 @@ def test_a_newer_engine_carries_on_every_seq_and_incident(monkeypatch):
             monkeypatch.setattr(module, "ENGINE_VERSION", "newer")
         for node in world.nodes:
             node.revive()
-        await cluster.settle()
+        await cluster.settle(after_s=SKY.duration_s + 15)
         return cluster
 
     cluster = simulate(scenario, 5)
+    assert first_verdicts(cluster) == first_verdicts(calm)
+    assert last_words(cluster) == {"lost"}
     check_promises(cluster)
     assert cluster.warnings
     assert cluster.ticks()[-1].outcome.model.startswith("enewer")
@@ -366,6 +381,27 @@ def test_a_standby_that_gets_another_result_says_so_and_recovers(monkeypatch):
     cluster = simulate(scenario, 6)
     check_promises(cluster)
     assert len(cluster.warnings) == 1
+
+
+def test_a_standby_that_has_diverged_takes_over_and_drops_no_message(calm, monkeypatch):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(20)
+        with monkeypatch.context() as patch:
+            patch.setattr(replica_module, "agree", lambda *_: False)
+            await asyncio.sleep(0.5)
+        cluster.nodes["scorer-0a"].kill()
+        await asyncio.sleep(5)
+        cluster.nodes["scorer-0a"].revive()
+        await cluster.settle(after_s=SKY.duration_s + 15)
+        await check_replay(cluster)
+        return cluster
+
+    cluster = simulate(scenario, 6)
+    check_promises(cluster)
+    assert any(t.progress.checkpoint.fresh and t.progress.checkpoint.tick for t in cluster.ticks())
+    assert first_verdicts(cluster) == first_verdicts(calm)
+    assert last_words(cluster) == {"lost"}
 
 
 def test_the_checks_catch_a_deposed_writer_that_keeps_its_tick(monkeypatch):

@@ -8,6 +8,7 @@ import asyncio
 import random
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from typing import Final
 
 import msgspec
 import numpy as np
@@ -19,7 +20,7 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.ledger import ledger_after
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.engine.snapshot import Keep
+from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.intake.records import Batch, empty_batch, joined
 from skywatch.formats.checkpoint import Checkpoint, decode_ledger
 from skywatch.formats.tick import (
@@ -35,20 +36,48 @@ from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.checkpoints import save
 from skywatch.live.scoring.inputs import read_slice
 from skywatch.live.scoring.replica import Diverged, Replica
-from skywatch.storage.log import Fenced, Store
+from skywatch.storage.log import Entry, Fenced, Store
+from skywatch.storage.log.search import bisect_log
 
-_RIVALS_PAUSE_S = 0.5
+_RIVALS_PAUSE_S: Final = 0.5
+_UNJUDGED_S: Final = 8.0  # longer than any release's engine keeps a message waiting
+_REMEMBERED_S: Final = 60.0  # a further copy of a message judged before this gets a late verdict
 
 
 async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
-    """The state after an entry, with every `seq` and incident but no evidence. Runs no tick."""
+    """The state after an entry, with every `seq` and incident but no evidence. Runs no tick.
+
+    The engine is told what the last ticks judged, and is owed their input once more. So it judges
+    the messages that were still waiting, and no others.
+    """
     log = await store.log(shard.log)
     progress = decode_progress((await log.get(last)).data)
-    saved = await (await store.ledger(shard.checkpoints)).get(progress.checkpoint.number)
-    ledger = decode_ledger(saved.data)
-    async for entry in log.read(progress.checkpoint.tick + 1, last):
-        ledger = await asyncio.to_thread(ledger_after, ledger, decode_tick(entry.data).outcome)
-    return Checkpoint(last, progress, Engine.from_ledger(ledger).snapshot(), empty_batch())
+    oldest, bookmark = await log.first(), progress.checkpoint
+
+    async def first_tick_within(span_s: float) -> int:
+        since = progress.now - span_s
+        return await bisect_log(
+            log.get, oldest, last, lambda data: decode_progress(data).now > since
+        )
+
+    first = min(await first_tick_within(_REMEMBERED_S), bookmark.tick + 1)
+    entries = [entry async for entry in log.read(first, last)]
+    saved = await (await store.ledger(shard.checkpoints)).get(bookmark.number)
+    snapshot = await asyncio.to_thread(_state_after, entries, saved.data, bookmark.tick)
+    before, consumed = await first_tick_within(_UNJUDGED_S) - 1, dict[int, Consumed]()
+    if before or shard.generation:  # else it all came within that time
+        consumed = decode_progress((await log.get(max(before, oldest))).data).consumed
+    owed = await _input_between(store, shard, consumed, progress.consumed)
+    return Checkpoint(last, progress, snapshot, owed)
+
+
+def _state_after(entries: list[Entry], checkpoint: bytes, saved_at: int) -> Snapshot:
+    ledger = decode_ledger(checkpoint)
+    for entry in entries:
+        if entry.number > saved_at:
+            ledger = ledger_after(ledger, decode_tick(entry.data).outcome)
+    outcomes = (decode_tick(entry.data).outcome for entry in entries)
+    return Engine.from_ledger(ledger, outcomes).snapshot()
 
 
 async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint:
@@ -64,10 +93,10 @@ async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint
     seals = await asyncio.gather(*(_seal(store, parent, counts) for parent in parents))
     ends = [await _end_of(store, *each, keep) for each in zip(parents, seals, strict=True)]
     progress = _furthest([end.progress for end in ends])
-    owed = [
-        await _owed(store, parent, end, progress.consumed)
-        for parent, end in zip(parents, ends, strict=True)
-    ]
+    owed = []
+    for parent, end in zip(parents, ends, strict=True):  # with what only another had reached
+        behind = end.progress.consumed
+        owed += [end.owed, await _input_between(store, parent, behind, progress.consumed)]
     snapshot = Engine.restore([end.snapshot for end in ends], keep).snapshot()
     return Checkpoint(0, progress, snapshot, joined(owed).only(keep))
 
@@ -123,12 +152,14 @@ def _furthest(ends: list[Progress]) -> Progress:
     return Progress(now, issued, consumed, max(end.calibration for end in ends), Bookmark(0, 0))
 
 
-async def _owed(store: Store, shard: Shard, end: Checkpoint, goal: dict[int, Consumed]) -> Batch:
-    """The input that an old shard had not reached, though another had."""
-    batches = [end.owed]
-    for ingest, last in goal.items():
+async def _input_between(
+    store: Store, shard: Shard, start: dict[int, Consumed], end: dict[int, Consumed]
+) -> Batch:
+    """As far as the logs still hold it."""
+    batches = []
+    for ingest, last in sorted(end.items()):
         log = await store.log(reception_log(ingest))
-        first = end.progress.consumed.get(ingest, Consumed()).number + 1
+        first = max(start.get(ingest, Consumed()).number + 1, await log.first())
         async for entry in log.read(first, last.number):
             batches.append(read_slice(entry.number, entry.data, shard).batch)
     return joined(batches)

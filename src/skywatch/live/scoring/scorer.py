@@ -12,11 +12,13 @@ from typing import Final
 import numpy as np
 from prometheus_client import Counter, Gauge
 
+from skywatch.base.jit import Array
 from skywatch.cluster.config import Role
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.outcome import Verdict
 from skywatch.core.intake.records import RECEPTION, UPTIME, Batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
@@ -33,7 +35,7 @@ IDLE_TICK_S: Final = 30.0
 """A shard with nothing to judge commits only this often, since every commit is synced to disk."""
 _POLL_S: Final = 0.01
 
-_VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed")
+_VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed", ["verdict", "late"])
 _LAG = Gauge("skywatch_scorer_lag_seconds", "How far the shard's watermark is behind the clock")
 
 
@@ -144,7 +146,7 @@ class Scorer:
                     regions = self._current_regions()
                     tick, training = await replica.decide(writer, due, node.now(), regions)
                     publisher.add(writer.last, tick)
-                    _VERDICTS.inc(len(tick.outcome.verdicts))
+                    _count(tick.outcome.verdicts)
                     sites = len(replica.models.current.model.clocks)
                     await sender.send(due.now, sites, training, replica.engine.listening.spans)
                 await checkpointer.between_ticks()
@@ -155,3 +157,10 @@ class Scorer:
             self._regions = Regions(list(registry.operators.values()))
             self._regions_version = registry.version
         return self._regions
+
+
+def _count(verdicts: Array) -> None:
+    counts = np.bincount(2 * verdicts["verdict"] + verdicts["late"])
+    for kind in np.flatnonzero(counts).tolist():
+        labels = Verdict(kind // 2).name.lower(), str(bool(kind % 2)).lower()
+        _VERDICTS.labels(*labels).inc(int(counts[kind]))
