@@ -22,12 +22,15 @@ LONGEST_RESTART_WAIT_S: Final = 5.0
 LOG_FILE_BYTES: Final = 20_000_000
 
 _PR_SET_PDEATHSIG: Final = 1
+_PR_SET_TIMERSLACK: Final = 29
+_TIMER_SLACK_NS: Final = 1_000_000  # while storage is awake, Go's monitor naps for 20 us at a time
 _LIBC: Final = ctypes.CDLL(None)
 _THREAD_POOLS: Final = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS")
 _THRIFT: Final = {
     "MALLOC_ARENA_MAX": "1",  # so that any thread can use what another has freed
     "ARROW_DEFAULT_MEMORY_POOL": "system",  # the same heap, which a node trims
     "GOGC": "40",  # storage's heap is mostly bytes, which are cheap to collect
+    "GOMAXPROCS": "2",  # or each message wakes more threads than it needs; journal/idle-cost.md
 }
 _log = structlog.get_logger()
 
@@ -41,6 +44,7 @@ def dying_with_parent(niceness: int = 0) -> Callable[[], None]:
         if os.getppid() != parent:
             os._exit(1)
         os.nice(niceness)
+        _LIBC.prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NS))
 
     return arrange
 

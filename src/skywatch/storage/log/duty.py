@@ -45,7 +45,8 @@ class Duty:
     """One node's claim to a log. Rank 0 is preferred, and takes the duty back once it is `ready`.
 
     A standby that is `ready` also relieves a writer on a slow machine, or one that it `outpaces`.
-    With `hands_back` false, whoever has the duty keeps it while it is well.
+    With `hands_back` false, whoever has the duty keeps it while it is well. A job that no verdict
+    waits for can have a longer `beat_s`, which stretches every wait and costs an idle cluster less.
 
     while True:
         async with duty.turn() as writer:
@@ -60,10 +61,11 @@ class Duty:
         ready: Callable[[], bool] = lambda: True,
         outpaces: Callable[[], bool] = lambda: False,
         hands_back: bool = True,
+        beat_s: float = BEAT_S,
     ) -> None:
         self._bus = bus
         self._log = log
-        self._rank = rank
+        self._rank, self._beat_s = rank, beat_s
         self._ready, self._outpaces, self._hands_back = ready, outpaces, hands_back
         self._subject = f"duty.{log.name}"
         self._epoch = 0  # the highest heard of
@@ -108,12 +110,12 @@ class Duty:
                 self._listen(inbox)
                 if self._is_due():
                     attempt = attempt or asyncio.create_task(self._take_over())
-                    await asyncio.wait([attempt], timeout=BEAT_S)
+                    await asyncio.wait([attempt], timeout=self._beat_s)
                     continue
                 if attempt:
                     attempt.cancel()
                     attempt = None
-                await asyncio.sleep(BEAT_S)
+                await asyncio.sleep(self._beat_s)
             return attempt.result()
         finally:
             if attempt:
@@ -171,7 +173,7 @@ class Duty:
             state = writer.stalled_s, self._bus.slow, relieving
             heartbeat = _BEAT.pack(writer.epoch, writer.last, self._rank, *state)
             await self._bus.publish(self._subject, heartbeat, redundant=True)
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(self._beat_s)
             self._newest(inbox)
             beats += 1
             if beats == SECURE_BEATS:

@@ -5,6 +5,7 @@ it wait, or ask another, but cannot make it skip.
 """
 
 import asyncio
+import itertools
 from collections import deque
 from collections.abc import AsyncGenerator, Sequence
 from typing import Final, NamedTuple
@@ -103,10 +104,14 @@ class Reader:
         """Keep one lane's batch filled."""
         position, limit, stagger_s = await self._seek(lane), 1, READ_STAGGER_S
         idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
+        waited_s, polls = 0.0, itertools.count()
         while True:
             backlog = min(limit, lane.known - position) > _BACKLOG_RECORDS
             patience_s = max(stagger_s, _BACKLOG_STAGGER_S) if backlog else stagger_s
-            if run := await self._fetch(lane, position, limit, patience_s):
+            replicas = lane.replicas()
+            if waited_s == _POLL_S[-1] and lane.known <= position and replicas:
+                replicas = [replicas[next(polls) % len(replicas)]]  # an idle lane's, in turn
+            if run := await self._fetch(lane, replicas, position, limit, patience_s):
                 position, latest = run[-1]
                 limit, stagger_s = self._next_batch(min(4 * limit, _BATCH_RECORDS), latest)
                 idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
@@ -116,7 +121,8 @@ class Reader:
             elif lane.known > position:
                 await asyncio.sleep(next(stuck))
                 position = max(position, await self._seek(lane))
-            await lane.wait_beyond(position, next(idle))
+            waited_s = next(idle)
+            await lane.wait_beyond(position, waited_s)
 
     def _next_batch(self, limit: int, latest: Record) -> tuple[int, float]:
         """How many records to ask for, and how long to wait before asking another replica too.
@@ -146,7 +152,7 @@ class Reader:
             await emptied.wait()
 
     async def _fetch(
-        self, lane: Lane, position: int, limit: int, stagger_s: float
+        self, lane: Lane, replicas: list[str], position: int, limit: int, stagger_s: float
     ) -> list[Placed] | None:
         """Records that follow `position` with nothing of use missing, from whichever replica."""
         gapped = []
@@ -163,7 +169,7 @@ class Reader:
                 gapped.append(replica)
             return run or None
 
-        run = await first_answer(map(ask, lane.replicas()), stagger_s)
+        run = await first_answer(map(ask, replicas), stagger_s)
         if run and run[0].position == position + 1:
             for replica in gapped:
                 lane.report_damage(replica)

@@ -43,7 +43,8 @@ class Links:
         self.round_trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_TIMED_PROBES))
         """Of the latest probes, by the server that they came back through."""
         self._probes = f"probe.{secrets.token_hex(8)}"
-        self._reports = f"links.{machine}"
+        self._nearest = nearest_first[0].machine
+        self._reports = f"links.{self._nearest}"
         self._report = _Report()  # the last one sent or heard; empty once it is overdue
         self._overdue: asyncio.TimerHandle | None = None
         self._in_doubt = asyncio.Event()
@@ -111,7 +112,7 @@ class Links:
                 link.unlinked = sender.unlinked = 0
 
         subjects: dict[str, Handler] = {self._probes: on_probe}
-        if link.server.machine == self.machine:
+        if link.server.machine == self._nearest:
             subjects[self._reports] = self._on_report
         await link.maintain(self.access, subjects, self._in_doubt.set)
 
@@ -128,9 +129,9 @@ class Links:
             if link.linked and max(link.unheard, link.unlinked) < _DOUBTED_PROBES
         )
         report, before = _Report(frozenset(well), self.slow), self._report
-        if self.machine and (is_due or report != before):
+        if is_due or report != before:
             self._report = report
-            await self.all[self.machine].publish(self._reports, msgspec.msgpack.encode(report))
+            await self.all[self._nearest].publish(self._reports, msgspec.msgpack.encode(report))
 
     async def _on_report(self, message: Msg) -> None:
         if self.is_prober:
@@ -152,7 +153,7 @@ class Links:
     def _is_vouched_for(self) -> bool:
         return (
             not self.is_prober
-            and self.machine in self._report.well
+            and self._nearest in self._report.well
             and all(
                 link.steady if name in self._report.well else link.is_gone
                 for name, link in self.all.items()
