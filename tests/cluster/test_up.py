@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from skywatch.cluster.config import Role, load_config
+from skywatch.cluster.supervision.control import ask
 from tests.support.cluster import (
     Cluster,
     is_gone,
@@ -129,6 +130,13 @@ def test_receivers_come_and_go_without_a_restart(cluster, tmp_path):
     wait_until(lambda: may_feed(feed, "late"))
     cluster.run("receivers", "revoke", "late")
     wait_until(lambda: not may_feed(feed, "late"))
+
+
+def test_the_list_and_the_metrics_say_which_receivers_are_used(cluster):
+    listed = " ".join(cluster.run("receivers", "list").stdout.split())
+    assert "r0 yes no It is not connected." in listed
+    config, counted = load_config(cluster.folder), b'state="disconnected",used="no"} 3.0'
+    wait_until(lambda: counted in ask(config, "GET", "/metrics", 30))
 
 
 def test_no_secret_reaches_a_file_or_the_metrics(cluster):

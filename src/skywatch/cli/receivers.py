@@ -1,3 +1,4 @@
+import asyncio
 from pathlib import Path
 
 import click
@@ -6,9 +7,10 @@ from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_table
 from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
-from skywatch.cluster.access import commit, current_registry
+from skywatch.cluster.access import commit, connect, majority_answers
 from skywatch.cluster.config import Config
 from skywatch.cluster.inputs import receivers_in
+from skywatch.live.gateway.volunteers import Calibration, describe_all
 
 
 @click.group()
@@ -28,10 +30,17 @@ def add(file: Path, config: Config) -> None:
 @command.command("list")
 @config_option
 def list_(config: Config) -> None:
-    """Show each receiver, and whether it may feed."""
-    latest = {row.id: row for row in current_registry(config).receivers}
-    rows = ((row.id, "yes" if row.uuid_digest else "no") for row in latest.values())
-    print_table(("id", "may feed"), rows)
+    """Show each receiver: whether it may feed, whether it is used, and what to fix."""
+    print_table(("id", "may feed", "used", "fix"), asyncio.run(_rows(config)))
+
+
+async def _rows(config: Config) -> list[tuple[str, ...]]:
+    async with connect(config) as (store, registry), majority_answers(config):
+        feeding = await describe_all(registry, store.bus, Calibration(store))
+    return [
+        (name, "yes", found["used"], found["fix"]) if (found := feeding.get(name)) else (name, "no")
+        for name in dict.fromkeys(receiver.id for receiver in registry.receivers)
+    ]
 
 
 @command.command()

@@ -4,6 +4,7 @@ import asyncio
 
 from aiohttp import web
 
+from skywatch.cluster.config import Role
 from skywatch.cluster.logs import ACKS, ALERTS, MARKS
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
@@ -16,6 +17,7 @@ from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import Gateway
 from skywatch.live.gateway.marks import Marks
 from skywatch.live.gateway.rivals import Rivals
+from skywatch.live.gateway.volunteers import count_receivers
 
 IDLE_CONNECTION_S = 30.0
 """A connection is closed if it takes longer over the head of its first request, or of its next."""
@@ -28,6 +30,8 @@ def warm() -> None:
 async def run(node: Node) -> None:
     async with asyncio.TaskGroup() as group:
         gateway = await open_gateway(node, group)
+        if node.spec == node.layout.with_role(Role.GATEWAY)[0]:
+            group.create_task(count_receivers(node))
         runner = make_runner(gateway)
         await runner.setup()
         try:

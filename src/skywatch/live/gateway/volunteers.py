@@ -1,22 +1,29 @@
 """`GET /v1/receiver`: a receiver's own status, for whoever holds its UUID."""
 
 import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Iterable
 from typing import Any
 
 from aiohttp import web
+from prometheus_client import Gauge
 
 from skywatch.cluster.logs import CALIBRATION
+from skywatch.cluster.node import Node
+from skywatch.cluster.registry import Registry
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.radios import ADVICE, RadioState
 from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, unauthorized
-from skywatch.live.ingest.enquiry import ReceiverState, ask_about
+from skywatch.live.ingest.enquiry import ReceiverState, ask_about, ask_about_all
 from skywatch.live.scoring.models import read_calibration
 from skywatch.live.scoring.versions import Versions
-from skywatch.storage.log import Store
+from skywatch.storage.log import Bus, Store, Trimmed
 
 SILENT_S = 60.0
 """A connected receiver that has sent no position for this long is not being used."""
 
+_COUNT_EVERY_S = 30.0
 _SILENT = (
     "It is connected, but sends no aircraft's position. Unless its sky is empty, check the "
     "antenna, that its own map shows aircraft, and that it sends Beast output."
@@ -34,13 +41,15 @@ class Calibration:
         self._versions = Versions(store, CALIBRATION)
         self._reading = asyncio.Lock()
 
-    async def of(self, row: int) -> tuple[RadioState, ClockState]:
+    async def of(self, rows: Iterable[int]) -> list[tuple[RadioState, ClockState]]:
+        known: list[tuple[int, int]] = []
         if number := await (await self._store.log(CALIBRATION)).last_hint():
             async with self._reading:
                 clocks, radios = read_calibration(await self._versions.at(number))
-            if row < len(clocks):
-                return RadioState(radios[row]["state"]), ClockState(clocks[row]["state"])
-        return RadioState.LEARNING, ClockState.UNHEARD
+            known = list(zip(radios["state"].tolist(), clocks["state"].tolist(), strict=True))
+        new = RadioState.LEARNING, ClockState.UNHEARD
+        states = (known[row] if row < len(known) else new for row in rows)
+        return [(RadioState(radio), ClockState(clock)) for radio, clock in states]
 
 
 CALIBRATED = web.AppKey("calibration", Calibration)
@@ -57,8 +66,32 @@ async def receiver(request: web.Request) -> web.Response:
     async with gateway.patience():
         while not (link := await ask_about(bus, row)) and gateway.feed.stalled():
             await asyncio.sleep(0.1)  # the silence may be this gateway's own
-        status = describe(link, *await request.app[CALIBRATED].of(row))
+        status = describe(link, *(await request.app[CALIBRATED].of([row]))[0])
     return json_response({"id": registry.receivers[row].id, **status})
+
+
+async def describe_all(registry: Registry, bus: Bus, calibration: Calibration) -> dict[str, Any]:
+    """What `describe` says of each receiver that may feed, by its id."""
+    rows = [row for row, receiver in enumerate(registry.receivers) if receiver.uuid_digest]
+    links, states = await ask_about_all(bus), await calibration.of(rows)
+    return {
+        registry.receivers[row].id: describe(links.get(row), *state)
+        for row, state in zip(rows, states, strict=True)
+    }
+
+
+async def count_receivers(node: Node) -> None:
+    """Keeps the metric fresh, for as long as it runs."""
+    gauge = Gauge("skywatch_receivers", "Enrolled receivers", ("state", "used"))
+    calibration = Calibration(node.store)
+    while True:
+        await asyncio.sleep(_COUNT_EVERY_S)
+        with contextlib.suppress(Trimmed):
+            described = await describe_all(node.registry, node.store.bus, calibration)
+            counts = Counter((each["state"], each["used"]) for each in described.values())
+            gauge.clear()
+            for labels, count in counts.items():
+                gauge.labels(*labels).set(count)
 
 
 def describe(link: ReceiverState | None, radio: RadioState, clock: ClockState) -> dict[str, Any]:
