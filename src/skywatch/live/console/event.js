@@ -77,7 +77,7 @@ function row(incident) {
     "li",
     { key: incident.incident },
     incidentLink(incident),
-    html("span", {}, worst && `up to ${km(worst)} out`),
+    html("span", {}, worst && `${km(worst)} out or more`),
     badge(alone(incident)),
   );
 }

@@ -60,7 +60,7 @@ export class IncidentPage {
       !over && html("div", { class: "page", id: "present" }, this.#present(incident)),
       html("h4", {}, "At its worst alert"),
       facts([
-        ["Out by", incident.largest_offset_km && km(incident.largest_offset_km)],
+        ["Out by", incident.largest_offset_km && `${km(incident.largest_offset_km)} or more`],
         ...positions(incident.worst, "Claimed"),
       ]),
       html("h4", {}, "Receivers: expected against heard"),

@@ -86,7 +86,7 @@ function eventLines(item) {
 
 function incidentLines(incident, app) {
   const over = ending(incident, app.now());
-  const worst = incident.largest_offset_km && `Out by up to ${km(incident.largest_offset_km)}.`;
+  const worst = incident.largest_offset_km && `Out by ${km(incident.largest_offset_km)} or more.`;
   const present = !over && offset(app.traffic.placed(incident));
   return [
     incidentLink(incident),
