@@ -21,7 +21,7 @@ from skywatch.core.intake.intake import Intake
 from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
-from skywatch.live.scoring.models import cell_arrays
+from skywatch.live.scoring.learner import next_cells
 from skywatch.live.scoring.versions import NO_VERSION, decode_version, next_version
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import Simulation
@@ -69,7 +69,7 @@ def main(name: str = "peak", seconds: str = "80") -> None:
         if until >= learner.due:
             with timed("learner"):
                 model = model.with_parts(**learner.publish(until))
-                cells, entry = next_version(cells, cell_arrays(model.sites, model.cells), 10, until)
+                cells, entry = next_cells(cells, model.sites, model.cells, until)
             costs["cells log, kB"][second] = len(entry) / 1e3
             _ = model.version
     print(f"{'':28}{'mean':>10}{'worst':>10}")

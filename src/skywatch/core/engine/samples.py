@@ -3,11 +3,13 @@
 Its rows cross the network, so they are narrow: half a metre is fine enough for a position.
 """
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.core.engine.fingerprint.tally import TALLY
 
 DOUBTED: Final = 1
@@ -63,6 +65,17 @@ class Training(NamedTuple):
     settled: Samples  # a fifth as many, sent once late copies are in
     tallies: Array  # TALLY: who heard a track and who did not, over a few seconds
     outvoted: Array = np.zeros(0, OUTVOTED)
+
+
+def joined(trainings: Sequence[Training]) -> Training:
+    prompt, settled, *rest = zip(*trainings, strict=True)
+    return Training(_joined(prompt), _joined(settled), *map(join, rest))
+
+
+def _joined(parts: Sequence[Samples]) -> Samples:
+    messages, copies = map(join, zip(*parts, strict=True))
+    messages["first"] = np.cumsum(messages["count"]) - messages["count"]
+    return Samples(messages, copies)
 
 
 def no_training() -> Training:

@@ -1,4 +1,5 @@
-"""The calibrator node, which writes the calibration log: one model version a second.
+"""The calibrator node, which writes the calibration log: a model version a second, if any
+traffic is heard.
 
 Clocks take many seconds to learn, so the standby learns them too, and a takeover loses nothing.
 """
@@ -21,7 +22,8 @@ from skywatch.live.scoring.versions import Version, Versions, next_version
 from skywatch.storage.log import Duty, Trimmed, Writer
 
 WHOLE_EVERY: Final = 60
-_STUDY_EVERY_S: Final = 0.05
+_GATHER_S: Final = 0.1  # for the other shards' samples of the same second
+_READY_ROUNDS: Final = 15
 
 
 def warm() -> None:
@@ -32,7 +34,8 @@ async def run(node: Node) -> None:
     log = await node.store.log(CALIBRATION)
     student = _Student(node, await _starting_point(node, await log.last_hint()))
     # Both learn all the time, so handing the duty back would gain nothing.
-    duty = Duty(node.store.bus, log, node.group.index(node.spec), ready=lambda: False)
+    rank = node.group.index(node.spec)
+    duty = Duty(node.store.bus, log, rank, lambda: student.rounds > _READY_ROUNDS, hands_back=False)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(student.follow_cells())
         tasks.create_task(student.learn())
@@ -60,6 +63,7 @@ class _Student:
         self._calibrator = Calibrator(start.model)
         self._offered: Version | None = None
         self.model, self.cells, self.made = start.model, start.cells, 0.0
+        self.rounds = 0
         self.revised = asyncio.Event()
 
     async def follow_cells(self) -> None:
@@ -74,7 +78,8 @@ class _Student:
         async with self._node.store.bus.subscribe(FOR_CALIBRATOR) as inbox:
             receiver = Receiver(inbox)
             while True:
-                await asyncio.sleep(_STUDY_EVERY_S)
+                await receiver.wait()
+                await asyncio.sleep(_GATHER_S)
                 if notes := receiver.drain(len(self.model.sites.ids)):
                     await asyncio.to_thread(self._study, notes)
                 if notes and receiver.now >= self._calibrator.due:
@@ -85,6 +90,7 @@ class _Student:
                     self._node.facts["usable_clocks"] = int(usable.sum())
                     lines = describe_set_aside(self.model.sites.ids, self.model.radios)
                     self._node.facts["set_aside"] = " ".join(lines) or 0
+                    self.rounds += 1
                     self.revised.set()
 
     def _study(self, notes: list[tuple[Training, Array]]) -> None:

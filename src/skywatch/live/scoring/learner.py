@@ -16,13 +16,13 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites, make_sites
 from skywatch.live.scoring.models import Models, cell_arrays, read_cells
 from skywatch.live.scoring.training import FOR_LEARNER, Receiver
-from skywatch.live.scoring.versions import Version, Versions, next_version
+from skywatch.live.scoring.versions import Version, Versions, is_whole_next, next_version
 from skywatch.storage.log import Duty, Trimmed, Writer
 
 WHOLE_EVERY: Final = 10
-BYTES_PER_S: Final = 500_000
+BYTES_PER_S: Final = 150_000
 """Every scorer downloads each version, so a large network's cells are published less often."""
-_STUDY_EVERY_S: Final = 0.5
+_STUDY_EVERY_S: Final = 1.0
 
 
 def warm(teacher: type[Calibrator | Learner] = Learner) -> None:
@@ -50,6 +50,14 @@ def seed_model(node: Node, sites: Sites) -> Model:
     """What a cluster that has published nothing starts from."""
     folder = node.config.seed_model
     return Model.load(folder).for_sites(sites) if folder else Model.blank(sites)
+
+
+def next_cells(last: Version, sites: Sites, cells: Cells, now: float) -> tuple[Version, bytes]:
+    """Only a learner that takes over needs the experience, so only whole entries renew it."""
+    kept = last.arrays.get("experience", cells.experience)
+    if not is_whole_next(last, WHOLE_EVERY) and kept.shape == cells.experience.shape:
+        cells = cells._replace(experience=kept)
+    return next_version(last, cell_arrays(sites, cells), WHOLE_EVERY, now)
 
 
 class _Turn:
@@ -92,8 +100,7 @@ class _Turn:
                 await self._publish(sites, parts["cells"], receiver.now)
 
     async def _publish(self, sites: Sites, cells: Cells, now: float) -> None:
-        arrays = cell_arrays(sites, cells)
-        version, entry = await asyncio.to_thread(next_version, self._last, arrays, WHOLE_EVERY, now)
+        version, entry = await asyncio.to_thread(next_cells, self._last, sites, cells, now)
         await self._writer.append(entry)
         self._last, self._paid_off = version, now + len(entry) / BYTES_PER_S
         self._node.facts["cells"] = version.number

@@ -22,7 +22,7 @@ from skywatch.core.model.zones import ZONE, no_zones
 from skywatch.live.scoring.history import History
 from skywatch.live.scoring.versions import Version, Versions
 
-_DUE_POLL_S: Final = 0.02
+_DUE_POLL_S: Final = 0.1
 
 
 class Saved(NamedTuple):

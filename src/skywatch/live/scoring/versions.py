@@ -1,7 +1,8 @@
 """A log of versions of some named arrays. Most entries hold only what differs from the one before.
 
 A changed array is XORed with its predecessor and laid out byte plane by byte plane, so whatever
-stayed the same becomes long runs of zeros. Now and then an entry is whole, for readers to start at.
+stayed the same becomes long runs of zeros. Planes of nothing else are left out. Now and then an
+entry is whole, for readers to start at.
 """
 
 import asyncio
@@ -18,7 +19,8 @@ from skywatch.base.packing import pack, unpack
 from skywatch.live.scoring.history import History
 from skywatch.storage.log import Trimmed
 
-FORMAT: Final = "version/1"
+FORMAT: Final = "version/2"
+_FIRST_FORMAT: Final = "version/1"  # the same, with every plane in every patch
 _MOST_AHEAD: Final = 60
 
 
@@ -42,6 +44,7 @@ class _Patch(msgspec.Struct, frozen=True, array_like=True):
     rows: int
     relative: bool
     planes: memoryview
+    columns: Array | None = None  # which bytes of a row have a plane, unless all do
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -90,36 +93,46 @@ class Versions:
             yield version
 
 
+def is_whole_next(last: Version, whole_every: int) -> bool:
+    return last.number + 1 - last.stamp.whole >= whole_every
+
+
 def next_version(
     last: Version, arrays: dict[str, Array], whole_every: int, made: float, cells: int = 0
 ) -> tuple[Version, bytes]:
     """The version after `last`, and its entry."""
     number = last.number + 1
-    whole = number - last.stamp.whole >= whole_every or arrays.keys() != last.arrays.keys()
+    whole = is_whole_next(last, whole_every) or arrays.keys() != last.arrays.keys()
     stamp = Stamp(max(made, last.stamp.made), number if whole else last.stamp.whole, cells)
     kept, patches = {}, {}
     for name, array in arrays.items():
         before = None if whole else last.arrays[name]
-        if before is not None and _same(before, array):
+        patch = _patch(before, array)
+        if before is not None and patch is None:
             kept[name] = before
-        else:
-            patches[name] = _patch(before, array)
+        elif patch:
+            patches[name] = patch
             # As bytes, since a copy of records need not keep their padding, and readers XOR that.
             kept[name] = _bytes(array).copy().reshape(-1).view(array.dtype).reshape(array.shape)
     return Version(number, stamp, kept), pack(FORMAT, _Stored(stamp, patches))
 
 
 def decode_stamp(payload: bytes) -> Stamp:
-    return unpack(FORMAT, payload, _Stored).stamp
+    return _stored(payload).stamp
 
 
 def decode_version(last: Version, number: int, payload: bytes) -> Version:
     """`last` must be the version before, unless this entry is whole."""
-    stored = unpack(FORMAT, payload, _Stored)
+    stored = _stored(payload)
     arrays = {} if stored.stamp.whole == number else dict(last.arrays)
     for name, patch in stored.patches.items():
         arrays[name] = _apply(patch, arrays.get(name))
     return Version(number, stored.stamp, arrays)
+
+
+def _stored(payload: bytes) -> _Stored:
+    form = _FIRST_FORMAT if payload[: len(_FIRST_FORMAT)] == _FIRST_FORMAT.encode() else FORMAT
+    return unpack(form, payload, _Stored)
 
 
 def _bytes(array: Array) -> Array:
@@ -132,24 +145,29 @@ def _alike(one: Array, other: Array) -> bool:
     return bool(one.dtype == other.dtype and one.shape == other.shape)
 
 
-def _same(one: Array, other: Array) -> bool:
-    return one is other or (_alike(one, other) and np.array_equal(_bytes(one), _bytes(other)))
-
-
-def _patch(before: Array | None, array: Array) -> _Patch:
-    rows = _bytes(array)
-    relative = False
+def _patch(before: Array | None, array: Array) -> _Patch | None:
+    """None if nothing has changed."""
+    if before is array:
+        return None
+    planes, columns = _bytes(array).T, None
     if before is not None and _alike(before, array):
-        rows, relative = rows ^ _bytes(before), True
-    planes = memoryview(zstandard.compress(rows.T.tobytes(), 1))
-    return _Patch(array[:0], len(array), relative, planes)
+        changes = _bytes(array) ^ _bytes(before)
+        columns = np.flatnonzero(np.bitwise_or.reduce(changes)).astype(np.uint32)
+        if not len(columns):
+            return None
+        planes = changes.T[columns]
+    packed = memoryview(zstandard.compress(planes.tobytes(), 1))
+    return _Patch(array[:0], len(array), columns is not None, packed, columns)
 
 
 def _apply(patch: _Patch, before: Array | None) -> Array:
-    array: Array = np.empty((patch.rows, *patch.like.shape[1:]), patch.like.dtype)
+    array: Array = np.zeros((patch.rows, *patch.like.shape[1:]), patch.like.dtype)
     rows = _bytes(array)
-    rows[:] = np.frombuffer(zstandard.decompress(patch.planes), np.uint8).reshape(rows.T.shape).T
     if patch.relative:
         assert before is not None
-        rows ^= _bytes(before)
+        rows[:] = _bytes(before)
+    changed = rows.T[:] if patch.columns is None else rows.T[patch.columns]
+    changed ^= np.frombuffer(zstandard.decompress(patch.planes), np.uint8).reshape(changed.shape)
+    if patch.columns is not None:
+        rows.T[patch.columns] = changed
     return array

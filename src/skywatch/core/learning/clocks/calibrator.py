@@ -14,9 +14,11 @@ from skywatch.core.learning.clocks.offsets import Surveyor
 from skywatch.core.learning.clocks.tracks import TRACK, new_tracks
 from skywatch.core.learning.clocks.watch import watch
 from skywatch.core.learning.clocks.window import DISORDER_S, capacity, empty_window, store
+from skywatch.core.learning.rounding import round_clocks
 from skywatch.core.model.clocks import CLOCK
 from skywatch.core.model.sites import Sites
 
+_REBASE_EVERY_S: Final = 86_400.0
 _SPLIT_EVERY_S: Final = 20.0
 _LONGEST_SILENCE_S: Final = 12.0  # a large island's rates can be 12 m/s out
 
@@ -27,6 +29,8 @@ class ClockCalibrator:
     def __init__(self, sites: Sites) -> None:
         self._tracks: Array = np.zeros(0, TRACK)
         self._published: float | None = None
+        self._clocks = np.zeros(0, CLOCK)  # as last published
+        self._unrebased_s = 0.0
         self._split_at = -np.inf
         self._oldest = self._newest = 0.0  # when the samples in use were sent
         self._open_window(len(sites.ids))
@@ -52,6 +56,7 @@ class ClockCalibrator:
         """Learn from what was observed since the last call. Returns a CLOCK for each site."""
         elapsed_s = 0.0 if self._published is None else max(now - self._published, 0.0)
         self._published = now
+        self._rebase(elapsed_s)
         self._surveyor.survey(self._window, self._tracks, now)
         self._follow()
         due = np.zeros(len(self._tracks), np.bool_)
@@ -59,7 +64,16 @@ class ClockCalibrator:
         self._acquire(np.flatnonzero(due), now)
         clocks = np.zeros(len(self._tracks), CLOCK)
         report(self._tracks, self._places, now, clocks)
+        round_clocks(clocks, self._clocks)
+        self._clocks = clocks
         return clocks
+
+    def _rebase(self, elapsed_s: float) -> None:
+        """Keep island time small, where floats are fine-grained. It changes every line."""
+        self._unrebased_s += elapsed_s
+        if self._unrebased_s > _REBASE_EVERY_S:
+            self._tracks["island_s"] -= self._unrebased_s
+            self._unrebased_s = 0.0
 
     def _reach(self, newest: float) -> None:
         """Start afresh after a silence that the lines cannot bridge.

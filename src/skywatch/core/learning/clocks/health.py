@@ -35,7 +35,6 @@ def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
     fade, healing = math.exp(-elapsed_s / _FORGIVE_S), math.exp(-elapsed_s / _SEAM_S)
     for receiver in range(len(tracks)):
         track = tracks[receiver]
-        track.island_s -= elapsed_s  # island time stays near zero, where floats are fine-grained
         track.faults *= fade
         track.moves *= fade
         track.seam_m *= healing

@@ -8,6 +8,7 @@ from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.samples import Training
 from skywatch.core.learning.radios import delays, gains, health, identity, steps
+from skywatch.core.learning.rounding import round_radios
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model.cells import PLATEAUS
 from skywatch.core.model.model import Model
@@ -18,6 +19,7 @@ from skywatch.core.model.sites import Sites
 class RadioCalibrator:
     def __init__(self, sites: Sites, radios: Array) -> None:
         self._radios = radios.copy()
+        self._published = radios
         self._delays = delays.start(radios)
         self._gains = gains.start(radios)
         self._health = health.start(radios)
@@ -48,7 +50,7 @@ class RadioCalibrator:
 
     def publish(self, now: float) -> Array:
         """Call this about once a second."""
-        radios = self._radios = self._radios.copy()
+        radios = self._radios
         delays.end_round(self._delays, radios)
         steps.end_round(self._steps)
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
@@ -61,12 +63,15 @@ class RadioCalibrator:
             RadioState.GAIN_CHANGED
         )
         identity.end_round(self._identity, radios)
-        return radios
+        published = radios.copy()
+        round_radios(published, self._published)
+        self._published = published
+        return published
 
     def _weigh_tallies(self, model: Model, spans: Array) -> None:
         tallies, self._tallies = join(self._tallies, TALLY), []
         since = spans["since"][: len(self._radios)]
-        broken = np.flatnonzero(since != self._listening_since[: len(since)])
+        broken = np.flatnonzero(since > self._listening_since[: len(since)] + 1.0)
         gains.shift(self._gains, broken, 0.0)  # a restart may hide a change of gain
         self._listening_since[broken] = since[broken]
 
