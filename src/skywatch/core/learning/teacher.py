@@ -12,7 +12,7 @@ from skywatch.core.engine.state import SETTLE_S
 from skywatch.core.learning.cells import CellLearner
 from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.learning.radios import RadioCalibrator
-from skywatch.core.learning.screening import screen_claims, screen_copies, screen_tallies
+from skywatch.core.learning.screening import screen_claims, screen_tallies
 from skywatch.core.learning.zones import ZoneFinder
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites
@@ -35,8 +35,6 @@ class Calibrator:
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
         """Writes its doubts into `training`."""
-        for samples in (training.prompt, training.settled):
-            screen_copies(*samples, model.radios)
         self._zones.observe(training.prompt, model.sites)
         for samples in (training.prompt, training.settled):
             screen_claims(samples.messages, model.zones)

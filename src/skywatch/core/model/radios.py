@@ -23,7 +23,6 @@ class RadioState(IntEnum):
     UNCORROBORATED = 5
     SWAPPED = 6
     DUPLICATE = 7
-    MERGED = 8
 
 
 ADVICE: Final = {
@@ -36,13 +35,13 @@ ADVICE: Final = {
     "the cable, the gain, any range or altitude filter, and that the feed is not seconds late.",
     RadioState.MISPLACED: "It reports aircraft that are below the horizon of its registered site. "
     "Check the site's latitude and longitude. A moving receiver or a relayed feed cannot be used.",
-    RadioState.UNCORROBORATED: "It reports aircraft that none of the receivers near them hear. "
+    RadioState.UNCORROBORATED: "It reports aircraft that no receiver near them hears, or that "
+    "several others hear elsewhere. "
     "Send only live frames from this site's own radio, without aggressive error correction.",
     RadioState.SWAPPED: "Its latitude and longitude seem to be swapped: the aircraft that it hears "
     "are around the site with the two exchanged. Correct them in the receivers file.",
     RadioState.DUPLICATE: "It sends the same radio's frames as another receiver, so only that one "
     "counts. Give each radio one UUID, even if it feeds two addresses.",
-    RadioState.MERGED: "Its feed mixes several radios. Give each its own UUID and connection.",
 }
 """What each state means, in words for the receiver's volunteer."""
 

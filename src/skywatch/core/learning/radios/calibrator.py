@@ -6,7 +6,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import Training
+from skywatch.core.engine.samples import OUTVOTED, Training
 from skywatch.core.learning.radios import delays, gains, health, identity, steps
 from skywatch.core.learning.rounding import round_radios
 from skywatch.core.learning.testimony import testify
@@ -27,6 +27,7 @@ class RadioCalibrator:
         self._steps = np.zeros(len(radios), steps.STEP)
         self._listening_since = np.zeros(len(radios))
         self._tallies: list[Array] = []
+        self._outvoted: list[Array] = []
         self._latest: tuple[Model, Array] | None = None
         self.add_sites(sites)
 
@@ -46,6 +47,7 @@ class RadioCalibrator:
         steps.note(self._steps, *training.prompt)
         identity.note(self._identity, *training.prompt, model.zones)
         self._tallies.append(training.tallies)
+        self._outvoted.append(training.outvoted)
         self._latest = model, spans
 
     def publish(self, now: float) -> Array:
@@ -79,5 +81,7 @@ class RadioCalibrator:
         rows = testify(tallies, crowd, spans)
         levelled = ~np.isnan(rows["level_db"]) & (rows["backers"] >= 2) & (rows["band"] >= 0)
         gains.update(self._gains, rows.compress(levelled), crowd.curve_db, self._radios)
+        health.note_outvoted(self._health, join(self._outvoted, OUTVOTED))
+        self._outvoted.clear()
         range_unknown = np.flatnonzero(crowd.coverage["plateau"] == len(PLATEAUS))
         health.update(self._health, rows, range_unknown, self._radios)

@@ -21,6 +21,9 @@ _RELIEF_IN_QUARANTINE: Final = np.array([2.0, 0.7, 0.13])
 """The last is for each round, not each tally."""
 _FEWEST_UNCORROBORATED: Final = 4
 """Aircraft. One alone may be spoofed, and heard by nobody else where it really is."""
+_MOST_OUTVOTED_PER_S: Final = 6.0
+"""Messages. Three weak aircraft that borrow others' addresses send no more."""
+_OUTVOTED_MEMORY: Final = 6.0  # rounds
 _ONE: Final = np.uint64(1)
 _PAROLE, _LIMIT, _HIGHEST = 7.0, 10.0, 12.0
 _FORGIVEN_AFTER: Final = 500.0  # tallies that agree
@@ -37,6 +40,7 @@ HEALTH: Final = np.dtype(
         ("charge", "f8", len(_CHARGES)),
         ("guilty", "?", len(_CHARGES)),
         ("uncorroborated", "u8"),  # a bit for each aircraft behind that charge
+        ("outvoted_per_s", "f8"),
         ("offences", "f8"),
         ("agreed", "f8"),
         ("rounds", "f8"),  # since it first agreed
@@ -53,6 +57,12 @@ def start(radios: Array) -> Array:
     trusted = radios["state"] == RadioState.TRUSTED
     health["agreed"], health["rounds"] = _AGREED_FOR_TRUST * trusted, _ROUNDS_FOR_TRUST * trusted
     return health
+
+
+def note_outvoted(health: Array, outvoted: Array) -> None:
+    """Take in one round's witnesses to messages that the crowd contradicted."""
+    counts = np.bincount(outvoted["receiver"], minlength=len(health))
+    health["outvoted_per_s"] += (counts - health["outvoted_per_s"]) / _OUTVOTED_MEMORY
 
 
 def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> None:
@@ -81,6 +91,7 @@ def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> N
     too_few = np.bitwise_count(health["uncorroborated"]) < _FEWEST_UNCORROBORATED
     too_few &= ~health["guilty"][:, 2]
     charge[:, 2] = charge[:, 2].clip(max=np.where(too_few, _PAROLE, _HIGHEST))
+    charge[health["outvoted_per_s"] > _MOST_OUTVOTED_PER_S, 2] = _HIGHEST
     freed = health["guilty"] & (charge == 0)
     health["guilty"] = (charge > _LIMIT) | health["guilty"] & ~freed
     health["charge"] = np.where(freed, _PAROLE, charge)

@@ -1,4 +1,4 @@
-"""Whether a feed is what its entry says: one radio, its own, at the listed site.
+"""Whether a feed is what its entry says: a radio of its own, at the listed site.
 
 These tests read every sampled copy, hearsay too, so a receiver that they set aside returns by
 itself once it is mended.
@@ -19,8 +19,6 @@ _SWAP_SURE, _SWAP_MOST = 3.0, 12.0
 _FAR_APART_M: Final = 1500e3  # then one aircraft near the swapped site is no coincidence
 _RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
 _TWIN_SURE, _TWIN_MOST = 12.0, 20.0
-_MERGED_REPEATS: Final = 0.6
-_REPEAT_MEMORY: Final = 50.0  # copies
 
 IDENTITY: Final = np.dtype(
     [
@@ -32,7 +30,6 @@ IDENTITY: Final = np.dtype(
         ("swap_case", "f4"),
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
-        ("repeats", "f4"),  # running mean of its further, unequal copies of a message
         ("last_signal", "i4"),
         ("state", "i4"),  # the `RadioState` that sets it aside, or 0
     ],
@@ -57,9 +54,9 @@ def start(places: Array, radios: Array) -> Array:
 def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
     for message in messages:
         own = copies[message.first : message.first + message.count]
-        for index in range(len(own)):
-            row = rows[own[index].receiver]
-            _compare_copies(row, own, index)
+        for copy in own:
+            row = rows[copy.receiver]
+            _compare_copies(row, copy, own)
             if abs(message.time - row.counted_at) > _RECOUNT_S:
                 row.counted, row.counted_at = 0, message.time
             if not row.counted >> (message.aircraft % 61) & 1:
@@ -89,17 +86,12 @@ def _height_m(point: Point) -> float:
 
 
 @inner
-def _compare_copies(row: Record, copies: Array, index: int) -> None:
+def _compare_copies(row: Record, copy: Record, copies: Array) -> None:
     """Two radios seldom give one message the same level, and never the same counter."""
-    copy, unequal, support = copies[index], 0, -0.25
+    support = -0.25
     telling = copy.signal != row.last_signal  # some feeds give every frame one level
-    for place in range(len(copies)):
-        other = copies[place]
-        if other.receiver == copy.receiver:
-            if place < index:
-                return
-            unequal += other.signal != copy.signal
-        elif other.receiver < copy.receiver:
+    for other in copies:
+        if other.receiver < copy.receiver:
             same_counter, same_level = (
                 other.reading_s == copy.reading_s,
                 other.signal == copy.signal,
@@ -109,7 +101,6 @@ def _compare_copies(row: Record, copies: Array, index: int) -> None:
             if other.receiver == row.twin:
                 support = 4.0 if same_counter else 1.0 * telling if same_level else -3.0
     row.twin_case = min(max(row.twin_case + support, 0.0), _TWIN_MOST)
-    row.repeats += (unequal - row.repeats) / _REPEAT_MEMORY
     row.last_signal = copy.signal
 
 
@@ -120,8 +111,6 @@ def end_round(rows: Array, radios: Array) -> None:
         row, state = rows[receiver], 0
         if row.twin_case >= _TWIN_SURE * _bar(row, RadioState.DUPLICATE.value):
             state = RadioState.DUPLICATE.value
-        if row.repeats >= _MERGED_REPEATS * _bar(row, RadioState.MERGED.value):
-            state = RadioState.MERGED.value
         if row.swap_case >= _SWAP_SURE * _bar(row, RadioState.SWAPPED.value):
             state = RadioState.SWAPPED.value
         row.state = state
