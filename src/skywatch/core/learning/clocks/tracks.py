@@ -67,6 +67,8 @@ TRACK = np.dtype(
         ("queued", "?"),
         # Its samples.
         ("prompted", "i8"),  # prompt copies since the last publication
+        ("sampled_s", "f4"),
+        ("company", "f4"),  # running mean of its messages' hearers
         ("latest", "i8"),  # serial number of its last copy in the window
         ("heard", "f8"),
         ("share", "f8"),

@@ -121,7 +121,9 @@ def store(
             timed, wanted = 0, prompt
             for copy in dealt:
                 if copy.receiver < len(tracks):
-                    tracks[copy.receiver].prompted += prompt
+                    track = tracks[copy.receiver]
+                    track.prompted += prompt
+                    track.company += (sample.hearers - track.company) * 0.02
                 if _is_timed(copy, tracks):
                     timed += 1
                     wanted |= tracks[copy.receiver].share >= 1.0
