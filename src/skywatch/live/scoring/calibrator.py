@@ -35,7 +35,7 @@ async def run(node: Node) -> None:
     student = _Student(node, await _starting_point(node, await log.last_hint()))
     # Both learn all the time, so handing the duty back would gain nothing.
     rank = node.group.index(node.spec)
-    duty = Duty(node.store.bus, log, rank, lambda: student.rounds > _READY_ROUNDS, hands_back=False)
+    duty = Duty(node.store.bus, log, rank, student.is_ready, hands_back=False, beat_s=0.5)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(student.follow_cells())
         tasks.create_task(student.learn())
@@ -65,6 +65,9 @@ class _Student:
         self.model, self.cells, self.made = start.model, start.cells, 0.0
         self.rounds = 0
         self.revised = asyncio.Event()
+
+    def is_ready(self) -> bool:
+        return self.rounds > _READY_ROUNDS
 
     async def follow_cells(self) -> None:
         log = await self._node.store.log(CELLS)

@@ -1,6 +1,7 @@
 """The learner node. The active one writes the cells log, which its standby would start from."""
 
 import asyncio
+import time
 from typing import Final
 
 import numpy as np
@@ -21,7 +22,10 @@ from skywatch.storage.log import Duty, Trimmed, Writer
 
 WHOLE_EVERY: Final = 10
 BYTES_PER_S: Final = 150_000
-"""Every scorer downloads each version, so a large network's cells are published less often."""
+CORES: Final = 0.1
+"""Every scorer downloads each version, and each is worked out for every receiver. So a large
+network's cells are published less often, to stay within these two."""
+_LONGEST_REST_S: Final = 90.0  # less than a tally is kept
 _STUDY_EVERY_S: Final = 1.0
 
 
@@ -33,7 +37,8 @@ def warm(teacher: type[Calibrator | Learner] = Learner) -> None:
 
 
 async def run(node: Node) -> None:
-    duty = Duty(node.store.bus, await node.store.log(CELLS), node.group.index(node.spec))
+    log = await node.store.log(CELLS)
+    duty = Duty(node.store.bus, log, node.group.index(node.spec), beat_s=0.6)
     node.ready()
     while True:
         node.facts["duty"] = "standby"
@@ -96,8 +101,11 @@ class _Turn:
                 sites = self._node.registry.sites()
                 learner.add_sites(sites)
             if joined or receiver.now >= max(learner.due, self._paid_off):
+                began_s = time.process_time()
                 parts = await asyncio.to_thread(learner.publish, receiver.now)
                 await self._publish(sites, parts["cells"], receiver.now)
+                rest_s = min((time.process_time() - began_s) / CORES, _LONGEST_REST_S)
+                self._paid_off = max(self._paid_off, receiver.now + rest_s)
 
     async def _publish(self, sites: Sites, cells: Cells, now: float) -> None:
         version, entry = await asyncio.to_thread(next_cells, self._last, sites, cells, now)

@@ -14,7 +14,7 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.learning.clocks.consensus import Consensus, expected
 from skywatch.core.learning.clocks.tracks import VOUCHERS, WANDER_M2_S3, correct
 
-_ITERATIONS: Final = 60  # each carries a correction one receiver's range further
+_ITERATIONS: Final = 40  # each carries a correction one receiver's range further
 _SOLVED: Final = 2e-6  # of each clock's chi-square, which leaves it a metre or two out
 _LASTING_M: Final = 30.0  # aircraft errors persist, so a second's mean is never better than this
 _MOST_WANDER_M2_S3: Final = 50.0
@@ -29,9 +29,11 @@ TERM = np.dtype(
 the outer product of each of a, b and c with itself. Numba indexes faster with unsigned rows."""
 
 UNKNOWN = np.dtype(
-    [(name, "f8") for name in ("late_m", "residual", "direction", "product", "diagonal", "time")],
-    align=True,
+    [(name, "f8") for name in ("late_m", "residual", "diagonal", "time")], align=True
 )
+
+SEARCH = np.dtype([("direction", "f4"), ("product", "f4")], align=True)
+"""All that the solver reaches for at random, kept narrow so that it stays in the cache."""
 
 
 @inner
@@ -57,16 +59,16 @@ def add_terms(terms: Array, unknowns: Array, witnesses: Array, fit: Consensus, t
 
 
 @kernel
-def adjust(tracks: Array, terms: Array, unknowns: Array) -> None:
+def adjust(tracks: Array, terms: Array, unknowns: Array, search: Array) -> None:
     """Solve for how late each clock runs, and correct the tracks."""
-    _solve(terms, unknowns)
+    _solve(terms, unknowns, search)
     for receiver in range(len(tracks)):
         if tracks[receiver].island and unknowns[receiver].diagonal > 0.0:
             _apply(tracks[receiver], unknowns[receiver])
 
 
 @inner
-def _solve(terms: Array, unknowns: Array) -> None:
+def _solve(terms: Array, unknowns: Array, search: Array) -> None:
     previous = math.inf
     for _ in range(_ITERATIONS):
         size = 1e-30
@@ -74,31 +76,32 @@ def _solve(terms: Array, unknowns: Array) -> None:
             size += u.residual * u.residual / (u.diagonal + _FLOOR)
         if size < _SOLVED * len(unknowns):
             return
-        for u in unknowns:
-            u.direction = u.residual / (u.diagonal + _FLOOR) + size / previous * u.direction
-            u.product = _FLOOR * u.direction
-        _multiply(terms, unknowns)
+        for row, u in enumerate(unknowns):
+            s = search[row]
+            s.direction = u.residual / (u.diagonal + _FLOOR) + size / previous * s.direction
+            s.product = _FLOOR * s.direction
+        _multiply(terms, search)
         curvature = 1e-30
-        for u in unknowns:
-            curvature += u.direction * u.product
-        for u in unknowns:
-            u.late_m += size / curvature * u.direction
-            u.residual -= size / curvature * u.product
+        for s in search:
+            curvature += s.direction * s.product
+        for row, u in enumerate(unknowns):
+            u.late_m += size / curvature * search[row].direction
+            u.residual -= size / curvature * search[row].product
         previous = size
 
 
 @inner
-def _multiply(terms: Array, unknowns: Array) -> None:
+def _multiply(terms: Array, search: Array) -> None:
     first = 0
     while first < len(terms):
         message = terms[first : first + terms[first].count]
-        a = b = c = 0.0
+        a = b = c = np.float32(0.0)
         for term in message:
-            direction = unknowns[term.receiver].direction
+            direction = search[term.receiver].direction
             a, b, c = a + term.a * direction, b + term.b * direction, c + term.c * direction
         for term in message:
-            u = unknowns[term.receiver]
-            u.product += term.weight * u.direction - term.a * a - term.b * b - term.c * c
+            s = search[term.receiver]
+            s.product += term.weight * s.direction - term.a * a - term.b * b - term.c * c
         first += len(message)
 
 

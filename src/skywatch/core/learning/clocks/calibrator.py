@@ -8,7 +8,7 @@ from skywatch.base.jit import Array
 from skywatch.core.engine.samples import Training
 from skywatch.core.learning.clocks import islands
 from skywatch.core.learning.clocks.acquire import acquire, new_scratch
-from skywatch.core.learning.clocks.adjust import TERM, UNKNOWN, adjust
+from skywatch.core.learning.clocks.adjust import SEARCH, TERM, UNKNOWN, adjust
 from skywatch.core.learning.clocks.health import age, report
 from skywatch.core.learning.clocks.offsets import Surveyor
 from skywatch.core.learning.clocks.tracks import TRACK, new_tracks
@@ -96,7 +96,7 @@ class ClockCalibrator:
         tracks, terms, unknowns = self._tracks, self._terms, np.zeros(len(self._tracks), UNKNOWN)
         count = watch(self._window, tracks, self._checked, self._scratch.witnesses, terms, unknowns)
         self._checked = int(self._window.written["messages"][0])
-        adjust(tracks, terms[:count], unknowns)
+        adjust(tracks, terms[:count], unknowns, np.zeros(len(tracks), SEARCH))
 
     def _acquire(self, due: Array, now: float) -> None:
         tracks = self._tracks
