@@ -17,7 +17,7 @@ from functools import partial
 
 import uvloop
 
-from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.ingest.sweep import Connection, Feeders
 
 FLUSH, FLUSH_S, RUN_S, ROUNDS = bytes(400), 0.05, 5.0, 3
 
@@ -52,17 +52,18 @@ async def sweeps(every_s: float, connections: list[socket.socket], expected: int
     feeders = Feeders()
     for receiver, connection in enumerate(connections):
         connection.setblocking(False)
-        feeders.add(connection, receiver, b"")
+        feeders.add(Connection(connection, receiver))
     while expected:
         await asyncio.sleep(every_s - time.monotonic() % every_s)
-        expected -= sum(len(data) for _, data in feeders.sweep())
-    feeders.close()
+        for swept in feeders.sweep():
+            expected, swept.unread = expected - len(swept.unread), b""
+    feeders.close(feeders)
 
 
 def main(count: int) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     designs = {"uvloop callbacks": callbacks}
-    designs |= {f"sweep every {ms} ms": partial(sweeps, ms / 1000) for ms in (25, 50, 100)}
+    designs |= {f"sweep every {ms} ms": partial(sweeps, ms / 1000) for ms in (50, 100, 200)}
     for name, design in list(designs.items()) * ROUNDS:
         with socket.create_server(("127.0.0.1", 0), backlog=count) as listener:
             sender = multiprocessing.Process(target=feed, args=(listener.getsockname(), count))

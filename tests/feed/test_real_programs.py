@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -12,7 +13,7 @@ import pytest
 from skywatch.cluster.config import Role, load_config
 from skywatch.core.intake.beast import parse
 from skywatch.core.intake.intake import Intake
-from tests.core.intake.streams import beast, real_capture
+from tests.core.intake.streams import beast, hello, real_capture
 from tests.storage.log.servers import free_ports
 from tests.support.cluster import SKYWATCH, Cluster, uuid_of, wait_until, write_inputs
 
@@ -23,7 +24,9 @@ SECONDS = 15
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("programs")
-    with Cluster.up(folder / "cluster", *write_inputs(folder)) as started:
+    with Cluster.up(
+        folder / "cluster", *write_inputs(folder, ("r0", "r1", "r2", "r3", "r4", "r5"))
+    ) as started:
         yield started
 
 
@@ -44,19 +47,26 @@ def wait_for_line(process, words):
     assert any(words in line for line in process.stderr)
 
 
-def play(port, midway=lambda: None):
+def play(port, midway=lambda: None, greetings=(b"",)):
     """Send the start of the capture in real time. Returns the clocks of its positions."""
     frames, _ = parse(real_capture())
     frames = frames[frames["clock"] > 0]
     times = (frames["clock"] - frames["clock"][0]) / 12e6
-    with socket.create_connection(("127.0.0.1", port)) as connection:
+    with contextlib.ExitStack() as stack:
+        radios = [
+            stack.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in greetings
+        ]
+        for radio, greeting in zip(radios, greetings, strict=True):
+            radio.sendall(greeting)
         began = time.monotonic()
         for row, frame in enumerate(frames := frames[times < SECONDS]):
             time.sleep(max(began + times[row] - time.monotonic(), 0))
             data = bytes(frame["data"][: frame["length"]])
-            connection.sendall(beast(data, int(frame["clock"]), frame["signal"]))
+            for radio in radios:
+                radio.sendall(beast(data, int(frame["clock"]), frame["signal"]))
             if row == len(frames) // 2:
                 midway()
+        time.sleep(0.5)  # readsb drops what it has not yet read of a connection that ends
     return Intake().take(frames, 1.0).receptions["clock"].tolist()
 
 
@@ -86,12 +96,50 @@ def test_feed_loses_and_repeats_nothing_of_dump1090s_when_its_node_is_killed(clu
         assert_recorded_once(cluster, "r0", clocks)
 
 
-@needs("readsb")
-def test_readsb_joins_with_the_documented_connector(cluster):
+@contextlib.contextmanager
+def readsb(addresses, uuid, *options, protocol="beast_reduce_plus_out"):
+    """With a connector to each address, as ultrafeeder's lines also give. Yields its input port."""
     (radio,) = free_ports(1)
-    first, second = (address.replace(":", ",") for address in cluster.wait_ready()["feed"])
-    connector = f"{first},beast_reduce_plus_out,{second},uuid={uuid_of('r1')}"
-    options = "--net-only", "--quiet", "--net-bind-address", "127.0.0.1", "--net-bi-port", radio
-    with running("readsb", *options, "--net-connector", connector) as readsb:
-        wait_for_line(readsb, "Connection established")
-        assert_recorded_once(cluster, "r1", play(radio))
+    options += "--net-only", "--quiet", "--net-bind-address", "127.0.0.1", "--net-bi-port", radio
+    lines = [f"--net-connector={a.replace(':', ',')},{protocol},uuid={uuid}" for a in addresses]
+    with running("readsb", *options, *lines) as process:
+        for _ in addresses:
+            wait_for_line(process, "Connection established")
+        yield radio
+
+
+@needs("readsb")
+def test_readsb_loses_nothing_on_the_documented_lines_while_a_node_is_silent(cluster):
+    ultrafeeders = "--net-beast-reduce-interval=0.5", "--net-ro-interval-beast-reduce=0.12"
+    with readsb(cluster.wait_ready()["feed"][:2], uuid_of("r1"), *ultrafeeders) as radio:
+        try:
+            clocks = play(radio, lambda: cluster.signal(signal.SIGSTOP, "ingest-0"))
+            assert_recorded_once(cluster, "r1", clocks)
+        finally:
+            cluster.signal(signal.SIGCONT, "ingest-0")
+        cluster.wait_ready()
+        assert_recorded_once(cluster, "r1", clocks)
+
+
+@needs("readsb")
+@pytest.mark.parametrize(
+    ("names", "option", "protocol"),
+    [
+        (("r2", "r3"), "--net-ingest", "beast_reduce_plus_out"),
+        (("r4", "r5"), "--debug=D", "beast_out"),
+    ],
+)
+def test_a_hub_keeps_every_copy_with_the_documented_options(cluster, names, option, protocol):
+    hub, listed = f"hub-{names[0]}", cluster.folder / "behind.csv"
+    rows = (cluster.folder.parent / "receivers.csv").read_text().splitlines()
+    listed.write_text("\n".join(row for row in rows if row.split(",")[0] in ("id", *names)))
+    uuid = cluster.run("hubs", "add", hub, listed).stdout.strip()
+    assert cluster.run("hubs", "add", hub, listed).stdout == ""
+    addresses = cluster.wait_ready()["feed"][:2]
+    with readsb(addresses, uuid, "--net-receiver-id", option, protocol=protocol) as radio:
+        clocks = play(radio, greetings=[hello(uuid_of(name)) for name in (*names, "stranger")])
+        shown = [line.split() for line in cluster.run("hubs", "list").stdout.splitlines()]
+    assert [hub, "yes", "2", "2", "2", "1"] in shown
+    assert [hub, uuid_of("stranger")[:8]] in [words[:2] for words in shown]
+    for name in names:
+        assert_recorded_once(cluster, name, clocks)

@@ -1,0 +1,68 @@
+"""Cores that one ingest node takes for its share of a scenario, with six other frames a position.
+
+    python -m benchmarks.ingest [SCENARIO [NODES [ROUTE]]]
+
+The node is the real one, on simulated storage, and its feeders are another process. With the route
+`twice`, it is given twice its share.
+"""
+
+import asyncio
+import multiprocessing
+import os
+import resource
+import sys
+import time
+from dataclasses import replace
+
+import uvloop
+
+from skywatch.cluster.registry import Change, Receiver, uuid_digest
+from skywatch.testbed.simulator.live import Route, feed
+from skywatch.testbed.simulator.scenario import SCENARIOS, Scenario
+from skywatch.testbed.simulator.simulation import Simulation
+from tests.live.ingest.rig import Rig, until
+
+WARM_S, RUN_S = 10, 15
+
+
+def send(scenario: Scenario, part: tuple[int, int], address: str, route: Route) -> None:
+    for _ in feed(Simulation(scenario, part=part), [address], route=route):
+        pass
+
+
+async def measure(scenario: Scenario, nodes: int, route: Route) -> None:
+    rig, uuids = Rig(), Simulation(scenario).uuids
+    rows = (Receiver(str(row), 0, 0, 0, uuid_digest(uuid)) for row, uuid in enumerate(uuids))
+    rig.registry.apply(Change(receivers=dict(enumerate(rows))))
+    address = f"127.0.0.1:{rig.specs[0].ports['relay' if route is Route.RELAY else 'feed']}"
+    parts, route = (2, Route.ONCE) if route is Route.TWICE else (1, route)
+    start = multiprocessing.get_context("spawn").Process
+    async with rig:
+        senders = [
+            start(target=send, args=(scenario, (i, nodes), address, route)) for i in range(parts)
+        ]
+        for sender in senders:
+            sender.start()
+        await until(rig.headers, 300)
+        await asyncio.sleep(WARM_S)
+        before, began = len(rig.headers()), time.process_time()
+        await asyncio.sleep(RUN_S)
+        cores = (time.process_time() - began) / RUN_S
+        count = sum(header.count for header in rig.headers()[before:])
+        size = sum(map(len, rig.world.entries("receptions-0")[before:]))
+        for sender in senders:
+            sender.terminate()
+    print(
+        f"{cores:.3f} cores, {count / RUN_S:,.0f} receptions/s, {size / count:.1f} bytes each"
+        f" (load {os.getloadavg()[0]:.0f})"
+    )
+
+
+def main(name: str = "peak", nodes: str = "3", route: str = "once") -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    scenario = replace(SCENARIOS[name], other_frames=6, duration_s=120)
+    uvloop.run(measure(scenario, int(nodes), Route(route)))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
