@@ -66,6 +66,8 @@ def parse_into(data: Array, frames: Array, source: int) -> tuple[int, int, int]:
 @inner
 def _read_body(data: Array, at: int, length: int, frame: Record) -> tuple[int, bool]:
     """Returns where the body ends (-1 if it has not yet), and whether it was all there."""
+    if at + _STAMP_BYTES + 14 <= len(data) and _read_plain(data[at:], length, frame):
+        return at + _STAMP_BYTES + length, True
     stamp = 0
     for place in range(_STAMP_BYTES + length):
         if at >= len(data):
@@ -84,3 +86,17 @@ def _read_body(data: Array, at: int, length: int, frame: Record) -> tuple[int, b
             frame.data[place - _STAMP_BYTES] = byte
     frame.clock, frame.signal, frame.length = stamp >> 8, stamp & 0xFF, length
     return at, True
+
+
+@inner
+def _read_plain(body: Array, length: int, frame: Record) -> bool:
+    """The common case, in loops of fixed length with no branch. False if a byte is escaped."""
+    stamp = escapes = 0
+    for place in range(_STAMP_BYTES):
+        stamp = stamp << 8 | body[place]
+    for place in range(_STAMP_BYTES + 14):
+        escapes |= (body[place] == _ESCAPE) << place
+    for place in range(14):
+        frame.data[place] = body[_STAMP_BYTES + place] * (place < length)
+    frame.clock, frame.signal, frame.length = stamp >> 8, stamp & 0xFF, length
+    return not escapes & (1 << _STAMP_BYTES + length) - 1

@@ -31,7 +31,8 @@ _FEED_BYTES = FEED.itemsize
 TOLD = np.dtype(
     [("key", "i8"), ("time", "f8"), ("feeds", "i4", _WITNESSES), ("count", "i4")], align=True
 )
-_OTHER, _POSITION, _IDENTIFICATION = range(3)
+_PASSING, _OTHER, _POSITION, _IDENTIFICATION = range(4)
+"""Most frames are `_PASSING`: other frames from the middle of a flush, which are only counted."""
 NOTE = np.dtype([("epoch", "i4"), ("kind", "u1"), ("flags", "u1")], align=True)
 """What the first pass over the frames tells the second."""
 
@@ -47,7 +48,17 @@ def classify(frames: Array, notes: Array) -> tuple[int, int, int]:
             note.kind, positions = _POSITION, positions + 1
         elif frame.length == 14 and is_identification(frame.data):
             note.kind, identifications = _IDENTIFICATION, identifications + 1
+        elif 0 < row < len(frames) - 1:
+            before, after = frames[row - 1], frames[row + 1]
+            inside = _is_same_flush(frame, before) & _is_same_flush(frame, after)
+            note.kind = _PASSING if inside else _OTHER
     return feeds, positions, identifications
+
+
+@inner
+def _is_same_flush(frame: Record, other: Record) -> bool:
+    same = (frame.receiver == other.receiver) & (frame.server_time == other.server_time)
+    return bool(same & (other.length >= 7))
 
 
 @inner
@@ -74,14 +85,14 @@ def _warm(frames: Array, row: int, feeds: Array) -> int:
 def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table: Array) -> None:
     for row, frame in enumerate(frames):
         ahead = _warm(frames, row, feeds)
-        if notes[ahead].kind != _OTHER:
+        if notes[ahead].kind > _OTHER:
             prefetch(table[floods.home_of(table, _key_of(frames[ahead]))], 0, 1)
         feed, note, reading_s = feeds[frame.receiver], notes[row], math.nan
         if _shows_listening(frame):
             spans.note_arrival(feed.pace, frame.server_time)
-            if is_time(frame.clock):
+            if note.kind != _PASSING and is_time(frame.clock):
                 reading_s = _follow_counter(frame, feed, radios[frame.receiver], note)
-        if note.kind != _OTHER:
+        if note.kind > _OTHER:
             note.flags = _meter(frame, feed, table, reading_s if note.kind == _POSITION else -1.0)
 
 
@@ -135,6 +146,8 @@ def pick(
     picked = named = 0
     for row, frame in enumerate(frames):
         _warm(frames, row, feeds)
+        if notes[row].kind == _PASSING:
+            continue
         feed, note, lag_s, flags = feeds[frame.receiver], notes[row], 0.0, HEARSAY
         if _shows_listening(frame):
             lag_s, flags = _judge(frame, feed, note.epoch)

@@ -1,9 +1,10 @@
 """Turns what a sweep has read into a batch. It uses no socket and no clock."""
 
 import math
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 import prometheus_client
@@ -21,6 +22,7 @@ MOST_STRANGERS: Final = 10_000
 """Unknown receivers that are listed for one hub."""
 
 _STAMPS_PER_S = 1024.0  # server times are whole steps of this size, which store well
+_OLDEST_S = 1e7  # that a relay's piece is believed to be
 _CALM_SWEEPS = 3  # a thaw ends after this many have emptied the sockets
 _LONGEST_THAW_S = 15.0  # or after this, since one flooding feeder's socket is never empty
 
@@ -29,7 +31,18 @@ UNKNOWN = prometheus_client.Counter(
     "skywatch_hub_frames_unknown", "Frames from receivers that their hub has not enrolled", ["hub"]
 )
 
-_CHUNK = np.dtype([("length", "i8"), ("feed", "i8"), ("time", "f8"), ("source", "i8")], align=True)
+_IS_CLOSED = operator.attrgetter("closed")
+_CHUNK = np.dtype(
+    [("time", "f8"), *((name, "i8") for name in ("length", "feed", "source", "first", "end"))],
+    align=True,
+)
+"""Bytes from one connection, and the rows of the frames found in them."""
+
+
+class _Piece(NamedTuple):
+    feed: int
+    time: float
+    data: bytes
 
 
 class Cutter:
@@ -64,39 +77,50 @@ class Cutter:
         ]
         for records in batch:
             records["receiver"] = self.feeds.table["receiver"][records["receiver"]]
-        for connection in connections:
-            if connection.closed:
-                for feed in connection.feeds.values():
-                    self.feeds.close(feed)
+        for connection in filter(_IS_CLOSED, connections):
+            for feed in connection.feeds.values():
+                self.feeds.close(feed)
         return batch
 
     def _parse(self, connections: list[Connection]) -> Array:
         """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""
-        plain = [each for each in connections if not each.relay]
-        plain.sort(key=lambda each: isinstance(each.sender, int))  # hubs first
-        parts = [each.unread for each in plain]
-        rows = [(len(each.unread), self._own_feed(each), self._time, each.source) for each in plain]
+        pieces: list[_Piece] = []
+        hubs: list[Connection] = []
+        plain: list[Connection] = []
         self.garbled = []
         for connection in connections:
             if connection.relay:
-                self._unframe(connection, parts, rows)
-        chunks, data = np.array(rows, _CHUNK), np.frombuffer(bytearray().join(parts), np.uint8)
-        if (room := len(data) // SHORTEST_FRAME_BYTES + 1) > len(self._frames):
-            self._frames = np.zeros(2 * room, FRAME)
-        ends = np.zeros(len(chunks), np.int64)
-        frames = self._frames[: _parse_chunks(data, chunks, self._frames, ends)]
-        FRAMES.inc(len(frames))
-        for connection, used in zip(plain, chunks["length"].tolist(), strict=False):
-            connection.unread = connection.unread[used:]
-        hubs = [each for each in plain if isinstance(each.sender, str)] if plain else []
-        for index, hub in enumerate(hubs):
-            hub.source = int(chunks[index]["source"])
-            self._split(hub, frames[ends[index - 1] if index else 0 : ends[index]])
+                pieces += self._unframe(connection)
+            elif isinstance(connection.sender, str):
+                hubs.append(connection)
+            else:
+                plain.append(connection)
+        streams = hubs + plain
+        parts = [each.unread for each in streams] + [piece.data for piece in pieces]
+        chunks = np.zeros(len(parts), _CHUNK)
+        chunks["length"] = sizes = np.fromiter(map(len, parts), np.int64, len(parts))
+        chunks["source"][: len(hubs)] = [hub.source for hub in hubs]
+        chunks["time"][: len(streams)] = self._time
+        chunks["time"][len(streams) :] = [piece.time for piece in pieces]
+        feeds = [self._feed(each, each.sender, self._time) for each in plain]  # type: ignore[arg-type]
+        chunks["feed"][len(hubs) :] = feeds + [piece.feed for piece in pieces]
+        frames = self._parse_parts(parts, chunks)
+        for connection in streams:
+            connection.unread = b""
+        for index in np.flatnonzero((chunks["length"] < sizes)[: len(streams)]).tolist():
+            streams[index].unread = parts[index][chunks["length"][index] :]
+        for hub, chunk in zip(hubs, chunks, strict=False):
+            hub.source = int(chunk["source"])
+            self._split(hub, frames[chunk["first"] : chunk["end"]])
         return frames.compress(frames["receiver"] >= 0) if hubs else frames
 
-    def _own_feed(self, connection: Connection, time: float | None = None) -> int:
-        sender = connection.sender
-        return -1 if isinstance(sender, str) else self._feed(connection, sender, time or self._time)
+    def _parse_parts(self, parts: list[bytes], chunks: Array) -> Array:
+        """Into memory that is used again, since fresh pages cost more than the parsing."""
+        data = np.frombuffer(b"".join(parts), np.uint8)
+        if (room := len(data) // SHORTEST_FRAME_BYTES + 1) > len(self._frames):
+            self._frames = np.zeros(room + room // 2, FRAME)
+        FRAMES.inc(count := _parse_chunks(data, chunks, self._frames))
+        return self._frames[:count]
 
     def _feed(self, connection: Connection, receiver: int, time: float) -> int:
         if (feed := connection.feeds.get(receiver)) is None:
@@ -104,22 +128,18 @@ class Cutter:
             self.intake.reconnected(feed, time)
         return feed
 
-    def _unframe(
-        self, connection: Connection, parts: list[bytes], rows: list[tuple[int, int, float, int]]
-    ) -> None:
+    def _unframe(self, connection: Connection) -> list[_Piece]:
         """A relay's frames are taken at the time that it got them, as if they had come then."""
-        assert connection.relay
+        assert connection.relay and isinstance(connection.sender, int)
         try:
             pieces, connection.unread = connection.relay.pieces(connection.unread)
         except ConnectionError:
             pieces, connection.unread = [], b""
             self.garbled.append(connection)
-        for piece in pieces:
-            time = self._time - math.floor(piece.age_s * STEPS_PER_S) / STEPS_PER_S
-            parts.append(piece.data)
-            rows.append((len(piece.data), self._own_feed(connection, time), time, 0))
-        if not connection.closed:
-            self._own_feed(connection)
+        ages_s = (min(piece.age_s, _OLDEST_S) for piece in pieces)
+        times = [self._time - int(age_s * STEPS_PER_S) / STEPS_PER_S for age_s in ages_s]
+        feed = self._feed(connection, connection.sender, times[0] if times else self._time)
+        return [_Piece(feed, time, piece.data) for time, piece in zip(times, pieces, strict=True)]
 
     def _split(self, hub: Connection, frames: Array) -> None:
         """Give each of a hub's frames the feed of the receiver whose id came before it."""
@@ -153,13 +173,13 @@ class Cutter:
 
 
 @kernel
-def _parse_chunks(data: Array, chunks: Array, frames: Array, ends: Array) -> int:
+def _parse_chunks(data: Array, chunks: Array, frames: Array) -> int:
     """Leaves in each chunk how many of its bytes were used, and its last receiver id."""
     start = count = 0
-    for index, chunk in enumerate(chunks):
+    for chunk in chunks:
         own, start = data[start : start + chunk.length], start + chunk.length
         found, chunk.length, chunk.source = parse_into(own, frames[count:], chunk.source)
         for frame in frames[count : count + found]:
             frame.receiver, frame.server_time = chunk.feed, chunk.time
-        ends[index] = count = count + found
+        chunk.first, chunk.end, count = count, count + found, count + found
     return count

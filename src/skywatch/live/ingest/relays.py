@@ -7,8 +7,6 @@ from collections.abc import Callable
 
 from skywatch_feed.wire import Ack, Hello, Piece, encode, split
 
-_OLDEST_S = 1e7
-
 
 class Relay:
     """One connection's place in the protocol."""
@@ -26,9 +24,7 @@ class Relay:
             raise ConnectionError("a piece has no age")
         if pieces:
             self._taken = pieces[-1].number
-        return [
-            Piece(p.number, _OLDEST_S, p.data) if p.age_s > _OLDEST_S else p for p in pieces
-        ], rest
+        return pieces, rest
 
     def went_into(self, parcels: range) -> None:
         if self._taken is not None:

@@ -26,6 +26,7 @@ CONNECTIONS_PER_SENDER: Final = 4
 """A further one closes the oldest, which is usually a dead connection that nobody closed."""
 
 _READ_BYTES = 16 * 1024  # the longest TLS record, so that none is left half read
+_LEAST_CHARGE = 256  # bytes, for a read
 
 
 @dataclass(slots=True, eq=False)
@@ -70,26 +71,18 @@ class Feeders:
     def sweep(self) -> list[Connection]:
         """Those that have opened, closed or sent something since the last sweep."""
         self._sweeps += 1
-        self.behind, room = False, SWEEP_BYTES
+        self.behind = False
         ready = [self._open[file] for file, _ in self._poller.poll(0, len(self._open) + 1)]
-        changed = self._changed | dict.fromkeys(ready)
-        more: defaultdict[Connection, list[bytes]] = defaultdict(list)
-        while ready and room > 0:
-            reading, ready = ready, []
-            for connection in reading:
-                data = self._read(connection)
-                room -= len(data)
-                if connection in more or len(data) == _READ_BYTES or connection.relay:
-                    more[connection].append(data)
-                    if data and self._can_afford_more(connection, len(data)):
-                        ready.append(connection)
-                else:
-                    connection.unread += data
-        for connection, pieces in more.items():
-            connection.unread += b"".join(pieces)
-        self.behind |= bool(ready)
-        self._changed = {}
-        return list(changed)
+        room, again = SWEEP_BYTES, []
+        for connection in ready:
+            data = self._read(connection)
+            connection.unread += data
+            room -= len(data)
+            if self._may_have_more(connection, data):
+                again.append(connection)
+        self._read_backlogs(again, room)
+        changed, self._changed = self._changed, {}
+        return list(changed | dict.fromkeys(ready)) if changed else ready
 
     def send_away(self, connections: Iterable[Connection]) -> None:
         """Tell their feeders to go elsewhere. Plain Beast is read to its end, or some is lost."""
@@ -123,9 +116,29 @@ class Feeders:
         self._forget(connection)
         return b""
 
-    def _can_afford_more(self, connection: Connection, size: int) -> bool:
+    def _read_backlogs(self, connections: list[Connection], room: int) -> None:
+        """A read from each in turn."""
+        pieces = {connection: [connection.unread] for connection in connections}
+        while connections and room > 0:
+            reading, connections = connections, []
+            for connection in reading:
+                pieces[connection].append(data := self._read(connection))
+                room -= len(data)
+                if self._may_have_more(connection, data):
+                    connections.append(connection)
+        for connection, each in pieces.items():
+            connection.unread = b"".join(each)
+        self.behind |= bool(connections)
+
+    def _may_have_more(self, connection: Connection, data: bytes) -> bool:
+        """And can afford it. Over TLS, a read gives one record however many have come."""
+        size = len(data)
+        if size < _READ_BYTES and not (size and isinstance(connection.socket, ssl.SSLSocket)):
+            return False
         earned = EARNED_BYTES * max(len(connection.feeds), 1)
-        connection.spent = max(connection.spent, self._sweeps - SAVED_SWEEPS) + size / earned
+        connection.spent = (
+            max(connection.spent, self._sweeps - SAVED_SWEEPS) + max(size, _LEAST_CHARGE) / earned
+        )
         self.behind |= connection.spent >= self._sweeps
         return connection.spent < self._sweeps
 
