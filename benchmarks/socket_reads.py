@@ -17,7 +17,8 @@ from functools import partial
 
 import uvloop
 
-from skywatch.live.ingest.sweep import Connection, Feeders
+from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest.sweep import Feeders
 
 FLUSH, FLUSH_S, RUN_S, ROUNDS = bytes(400), 0.05, 5.0, 3
 
@@ -55,13 +56,16 @@ async def sweeps(every_s: float, connections: list[socket.socket], expected: int
         feeders.add(Connection(connection, receiver))
     while expected:
         await asyncio.sleep(every_s - time.monotonic() % every_s)
-        for swept in feeders.sweep():
+        sweep = feeders.sweep()
+        expected -= sweep.reads.sizes.clip(0).sum()
+        for swept in sweep.changed:
             expected, swept.unread = expected - len(swept.unread), b""
     feeders.close(feeders)
 
 
 def main(count: int) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    Feeders().sweep()  # to compile
     designs = {"uvloop callbacks": callbacks}
     designs |= {f"sweep every {ms} ms": partial(sweeps, ms / 1000) for ms in (50, 100, 200)}
     for name, design in list(designs.items()) * ROUNDS:

@@ -2,16 +2,16 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, YOUNG
+from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.relays import Relay
-from skywatch.live.ingest.sweep import Connection
 from skywatch_feed.wire import Hello, Piece, encode
 from tests.core.intake.streams import POSITION, START, beast, position
 
 
 def cut(cutter, connection, data, seconds, behind=False):
     connection.unread += data
-    return cutter.cut([connection], START + seconds, behind).receptions
+    return cutter.cut(Sweep([connection], behind), START + seconds).receptions
 
 
 def heard(*seconds):
@@ -45,7 +45,7 @@ def test_a_late_connection_does_not_disturb_its_receivers_prompt_one():
     cutter, prompt, late = Cutter(0, None), Connection(None, 0), Connection(None, 0)
     for second in range(60):
         prompt.unread, late.unread = heard(second), heard(min(second, 10 + (second - 10) / 2))
-        receptions = cutter.cut([prompt, late], START + second, False).receptions
+        receptions = cutter.cut(Sweep([prompt, late]), START + second).receptions
     assert receptions["receiver"].tolist() == [0, 0]
     assert receptions["flags"].tolist() == [CLOCKED, CLOCKED | BACKLOG]
     assert receptions["lag_s"] == pytest.approx([0, 24.5], abs=0.1)

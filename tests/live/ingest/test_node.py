@@ -15,6 +15,7 @@ from skywatch.core.intake.records import YOUNG
 from skywatch.formats.receptions import decode_batch
 from skywatch.live.ingest import door, peers, sweep
 from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.enquiry import HubState, ask_about, ask_about_all, ask_nodes
 from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
 from tests.core.intake.streams import beast, hello, position, real_capture
@@ -237,13 +238,13 @@ def test_a_backlog_is_read_at_once_from_what_was_saved_and_a_flood_is_held_to_it
     feeders, swept = sweep.Feeders(), []
     feeder, ours = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     with feeder:
-        feeders.add(connection := sweep.Connection(ours, 0))
+        feeders.add(connection := Connection(ours, 0))
         for _ in range(2):
             feeders.sweep()
         feeder.sendall(bytes(5 * earned + 1))
         for _ in range(4):
-            feeders.sweep()
-            swept.append((len(connection.unread), feeders.behind))
+            read = feeders.sweep()
+            swept.append((len(connection.unread + read.reads.of(0)), read.behind))
             connection.unread = b""
         feeders.close(feeders)
     assert swept == [(3 * earned, True), (earned, True), (earned, True), (1, False)]

@@ -4,19 +4,19 @@ import math
 import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 import prometheus_client
 
-from skywatch.base.jit import Array, kernel
-from skywatch.core.intake.beast import SHORTEST_FRAME_BYTES, parse_into
+from skywatch.base.jit import Array
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, FRAME, GPS_CLOCK, Batch
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, Batch
 from skywatch.core.intake.spans import STEPS_PER_S
+from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.feeds import Feeds
-from skywatch.live.ingest.sweep import Connection
+from skywatch.live.ingest.parser import Parser, Piece
 
 MOST_STRANGERS: Final = 10_000
 """Unknown receivers that are listed for one hub."""
@@ -32,17 +32,7 @@ UNKNOWN = prometheus_client.Counter(
 )
 
 _IS_CLOSED = operator.attrgetter("closed")
-_CHUNK = np.dtype(
-    [("time", "f8"), *((name, "i8") for name in ("length", "feed", "source", "first", "end"))],
-    align=True,
-)
-"""Bytes from one connection, and the rows of the frames found in them."""
-
-
-class _Piece(NamedTuple):
-    feed: int
-    time: float
-    data: bytes
+_FEED = operator.attrgetter("feed")
 
 
 class Cutter:
@@ -54,22 +44,22 @@ class Cutter:
         self._row_behind = row_behind
         self._time = self._thawed = -math.inf
         self._calm_sweeps = _CALM_SWEEPS
-        self._frames: Array = np.zeros(0, FRAME)
+        self._parser = Parser()
 
     @property
     def is_thawing(self) -> bool:
         """The node was frozen, and the sockets may still hold what came meanwhile."""
         return self._calm_sweeps < _CALM_SWEEPS and self._time - self._thawed < _LONGEST_THAW_S
 
-    def cut(self, connections: list[Connection], now: float, behind: bool) -> Batch:
-        """Take a sweep that ended at `now`. `behind` says that it left bytes unread."""
+    def cut(self, sweep: Sweep, now: float) -> Batch:
+        """Take a sweep that ended at `now`."""
         if now - self._time > LIVE_S and self._time > 0.0:
             self._thawed, self._calm_sweeps = now, 0
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
-        batch = self.intake.take(self._parse(connections), self._time)
+        batch = self.intake.take(self._parse(sweep), self._time)
         if self.is_thawing:
             batch = self._after_thaw(batch)
-            self._calm_sweeps = 0 if behind else self._calm_sweeps + 1
+            self._calm_sweeps = 0 if sweep.behind else self._calm_sweeps + 1
         self._restamp(batch.receptions)
         batch.squitters["server_time"] = self._time
         batch.receptions["connection"] = self.feeds.table["connection"][
@@ -77,50 +67,35 @@ class Cutter:
         ]
         for records in batch:
             records["receiver"] = self.feeds.table["receiver"][records["receiver"]]
-        for connection in filter(_IS_CLOSED, connections):
+        for connection in filter(_IS_CLOSED, sweep.changed):
             for feed in connection.feeds.values():
                 self.feeds.close(feed)
         return batch
 
-    def _parse(self, connections: list[Connection]) -> Array:
+    def _parse(self, sweep: Sweep) -> Array:
         """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""
-        pieces: list[_Piece] = []
-        hubs: list[Connection] = []
-        plain: list[Connection] = []
         self.garbled = []
-        for connection in connections:
-            if connection.relay:
-                pieces += self._unframe(connection)
-            elif isinstance(connection.sender, str):
-                hubs.append(connection)
-            else:
-                plain.append(connection)
-        streams = hubs + plain
-        parts = [each.unread for each in streams] + [piece.data for piece in pieces]
-        chunks = np.zeros(len(parts), _CHUNK)
-        chunks["length"] = sizes = np.fromiter(map(len, parts), np.int64, len(parts))
-        chunks["source"][: len(hubs)] = [hub.source for hub in hubs]
-        chunks["time"][: len(streams)] = self._time
-        chunks["time"][len(streams) :] = [piece.time for piece in pieces]
-        feeds = [self._feed(each, each.sender, self._time) for each in plain]  # type: ignore[arg-type]
-        chunks["feed"][len(hubs) :] = feeds + [piece.feed for piece in pieces]
-        frames = self._parse_parts(parts, chunks)
-        for connection in streams:
-            connection.unread = b""
-        for index in np.flatnonzero((chunks["length"] < sizes)[: len(streams)]).tolist():
-            streams[index].unread = parts[index][chunks["length"][index] :]
-        for hub, chunk in zip(hubs, chunks, strict=False):
-            hub.source = int(chunk["source"])
-            self._split(hub, frames[chunk["first"] : chunk["end"]])
-        return frames.compress(frames["receiver"] >= 0) if hubs else frames
+        pieces = [piece for each in sweep.changed for piece in self._pieces_of(each)]
+        self._parser.begin(int(sweep.reads.sizes.clip(0).sum()) + sum(len(p.data) for p in pieces))
+        feeds = np.fromiter(map(_FEED, sweep.plain), np.int64, len(sweep.plain))
+        for index, rest in self._parser.parse_reads(sweep.reads, feeds, self._time):
+            sweep.plain[index].unread = rest
+        has_hubs = False
+        for connection, rest, source, frames in self._parser.parse_pieces(pieces):
+            connection.unread, connection.source = rest, source
+            if isinstance(connection.sender, str):
+                has_hubs = True
+                self._split(connection, frames)
+        frames = self._parser.frames
+        FRAMES.inc(len(frames))
+        return frames.compress(frames["receiver"] >= 0) if has_hubs else frames
 
-    def _parse_parts(self, parts: list[bytes], chunks: Array) -> Array:
-        """Into memory that is used again, since fresh pages cost more than the parsing."""
-        data = np.frombuffer(b"".join(parts), np.uint8)
-        if (room := len(data) // SHORTEST_FRAME_BYTES + 1) > len(self._frames):
-            self._frames = np.zeros(room + room // 2, FRAME)
-        FRAMES.inc(count := _parse_chunks(data, chunks, self._frames))
-        return self._frames[:count]
+    def _pieces_of(self, connection: Connection) -> list[Piece]:
+        if connection.relay:
+            return self._unframe(connection)
+        if isinstance(connection.sender, int):
+            connection.feed = self._feed(connection, connection.sender, self._time)
+        return [Piece(connection.feed, self._time, connection.unread, connection)]
 
     def _feed(self, connection: Connection, receiver: int, time: float) -> int:
         if (feed := connection.feeds.get(receiver)) is None:
@@ -128,7 +103,7 @@ class Cutter:
             self.intake.reconnected(feed, time)
         return feed
 
-    def _unframe(self, connection: Connection) -> list[_Piece]:
+    def _unframe(self, connection: Connection) -> list[Piece]:
         """A relay's frames are taken at the time that it got them, as if they had come then."""
         assert connection.relay and isinstance(connection.sender, int)
         try:
@@ -139,7 +114,7 @@ class Cutter:
         ages_s = (min(piece.age_s, _OLDEST_S) for piece in pieces)
         times = [self._time - int(age_s * STEPS_PER_S) / STEPS_PER_S for age_s in ages_s]
         feed = self._feed(connection, connection.sender, times[0] if times else self._time)
-        return [_Piece(feed, time, piece.data) for time, piece in zip(times, pieces, strict=True)]
+        return [Piece(feed, time, piece.data) for time, piece in zip(times, pieces, strict=True)]
 
     def _split(self, hub: Connection, frames: Array) -> None:
         """Give each of a hub's frames the feed of the receiver whose id came before it."""
@@ -170,16 +145,3 @@ class Cutter:
             receptions["lag_s"] += held_s
             receptions["flags"][receptions["lag_s"] > LIVE_S] |= BACKLOG
             receptions["server_time"] = self._time
-
-
-@kernel
-def _parse_chunks(data: Array, chunks: Array, frames: Array) -> int:
-    """Leaves in each chunk how many of its bytes were used, and its last receiver id."""
-    start = count = 0
-    for chunk in chunks:
-        own, start = data[start : start + chunk.length], start + chunk.length
-        found, chunk.length, chunk.source = parse_into(own, frames[count:], chunk.source)
-        for frame in frames[count : count + found]:
-            frame.receiver, frame.server_time = chunk.feed, chunk.time
-        chunk.first, chunk.end, count = count, count + found, count + found
-    return count

@@ -12,8 +12,8 @@ from typing import Final
 from prometheus_client import Counter
 from structlog.typing import FilteringBoundLogger
 
+from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.greeting import Greeter, RefusedError, split_proxy_header, why_unnamed
-from skywatch.live.ingest.sweep import Connection
 
 HANDSHAKE_S: Final = 10.0
 HANDSHAKE_BYTES: Final = 4096

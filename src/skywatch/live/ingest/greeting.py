@@ -8,8 +8,8 @@ from typing import Final, TypeAlias
 
 from skywatch.cluster.registry import Registry
 from skywatch.core.intake.beast import find_uuid
+from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.relays import Relay
-from skywatch.live.ingest.sweep import Connection
 from skywatch_feed.wire import Hello, Welcome, encode, split
 
 UNKNOWN_UUID: Final = "unknown or revoked UUID"

@@ -28,6 +28,7 @@ from skywatch.formats.receptions import (
 )
 from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
+from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
 from skywatch.live.ingest.gossip import Gossip
@@ -35,7 +36,7 @@ from skywatch.live.ingest.greeting import greet_beast, greet_relay
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.recorder import Outlet, Recorder
 from skywatch.live.ingest.slices import SliceServer
-from skywatch.live.ingest.sweep import Connection, Feeders
+from skywatch.live.ingest.sweep import Feeders
 from skywatch.storage.log import Inbox, Writer
 
 TICK_S: Final = 0.2
@@ -58,7 +59,7 @@ FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 
 def warm() -> None:
     cutter = Cutter(0, lambda _hub, _source: None)
-    batch = cutter.cut([], 1.0, behind=False)
+    batch = cutter.cut(Feeders().sweep(), 1.0)
     report = Gossip(0, Feeders(), cutter).exchange([], 1.0, prompt=True, has_room=True)
     cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
     receptions = np.zeros(1, RECEPTION)
@@ -129,9 +130,9 @@ class _Ingest:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             began = now()
-            connections = [] if self._recorder.is_full else self._feeders.sweep()
+            sweep = Sweep([], behind=True) if self._recorder.is_full else self._feeders.sweep()
             ended = now()
-            self._record(connections, ended, math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S)
+            self._record(sweep, ended, math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S)
             sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
             self._open_or_close()
             if self._recorder.is_empty:
@@ -143,11 +144,11 @@ class _Ingest:
             self._ticked.set()
             await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
 
-    def _record(self, connections: list[Connection], now: float, through: float) -> None:
-        batch = self._cutter.cut(connections, now, self._feeders.behind)
+    def _record(self, sweep: Sweep, now: float, through: float) -> None:
+        batch = self._cutter.cut(sweep, now)
         parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
         self._feeders.close(each for each in self._cutter.garbled if not each.closed)
-        for connection in connections:
+        for connection in sweep.changed:
             if connection.relay:
                 connection.relay.went_into(parcels)
                 self._unacknowledged.add(connection)

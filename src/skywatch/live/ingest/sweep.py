@@ -5,16 +5,19 @@ buffers hold the bytes instead, and TCP slows any feeder that sends more than a 
 """
 
 import contextlib
+import operator
 import select
 import socket
 import ssl
 import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
 from typing import Final
 
-from skywatch.live.ingest.relays import Relay
+import numpy as np
+
+from skywatch.live.ingest.connections import Connection, Sweep
+from skywatch.live.ingest.direct import DirectReader
 
 EARNED_BYTES: Final = 64 * 1024
 """For each receiver and sweep: 320 KiB a second, five times what a radio can decode."""
@@ -27,19 +30,7 @@ CONNECTIONS_PER_SENDER: Final = 4
 
 _READ_BYTES = 16 * 1024  # the longest TLS record, so that none is left half read
 _LEAST_CHARGE = 256  # bytes, for a read
-
-
-@dataclass(slots=True, eq=False)
-class Connection:
-    socket: socket.socket  # non-blocking
-    sender: int | str  # a receiver's row, or a hub's id
-    relay: Relay | None = None  # if it speaks the protocol of `skywatch feed`
-    unread: bytes = b""  # taken from the socket, and not yet parsed
-    source: int = 0  # the receiver id that a hub last gave
-    feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
-    spent: float = 0.0  # the sweep up to which its earnings are used
-    sent_away: bool = False
-    closed: bool = False
+_UNREAD = operator.attrgetter("unread")
 
 
 class Feeders:
@@ -48,7 +39,10 @@ class Feeders:
     def __init__(self) -> None:
         self.behind = False  # the last sweep left some bytes unread
         self._sweeps = 0
-        self._poller = select.epoll()
+        self._poller = select.epoll()  # of those that are not plain
+        self._reader = DirectReader(_READ_BYTES)
+        self._plain: tuple[Connection, ...] | None = None  # None after a change
+        self._files = np.zeros(0, np.int32)  # theirs
         self._open: dict[int, Connection] = {}  # by file, oldest first
         self._by_sender: defaultdict[int | str, list[Connection]] = defaultdict(list)
         self._changed: dict[Connection, None] = {}
@@ -65,24 +59,35 @@ class Feeders:
         others.append(connection)
         connection.spent = self._sweeps
         self._open[connection.socket.fileno()] = connection
-        self._poller.register(connection.socket, select.EPOLLIN)
-        self._changed[connection] = None
+        self._changed[connection], self._plain = None, None
+        if not connection.is_plain:
+            self._poller.register(connection.socket, select.EPOLLIN)
 
-    def sweep(self) -> list[Connection]:
-        """Those that have opened, closed or sent something since the last sweep."""
+    def sweep(self) -> Sweep:
         self._sweeps += 1
-        self.behind = False
-        ready = [self._open[file] for file, _ in self._poller.poll(0, len(self._open) + 1)]
-        room, again = SWEEP_BYTES, []
-        for connection in ready:
-            data = self._read(connection)
-            connection.unread += data
+        self.behind, new = False, self._changed
+        if (plain := self._plain) is None:
+            plain = self._plain = tuple(each for each in self._open.values() if each.is_plain)
+            self._files = np.array([each.socket.fileno() for each in plain], np.int32)
+        reads = self._reader.read(self._files)
+        room = SWEEP_BYTES - int(reads.sizes.sum())
+        unusual = (reads.sizes == 0) | (reads.sizes == _READ_BYTES)
+        unusual |= np.fromiter(map(len, map(_UNREAD, plain)), bool, len(plain))
+        if new:
+            unusual |= np.fromiter(map(new.__contains__, plain), bool, len(plain))
+        first = {plain[index]: reads.of(index) for index in np.flatnonzero(unusual).tolist()}
+        for index in np.flatnonzero(reads.sizes == 0).tolist():
+            self._forget(plain[index])
+        reads.sizes[unusual] = -1
+        for file, _ in self._poller.poll(0, len(self._open) + 1):
+            connection = self._open[file]
+            first[connection] = data = self._read(connection)
             room -= len(data)
-            if self._may_have_more(connection, data):
-                again.append(connection)
-        self._read_backlogs(again, room)
+        for connection, data in first.items():
+            connection.unread += data
+        self._read_backlogs([c for c, data in first.items() if self._may_have_more(c, data)], room)
         changed, self._changed = self._changed, {}
-        return list(changed | dict.fromkeys(ready)) if changed else ready
+        return Sweep(list(first | changed), self.behind, plain, reads)
 
     def send_away(self, connections: Iterable[Connection]) -> None:
         """Tell their feeders to go elsewhere. Plain Beast is read to its end, or some is lost."""
@@ -145,6 +150,7 @@ class Feeders:
     def _forget(self, connection: Connection) -> None:
         del self._open[connection.socket.fileno()]
         self._by_sender[connection.sender].remove(connection)
-        self._poller.unregister(connection.socket)
+        if not connection.is_plain:
+            self._poller.unregister(connection.socket)
         connection.socket.close()
-        connection.closed, self._changed[connection] = True, None
+        connection.closed, self._changed[connection], self._plain = True, None, None

@@ -1,0 +1,37 @@
+"""A feeder's connection, and what one sweep of them all has read."""
+
+import socket
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from skywatch.live.ingest.direct import Reads
+from skywatch.live.ingest.relays import Relay
+
+
+@dataclass(slots=True, eq=False)
+class Connection:
+    socket: socket.socket  # non-blocking
+    sender: int | str  # a receiver's row, or a hub's id
+    relay: Relay | None = None  # if it speaks the protocol of `skywatch feed`
+    unread: bytes = b""  # taken from the socket, and not yet parsed
+    source: int = 0  # the receiver id that a hub last gave
+    feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
+    feed: int = -1  # the one of those that is the sender's own
+    spent: float = 0.0  # the sweep up to which its earnings are used
+    sent_away: bool = False
+    closed: bool = False
+
+    @property
+    def is_plain(self) -> bool:
+        """One receiver's Beast."""
+        return not self.relay and isinstance(self.sender, int)
+
+
+class Sweep(NamedTuple):
+    changed: list[Connection]  # those that have opened or closed, or have more in `unread`
+    behind: bool = False  # it left some bytes in the sockets
+    plain: tuple[Connection, ...] = ()
+    reads: Reads = Reads(np.zeros(0, np.uint8), np.zeros(0, np.int64), np.zeros(0, np.int64))
+    """For each plain connection, the bytes that are not in `unread`: usually all of them."""

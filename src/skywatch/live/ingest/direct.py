@@ -1,0 +1,46 @@
+"""Reads many sockets into one buffer in a compiled loop.
+
+Python's own cost for each read is as large as the kernel's. See journal/socket-reads.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numba import types
+
+from skywatch.base.jit import Array, kernel
+
+_recv = types.ExternalFunction("recv", types.intp(types.intc, types.intp, types.intp, types.intc))
+
+
+class Reads(NamedTuple):
+    data: Array
+    starts: Array
+    sizes: Array  # 0 at the end of a stream, and -1 if nothing came. An error ends the stream.
+
+    def of(self, index: int) -> bytes:
+        start = self.starts[index]
+        return self.data[start : start + max(self.sizes[index], 0)].tobytes()
+
+
+class DirectReader:
+    def __init__(self, most_bytes: int) -> None:
+        """That many from each socket."""
+        self._most_bytes = most_bytes
+        self._buffer = np.empty(0, np.uint8)
+
+    def read(self, files: Array) -> Reads:
+        """One read of each non-blocking socket. The next call overwrites the data."""
+        if (room := len(files) * self._most_bytes) > len(self._buffer):
+            self._buffer = np.empty(2 * room, np.uint8)  # only the pages that are used cost memory
+        starts, sizes = np.empty((2, len(files)), np.int64)
+        _read(files, self._buffer.ctypes.data, self._most_bytes, starts, sizes)
+        return Reads(self._buffer, starts, sizes)
+
+
+@kernel
+def _read(files: Array, address: int, most_bytes: int, starts: Array, sizes: Array) -> None:
+    at = 0
+    for index, file in enumerate(files):
+        starts[index], sizes[index] = at, _recv(file, address + at, most_bytes, 0)
+        at += max(sizes[index], 0)
