@@ -54,7 +54,7 @@ def grounds(track: Record, warned: bool, heard_at: Record, time: float, zones: A
     """What else is against the track, besides arrival times. `heard_at` is one of its hearers."""
     if warned:
         return Grounds.INCIDENT.value
-    if track.leap_m and not track.clean_since and time - track.began < _LEAP_TELLS_S:
+    if _has_leapt(track, time):
         return Grounds.LEAP.value
     near_victims = _is_in(zones, ZoneKind.AREA.value, (heard_at.x, heard_at.y, heard_at.z), time)
     if (
@@ -68,9 +68,15 @@ def grounds(track: Record, warned: bool, heard_at: Record, time: float, zones: A
 
 
 @inner
-def is_shared(track: Record, other: Record) -> bool:
-    """Whether the address's other track has been heard since this one began."""
-    return bool(other.corroborated and other.motion.time > max(track.began, track.misfit.since))
+def is_shared(aircraft: Record, track: Record, other: Record, time: float) -> bool:
+    """Whether the address has other claims at the same time as this track's."""
+    meanwhile = other.corroborated and other.motion.time > max(track.began, track.misfit.since)
+    return bool(meanwhile or kinematics.is_shared(aircraft, time))
+
+
+@inner
+def _has_leapt(track: Record, time: float) -> bool:
+    return bool(track.leap_m and not track.unsteady and time - track.began < _LEAP_TELLS_S)
 
 
 @inner
@@ -87,7 +93,10 @@ def _is_held_in_spot(track: Record, time: float) -> bool:
     slow = standing.ground_speed_m_s(track) + unsure_m_s < _SPOT_SPEED_M_S
     elsewhere = track.fingerprint.finding.strength > _HEARD_ELSEWHERE
     return bool(
-        track.reason or track.leap_m or elsewhere or (slow and track.alt_m > _SPOT_HEIGHT_M)
+        track.reason
+        or _has_leapt(track, time)
+        or elsewhere
+        or (slow and track.alt_m > _SPOT_HEIGHT_M)
     )
 
 
@@ -97,16 +106,16 @@ def _preview(sky: Sky, slot: int, judged: Record, count: int, tick: Tick, work: 
     track, time = tracks[judged.track], judged.claim.time
     work.trial[0] = track
     trial, claim, reason = work.trial[0], work.claims[0], Reason.NONE.value
+    shared = is_shared(sky.aircraft[slot], track, tracks[1 - judged.track], time)
     for place in range(count):
         message = sky.messages[work.open[place]]
         if not message.corroborated or abs(message.claim.time - time) > _NEAR_S:
             continue
-        if not _read_claim(track, message, claim):
+        if (shared and not message.placed) or not _read_claim(track, message, claim):
             continue
         heard = gather(message, sky.copies, work.heard)
         timed = ranges.load(work.ranges, work.heard, heard, tick.clocks, claim.time, tick.now)
         against = grounds(trial, warned, work.ranges[0], claim.time, tick.zones)
-        shared = is_shared(trial, tracks[1 - judged.track])
         found = steady.weigh(trial, claim, message.body, work.ranges, timed, against, shared)
         reason = found or reason
     if trial.timing_against >= 1.0:

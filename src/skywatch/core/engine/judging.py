@@ -31,8 +31,7 @@ def judge(
     """Issue a placed message's first verdict, or return a later time at which to try again."""
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     time, warned = message.claim.time, aircraft.incident.began != 0
-    if message.track != NONE:
-        kinematics.follow(tracks, message, warned)
+    kinematics.follow(aircraft, tracks, message)
     old, reason, lasted = jumps.abandoned_track(tracks, message), Reason.NONE.value, False
     if old != NONE:
         message.kept_until = max(message.kept_until, message.arrived + _KEPT_S)

@@ -13,7 +13,7 @@ import math
 
 from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import standing
+from skywatch.core.engine import kinematics, standing
 from skywatch.core.engine.context import Reason, Tick, Work
 from skywatch.core.engine.fingerprint.jump import compare
 from skywatch.core.engine.fingerprint.rivals import LONG_JUMP_KM
@@ -40,6 +40,7 @@ _TOTAL_CHI2 = 24.0
 
 # Means over the messages, in nats. They share their hearers, so a sum would overstate.
 _CONVINCING = 2.0
+_FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
 _NOT_AGAINST = -2.0
 
 _PLAIN_LEAP_M = 1300.0
@@ -77,7 +78,8 @@ def test(
     decoded = newest.track != NONE
     near = sky.tracks[slot, newest.track] if decoded else old
     anchor = decode_on(near, newest.body)[2]
-    if not _has_lasted(sky, old, near, newest, count, tick.zones, work.open):
+    shared = kinematics.is_shared(sky.aircraft[slot], newest.claim.time)
+    if not _has_lasted(sky, old, near, newest, shared, work.open[:count], tick.zones):
         return Reason.NONE.value, False
     far = motion.miss_m(old.motion, anchor, newest.claim.time) > 1e3 * LONG_JUMP_KM
     comparable = decoded and is_confirmed(near) and (far or near.leap_m > _PLAIN_LEAP_M)
@@ -106,26 +108,30 @@ def test(
     elif compared and total_chi2 > -_MESSAGE_CHI2:
         if far and compared >= 2 and total_llr > _CONVINCING * compared:
             reason = Reason.JUMP_FINGERPRINT.value
-        elif total_llr > _NOT_AGAINST * compared and _is_one_flight(sky.aircraft[slot], old, near):
-            reason = Reason.JUMP.value
+        elif _is_one_flight(sky.aircraft[slot], old, near, newest):
+            unbroken = near.began - old.motion.time < _TESTED_S or standing.is_crawling(near)
+            if total_llr > (_NOT_AGAINST if unbroken else _FAVOURED) * compared:
+                reason = Reason.JUMP.value
     return reason, True
 
 
 @inner
 def _has_lasted(
-    sky: Sky, old: Record, near: Record, newest: Record, count: int, zones: Array, open_: Array
+    sky: Sky, old: Record, near: Record, newest: Record, shared: bool, open_: Array, zones: Array
 ) -> bool:
     """Whether the old track has been left for longer than a glitch would last."""
     strays, earliest, latest, third_at = 0, math.inf, 0.0, 0.0
     anchor, here_since = decode_on(near, newest.body)[2], math.inf
-    for place in range(count):
-        message = sky.messages[open_[place]]
+    for index in open_:
+        message = sky.messages[index]
         time, here = message.claim.time, decode_on(near, message.body)[2]
         if _is_on_third_track(message, old, near):
             third_at = max(third_at, time)
         if _has_left(old, message, here):
-            strays, earliest, latest = strays + 1, min(earliest, time), max(latest, time)
-            if _is_together(here, anchor, newest.claim.time - time):
+            together = _is_together(here, anchor, newest.claim.time - time)
+            if not shared or (together and message.placed):
+                strays, earliest, latest = strays + 1, min(earliest, time), max(latest, time)
+            if together:
                 here_since = min(here_since, time)
         elif not message.placed and time > newest.claim.time:
             here = decode_on(old, message.body)[2]
@@ -133,7 +139,7 @@ def _has_lasted(
                 return False  # it is back already
     if third_at > here_since - LEAST_INTERVAL_S:  # others share the address
         return False
-    if newest.track != NONE and near.began > old.motion.time:
+    if newest.track != NONE and not shared and near.began > old.motion.time:
         earliest = min(earliest, near.began)
     span_s = latest - earliest
     if span_s > _GLITCH_S + 2.0 * newest.spread_s or (strays >= _OUTLAST_GLITCH and span_s > 0.8):
@@ -164,13 +170,15 @@ def _is_on_third_track(message: Record, old: Record, new: Record) -> bool:
 
 
 @inner
-def _is_one_flight(aircraft: Record, old: Record, new: Record) -> bool:
+def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record) -> bool:
     """Whether an impossible jump took one aircraft from a believable track to this one.
 
     Otherwise it may be another aircraft with the address, or a spoof that has just ended.
     """
     gap_s = new.began - old.motion.time
-    if new.leap_m < _PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0 or old.shared:
+    if new.leap_m < _PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
+        return False
+    if not kinematics.is_steady(new, 1 if message.clocked else _OUTLAST_GLITCH):
         return False
     level = abs(new.alt_m - old.alt_m) < _CLIMB_M + _CLIMB_M_S * (new.motion.time - old.motion.time)
     doubted = aircraft.incident.began or old.leap_m or standing.is_questioned(old, old.motion.time)

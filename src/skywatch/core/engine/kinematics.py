@@ -12,8 +12,8 @@ from skywatch.core.engine import standing
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.position import cpr, motion
 from skywatch.core.engine.position.tracks import is_confirmed, is_established
-from skywatch.core.engine.state import UNKNOWN_AGE_S
-from skywatch.core.engine.timing import honest, misfit, window
+from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S
+from skywatch.core.engine.timing import height, honest, misfit, window
 
 LONGEST_GAP_S = 150.0
 """A claim is compared with the track before it across a silence of up to this long."""
@@ -24,8 +24,11 @@ _TURN_M_S2 = 6.0
 _FASTEST_M_S = 400.0
 _SLIP_S = 4.0  # how wrong a time can be when nothing shows that its feed has stalled
 _LONGEST_STALL_S = 20.0
+_STEADY_MESSAGES = 6
 _GROSS_JUMP_M = 30_000.0
-_OVERLAP_S = 2.0
+
+_SHARED_RETURNS, _RETURNS_FADE_S = 2.5, 20.0
+_SHARED_S = 600.0
 
 _STILL_M = 30.0
 _BRAKING_M_S2 = 5.0
@@ -35,16 +38,50 @@ _STILL_S, _STILL_MESSAGES = 2.5, 4
 
 
 @inner
-def follow(tracks: Array, message: Record, warned: bool) -> None:
-    """Take in a message that is on a track. Doing so again changes nothing."""
-    track, other, claim = tracks[message.track], tracks[1 - message.track], message.claim
-    _note_declared(track, cpr.declared_error_m(message.body), claim.time)
-    if not other.generation:
+def follow(aircraft: Record, tracks: Array, message: Record) -> None:
+    """Take in a placed message. Doing so again changes nothing."""
+    time = message.claim.time
+    if message.corroborated and time > aircraft.sharing.time:
+        _note_returns(aircraft.sharing, tracks, message)
+    if message.track == NONE:
         return
+    track = tracks[message.track]
+    _note_declared(track, cpr.declared_error_m(message.body), time)
+    if message.hurried or message.spread_s >= UNKNOWN_AGE_S:
+        track.unsteady = track.messages
     if track.messages == 1:
-        _note_jump(track, other, message, warned)
-    elif other.motion.time > track.began + _OVERLAP_S and claim.time > other.began + _OVERLAP_S:
-        track.shared = other.shared = track.shared or is_established(other)
+        _note_jump(track, tracks[1 - message.track], message, aircraft.incident.began != 0)
+    if is_shared(aircraft, time):
+        track.leap_m = 0.0
+    if message.corroborated and honest.is_barometric(message.body):
+        height.note_claim(track.height, message.claim.alt_m, time)
+
+
+@inner
+def is_shared(aircraft: Record, time: float) -> bool:
+    """Whether several aircraft use this address, so that a jump may be from one to another."""
+    return bool(time < aircraft.sharing.until)
+
+
+@inner
+def is_steady(track: Record, messages: int) -> bool:
+    """Whether this many of its latest messages came at a transponder's pace.
+
+    A backlog that no clock dates puts old places at new times, and looks like a jump.
+    """
+    return bool(track.messages >= track.unsteady + messages)
+
+
+@inner
+def _note_returns(sharing: Record, tracks: Array, message: Record) -> None:
+    """After a glitch the claims return to their track once. Two aircraft take turns."""
+    time, generation = message.claim.time, message.generation * (message.track != NONE)
+    sharing.returns /= 1.0 + (time - sharing.time) / _RETURNS_FADE_S
+    if generation and generation != sharing.generation and tracks[message.track].messages > 2:
+        sharing.returns += 1.0
+        if sharing.returns > _SHARED_RETURNS:
+            sharing.until = time + _SHARED_S
+    sharing.time, sharing.generation = time, generation
 
 
 @inner
@@ -63,7 +100,7 @@ def _note_jump(track: Record, old: Record, message: Record, warned: bool) -> Non
     point, gap_s = (claim.x, claim.y, claim.z), claim.time - old.motion.time
     if not is_established(old) or gap_s > LONGEST_GAP_S:
         return
-    if is_confirmed(old) and message.spread_s < UNKNOWN_AGE_S:
+    if is_confirmed(old) and is_steady(old, _STEADY_MESSAGES) and is_steady(track, 1):
         excused_m = _STEP_M + old.allowed_m + track.allowed_m
         track.leap_m = max(_beyond_reach_m(old.motion, point, claim.time) - excused_m, 0.0)
     gross = motion.miss_m(old.motion, point, claim.time) > _GROSS_JUMP_M
@@ -94,7 +131,7 @@ def frozen_error_m(still: Record, track: Record, claim: Record) -> float:
     last = still.x, still.y, still.z
     if distance_m(point, last) > _STILL_M and _level_m(point, last) > _STILL_M:
         speed_m_s = still.speed_m_s - _BRAKING_M_S2 * elapsed_s
-        if is_established(track) and track.messages > 8 and track.motion.strain_m < _STEADY_M:
+        if is_established(track) and is_steady(track, 8) and track.motion.strain_m < _STEADY_M:
             speed_m_s = max(speed_m_s, standing.ground_speed_m_s(track))
         still.x, still.y, still.z = point
         still.since, still.speed_m_s, still.messages = claim.time, max(speed_m_s, 0.0), 1

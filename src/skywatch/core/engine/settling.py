@@ -30,7 +30,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
         if to_time:
             timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time, tick.now)
             grounds = examining.grounds(track, warned, work.ranges[0], claim.time, tick.zones)
-            shared = examining.is_shared(track, tracks[1 - which])
+            shared = examining.is_shared(aircraft, track, tracks[1 - which], claim.time)
             found = steady.weigh(track, claim, message.body, work.ranges, timed, grounds, shared)
             if found:
                 standing.convict(track, found, claim.time, track.misfit.since or claim.time)
@@ -58,8 +58,10 @@ def _weigh_fingerprint(
     time, finding = message.claim.time, track.fingerprint.finding
     by_timing_km = standing.timing_resolution_km(track, time)
     fingerprint.absorb(track.fingerprint, message.claim, work.heard, count, tick.crowd)
-    verified = by_timing_km < _VERIFIED_KM
-    if fingerprint.assess(track.fingerprint, verified, tick.crowd, tick.spans, tick.scratch):
+    verified, unlocated = by_timing_km < _VERIFIED_KM, standing.is_unlocated(track, time)
+    if fingerprint.assess(
+        track.fingerprint, verified, unlocated, tick.crowd, tick.spans, tick.scratch
+    ):
         against = finding.suspect or (finding.doubt and standing.is_crawling(track))
         echo = other.clean_since and other.motion.time > time
         if against and by_timing_km == math.inf and not echo:

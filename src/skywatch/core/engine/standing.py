@@ -15,7 +15,7 @@ from skywatch.core.engine.context import Reason
 from skywatch.core.engine.fingerprint.evidence import resolution_km as fingerprint_resolution_km
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import motion
-from skywatch.core.engine.timing import honest, steady, window
+from skywatch.core.engine.timing import height, honest, steady, window
 from skywatch.core.engine.timing.truth import radius_at
 
 COARSEST_KM = 100.0
@@ -37,8 +37,11 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
     needed_km = min(incident.offset_km, COARSEST_KM) if incident.began else COARSEST_KM
     if incident.began and incident.reason == Reason.HEIGHT.value:
         needed_km *= time - track.height.confirmed < _TIMING_LASTS_S
+    if height.has_stepped(track.height, time):
+        needed_km = 0.0
     if resolution <= needed_km and since_s > 2.0 * window.MEMORY_S:
         track.clean_since, track.convicted, track.reason = track.clean_since or time, 0.0, 0
+        track.leap_m = 0.0
         return Verdict.CLEAN.value, resolution
     track.clean_since = 0.0
     if is_convicted(track, time):
@@ -110,6 +113,13 @@ def is_convicted(track: Record, time: float) -> bool:
 
 
 @inner
+def is_unlocated(track: Record, time: float) -> bool:
+    """Whether it is known to be far from its claim, and only the fingerprint can say where."""
+    far = track.in_spot or track.misfit_m > 1e3 * _COARSEST_TIMING_KM
+    return bool(far and is_convicted(track, time) and radius_at(track.truth, time) > 1e4)
+
+
+@inner
 def convict(track: Record, reason: int, time: float, onset: float) -> None:
     if not is_convicted(track, time):
         track.reason, track.onset = reason, onset
@@ -127,7 +137,7 @@ def truth(track: Record, claim: Record) -> tuple[float, float, float, float]:
     """A suspect's true latitude, longitude and radius in km (NaN if unknown), and its offset."""
     found, finding = track.truth, track.fingerprint.finding
     radius_km = 1e-3 * radius_at(found, claim.time)
-    coarse_km = finding.radius_km if finding.suspect else math.nan
+    coarse_km = finding.radius_km if finding.radius_km > 0 else math.nan
     if claim.time - found.time < _TRUTH_LASTS_S and not coarse_km < radius_km:
         lat, lon = to_lat_lon((claim.x + found.dx, claim.y + found.dy, claim.z + found.dz))
         offset_m = math.sqrt(found.dx * found.dx + found.dy * found.dy + found.dz * found.dz)

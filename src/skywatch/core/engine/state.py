@@ -13,7 +13,7 @@ from skywatch.base.cache import whole_lines
 from skywatch.base.jit import Array, inner
 from skywatch.core.engine.copies import CLAIM
 from skywatch.core.engine.history.pages import CURSOR
-from skywatch.core.engine.track_state import INCIDENT, STILL
+from skywatch.core.engine.track_state import INCIDENT, SHARING, STILL
 
 NONE: Final = -1
 """The end of a list, or no track."""
@@ -136,6 +136,7 @@ AIRCRAFT = whole_lines(
         ("lost", "?"),
         ("route", ROUTE),
         ("still", STILL),
+        ("sharing", SHARING),
         ("incident", INCIDENT),
         ("pages", "i4", 3),  # the newest of each chain of its history
         ("cursors", CURSOR, 3),

@@ -34,7 +34,7 @@ TRACK = whole_lines(
         ("well_heard", "f4"),  # the share of its recent messages that had two witnesses in the end
         ("allowed_m", "f4"),  # the error that its type code has lately declared, if that is large
         ("leap_m", "f4"),  # how far it began beyond the reach of the track before it
-        ("shared", "?"),  # another aircraft has been heard with its address
+        ("unsteady", "u4"),  # its count of `messages` at the last one that came from a backlog
         ("in_spot", "?"),  # it claims a place that several aircraft falsely claim
         ("reason", "u1"),  # the `Reason` of its conviction, until it is cleared
         ("declared", "f8"),  # when it last declared `allowed_m`
@@ -64,6 +64,17 @@ STILL = np.dtype(
     align=True,
 )
 """The place that an address has claimed since it last moved."""
+
+SHARING = np.dtype(
+    [
+        ("time", "f8"),  # of its last corroborated message
+        ("until", "f8"),  # it counts as shared until then
+        ("generation", "u4"),  # of that message's track
+        ("returns", "f4"),  # a fading count of returns to a track from somewhere else
+    ],
+    align=True,
+)
+"""Whether several aircraft use an address at once."""
 
 INCIDENT = np.dtype(
     [

@@ -10,6 +10,7 @@ from typing import Final
 
 import numpy as np
 
+from skywatch.base.exact import exp
 from skywatch.base.geo import Point, distance_m, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.fingerprint import rivals
@@ -34,12 +35,13 @@ _MARGIN_PER_COPY: Final = 2.0
 """With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
 
 _DOUBT: Final = 4.0
+_MOST_ABSENT: Final = 1.0
 
 FINDING = np.dtype(
     [
         ("time", "f8"),  # of the tally's last message
         ("resolution_km", "f4"),  # read it with `resolution_km`
-        ("true_lat", "f4"),  # this and the next two are NaN unless it is suspect
+        ("true_lat", "f4"),  # this and the next two are NaN unless it was located
         ("true_lon", "f4"),
         ("radius_km", "f4"),
         ("strength", "f4"),  # of the best rival's case, as a log-likelihood ratio
@@ -103,16 +105,18 @@ def resolution_km(state: Record, time: float) -> float:
 
 
 @inner
-def assess(state: Record, verified: bool, crowd: Crowd, spans: Array, scratch: Scratch) -> bool:
+def assess(
+    state: Record, verified: bool, unlocated: bool, crowd: Crowd, spans: Array, scratch: Scratch
+) -> bool:
     """Renew `state.finding` if a tally has just been completed, and say whether one has.
 
-    A track that clocks have `verified` is sampled less often.
+    A track that clocks have `verified` is sampled less often. One that is `unlocated` is located.
     """
     tally, finding = state.tally, state.finding
     if tally.messages < WINDOW or tally.end <= finding.time:
         return False
     young = not finding.time
-    _weigh(state, crowd, spans, scratch)
+    _weigh(state, unlocated, crowd, spans, scratch)
     state.rest_until = tally.end + _rest_s(finding, verified, young)
     return True
 
@@ -130,7 +134,7 @@ def _rest_s(finding: Record, verified: bool, young: bool) -> float:
 
 
 @inner
-def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
+def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
     tally, finding, panel = state.tally, state.finding, scratch.panel
     since_s = tally.end - finding.time if finding.time else math.inf
     tally.weight = min(since_s / _FADING_S, 1.0)
@@ -152,13 +156,22 @@ def _weigh(state: Record, crowd: Crowd, spans: Array, scratch: Scratch) -> None:
     tally.margin = rivals.margin(state.rivals)
     finding.suspect = rivals.convicts(state.rivals, finding.strength)
     finding.doubt = finding.suspect or finding.strength > _DOUBT
-    if finding.suspect:
+    if finding.suspect or unlocated:
         true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
-    elif not finding.doubt and hearers >= 3:
+    elif not finding.doubt and hearers >= 3 and not _is_outnumbered(panel[:size], hearers):
         lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
         if tally.margin > crowd.margin + _MARGIN_PER_COPY * lacking:
             finding.resolution_km = rivals.ruled_out_km(state.rivals)
+
+
+@inner
+def _is_outnumbered(panel: Array, hearers: int) -> bool:
+    """Whether the silent say that there is no aircraft at all. No rival place tests that."""
+    expected = 0.0
+    for witness in panel[hearers:]:
+        expected += witness.say * (1.0 - exp(float(witness.fit[rivals.CLAIM])))
+    return expected > _MOST_ABSENT * hearers
 
 
 @inner

@@ -204,7 +204,7 @@ def _inherit(track: Record, old: Record) -> None:
     """Over so short a gap an error can grow or shrink, but not by the 100 km of a fingerprint."""
     track.alt_m, track.reason = old.alt_m, old.reason
     track.disputed = old.disputed + track.began - old.motion.time  # a gap settles nothing
-    track.corroborated, track.shared = old.corroborated, old.shared
+    track.corroborated = old.corroborated
     fingerprint.inherit(track.fingerprint, old.fingerprint)
 
 

@@ -2,7 +2,8 @@
 
 Height shows only in the ranges of receivers that look steeply up at the aircraft, and the nearest
 of them says far more than the rest. So it is estimated twice, with and without each message's
-steepest receiver, and both estimates must agree that it is wrong.
+steepest receiver, and both estimates must agree that it is wrong. Or else the claim itself is the
+second witness, by an impossible step.
 """
 
 import math
@@ -16,6 +17,10 @@ HEIGHT = np.dtype(
     [
         ("time", "f8"),
         ("confirmed", "f8"),  # when it was last shown to be about right
+        ("claimed", "f8"),  # when `alt_m` was
+        ("stepped", "f8"),  # when the claim last changed faster than an aircraft can
+        ("alt_m", "f4"),
+        ("before_step_m", "f4"),
         # Fading sums: with every receiver, and without the steepest.
         *((name, "f4", 2) for name in ("messages", "information", "pull")),
     ],
@@ -29,13 +34,31 @@ _WEATHER_M = 1000.0  # pressure altitude can be this far from height
 _LEAST_ERROR_M = 3000.0
 _INDEPENDENT = 2.0  # the most messages that the sums are worth, since errors last
 _LEAST_MESSAGES = 4.0
-_SIGMAS, _SIGMAS_OF_REST = 4.0, 2.0
+_SIGMAS, _SIGMAS_OF_REST, _SIGMAS_AFTER_STEP = 4.0, 2.0, 2.5
+_STEP_M, _CLIMB_M_S = 2000.0, 100.0
+_STEP_TELLS_S = 120.0
+
+
+@inner
+def note_claim(height: Record, alt_m: float, time: float) -> None:
+    most_m = _STEP_M + _CLIMB_M_S * (time - height.claimed)
+    if abs(alt_m - height.alt_m) > most_m:
+        undone = has_stepped(height, time) and abs(alt_m - height.before_step_m) < most_m
+        height.stepped, height.before_step_m = 0.0 if undone else time, height.alt_m
+        height.time = 0.0  # which fades the sums to nothing
+    height.alt_m, height.claimed = alt_m, time
+
+
+@inner
+def has_stepped(height: Record, time: float) -> bool:
+    """Whether the altitude has lately made an impossible step, and has not been confirmed since."""
+    return bool(time - height.stepped < _STEP_TELLS_S and height.confirmed <= height.stepped)
 
 
 @inner
 def weigh(height: Record, ranges: Array, count: int, time: float) -> float:
     """Add a message's aimed ranges. Returns the error of height if that is proved, or else 0."""
-    if count < 3:
+    if count < 3 or time < height.stepped:
         return 0.0
     fade = 1.0 / (1.0 + max(time - height.time, 0.0) / _MEMORY_S)
     height.time = max(height.time, time)
@@ -48,8 +71,11 @@ def weigh(height: Record, ranges: Array, count: int, time: float) -> float:
     error_m, sigma_m = _estimate(height, _ALL)
     if abs(error_m) + 2.0 * sigma_m < _LEAST_ERROR_M:
         height.confirmed = time
-    if abs(error_m) < _LEAST_ERROR_M:
+    if abs(error_m) < _LEAST_ERROR_M or height.messages[_ALL] < _LEAST_MESSAGES:
         return 0.0
+    if has_stepped(height, time):
+        stayed = error_m * (height.before_step_m - height.alt_m) > 0.0
+        return abs(error_m) if stayed and abs(error_m) > _SIGMAS_AFTER_STEP * sigma_m else 0.0
     steepest = 0
     for index in range(count):
         steepest = index if ranges[index].up > ranges[steepest].up else steepest

@@ -13,7 +13,8 @@ No receiver decides alone, and bad clocks can look like a bad position for a mom
 | time                      | 4 messages if the error is gross or other evidence agrees, else 3 s |
 
 A claim that moves smoothly cannot go far wrong at once, but a clock can. A run that begins so
-takes 5 s and must survive leaving out any receiver.
+takes 5 s and must survive leaving out any receiver. No gross misfit convicts while most of the
+receivers agree with the claim.
 """
 
 import math
@@ -142,6 +143,12 @@ def has_lasted(run: Record, grounds: int, shared: bool) -> bool:
     if grounds == Grounds.NONE.value and run.peak_m < _GROSS_M:
         return bool(run.lasted_s >= _PATIENCE_S)
     return bool(run.messages >= _ENOUGH or run.lasted_s > _THREE_SPAN_S)
+
+
+@inner
+def is_gross(run: Record) -> bool:
+    """Whether it is more than any receivers could fail to see."""
+    return bool(run.sudden or run.peak_m > _GROSS_M)
 
 
 @inner

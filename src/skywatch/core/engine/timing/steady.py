@@ -18,7 +18,9 @@ _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the 
 def is_wanted(track: Record, time: float) -> bool:
     """A track that is confirmed to a few hundred metres needs only every third message."""
     sure = not track.misfit.since and track.timing_resolution_m + track.motion.strain_m < _SURE_M
-    return bool(not sure or time - track.window.time > 1.25)
+    return bool(
+        not sure or height.has_stepped(track.height, time) or time - track.window.time > 1.25
+    )
 
 
 @inner
@@ -89,8 +91,9 @@ def _convicts(track: Record, grounds: int, shared: bool, sound: bool, vouched_wi
         return False
     if grounds == Grounds.LEAP.value and not run.sudden:
         return True
+    backers, others = window.sides(track.window)
     if without_any:
-        return sound
-    hearers = max(window.receivers(track.window), track.fingerprint.finding.witnesses)
+        return sound and not (backers > max(others, 2) and misfit.is_gross(run))
+    hearers = max(others, track.fingerprint.finding.witnesses)
     few = hearers <= _FEW_HEARERS or grounds == Grounds.HINT.value
-    return few and vouched_wide and misfit.is_wide(run)
+    return few and not backers and vouched_wide and misfit.is_wide(run)

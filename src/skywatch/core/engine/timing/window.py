@@ -21,6 +21,7 @@ WINDOW = np.dtype(
         ("time", "f8"),
         ("sums", "f8", (1 + _LINKS, 7)),  # the total, then each receiver's share
         ("receivers", "i4", 1 + _LINKS),  # plus one, so that 0 is a free row
+        ("backs_s", "f4", 1 + _LINKS),  # for how much longer each counts as backing the claim
     ],
     align=True,
 )
@@ -28,6 +29,7 @@ WINDOW = np.dtype(
 MEMORY_S = 3.0
 _LASTING_SHARE = 0.35  # of a range's error variance: the part that averaging cannot remove
 _LOUDEST_CHI2 = 40.0  # a message counts for at most this much for each degree of freedom
+_BACKING_S = 10.0
 _GROSS_CHI2 = 14.0
 _SHIFTED_CHI2 = 14.0
 
@@ -36,10 +38,12 @@ _SHIFTED_CHI2 = 14.0
 def absorb(window: Record, ranges: Array, count: int, time: float, honest_chi2: float) -> None:
     """Add a message, which leaves `honest_chi2` at the honest place that fits it best."""
     sums, centre = rg.total(ranges, count)
-    fade = 1.0 / (1.0 + max(time - window.time, 0.0) / (2.0 * MEMORY_S))
-    fade *= fade if honest_chi2 < 8.0 + 3.0 * sums[6] else 0.7 * fade  # let news through sooner
+    step_s, fits = max(time - window.time, 0.0), honest_chi2 < 8.0 + 3.0 * sums[6]
+    fade = 1.0 / (1.0 + step_s / (2.0 * MEMORY_S))
+    fade *= fade if fits else 0.7 * fade  # let news through sooner
     window.time = max(window.time, time)
     for row in range(1 + _LINKS):
+        window.backs_s[row] -= step_s
         for column in range(7):
             window.sums[row, column] *= fade
     loudness = min(1.0, _LOUDEST_CHI2 * sums[6] / (max(honest_chi2, 0.0) + 1e-9))
@@ -48,6 +52,8 @@ def absorb(window: Record, ranges: Array, count: int, time: float, honest_chi2: 
     for index in range(min(count, _LINKS)):
         row = _row_for(window, ranges[index].receiver + 1, taken)
         taken |= 1 << row
+        if fits:
+            window.backs_s[row] = _BACKING_S
         _add(window, row, rg.share(ranges, index, centre), loudness)
 
 
@@ -80,12 +86,13 @@ def assess(window: Record, disc: honest.Disc, least_m: float) -> tuple[float, fl
 
 
 @inner
-def receivers(window: Record) -> int:
-    """How many have had a say lately."""
-    count = 0
+def sides(window: Record) -> tuple[int, int]:
+    """How many receivers have lately agreed with another on the claim, and how many have not."""
+    backers = others = 0
     for row in range(1, 1 + _LINKS):
-        count += window.sums[row, 6] > 0.1
-    return count
+        backs = window.backs_s[row] > 0.0
+        backers, others = backers + backs, others + (not backs and window.sums[row, 6] > 0.1)
+    return backers, others
 
 
 @inner
@@ -101,7 +108,10 @@ def _case(
     honest_chi2 = free_chi2 if inside else honest.best_in(disc, sums)[2]
     shifted = (honest_chi2 - free_chi2) / (_SHIFTED_CHI2 * scatter)
     shifted = min(shifted, offset_m2 / (least_m * least_m))
-    case = max(shifted, honest_chi2 / (_GROSS_CHI2 * (sums[6] + 1.0)))
+    gross_chi2 = _GROSS_CHI2 * (sums[6] + 1.0)
+    if honest_chi2 > gross_chi2:  # good clocks see a small error so clearly that it seems gross
+        honest_chi2 = min(honest_chi2, honest.best_in((0.0, 0.0, least_m), sums)[2])
+    case = max(shifted, honest_chi2 / gross_chi2)
     return case, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
 
 
@@ -140,7 +150,7 @@ def _row_for(window: Record, receiver: int, taken: int) -> int:
         matters = window.sums[row, 5] + window.sums[row, 6]
         if matters < least and not taken >> row & 1:
             spare, least = row, matters
-    window.receivers[spare] = receiver
+    window.receivers[spare], window.backs_s[spare] = receiver, 0.0
     for column in range(7):
         window.sums[spare, column] = 0.0
     return spare
