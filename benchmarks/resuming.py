@@ -1,10 +1,11 @@
 """How long a dispatcher takes to restart and a client to resume, on three real storage nodes.
 
-python -m benchmarks.resuming
+python -m benchmarks.resuming [verdicts|alerts]
 """
 
 import asyncio
 import gc
+import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
@@ -27,14 +28,16 @@ from skywatch.live.delivery.shards import Position
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.feed import Feed, Ring
+from skywatch.live.gateway.index import Index
 from skywatch.live.gateway.verdicts import VerdictStream
 from skywatch.storage.log import Store
 from tests.live.delivery.outcomes import WEST, change, outcome
 from tests.live.gateway.rig import REGIONS, founding, make_layout, make_node
 from tests.storage.log.servers import Servers
 
-STEPS = (1_023, 20_479)  # each just short of a checkpoint, which is the worst case
-STEPS_PER_INCIDENT = 100
+STEPS = (1_023, 10_239)  # each just short of a checkpoint, which is the worst case
+STEPS_PER_INCIDENT = 2
+STREAMS = 80
 BACKLOG_S = 120
 CLIENTS = (1, 20)  # at once, on one gateway
 
@@ -48,14 +51,20 @@ async def report(what: str, work: Callable[[], Awaitable[object]]) -> None:
     print(f"{what}: {min(runs):.3f} to {max(runs):.3f} s")
 
 
-async def alerts(store: Store) -> None:
+async def alerts(store: Store, kept: Path) -> None:
     log, state = await store.log(ALERTS), Dispatcher()
     writer, number = await log.take_over(), 0
 
-    async def read(count: float) -> None:
-        saved, seq = await SavedAlerts.load(log), 0
-        while seq < min(count, saved.last_seq("west")):
-            seq += len(await saved.after("west", seq))
+    async def open_streams(folder: Path | None) -> None:
+        """On a gateway that has just started, with its folder or an empty one."""
+        saved = await SavedAlerts.load(log)
+        with tempfile.TemporaryDirectory() as empty:
+            index = Index(saved, folder or Path(empty))
+            indexing = asyncio.create_task(index.run())
+            seqs = (n * saved.last_seq("west") // STREAMS for n in range(STREAMS))
+            await asyncio.gather(*(saved.after("west", seq, index.after) for seq in seqs))
+            indexing.cancel()
+            await asyncio.wait([indexing])
 
     for steps in STEPS:
         while number < steps:
@@ -66,8 +75,10 @@ async def alerts(store: Store) -> None:
             step = Step(number, Position(0, [0]), deliveries, state.seqs, whole)
             number = await writer.append(encode_step(step))
         await report(f"{steps} steps, restart", lambda: recover(log, writer.last))
-        await report(f"{steps} steps, first alert", lambda: read(1))
-        await report(f"{steps} steps, all {state.seqs['west']} alerts", lambda: read(np.inf))
+        await open_streams(kept)
+        for name, folder in [("its folder", kept), ("an empty folder", None)]:
+            what = f"{steps} steps, first alerts of {STREAMS} streams, with {name}"
+            await report(what, partial(open_streams, folder))
 
 
 async def verdicts(store: Store) -> None:
@@ -106,8 +117,10 @@ async def verdicts(store: Store) -> None:
 async def main(servers: Servers) -> None:
     await servers.healthy()
     async with Store.connect(servers.access, "a") as store:
-        await verdicts(store)
-        await alerts(store)
+        if "alerts" not in sys.argv:
+            await verdicts(store)
+        if "verdicts" not in sys.argv:
+            await alerts(store, servers.folder)
 
 
 if __name__ == "__main__":
