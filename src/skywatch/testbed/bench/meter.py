@@ -20,6 +20,7 @@ EVERY_S: Final = 5.0
 SENT: Final = "sent"
 WRITTEN: Final = "written"
 
+_NUMBERING = re.compile(r"[-._]?\d\w*|-[a-z]$")  # of nodes and logs, whose like are added up
 _BYTES = pa.schema({"name": pa.string(), "per_s": pa.float64()})
 _USAGE = pa.schema(
     {
@@ -78,7 +79,7 @@ def _bytes_so_far(config: Config) -> Counter[str]:
     for family in text_string_to_metric_families(page):
         for sample in family.samples:
             if sample.name.endswith("bytes_total"):
-                labels = (re.sub(r"[-._]?\d\w*", "", value) for value in sample.labels.values())
+                labels = (_NUMBERING.sub("", value) for value in sample.labels.values())
                 name = sample.name.removeprefix("skywatch_").removesuffix("_bytes_total")
                 counts[" ".join([name, *labels])] += int(sample.value)
     return counts
