@@ -1,10 +1,16 @@
+import zlib
+
 import numpy as np
 import pytest
 
 from skywatch.base.errors import FormatError
+from skywatch.cluster.backups.folder import SavedLogs
+from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.clocks import CLOCK, unknown_clocks
-from skywatch.live.scoring.models import read_calibration
+from skywatch.core.model.model import Model
+from skywatch.live.scoring.models import read_calibration, read_cells
 from skywatch.live.scoring.versions import NO_VERSION, Versions, decode_version, next_version
+from tests.cluster.released.samples import unpack
 from tests.storage.log.fake import World
 
 
@@ -69,3 +75,21 @@ def test_a_part_in_another_layout_reads_as_never_learned():
     clocks, radios = read_calibration(version)
     assert clocks.dtype == CLOCK and not clocks["island"].any()
     assert np.isnan(radios["gain_db"]).all()
+
+
+def test_the_last_release_s_model_logs_and_saved_model_are_read(tmp_path):
+    folder, versions = unpack("cb68ade", tmp_path), {}
+    with SavedLogs.reading(folder / "backup") as logs:
+        for name in (CALIBRATION, CELLS):
+            version = NO_VERSION
+            for number in logs.span(name):
+                version = decode_version(version, number, logs.get(name, number))
+            versions[name] = version
+    sites, cells = read_cells(versions[CELLS])
+    clocks, radios = read_calibration(versions[CALIBRATION])
+    as_that_release_read_them = 1474073419, 4073768691
+    assert (zlib.crc32(clocks), zlib.crc32(cells.coverage)) == as_that_release_read_them
+    saved = Model.load(folder / "model")
+    assert saved.sites.ids == sites.ids
+    assert np.nanmedian(np.abs(saved.radios["gain_db"] - radios["gain_db"])) < 3
+    assert cells.outcomes.any() and saved.cells.outcomes.any()

@@ -156,3 +156,14 @@ def test_the_same_samples_give_the_same_clocks():
     two.run(12)
     assert one.usable.any()
     assert (one.clocks == two.clocks).all()
+
+
+def test_few_published_lines_change_from_one_second_to_the_next():
+    world = World(12)
+    world.run(60)
+    before = world.clocks
+    world.run(1)
+    assert world.usable.all()
+    for name in ("island_s", "rate", "noise_m", "bias_m", "share"):
+        assert np.mean(world.clocks[name] != before[name]) < 0.25
+    assert np.percentile(world.errors()[0], 99) < 70

@@ -28,7 +28,7 @@ _MAX_OUTLIERS: Final = 0.07
 _TAILS: Final = 20.0  # each 5% of outliers adds the noise's variance again
 _LEAST_PER_S, _MOST_PER_S, _NEW_PER_S = 4.0, 10.0, 16.0
 """Copies wanted from each receiver. The more share its messages, the less rests on its clock."""
-_PER_S_AMONG_ONE: Final = 60.0
+_PER_S_AMONG_ONE: Final = 120.0
 _NEW_S: Final = 12.0
 
 

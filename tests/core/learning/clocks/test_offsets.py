@@ -1,0 +1,60 @@
+"""Most or all aircraft share one offset, and nothing has flagged them."""
+
+import numpy as np
+import pytest
+
+from skywatch.core.learning.clocks.offsets import differences, fit
+from tests.core.learning.clocks.test_poisoning import assert_unharmed
+from tests.core.learning.clocks.world import START, World
+
+
+def small_world(seed, **how):
+    return World(seed, receivers=25, aircraft=80, side_m=500e3, **how)
+
+
+def traffic_of(world):
+    calibrator, members = world.calibrator, np.arange(len(world.site_m))
+    now = START + world.elapsed_s
+    return differences.observed(calibrator._window, calibrator._tracks, members, now)
+
+
+@pytest.mark.parametrize("share", [0.7, 1.0])
+@pytest.mark.parametrize("offset_m", [3e3, 30e3])
+def test_clocks_that_start_under_a_shared_offset_are_never_published_wrong(share, offset_m):
+    world = small_world(40)
+    world.spoof_m[: int(80 * share)] = 0.6 * offset_m, -0.8 * offset_m
+    for _ in world.seconds(15):
+        assert np.percentile(np.append(world.errors()[0], 0), 95) < 400
+    assert_unharmed(world, 0.95, error_m=250)
+
+
+def test_the_offset_is_found_and_only_its_aircraft_are_given_it():
+    world = small_world(41)
+    world.spoof_m[:56, 0] = 3000
+    world.run(10)
+    traffic = traffic_of(world)
+    found = fit.shared_offset(traffic)
+    assert found.known.mean() > 0.8
+    error_m = found.offset_m + world.spoof_m[traffic.addresses - 1]
+    assert np.hypot(*error_m[found.known].T).max() < 150
+
+
+def test_a_misplaced_site_is_no_offset():
+    world = World(42, receivers=4, aircraft=40, side_m=200e3, misplace_m=np.eye(4, 2) * [3000, 0])
+    world.run(10)
+    traffic = traffic_of(world)
+    assert fit.is_enough(traffic)
+    assert not fit.is_honest(traffic)
+    assert fit.shared_offset(traffic) is None
+
+
+def test_a_sparse_network_that_is_all_dragged_and_then_freed_keeps_its_clocks():
+    world = World(43, receivers=8, aircraft=50, side_m=500e3)
+    world.run(30)
+    for _ in world.seconds(400):
+        world.spoof_m[:, 1] += 5
+    assert (world.clocks["vouched"] > START + world.elapsed_s - 10).all()
+    assert_unharmed(world, 1.0, error_m=250)
+    world.spoof_m[:] = 0
+    world.run(30)
+    assert_unharmed(world, 1.0, error_m=250)

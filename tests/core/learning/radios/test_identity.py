@@ -1,0 +1,70 @@
+"""Feeds that are not what their entries say, and feeders that contradict the crowd."""
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.outcome import Verdict
+from skywatch.core.intake.frames import frame_bytes
+from skywatch.core.model.radios import RadioState, describe_set_aside
+from tests.core.learning.clockless import busiest, record, score
+
+SHORT = {"duration_s": 50}
+
+
+def set_aside(run, second=-1):
+    states = run.radios["state"][second]
+    return {row: RadioState(states[row]) for row in np.flatnonzero(states >= 5).tolist()}
+
+
+@pytest.mark.parametrize("share", [0.3, 1.0])
+def test_swapped_sites_are_named_and_accuse_nobody(share):
+    run, truth = score(swapped=share, **SHORT), record(swapped=share, **SHORT)[0].receivers
+    swapped = set(np.flatnonzero(np.abs(truth["lat"] - truth["listed_lat"]) > 1).tolist())
+    found = set_aside(run)
+    assert not run.alerted
+    assert set(found.values()) == {RadioState.SWAPPED}
+    assert set(found) <= swapped and len(found) > 0.9 * len(swapped)
+    assert (run.verdicts["verdict"] == Verdict.CLEAN).any() == (share < 1)
+    (line,) = describe_set_aside(run.model.sites.ids, run.model.radios)
+    assert line.startswith(f"{len(found)} of 60 receivers") and "swapped" in line
+
+
+def test_sites_where_latitude_and_longitude_are_alike_are_not_taken_for_swapped():
+    assert not set_aside(score(centre=(35.0, 34.0), **SHORT))
+
+
+def with_more(frames, more):
+    both = np.append(frames, more)
+    return both[np.argsort(both["server_time"], kind="stable")]
+
+
+@pytest.mark.parametrize(("clocks", "rebased"), [("real", 0), ("real", 10**9), ("missing", 0)])
+def test_one_radio_under_two_ids_counts_once_for_as_long_as_it_lasts(clocks, rebased):
+    first, second = sorted(busiest(2))
+
+    def tamper(time, frames):
+        if time >= 20:
+            return frames
+        again = frames[frames["receiver"] == first]
+        again["receiver"], again["clock"] = second, again["clock"] + rebased
+        return with_more(frames[frames["receiver"] != second], again)
+
+    run = score(tamper, clocks=clocks, **SHORT)
+    assert set_aside(run, 8) == {second: RadioState.DUPLICATE}
+    assert set_aside(run) == {}
+
+
+def test_a_feeder_that_moves_real_aircraft_is_set_aside_and_teaches_no_zone():
+    liar = busiest(1)[0]
+
+    def tamper(time, frames):
+        own = (frames["receiver"] == liar) & (frames["data"][:, 0] == 0x8D) & (time >= 20)
+        data = frames["data"][own]
+        head, body = data[:, :4].copy().view(">u4")[:, 0], data[:, 3:11].copy().view(">u8")[:, 0]
+        frames["data"][own] = frame_bytes(head, body ^ 1 << 30)  # 42 km north or south
+        return frames
+
+    run = score(tamper, **SHORT)
+    assert set_aside(run, 19) == {}
+    assert set_aside(run, 25) == set_aside(run) == {liar: RadioState.UNCORROBORATED}
+    assert not run.alerted and not len(run.model.zones)
