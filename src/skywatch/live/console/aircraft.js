@@ -7,7 +7,11 @@ const MOST_FOUND = 20;
 const TONES = { clean: "good", suspect: "problem" };
 
 const pastOf = (aircraft) =>
-  html("p", {}, link({ history: "", since: 0, aircraft }, `Past incidents of ${aircraft.toUpperCase()}`));
+  html(
+    "p",
+    {},
+    link({ history: "", since: 0, aircraft }, `Past incidents of ${aircraft.toUpperCase()}`),
+  );
 
 export function matches(text, app) {
   const found = app.traffic.find(text);

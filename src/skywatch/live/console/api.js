@@ -28,7 +28,11 @@ export class Api {
   async request(path, { method = "GET", body, timeoutMs = REQUEST_MS } = {}) {
     let failure = new Refused(0, "No gateway is answering. Check this computer's connection.");
     for (const gateway of [...this.#gateways]) {
-      const options = { method, body: JSON.stringify(body), signal: AbortSignal.timeout(timeoutMs) };
+      const options = {
+        method,
+        body: JSON.stringify(body),
+        signal: AbortSignal.timeout(timeoutMs),
+      };
       try {
         return await (await this.#fetch(gateway, path, options)).json();
       } catch (error) {

@@ -168,7 +168,8 @@ export class App {
       value: this.#wanted,
       oninput: ({ target }) => (this.#wanted = target.value),
       onkeydown: ({ key }) => {
-        const [first] = key === "Enter" && this.#wanted.trim() ? this.traffic.find(this.#wanted) : [];
+        const [first] =
+          key === "Enter" && this.#wanted.trim() ? this.traffic.find(this.#wanted) : [];
         if (first) [location.hash, this.#wanted] = [`aircraft=${first.aircraft}`, ""];
       },
     });

@@ -54,7 +54,11 @@ export class EventPage {
         ["Event", link({ event: id }, id)],
       ]),
       quiet("The middle of where they were struck is the best estimate of the spoofer."),
-      html("div", { class: "actions" }, html("button", { onclick: () => this.#save() }, "Save GeoJSON")),
+      html(
+        "div",
+        { class: "actions" },
+        html("button", { onclick: () => this.#save() }, "Save GeoJSON"),
+      ),
       html("h4", {}, "Aircraft"),
       html("ul", { class: "rows" }, incidents.map(row)),
       this.page.value?.next && link({ history: "", since: 0, area_event: id }, "Earlier aircraft"),

@@ -66,7 +66,11 @@ export class IncidentPage {
       html("h4", {}, "Receivers: expected against heard"),
       this.#chart(incident),
       html("h4", {}, "Alerts"),
-      html("ol", { class: "alerts" }, this.page.value?.alerts.map((each) => this.#alertRow(each))),
+      html(
+        "ol",
+        { class: "alerts" },
+        this.page.value?.alerts.map((each) => this.#alertRow(each)),
+      ),
     );
   }
 

@@ -76,7 +76,9 @@ export function card(item, app) {
 
 function eventLines(item) {
   const { event, incidents } = item;
-  const where = target(event) ? `sent ${event.shift_km ? "" : "to "}${target(event)}` : "in one area";
+  const where = target(event)
+    ? `sent ${event.shift_km ? "" : "to "}${target(event)}`
+    : "in one area";
   return [
     link({ event: event.area_event }, "Area event"),
     [html("b", {}, `${incidents.length} aircraft`), `, ${where}`],

@@ -38,7 +38,10 @@ async function connect(api) {
       return await api.request("operator", { timeoutMs: CONNECT_MS });
     } catch (error) {
       if (error.status === 401) throw error;
-      Object.assign(byId("banner"), { hidden: false, textContent: `${error.message} Still trying…` });
+      Object.assign(byId("banner"), {
+        hidden: false,
+        textContent: `${error.message} Still trying…`,
+      });
       await pause(RETRY_MS);
     }
   }

@@ -9,7 +9,8 @@ addEventListener("install", () => skipWaiting());
 
 addEventListener("fetch", (event) => {
   const { origin, pathname } = new URL(event.request.url);
-  if (origin === location.origin && !pathname.includes("/v1/")) event.respondWith(load(event.request));
+  if (origin === location.origin && !pathname.includes("/v1/"))
+    event.respondWith(load(event.request));
 });
 
 async function load(request) {
