@@ -23,7 +23,7 @@ from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.shards import Position
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step
-from skywatch.live.gateway.history import FILE, History, Search
+from skywatch.live.gateway.history import FILE, AlertTables, Search
 from skywatch.live.gateway.index import Index
 from skywatch.storage.log import Log, Store
 from tests.live.delivery.outcomes import BEGAN, WEST, change
@@ -48,7 +48,7 @@ async def fill(log: Log) -> None:
         await writer.append(encode_step(Step(now, Position(0, [0]), deliveries, state.seqs, whole)))
 
 
-async def timed(index: Index, question: Callable[[History], object]) -> tuple[float, object]:
+async def timed(index: Index, question: Callable[[AlertTables], object]) -> tuple[float, object]:
     start = time.perf_counter()
     answer = await index.ask(question)
     return time.perf_counter() - start, answer
@@ -74,7 +74,7 @@ async def main(servers: Servers, folder: Path) -> None:
         for start in ("from nothing", "from its file"):
             index = Index(await SavedAlerts.load(log), folder)
             running = asyncio.create_task(index.run())
-            print(f"start {start}: {(await timed(index, History.progress))[0]:.2f} s")
+            print(f"start {start}: {(await timed(index, AlertTables.progress))[0]:.2f} s")
             for search in (Search(), Search(aircraft="000007"), Search(area_event=EVENT)):
                 await pages(index, search)
             seconds, _ = await timed(index, lambda h: h.incident("west", f"000007-{BEGAN + 35}"))

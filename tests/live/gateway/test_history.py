@@ -13,7 +13,7 @@ from skywatch.cluster.logs import ALERTS, MARKS
 from skywatch.live.delivery import area_events
 from skywatch.live.gateway import geojson, marks, replays
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.history import FILE, History, Search
+from skywatch.live.gateway.history import FILE, AlertTables, Search
 from skywatch.live.gateway.index import Index
 from skywatch.storage.log import Entry
 from tests.cluster.released.samples import unpack
@@ -116,7 +116,7 @@ async def test_the_index_carries_on_from_its_file_or_builds_it_again(rig, api, t
 def test_the_released_alerts_and_marks_open(tmp_path):
     unpack("cb68ade", tmp_path)
     received = json.loads((tmp_path / "received.json").read_text())
-    history, kept = History(""), marks.Marks(None)
+    history, kept = AlertTables(""), marks.Marks(None)
     with SavedLogs.reading(tmp_path / "backup") as logs:
         history.add([Entry(n, logs.get(ALERTS, n), 0) for n in logs.span(ALERTS)])
         kept._take(Entry(1, logs.get(MARKS, 1), 0))

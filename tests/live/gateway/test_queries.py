@@ -13,7 +13,7 @@ from skywatch.core.model.radios import ADVICE, RadioState
 from skywatch.live.delivery import saved
 from skywatch.live.gateway.volunteers import describe
 from skywatch.live.ingest.enquiry import ReceiverState
-from tests.live.delivery.outcomes import EAST, WEST, change, verdict
+from tests.live.delivery.outcomes import EAST, WEST, change, late, verdict
 from tests.live.gateway.rig import Stream, bearer
 
 UUID = "0f0e0d0c-0b0a-4908-8706-050403020100"
@@ -46,6 +46,16 @@ class Api:
 @pytest.fixture
 async def api(rig):
     return await Api.of(await rig.gateway())
+
+
+async def test_the_streams_events_are_as_described(rig, api):
+    stream = await Stream.open(api.gateway, "verdicts")
+    await rig.shards[0].say([verdict(1, WEST), late(1, WEST)])
+    for kind, name in [("verdicts", "Verdict"), ("late", "LateVerdict"), ("status", "Status")]:
+        data = (await stream.next(kind)).data
+        components = api.description["components"]
+        schema = components["schemas"][name] | {"components": components}
+        Draft202012Validator(schema).validate(data if kind == "status" else data[0])
 
 
 async def spoof(rig, api, address, at, *states):

@@ -2,6 +2,7 @@ import asyncio
 import json
 import socket
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from skywatch.live.gateway import gateway as gateway_module
 from skywatch.live.gateway import node, streams
 from skywatch.live.gateway.encoding import verdict_objects
 from skywatch.live.gateway.gateway import GATEWAY
+from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.index import Index
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, late, lost, outcome, verdict
 from tests.live.gateway.rig import Stream, bearer, make_tick, until
@@ -218,6 +220,14 @@ async def test_a_stream_that_waits_for_old_alerts_says_that_it_has_stalled(rig, 
     rebuilt.set()
     await stream.next("alert", seq=1)
     assert (await stream.next("comment")).raw == b"ok"
+
+
+async def test_old_alerts_come_from_the_log_while_the_index_cannot_be_built(rig, monkeypatch):
+    await open_incidents(rig, 1)
+    await (await Stream.open(await rig.gateway(), "alerts")).next("alert", seq=2)
+    monkeypatch.setattr(AlertTables, "add", Mock(side_effect=OSError("the disk is full")))
+    stream = await Stream.open(await rig.gateway("b"), "alerts", 0)
+    assert [(await stream.next("alert")).id for _ in range(2)] == ["1", "2"]
 
 
 async def test_the_alert_stream_stalls_without_a_dispatcher(rig):

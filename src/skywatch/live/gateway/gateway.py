@@ -63,12 +63,15 @@ class Gateway:
             if not limit.expired():
                 limit.reschedule(0)
 
-        async with patience(seconds) as limit:
-            watching = asyncio.create_task(give_up_if_cut_off())
-            try:
+        watching = asyncio.create_task(give_up_if_cut_off())
+        try:
+            async with asyncio.timeout(seconds) as limit:
                 yield
-            finally:
-                watching.cancel()
+        except TimeoutError:
+            reason = "this gateway cannot reach storage now; try another"
+            raise web.HTTPServiceUnavailable(text=reason, headers={"Retry-After": "1"}) from None
+        finally:
+            watching.cancel()
 
     async def operator(self, request: web.Request) -> Operator:
         """A token that is unknown here may have been made a moment ago, so ask before refusing."""
@@ -98,16 +101,6 @@ def bearer(request: web.Request) -> str:
 
 def unauthorized(reason: str) -> web.HTTPException:
     return web.HTTPUnauthorized(text=reason, headers={"WWW-Authenticate": "Bearer"})
-
-
-@contextlib.asynccontextmanager
-async def patience(seconds: float = PATIENCE_S) -> AsyncIterator[asyncio.Timeout]:
-    try:
-        async with asyncio.timeout(seconds) as limit:
-            yield limit
-    except TimeoutError:
-        reason = "this gateway cannot reach storage now; try another"
-        raise web.HTTPServiceUnavailable(text=reason, headers={"Retry-After": "1"}) from None
 
 
 async def read_body(request: web.Request, kind: type[_T]) -> _T:

@@ -61,7 +61,7 @@ class _Row(NamedTuple):
     alert: int
 
 
-class History:
+class AlertTables:
     """A copy of the alert log, so it may be deleted at any time. For one thread at a time."""
 
     def __init__(self, path: str) -> None:

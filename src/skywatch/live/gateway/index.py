@@ -1,14 +1,14 @@
-"""Keeps this gateway's `History` level with the alert log, and queries it off the event loop."""
+"""Keeps a gateway's `AlertTables` level with the alert log, and queries them off the event loop."""
 
 import asyncio
 import functools
 import sqlite3
 import tempfile
 import zlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import structlog
@@ -17,10 +17,14 @@ from aiohttp import web
 from skywatch.formats.alerts import Delivery
 from skywatch.live.delivery.saved import BATCH_ALERTS, SavedAlerts
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.history import FILE, History
+from skywatch.live.gateway.history import FILE, AlertTables
 from skywatch.storage.log import Entry
+from skywatch.storage.log.hedging import first_answer
 
 _BATCH_ENTRIES, _BATCH_BYTES = 4096, 1 << 20
+_BEHIND_STEPS = 100
+_LOOK_UP_S = 0.5
+_SEARCHES = 2  # at once; more would crowd out the reading that builds the tables
 _DAMAGE = (sqlite3.DatabaseError, msgspec.DecodeError)
 
 _T = TypeVar("_T")
@@ -36,8 +40,9 @@ class Index:
         self._thread = ThreadPoolExecutor(1, "history")
         self._number = -1  # of the last step taken in; -1 while there is no usable file
         self._grown, self._damaged = asyncio.Condition(), asyncio.Event()
+        self._searching = asyncio.Semaphore(_SEARCHES)
 
-    async def ask(self, question: Callable[[History], _T]) -> _T:
+    async def ask(self, question: Callable[[AlertTables], _T]) -> _T:
         """Waits until the history holds every alert that this gateway has seen."""
         number = self._alerts.number
         while True:
@@ -50,8 +55,25 @@ class Index:
                 self._damaged.set()
 
     async def after(self, operator: str, seq: int) -> list[Delivery]:
-        """The next few alerts from `seq + 1` on, if there are any."""
-        return await self.ask(lambda history: history.after(operator, seq, BATCH_ALERTS))
+        """The next few alerts, of which there must be one.
+
+        They come from the log if the tables are slow, as when they are being built.
+        """
+
+        async def search() -> list[Delivery]:
+            async with self._searching:
+                return await self._alerts.search(operator, seq)
+
+        def look_up() -> Coroutine[Any, Any, list[Delivery]]:
+            return self.ask(lambda history: history.after(operator, seq, BATCH_ALERTS))
+
+        found = await first_answer((attempt() for attempt in (look_up, search)), _LOOK_UP_S)
+        assert found
+        return found
+
+    def problem(self) -> str | None:
+        behind = self._number < 0 or self._number < self._alerts.number - _BEHIND_STEPS
+        return "indexing past alerts" if behind else None
 
     async def run(self) -> None:
         with self._thread:
@@ -66,7 +88,7 @@ class Index:
                 await asyncio.sleep(1)  # the disk may be full
 
     async def _use_file(self) -> None:
-        self._history = await self._call(lambda: History(str(self._path)))
+        self._history = await self._call(lambda: AlertTables(str(self._path)))
         try:
             number, checksum = await self._call(self._history.progress)
             if number and (

@@ -15,6 +15,7 @@ from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.gateway.app import make_app
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import Gateway
+from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Marks
 from skywatch.live.gateway.rivals import Rivals
 from skywatch.live.gateway.volunteers import count_receivers
@@ -41,6 +42,7 @@ async def run(node: Node) -> None:
             node.ready(
                 lambda: "a shard's verdicts are not arriving" if gateway.feed.stalled() else None,
                 lambda: "alerts are not arriving" if gateway.alerts_stalled() else None,
+                runner.app[INDEX].problem,
             )
             await asyncio.Future()
         finally:

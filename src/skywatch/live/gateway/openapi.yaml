@@ -13,8 +13,9 @@ paths:
     get:
       summary: Follow the verdicts
       description: >
-        Event `verdicts` holds an array of Verdict, `status` a Status, and `lost` an array of the
-        addresses unheard for 10 s. Without Last-Event-ID the stream starts from now.
+        Event `verdicts` holds an array of Verdict, `late` an array of LateVerdict, `status` a
+        Status, and `lost` an array of the addresses unheard for 10 s. Without Last-Event-ID the
+        stream starts from now.
       parameters: [{ $ref: "#/components/parameters/LastEventId" }]
       responses:
         "200": { $ref: "#/components/responses/Stream" }
@@ -58,8 +59,9 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Dated"
-                required: [verdicts]
+                required: [verdicts, partial]
                 properties:
+                  partial: { $ref: "#/components/schemas/Partial" }
                   verdicts: { type: array, items: { $ref: "#/components/schemas/Verdict" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/traffic.geojson:
@@ -150,7 +152,7 @@ paths:
                 required: [identical, verdict]
                 properties:
                   identical: { type: boolean }
-                  verdict: { $ref: "#/components/schemas/Verdict" }
+                  verdict: { $ref: "#/components/schemas/AnyVerdict" }
         default: { $ref: "#/components/responses/Error" }
   /v1/area-events:
     get:
@@ -254,7 +256,7 @@ components:
       schema: { type: string, pattern: "^[0-9a-f]{6}-[0-9]{1,10}$" }
   responses:
     Stream:
-      description: Server-sent events, without end.
+      description: Server-sent events. If they end, resume at another gateway.
       content: { text/event-stream: { schema: { type: string } } }
     GeoJson:
       description: >
@@ -271,8 +273,8 @@ components:
               features: { type: array, items: { type: object } }
     Error:
       description: >
-        400 a bad request, 401 a bad token, 404 not this operator's, 410 an event id that is too
-        old, 429 too many streams or replays, 503 try another gateway.
+        400 a bad request, 401 a bad token, 404 not this operator's, 408 a slow body, 410 an event
+        id that is too old, 429 too many streams or replays, 503 try another gateway.
       content: { text/plain: { schema: { type: string } } }
   schemas:
     Maybe: { type: [number, "null"] }
@@ -283,22 +285,36 @@ components:
       properties:
         time: { type: number }
         delayed: { type: boolean, description: The answer may be out of date. }
+    Partial:
+      type: boolean
+      description: An ingest node is out of reach or behind. What only it heard may come late.
     Status:
       $ref: "#/components/schemas/Dated"
-      required: [lag_s, stalled]
+      required: [partial, lag_s, stalled]
       properties:
+        partial: { $ref: "#/components/schemas/Partial" }
         lag_s: { type: number, description: How far the stream is behind the receivers. }
         stalled: { type: boolean, description: Another gateway may do better. }
     Ack: { type: object, required: [seq], properties: { seq: { type: integer, minimum: 0 } } }
     Verdict:
+      $ref: "#/components/schemas/AnyVerdict"
+      properties: { seq: { type: integer }, after_seq: { type: "null" } }
+    LateVerdict:
+      description: Of a message whose place in the order had been passed. It is never current.
+      $ref: "#/components/schemas/AnyVerdict"
+      properties: { seq: { type: "null" }, revision: { const: 0 } }
+    AnyVerdict:
       type: object
       required:
         [id, aircraft, seq, revision, verdict, resolution_km, frame, time, issued, lat, lon, model,
-         receptions, incident]
+         receptions, incident, after_seq, callsign, altitude_ft, outvoted]
       properties:
         id: { type: string }
         aircraft: { type: string, pattern: "^[0-9a-f]{6}$" }
-        seq: { type: integer }
+        seq: { type: [integer, "null"] }
+        after_seq:
+          type: [integer, "null"]
+          description: The seq of the last message before a late one; 0 if none, null if unknown.
         revision: { type: integer }
         verdict: { $ref: "#/components/schemas/Word" }
         resolution_km: { $ref: "#/components/schemas/Maybe" }
@@ -313,6 +329,9 @@ components:
         true_lat: { $ref: "#/components/schemas/Maybe" }
         true_lon: { $ref: "#/components/schemas/Maybe" }
         true_radius_km: { $ref: "#/components/schemas/Maybe" }
+        callsign: { type: [string, "null"] }
+        altitude_ft: { type: [integer, "null"] }
+        outvoted: { type: boolean, description: One or two receivers against the crowd. }
     Alert:
       type: object
       required:
