@@ -3,7 +3,7 @@
     python -m benchmarks.machines OUT --machines 6 --cap-mbit 80 --fault pause
 
 Each machine is a network namespace, so this needs root, `ip` and `tc`. It runs `bench peak`, and
-prints every two seconds what the machines sent each other.  Its report has the waits.
+prints every two seconds what the machines sent each other, then the report and each takeover.
 Give `--program` another checkout's `skywatch` to compare releases.
 """
 
@@ -18,6 +18,7 @@ import subprocess
 import sys
 import threading
 import time
+from datetime import datetime
 from pathlib import Path
 
 _CLONE_NEWNET = 0x40000000
@@ -162,6 +163,20 @@ def watch(machines, start, load):
             )
 
 
+def print_events(out, start):
+    """Each takeover, and each change in which machine is slow, since the load began."""
+    events = []
+    for path in out.glob("m*/logs/*.log"):
+        for line in path.read_text().splitlines():
+            if re.search("took over|machine is|loaded a checkpoint", line):
+                event = json.loads(line)
+                at_s = datetime.fromisoformat(event["timestamp"]).timestamp() - start
+                events.append((at_s, event["node"], event["event"]))
+    for at_s, node, event in sorted(events):
+        if at_s > 0:
+            print(f"{at_s:6.1f} s  {node}: {event}")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=lambda text: Path(text).resolve())
@@ -193,7 +208,9 @@ def main():
         def strike():
             time.sleep(start + 40 - time.time())
             for name in options.fault:
-                print(f"{name} from {time.time():.1f} for {options.fault_s} s", flush=True)
+                print(
+                    f"{name} from {time.time() - start:.1f} s for {options.fault_s} s", flush=True
+                )
                 FAULTS[name](machines, nodes, options.fault_s)
                 time.sleep(options.gap_s)
 
@@ -203,6 +220,7 @@ def main():
         for meter in meters:
             meter.wait()
         subprocess.run([*bench, "--only", "report"])
+        print_events(options.out, start)
 
 
 if __name__ == "__main__":

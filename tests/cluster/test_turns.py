@@ -47,7 +47,7 @@ def test_stuck_nodes_hold_up_the_next_only_briefly_and_one_asked_for_not_at_all(
 @pytest.mark.parametrize(("late_s", "waited_s"), [(12, 12), (1000, LONGEST_DEFERRAL_S)])
 def test_only_urgent_nodes_load_while_verdicts_are_late(late_s, waited_s):
     layout = plan([Machine(name, name, 7400) for name in "abc"], 10)
-    names = "gateway-0", "calibrator-a", "archiver-a", "scorer-0b", "dispatcher-b"
+    names = "gateway-0", "calibrator-a", "archiver-a", "learner-b", "dispatcher-b"
     ranks = {name: rank_of(layout, layout.node(name)) for name in names}
     began = launch_times(ranks, 1, asked_for=["dispatcher-b"], late_until_s=late_s)
     assert [began[name] for name in names] == pytest.approx([0, 0, waited_s, waited_s, 0], abs=1.1)

@@ -29,9 +29,12 @@ _URGENT: Final = (
 
 
 def rank_of(layout: Layout, node: NodeSpec) -> int:
-    """Those that verdicts and alerts need come first, and standbys last."""
+    """Those that verdicts and alerts need come first, and standbys last.
+
+    A standby scorer is not put off, though: until it has caught up, nobody can relieve its writer.
+    """
     if node != layout.group(node.role, node.index)[0]:
-        return len(_URGENT) + 1
+        return len(_URGENT) + (-1 if node.role is Role.SCORER else 1)
     return _URGENT.index(node.role) if node.role in _URGENT else len(_URGENT)
 
 
