@@ -19,7 +19,7 @@ from skywatch.client.events import read_events
 from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
 from skywatch.formats.tick import decode_tick
-from skywatch.live.delivery import excerpts, publisher, saved, steps, turn
+from skywatch.live.delivery import area_events, excerpts, publisher, saved, steps, turn
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.delivery import shards as shard_reader
 from skywatch.live.delivery.steps import decode_step
@@ -53,6 +53,8 @@ def short_memories(monkeypatch):
     monkeypatch.setattr(saved, "RECENT_ALERTS", 3)
     monkeypatch.setattr(saved, "BATCH_ALERTS", 4)
     monkeypatch.setattr(turn, "POSITION_STEP_S", 2.0)
+    monkeypatch.setattr(area_events, "QUIET_S", 6.0)
+    monkeypatch.setattr(area_events, "SETTLE_S", 1.0)
     monkeypatch.setattr(feed, "SEND_S", 1.0)
     monkeypatch.setattr(publisher, "KEEP_TICKS", 8)
     monkeypatch.setattr(publisher, "ANSWER_BYTES", 200)
@@ -256,6 +258,17 @@ def changes_were_saved_once(ticks, deliveries):
     return due <= {(alert.verdict_id, alert.state) for alert in made}
 
 
+def notices_were_saved_once(notices, operator):
+    """False while an event has yet to end."""
+    own = [notice for notice in notices if operator in notice.seqs]
+    assert [notice.seqs[operator] for notice in own] == list(range(1, len(own) + 1))
+    states = defaultdict(list)
+    for notice in own:
+        states[notice.event.area_event].append(notice.event.state)
+    assert all(told in (["opened"], ["opened", "ended"]) for told in states.values())
+    return all(len(told) == 2 for told in states.values())
+
+
 async def failover(world):
     store = world.store("a")
     await StoredRegistry(await store.ledger(REGISTRY)).edit(lambda _: founding(LAYOUT))
@@ -286,10 +299,13 @@ async def failover(world):
             shard_log(g, shard) for g, n in enumerate(LAYOUT.shard_counts) for shard in range(n)
         ]
         ticks = [decode_tick(data) for name in logs for data in world.entries(name)]
-        deliveries = [d for data in world.entries(ALERTS) for d in decode_step(data).deliveries]
+        saved_steps = [*map(decode_step, world.entries(ALERTS))]
+        deliveries = [delivery for step in saved_steps for delivery in step.deliveries]
+        notices = [notice for step in saved_steps for notice in step.notices]
         done = [each.judge(ticks, deliveries) for each in operators]
+        done += [notices_were_saved_once(notices, each.name) for each in operators]
         if changes_were_saved_once(ticks, deliveries) and all(done) and world.entries(logs[-1]):
-            return [each.alerts for each in operators]
+            return [notices, *(each.alerts for each in operators)]
         assert now() < deadline, "something was never delivered"
 
 
