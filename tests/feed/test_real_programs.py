@@ -1,6 +1,7 @@
 """The real capture through real decoders into a real cluster. Each test needs its program."""
 
 import contextlib
+import os
 import shutil
 import signal
 import socket
@@ -111,12 +112,14 @@ def readsb(addresses, uuid, *options, protocol="beast_reduce_plus_out"):
 @needs("readsb")
 def test_readsb_loses_nothing_on_the_documented_lines_while_a_node_is_silent(cluster):
     ultrafeeders = "--net-beast-reduce-interval=0.5", "--net-ro-interval-beast-reduce=0.12"
-    with readsb(cluster.wait_ready()["feed"][:2], uuid_of("r1"), *ultrafeeders) as radio:
+    addresses = cluster.wait_ready()["feed"][:2]
+    pid = cluster.node("ingest-0")["pid"]  # now, as readsb reduces frames that come in a bunch
+    with readsb(addresses, uuid_of("r1"), *ultrafeeders) as radio:
         try:
-            clocks = play(radio, lambda: cluster.signal(signal.SIGSTOP, "ingest-0"))
+            clocks = play(radio, lambda: os.kill(pid, signal.SIGSTOP))
             assert_recorded_once(cluster, "r1", clocks)
         finally:
-            cluster.signal(signal.SIGCONT, "ingest-0")
+            os.kill(pid, signal.SIGCONT)
         cluster.wait_ready()
         assert_recorded_once(cluster, "r1", clocks)
 
