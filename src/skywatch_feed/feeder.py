@@ -19,10 +19,12 @@ from skywatch_feed.wire import Ack, Hello, Piece, Welcome, encode, receive
 ACK_S: Final = 0.5
 ANSWER_S: Final = 2.0
 """A node that owes an Ack for this long is left for another."""
+WINDOW_PIECES: Final = 496
+"""Sent and not yet recorded. So is at most `_WINDOW_BYTES`, give or take one write."""
 SAVE_S: Final = 5.0
 """How often pieces are written to the disk, while some have waited longer than ANSWER_S."""
 
-_WINDOW_BYTES = 256 * 1024  # sent and not yet recorded
+_WINDOW_BYTES = 256 * 1024
 _LONGEST_PAUSE_S = 5.0
 
 _log = logging.getLogger(__name__)
@@ -93,6 +95,7 @@ class _Session:
         while True:
             self._changed.clear()
             has_room = sum(size for _, size in self._sent) < _WINDOW_BYTES
+            has_room &= len(self._sent) < WINDOW_PIECES
             if has_room and (pieces := self._spool.after(number, 16)):
                 if not self._sent:
                     self._expect_ack(True)

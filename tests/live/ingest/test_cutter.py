@@ -1,3 +1,5 @@
+from itertools import islice
+
 import numpy as np
 import pytest
 
@@ -56,13 +58,18 @@ def test_a_spool_keeps_its_age_and_is_charged_to_the_hours_that_it_covers():
     ages_s = np.arange(7200, 3, -0.5)
     frames = (beast(position(1, i), 10**9 + 6_000_000 * i) for i in range(len(ages_s)))
     pieces = map(Piece, range(len(ages_s)), ages_s.tolist(), frames)
-    receptions = cut(cutter, connection, b"".join(map(encode, pieces)), 0)
+    windows = iter(lambda: b"".join(map(encode, islice(pieces, 500))), b"")
+    receptions = np.concatenate([cut(cutter, connection, window, 0) for window in windows])
     assert np.all(receptions["server_time"] == START)
     assert receptions["lag_s"] == pytest.approx(ages_s, abs=0.01)
     assert np.all(receptions["flags"] & (BACKLOG | EXCESS | HEARSAY) == BACKLOG)
 
 
-@pytest.mark.parametrize("data", [b"\x00\x02no", encode(Piece(1, float("nan"), b""))])
+@pytest.mark.parametrize(
+    "data",
+    [b"\x00\x02no", encode(Piece(1, float("nan"), b"")), encode(Piece(1, 0.0, b"")) * 2000],
+    ids=["text", "no age", "too many"],
+)
 def test_a_relay_that_breaks_the_protocol_is_reported(data):
     cutter, connection = Cutter(0, None), Connection(None, 0, Relay(Hello("", 0)))
     assert not len(cut(cutter, connection, data, 0)) and cutter.garbled == [connection]

@@ -14,7 +14,7 @@ class Network:
         self.places, self.moves = [list(place) for place in places], []
         self._peers, self._stubborn = [Peers(index) for index in range(nodes)], stubborn
 
-    def run(self, seconds, full=()):
+    def run(self, seconds, full=(), slow=()):
         for _ in range(seconds):
             own = [
                 [(row, each) for each, (row, at) in enumerate(self.places) if at == index]
@@ -28,7 +28,7 @@ class Network:
             self.moves.append([])
             for index, peers in enumerate(self._peers):
                 peers.hear(reports)
-                for each in peers.to_send_on(own[index]):
+                for each in peers.to_send_on(own[index], slow=index in slow):
                     self.moves[-1].append(self.places[each][0])
                     self.places[each][1] = (index + (not self._stubborn)) % len(self._peers)
         counts = Counter(at for _, at in self.places)
@@ -59,3 +59,8 @@ def test_a_feeder_with_no_other_address_is_asked_once():
 def test_nothing_moves_to_nodes_that_want_no_more_or_for_a_small_difference():
     assert Network([(row, 0) for row in range(300)]).run(20, full=(1, 2)) == [300, 0, 0]
     assert Network([(row, 0) for row in range(6)]).run(20) == [6, 0, 0]
+
+
+def test_a_slow_machine_gives_up_its_feeders():
+    network = Network([(row, row % 3) for row in range(900)])
+    assert network.run(20, full=(0,), slow=(0,))[0] <= 5

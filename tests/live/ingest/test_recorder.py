@@ -19,7 +19,7 @@ from tests.live.ingest.rig import until
 def batch_of(serials, flags=0, time=0.0):
     receptions = np.zeros(len(serials), RECEPTION)
     receptions["body"], receptions["flags"] = serials, flags
-    return Batch(receptions, np.array([(time - 16, time, 0)], UPTIME))
+    return Batch(receptions, np.array([(time - 16, time, 0), (time - 16, time, 1)], UPTIME))
 
 
 class Log:
@@ -63,7 +63,8 @@ async def test_live_traffic_goes_first_and_no_uptime_covers_what_waits(tmp_path,
             await log.tick(recorder, batch_of([20 + tick], time=100.0 + tick), 100.0 + tick)
     assert log.serials() == [[0, 1, 2, 3, 4, 5, 14], [6, 7, 8, 9, 10, 11, 21], [12, 13, 22]]
     assert [header.backlog for header, _ in log.entries] == [True, True, False]
-    assert [batch.uptimes["since"].tolist() for _, batch in log.entries] == [[], [100.0], [86.0]]
+    since = [batch.uptimes[["receiver", "since"]].tolist() for _, batch in log.entries]
+    assert since == [[(1, 84)], [(0, 100), (1, 85)], [(0, 86), (1, 86)]]
 
 
 @pytest.mark.parametrize("entries", [0, 1, 2, 3])

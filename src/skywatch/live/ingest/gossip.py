@@ -1,5 +1,7 @@
 """An ingest node's part in the exchange of reports."""
 
+from typing import NamedTuple
+
 import numpy as np
 from prometheus_client import Counter
 
@@ -13,13 +15,19 @@ _MOST_DESCRIBED = 500  # in one report. More take turns.
 SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another node")
 
 
+class Health(NamedTuple):
+    prompt: bool  # the node's log is keeping up
+    has_room: bool  # it wants more feeders
+    slow: bool  # its machine is much slower than the others
+
+
 class Gossip:
     def __init__(self, ingest: int, feeders: Feeders, cutter: Cutter) -> None:
         self.peers = Peers(ingest)
         self._ingest, self._feeders, self._cutter = ingest, feeders, cutter
         self._count = 0
 
-    def exchange(self, heard: list[Report], now: float, *, prompt: bool, has_room: bool) -> Report:
+    def exchange(self, heard: list[Report], now: float, health: Health) -> Report:
         """Act on the reports since the last call, this node's own among them, and make the next."""
         self.peers.hear(heard)
         feeds, receivers = self._cutter.feeds.all_open()
@@ -30,14 +38,14 @@ class Gossip:
             for each in self._feeders
             if isinstance(each.sender, int) and not each.sent_away
         ]
-        spare = self.peers.to_send_on(staying)
+        spare = self.peers.to_send_on(staying, slow=health.slow)
         self._feeders.send_away(spare)
         SENT_ON.inc(len(spare))
         chosen = self._to_describe(receivers)
         stations = self._cutter.intake.describe(feeds[chosen], now)
-        feeders = len(staying) - len(spare) if has_room else None
+        feeders = len(staying) - len(spare) if health.has_room else None
         return Report(
-            self._ingest, prompt, feeders, as_bits(receivers), receivers[chosen], stations
+            self._ingest, health.prompt, feeders, as_bits(receivers), receivers[chosen], stations
         )
 
     def _compare(self, report: Report, feeds: Array, receivers: Array, now: float) -> None:

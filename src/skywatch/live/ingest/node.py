@@ -31,7 +31,7 @@ from skywatch.live.ingest.answers import answer_enquiries
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
-from skywatch.live.ingest.gossip import Gossip
+from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.greeting import greet_beast, greet_relay
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.recorder import Outlet, Recorder
@@ -45,7 +45,7 @@ since a frozen node cannot blame its log for the time that it lost."""
 SLOW_TICKS: Final = 3
 STALLED_TICKS: Final = 10
 RESTING_TICKS: Final = 150
-"""After it has refused feeders, before it asks the other nodes for some back."""
+"""After it has been slow or refused feeders, before it asks the other nodes for some back."""
 STOP_TICKS: Final = 15
 """A stopping node waits this long for feeders to hang up, not counting a backlog."""
 LAST_COMMIT_TICKS: Final = 25
@@ -60,7 +60,7 @@ FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 def warm() -> None:
     cutter = Cutter(0, lambda _hub, _source: None)
     batch = cutter.cut(Feeders().sweep(), 1.0)
-    report = Gossip(0, Feeders(), cutter).exchange([], 1.0, prompt=True, has_room=True)
+    report = Gossip(0, Feeders(), cutter).exchange([], 1.0, Health(True, True, False))
     cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
@@ -202,8 +202,10 @@ class _Ingest:
     async def _report(self, reports: Inbox) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
         prompt = self._recorder.ticks_behind <= SLOW_TICKS
+        if slow := self._node.store.bus.slow:
+            self._rested = self._ticks + RESTING_TICKS
         has_room = self._open and self._ticks >= self._rested
-        report = self._gossip.exchange(heard, self._node.now(), prompt=prompt, has_room=has_room)
+        report = self._gossip.exchange(heard, self._node.now(), Health(prompt, has_room, slow))
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
     async def _commit(self, header: Header, batch: Batch) -> None:

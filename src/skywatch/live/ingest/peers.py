@@ -84,10 +84,10 @@ class Peers:
             nodes[bits[receivers] > 0 if len(report.connected) else []] = ingest
         return nodes
 
-    def to_send_on(self, connections: list[tuple[int, _C]]) -> list[_C]:
+    def to_send_on(self, connections: list[tuple[int, _C]], *, slow: bool) -> list[_C]:
         """Of this node's connections, given oldest first with their receivers.
 
-        Each receiver is asked once, since it may know no other address.
+        Each receiver is asked once, since it may know no other address. A `slow` node has no share.
         """
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
             return []
@@ -96,6 +96,7 @@ class Peers:
         chosen = {row: each for row, each in connections if newest[row] is not each}
         chosen = {row: each for row, each in chosen.items() if row not in self._asked}
         share = (len(connections) + sum(self._feeders.values())) // (len(self._feeders) + 1)
+        share = 0 if slow else share
         excess = len(connections) - len(chosen) - share
         if excess > max(SPARE_FEEDERS, share // 8):
             rows = [row for row in self._movable(list(newest)) if row not in chosen]

@@ -6,16 +6,16 @@ that are still waiting, so after a crash the log says which of the held ones it 
 """
 
 import asyncio
-import math
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
-from typing import Final, NamedTuple
+from dataclasses import dataclass, replace
+from typing import Final, NamedTuple, Self
 
 import numpy as np
 import structlog
 from prometheus_client import Counter, Gauge
 
-from skywatch.core.intake.records import BACKLOG, Batch, empty_batch, joined
+from skywatch.base.jit import Array
+from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header
 from skywatch.live.ingest.holding import Holding
 
@@ -39,9 +39,15 @@ _log = structlog.get_logger()
 class _Parcel:
     time: float  # of its tick
     count: int
+    receivers: Array  # those whose receptions it has
     batch: Batch | None  # None while it is only on the disk
     backlog: bool = False
     held: bool = False
+
+    @classmethod
+    def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
+        receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"]))
+        return cls(time, len(batch.receptions), receivers, batch, backlog)
 
 
 class Outlet(NamedTuple):
@@ -61,11 +67,13 @@ class Recorder:
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
         lacking = [*map(range, ends[::2], ends[1::2]), range(self._next, 1 << 62)]
         self._on_disk = holding.numbers()
-        self._waiting = {
-            number: _Parcel(last.through, len(holding.read(number).receptions), None, True, True)
-            for number in self._on_disk
-            if any(number in each for each in lacking)
-        }
+        self._waiting: dict[int, _Parcel] = {}
+        for number in self._on_disk:
+            if any(number in each for each in lacking):
+                batch = holding.read(number)
+                time = float(batch.receptions["server_time"].max(initial=0.0))
+                parcel = _Parcel.of(time, batch, backlog=True)
+                self._waiting[number] = replace(parcel, batch=None, held=True)
         self._next = max([self._next - 1, *self._on_disk]) + 1
         WAITING.set_function(lambda: sum(parcel.count for parcel in list(self._waiting.values())))
 
@@ -74,7 +82,7 @@ class Recorder:
         first = self._next
         self.through, self._thawing = max(through, self.through), thawing
         for part, backlog in _parcels_of(batch):
-            self._waiting[self._next] = _Parcel(self.through, len(part.receptions), part, backlog)
+            self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
             self._next += 1
         self.ticks_behind += 1
         self._ticked.set()
@@ -149,8 +157,7 @@ class Recorder:
         backlog, batches = bool(left) or self._thawing, []
         for number, parcel in taken.items():
             batches.append(parcel.batch or await asyncio.to_thread(self._holding.read, number))
-        newest_left = max((parcel.time for parcel in left.values()), default=-math.inf)
-        batch = _listening_only_after(joined(batches), newest_left)
+        batch = _listening_only_after(joined(batches), list(left.values()))
         first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
         header = Header(self._last.through, through, first_id, count, parcels, backlog)
         await self._outlet.commit(header, batch)
@@ -161,8 +168,8 @@ class Recorder:
 
 
 def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
-    """The batch in parts, and whether each is a backlog. A small backlog stays with the rest."""
-    old = batch.receptions["flags"] & BACKLOG > 0
+    """The batch in parts, and whether each is a backlog or a flood. A small one stays."""
+    old = batch.receptions["flags"] & (BACKLOG | EXCESS) > 0
     if np.count_nonzero(old) < OLD_RECEPTIONS // 4:
         return [(batch, False)] if any(map(len, batch)) else []
     backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS // 3
@@ -171,10 +178,15 @@ def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
     return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]
 
 
-def _listening_only_after(batch: Batch, time: float) -> Batch:
+def _listening_only_after(batch: Batch, waiting: list[_Parcel]) -> Batch:
     """An uptime says that a receiver's copies are all in, so it must not cover any that wait."""
-    uptimes = batch.uptimes.compress(batch.uptimes["through"] > time)
-    uptimes["since"] = np.maximum(uptimes["since"], time)
+    uptimes = batch.uptimes
+    if waiting and len(uptimes):
+        newest = np.zeros(int(uptimes["receiver"].max()) + 1)
+        for parcel in waiting:
+            newest[parcel.receivers[parcel.receivers < len(newest)]] = parcel.time
+        uptimes["since"] = np.maximum(uptimes["since"], newest[uptimes["receiver"]])
+        uptimes = uptimes.compress(uptimes["since"] < uptimes["through"])
     return batch._replace(uptimes=uptimes)
 
 

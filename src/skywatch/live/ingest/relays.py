@@ -4,8 +4,12 @@ import math
 import socket
 from collections import deque
 from collections.abc import Callable
+from typing import Final
 
 from skywatch_feed.wire import Ack, Hello, Piece, encode, split
+
+MOST_PIECES: Final = 1024
+"""In one sweep. It is twice what a feeder may have unacknowledged."""
 
 
 class Relay:
@@ -19,9 +23,9 @@ class Relay:
 
     def pieces(self, data: bytes) -> tuple[list[Piece], bytes]:
         """The whole pieces in `data`, and the rest. Raises ConnectionError at anything else."""
-        pieces, rest = split(data, Piece)
-        if not all(0.0 <= piece.age_s < math.inf for piece in pieces):
-            raise ConnectionError("a piece has no age")
+        pieces, rest = split(data, Piece, MOST_PIECES)
+        if len(pieces) == MOST_PIECES or not all(0.0 <= piece.age_s < math.inf for piece in pieces):
+            raise ConnectionError("too many pieces, or one with no age")
         if pieces:
             self._taken = pieces[-1].number
         return pieces, rest
@@ -39,9 +43,9 @@ class Relay:
         An Ack that tells of nothing new keeps a feeder whose backlog waits behind others'.
         Raises OSError if the feeder has long read none.
         """
-        if now - self._acked >= self._ack_s:
-            while self._unrecorded and is_recorded(self._unrecorded[0][0]):
-                self._recorded = self._unrecorded.popleft()[1]
+        while self._unrecorded and is_recorded(self._unrecorded[0][0]):
+            self._recorded = self._unrecorded.popleft()[1]
+        if is_due := now - self._acked >= self._ack_s:
             self._acked = now
             link.sendall(encode(Ack(self._recorded)))
-        return bool(self._unrecorded)
+        return bool(self._unrecorded) or not is_due

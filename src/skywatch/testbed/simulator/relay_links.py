@@ -6,10 +6,11 @@ import time
 from collections import deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 
 from skywatch.testbed.simulator.links import Link, Links
 from skywatch_feed.decoder import PIECE_S
-from skywatch_feed.feeder import ACK_S, ANSWER_S
+from skywatch_feed.feeder import ACK_S, ANSWER_S, WINDOW_PIECES
 from skywatch_feed.spool import Held
 from skywatch_feed.wire import PIECE_BYTES, Ack, Hello, Piece, Welcome, encode, split
 
@@ -67,10 +68,12 @@ class RelayLinks(Links):
             spool.pieces.append(Held(spool.last, now, data))
         if link.number >= 0 and now - (spool.owed_since or now) > ANSWER_S:
             self._fail(link)
-        elif link.number >= 0 and spool.welcomed and spool.pieces and spool.sent < spool.last:
-            unsent = (piece for piece in spool.pieces if piece.number > spool.sent)
+        elif link.number >= 0 and spool.welcomed:
+            unsent = [p for p in islice(spool.pieces, WINDOW_PIECES) if p.number > spool.sent]
+            if not unsent:
+                return
             data = b"".join(encode(Piece(p.number, now - p.time, p.data)) for p in unsent)
-            spool.sent, spool.owed_since = spool.last, spool.owed_since or now
+            spool.sent, spool.owed_since = unsent[-1].number, spool.owed_since or now
             super().write(link.receiver, data)
 
     def _greeting(self, link: Link) -> bytes:
