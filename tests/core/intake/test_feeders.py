@@ -30,7 +30,7 @@ def test_a_counter_at_another_rate_is_no_clock(mhz, flush_s, aircraft):
     frames = frames_of(flushed(heard, flush_s), clock, addresses=addresses)
     receptions, uptimes, _ = take_all(frames)
     assert not np.any(
-        receptions["flags"][heard > START + (20 if 10 < mhz < 14 or aircraft < 10 else 6)]
+        receptions["flags"][heard > START + (25 if 10 < mhz < 14 or aircraft < 10 else 6)]
     )
     assert not np.any(receptions["flags"] & BACKLOG)
     error = receptions["server_time"] - receptions["lag_s"] - heard
@@ -38,14 +38,14 @@ def test_a_counter_at_another_rate_is_no_clock(mhz, flush_s, aircraft):
     assert uptimes[-1]["through"] - uptimes[-1]["since"] == 16
 
 
-@pytest.mark.parametrize("mhz", [11.6, 11.9, 11.99, 12.01, 12.4])
-def test_a_counter_that_is_a_little_out_still_dates_its_frames(mhz):
+@pytest.mark.parametrize("mhz", [11.3, 11.6, 11.9, 11.99, 12.01, 12.4, 12.7])
+def test_a_counter_that_is_a_little_out_misdates_no_frame_by_much(mhz):
     heard, addresses = traffic(400, 10)
     clock = ((heard - START + 5000) * mhz * 1e6).astype(np.int64)
     receptions = take_all(frames_of(flushed(heard, 0.5), clock, addresses=addresses)).receptions
     assert not np.any(receptions["flags"] & BACKLOG)
     error = receptions["server_time"] - receptions["lag_s"] - heard
-    assert np.abs(error[heard > START + 5]).max() < 0.3
+    assert np.abs(error[heard > START + 5]).max() < (0.3 if 11.5 < mhz < 12.5 else 0.8)
 
 
 def test_a_counter_is_believed_again_once_it_keeps_time():

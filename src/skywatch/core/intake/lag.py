@@ -32,6 +32,7 @@ _JUMP_BACK_S = 0.3
 _PAUSE_S, _LONG_PAUSE_S = 2.0, 5.0
 _CREEP, _CREEP_FROM_S, _CREEP_UNTIL_S = 1.5 * TOLERANCE, 0.1, 0.8
 _CREEP_AFTER_S, _CREEP_AFTER_FRAMES = 4.5, 16  # both
+_LONGEST_STEP, _NOT_GPS_S = 1 << 36, 60.0  # a longer step is a wild reading
 _DAY_S = 86_400.0
 
 TRACK = np.dtype(
@@ -69,12 +70,14 @@ TRACK = np.dtype(
 @inner
 def read(track: Record, clock: int, time: float) -> float:
     """A frame's clock in seconds, in the format that the feed seems to use. NaN if it is stuck."""
-    if clock != track.clock:
+    step = clock - track.clock
+    if step:
         track.clock, track.changed = clock, time
     elif time - track.changed > _JUMP_BACK_S:
         return math.nan
-    if not could_be_gps(clock):  # tells a Radarcape from a capture replayed at 89 times its speed
-        track.not_gps_until = time + 3.0
+    # Nanoseconds, or a capture replayed at 89 times its speed, run as fast as a Radarcape's stamps.
+    if 0 < step < _LONGEST_STEP and not could_be_gps(clock):
+        track.not_gps_until = time + _NOT_GPS_S
     if time - track.probe_time >= 0.5:
         _check_format(track, clock, time)
     return _reading_s(track, clock)
@@ -200,6 +203,7 @@ def _check_format(track: Record, clock: int, time: float) -> None:
     else:
         if track.gps:
             wrong = abs((clock - track.probe_clock) / COUNTS_PER_S - elapsed) < LIVE_S
+            wrong |= time < track.not_gps_until
         else:
             step = gps_seconds(clock) - gps_seconds(track.probe_clock)
             wrong = 0.5 * elapsed < step < 1.5 * elapsed and time > track.not_gps_until

@@ -173,12 +173,12 @@ def pick(
 def _judge(frame: Record, feed: Record, epoch: int) -> tuple[float, int]:
     track, time = feed.track, frame.server_time
     lag_s = lag.lag_of(track, frame.clock, time, epoch)
-    if epoch != lag.NO_EPOCH and lag.is_racing(track):
-        if rate.may_be_replay(feed.rate):
-            # The newest frame so far dates the others. That can order them, but is no evidence.
-            lag_s = lag.lag_of(track, frame.clock, time, track.epoch)
-            return (_stored(lag_s) if lag_s < _OLDEST_BURST_S else 0.0), BACKLOG
+    if rate.seems_fast(feed.rate):
         lag_s = math.nan
+    elif epoch != lag.NO_EPOCH and lag.is_racing(track):
+        # The newest frame so far dates the others. That can order them, but is no evidence.
+        lag_s = lag.lag_of(track, frame.clock, time, track.epoch)
+        return (_stored(lag_s) if lag_s < _OLDEST_BURST_S else 0.0), BACKLOG
     elif rate.is_untried(feed.rate):
         newest_lag_s = time - max(track.newest, feed.rate.reading_s) - track.floor
         lag_s = math.nan if newest_lag_s > _UNTRIED_LAG_S else lag_s  # as a slow counter's would be

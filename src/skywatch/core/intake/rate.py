@@ -17,7 +17,7 @@ TOLERANCE = 0.04
 
 _WINDOW_S, _WINDOW_FRAMES = 1.0, 4  # both
 _PROOF_S = 8.0
-_JITTER_S = 0.3
+_JITTER_S, _BATCH_S = 0.3, 2.5
 _RACING, _FASTEST = 1.5, 1000.0  # times 12 MHz
 _ECHO_S, _LONGEST_INTERVAL_S = 0.001, 0.62
 
@@ -25,6 +25,7 @@ RATE = np.dtype(
     [
         ("time", "f8"),  # of the last frame
         ("reading_s", "f8"),
+        ("began", "f8"),  # the first offset
         ("opened", "f8"),  # when this window did; 0 before the first
         ("lowest", "f8"),  # offset in this window
         ("last_opened", "f8"),
@@ -47,6 +48,8 @@ RATE = np.dtype(
 def note_frame(rate: Record, reading_s: float, time: float) -> None:
     offset, step_s, longest_s = time - reading_s, reading_s - rate.reading_s, time - rate.time + 1.0
     rate.reading_s, rate.time = reading_s, time
+    if not rate.windows and not rate.frames:
+        rate.began = offset
     if not 0.0 <= step_s < _FASTEST * longest_s:
         return  # a wild reading, or the one after it
     if time - rate.opened >= _WINDOW_S and rate.frames >= _WINDOW_FRAMES:
@@ -68,9 +71,10 @@ def note_step(rate: Record, step_s: float) -> None:
 
 
 @inner
-def may_be_replay(rate: Record) -> bool:
-    """Whether a counter that outruns the server's clock may still be counting at 12 MHz."""
-    return bool(rate.proven or rate.short_steps > 0.0)
+def seems_fast(rate: Record) -> bool:
+    """It has outrun the server's clock, and nothing shows that its frames are a replay."""
+    gained_s = rate.began - (rate.time - rate.reading_s)
+    return bool(not rate.proven and not rate.short_steps and gained_s > _BATCH_S)
 
 
 @inner
@@ -84,7 +88,7 @@ def doubt(rate: Record) -> None:
     """The counter may be another one now."""
     rate.proven = rate.wrong = False
     rate.frames = rate.windows = 0
-    rate.last_slid_s = 0.0
+    rate.last_slid_s = rate.short_steps = 0.0
 
 
 @inner
@@ -96,12 +100,12 @@ def _close_window(rate: Record) -> None:
         rate.first_opened, rate.first_lowest = rate.opened, rate.lowest
     tried_s, slid_s = rate.opened - rate.first_opened, rate.lowest - rate.first_lowest
     sliding = min(slope, rate.last_slope) > TOLERANCE or max(slope, rate.last_slope) < -TOLERANCE
-    ended = tried_s >= _PROOF_S
-    sliding |= ended and slid_s * rate.last_slid_s > 0.0
-    if sliding and abs(slid_s) > _JITTER_S + TOLERANCE * tried_s:
-        rate.wrong |= slid_s > (1.0 - _RACING) * tried_s or not may_be_replay(rate)
+    ended, beyond_s = tried_s >= _PROOF_S, abs(slid_s) - TOLERANCE * tried_s
+    again = ended and slid_s * rate.last_slid_s > 0.0
+    if (sliding and beyond_s > _JITTER_S) or (again and beyond_s > 0.0):
+        rate.wrong |= slid_s > (1.0 - _RACING) * tried_s or not rate.short_steps
     if ended:
-        rate.proven = abs(slid_s) < TOLERANCE * tried_s
+        rate.proven = beyond_s < 0.0
         rate.wrong &= not rate.proven
         rate.first_opened, rate.first_lowest, rate.last_slid_s = rate.opened, rate.lowest, slid_s
     rate.last_opened, rate.last_lowest, rate.last_slope = rate.opened, rate.lowest, slope

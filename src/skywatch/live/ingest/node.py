@@ -119,6 +119,8 @@ class _Ingest:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
         if behind > SLOW_TICKS and not self._node.store.bus.connected:
             return "cannot record: it is cut off from the other machines"
+        if behind > SLOW_TICKS and self._node.store.bus.slow:
+            return "cannot record in time: its machine is much slower than the others"
         if behind > STALLED_TICKS:
             return "cannot record: no majority of storage nodes takes its writes in time"
         return "cannot record as fast as feeders send" if self._recorder.is_full else None
