@@ -1,6 +1,6 @@
 import pytest
 
-from skywatch.history.archive import building, planning
+from skywatch.history.archive import building, planning, trimming
 from tests.history.archive.rig import Rig
 from tests.storage.log.fake import simulate
 
@@ -10,6 +10,7 @@ def run(tmp_path, monkeypatch):
     monkeypatch.setattr(planning, "_WORTH_A_SEGMENT", 1000)
     monkeypatch.setattr(planning, "MOST_TICKS", 25)
     monkeypatch.setattr(planning, "ANCHOR_S", 120)
+    monkeypatch.setattr(trimming, "ENTRIES_FED_AGAIN", 1)
     monkeypatch.setattr(building, "_PART_BYTES", 15_000)
 
     def run(story, seed=0, **options):

@@ -89,7 +89,7 @@ def test_logs_keep_what_scorers_the_dispatcher_and_operators_may_read(run):
         bookmark = decode_progress(ticks[-1]).checkpoint
         start = decode_progress(ticks[bookmark.tick - 1])
         whole = decode_stamp(rig.world.entries("calibration")[start.calibration - 1]).whole
-        assert await rig.first("receptions-1") == start.consumed[1].number + 1
+        assert await rig.first("receptions-1") == start.consumed[1].number
         assert await rig.first("calibration") == whole > 1
         assert await (await rig.store.ledger("checkpoints-0-0")).first() == bookmark.number
         rig.dispatching = False

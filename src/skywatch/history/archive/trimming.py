@@ -14,6 +14,8 @@ from skywatch.storage.log import Ledger, Log, Store
 
 VERDICTS_KEPT_S: Final = 3600.0 + 120.0
 """An operator's event id is good for an hour."""
+ENTRIES_FED_AGAIN: Final = 100
+"""Of a reception log, before a checkpoint. A scorer that cannot use the checkpoint reads them."""
 
 
 async def needed_by(
@@ -31,7 +33,8 @@ async def needed_by(
         needed |= {shard.log: bookmark.tick, shard.checkpoints: bookmark.number}
         starts.append(decode_progress(await entry_of(store, shard.log, bookmark.tick)))
     for ingest in set.intersection(*(set(start.consumed) for start in starts)):
-        needed[logs.reception_log(ingest)] = min(s.consumed[ingest].number for s in starts) + 1
+        taken = min(start.consumed[ingest].number for start in starts)
+        needed[logs.reception_log(ingest)] = max(taken + 1 - ENTRIES_FED_AGAIN, 1)
     if calibration := min(start.calibration for start in starts):
         stamp = decode_stamp(await entry_of(store, logs.CALIBRATION, calibration))
         cells = decode_stamp(await entry_of(store, logs.CELLS, stamp.cells))
