@@ -135,6 +135,18 @@ async def test_alerts_go_on_after_what_was_acknowledged(old):
         assert (alert["incident"], alert["state"]) == (old.alerts[0]["incident"], "closed")
 
 
+async def test_its_verdict_stream_goes_on_from_an_old_event_id(old):
+    if old.cluster.folder.name != "cluster":
+        pytest.skip("a restored cluster has ids of its own")
+    due, found = old.verdicts[old.verdict_cursor["after"] :], []
+    stream = Client(old.cluster.status()["api"], old.token).verdicts(old.verdict_cursor["id"])
+    async with asyncio.timeout(60), contextlib.aclosing(stream):
+        while len(found) < len(due):
+            event = await anext(stream)
+            found += event.data if event.kind == "verdicts" else []
+    assert same_in_their_fields(found[: len(due)], due)
+
+
 async def test_its_marks_are_kept(old):
     if not hasattr(old, "marking"):
         pytest.skip("this sample has no marks")

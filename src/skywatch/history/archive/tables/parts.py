@@ -22,14 +22,18 @@ _ROWS: Final = 1 << 26  # one row group and long pages, since a part is only eve
 _PAGE_BYTES: Final = 8 << 20
 _WITH_IDS: Final = ("receptions", "uptimes")
 _ENCODINGS: Final = {
-    "DELTA_BINARY_PACKED": ("id", "number", "entry", "tick", "seq", "receptions.list.element"),
+    "DELTA_BINARY_PACKED": (
+        *("id", "receiver_row", "connection", "number", "entry"),
+        *("tick", "seq", "receptions.list.element"),
+    ),
     "BYTE_STREAM_SPLIT": (
-        *("clock", "message", "lag_s", "since", "through"),
+        *("clock", "signal", "message", "lag_s", "since", "through"),
         *("time", "lat", "lon", "resolution_km", "altitude_ft"),
     ),
-    "PLAIN": ("data", "frame", "used", "head", "body"),
+    "PLAIN": ("data", "frame", "flags", "used", "head", "body"),
 }
 """By column. Any other gets a dictionary. journal/archive-segments.md has each one's size."""
+_NOISE: Final = ("id", "clock", "signal", "lag_s", "frame", "data")  # effort gains nothing on these
 
 
 def encode_part(
@@ -77,19 +81,22 @@ def decode_part(fetched: Fetched, aircraft: Aircraft = None) -> Contents:
 def _table(data: bytes) -> pa.Table:
     file = pq.ParquetFile(pa.py_buffer(data))
     wanted = [name for name in file.schema_arrow.names if name != "receiver"]
-    return file.read(wanted, use_threads=False)
+    table = file.read(wanted, use_threads=False)
+    return pa.table(table.columns, names=wanted)  # so that each column may hold nulls again
 
 
 def _parquet(table: pa.Table) -> bytes:
     encodings = {name: encoding for encoding, names in _ENCODINGS.items() for name in names}
     if "id" in table.column_names and table["id"].type == pa.string():
         encodings["id"] = "DELTA_BYTE_ARRAY"
+    fields = (field.with_nullable(table[field.name].null_count > 0) for field in table.schema)
     sink = pa.BufferOutputStream()
     pq.write_table(
-        table,
+        pa.table(table.columns, schema=pa.schema(fields)),
         sink,
         compression="zstd",
-        compression_level=3,
+        compression_level={name: 1 if name in _NOISE else 3 for name in table.column_names},
+        write_batch_size=1 << 14,
         column_encoding=encodings,
         use_dictionary=[name for name in table.column_names if name not in encodings],
         dictionary_pagesize_limit=1 << 28,
