@@ -1,7 +1,7 @@
 """Finds the segments that hold a log's entries, and opens them ahead of their readers."""
 
 import asyncio
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Iterable
 from typing import Final, Literal, NamedTuple
 
@@ -25,6 +25,8 @@ from skywatch.storage.log.search import bisect_numbers
 
 _TRAFFIC: Final = ("entries", "receptions", "verdicts")
 _MIXED: Final = ("traffic", "receptions", "verdicts")  # the kinds of part that have either
+_PARTS_AHEAD: Final = 2
+_OPEN_QUERIES: Final = 32
 _OPEN_SEGMENTS: Final = 4  # for each query; readers of several logs move through the same few
 
 
@@ -75,7 +77,7 @@ class Archive:
     def __init__(self, store: Store, sources: Sources) -> None:
         self._store, self._sources = store, sources
         self._segments = {0: Segment()}  # a listed segment never changes
-        self._open: dict[Query, dict[int, asyncio.Task[Opened]]] = defaultdict(dict)
+        self._open: dict[Query, dict[int, asyncio.Task[Opened]]] = {}  # the last used is last
 
     async def read(
         self, log: str, first: int, last: int, query: Query
@@ -92,11 +94,17 @@ class Archive:
                 first = end + 1
 
     async def scan(self, last: int, query: Query) -> AsyncGenerator[Contents, None]:
-        """Every part of the segments up to this one, with nothing kept in memory."""
+        """Every part of the segments up to this one, with only a few in memory at once."""
+        ahead = deque[asyncio.Future[Contents]]()
         async for segment in (await Catalogue.open(self._store)).read(1, last):
             fetched = await self._sources.fetch(segment.name, query.tables_of)
             while fetched:
-                yield await asyncio.to_thread(decode_part, fetched.pop(0), query.aircraft)
+                decoding = asyncio.to_thread(decode_part, fetched.pop(0), query.aircraft)
+                ahead.append(asyncio.ensure_future(decoding))
+                if len(ahead) > _PARTS_AHEAD:
+                    yield await ahead.popleft()
+        while ahead:
+            yield await ahead.popleft()
 
     async def whole_from(self) -> float:
         """Any verdict issued since then can be replayed. Earlier ones' input may be thinned."""
@@ -134,7 +142,9 @@ class Archive:
         return self._segments[number]
 
     def _opening(self, segment: Segment, query: Query) -> asyncio.Task[Opened]:
-        recent = self._open[query]
+        recent = self._open[query] = self._open.pop(query, {})
+        if len(self._open) > _OPEN_QUERIES:
+            del self._open[next(iter(self._open))]
 
         def forget_failure(task: asyncio.Task[Opened]) -> None:
             if task.cancelled() or task.exception():

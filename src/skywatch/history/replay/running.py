@@ -1,15 +1,19 @@
 """Runs the engine from a checkpoint up to each stored verdict, for the aircraft asked about alone.
 
-The stored verdicts are used for nothing but comparison. All runs move through time together, so
-that the receptions and models that several shards need are read once.
+The stored verdicts are used for nothing but comparison. Runs that overlap move through time
+together, so that the receptions and models that several shards need are read once.
 """
 
 import asyncio
 import heapq
+import math
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import aclosing
 from itertools import groupby
-from typing import Any, NamedTuple
+from operator import itemgetter
+from typing import Any, NamedTuple, TypeAlias
+
+import pyarrow.compute as pc
 
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.engine import Engine
@@ -25,6 +29,9 @@ from skywatch.history.replay.choosing import Stored
 from skywatch.history.replay.old_release import OldRelease, OldRun
 from skywatch.history.replay.tape import Tape
 from skywatch.storage.log import Trimmed
+
+_Timed: TypeAlias = tuple[float, list[Stored]]
+"""A run, and when its first tick was issued."""
 
 
 class Replayed(NamedTuple):
@@ -59,16 +66,33 @@ async def replay(
     named = {(stored.shard, stored.checkpoint) for stored in verdicts}
     kept = {each: await _kept_checkpoint(history, *each) for each in named}
     runs = _runs([s._replace(checkpoint=kept[s.shard, s.checkpoint]) for s in verdicts])
-    async with aclosing(Tape(history, frozenset(each.aircraft for each in verdicts))) as tape:
-        steps = [_steps(history, tape, run, old_release) for run in runs]
-        waiting = [((await anext(each))[0], place) for place, each in enumerate(steps)]
-        heapq.heapify(waiting)
-        while waiting:
-            _, place = heapq.heappop(waiting)
-            if step := await anext(steps[place], None):
-                heapq.heappush(waiting, (step[0], place))
-                for result in step[1]:
-                    yield result
+    starts = []
+    for run in runs:
+        log = await history.log(run[0].shard.log)
+        starts.append(((await log.progress_at(run[0].checkpoint.tick + 1)).issued, run))
+    for together in _overlapping(starts):
+        aircraft = frozenset(stored.aircraft for _, run in together for stored in run)
+        async with aclosing(Tape(history, aircraft)) as tape:
+            steps = [_steps(history, tape, run, old_release) for _, run in together]
+            waiting = [(start, place) for place, (start, _) in enumerate(together)]
+            while waiting:
+                _, place = heapq.heappop(waiting)
+                if step := await anext(steps[place], None):
+                    heapq.heappush(waiting, (step[0], place))
+                    for result in step[1]:
+                        yield result
+
+
+def _overlapping(runs: list[_Timed]) -> list[list[_Timed]]:
+    """Groups that share no time, each in the order of its runs' starts."""
+    groups: list[list[_Timed]] = []
+    end = -math.inf
+    for start, run in sorted(runs, key=itemgetter(0)):
+        if start > end:
+            groups.append([])
+        groups[-1].append((start, run))
+        end = max(end, run[-1].verdict["issued"])
+    return groups
 
 
 async def _steps(
@@ -77,7 +101,6 @@ async def _steps(
     """Each tick's time of issue, with the wanted verdicts that it gave."""
     shard, mark = verdicts[0].shard, verdicts[0].checkpoint
     log = await history.log(shard.log)
-    yield (await log.progress_at(mark.tick + 1)).issued, []  # load nothing until its turn comes
     aircraft = frozenset(stored.aircraft for stored in verdicts)
     wanted = {tick: list(group) for tick, group in groupby(verdicts, lambda stored: stored.tick)}
     mark, checkpoint = await _load(history, shard, mark)
@@ -132,5 +155,6 @@ def _compare(wanted: list[Stored], outcome: Outcome) -> list[Replayed]:
     if not wanted:
         return []
     rows = ticks_table([(wanted[0].tick, outcome)])
+    rows = rows.filter(pc.field("id").isin([each.verdict["id"] for each in wanted]))
     computed = {row["id"]: row for row in rows.to_pylist()}
     return [Replayed(each.verdict, computed.get(each.verdict["id"])) for each in wanted]
