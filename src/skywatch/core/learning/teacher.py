@@ -18,6 +18,7 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites
 
 CALIBRATE_EVERY_S = 1.0
+_RECEIVERS_PER_S = 4000  # whose cells are worked out, at most
 
 
 class Calibrator:
@@ -57,7 +58,7 @@ class Learner:
     def __init__(self, model: Model) -> None:
         self._cells = CellLearner(model.sites, model.cells)
         self._began = math.inf
-        self._least_s = 2.0 if model.cells.outcomes.any() else 0.0
+        self._least_s = max(2.0 * model.cells.outcomes.any(), len(model.radios) / _RECEIVERS_PER_S)
         self.due = math.inf
 
     def add_sites(self, sites: Sites) -> None:

@@ -18,6 +18,7 @@ from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 _SWAP_SURE, _SWAP_MOST = 3.0, 12.0
 _FAR_APART_M: Final = 1500e3  # then one aircraft near the swapped site is no coincidence
 _RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
+_MOST_COMPARED: Final = 16  # copies of one message, each with every other
 _TWIN_SURE, _TWIN_MOST = 12.0, 20.0
 
 IDENTITY: Final = np.dtype(
@@ -56,7 +57,10 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
         own = copies[message.first : message.first + message.count]
         for copy in own:
             row = rows[copy.receiver]
-            _compare_copies(row, copy, own)
+            if len(own) <= _MOST_COMPARED:
+                _compare_copies(row, copy, own)
+            if row.swap_case <= -_SWAP_MOST:  # settled for good, since a row's site never changes
+                continue
             if abs(message.time - row.counted_at) > _RECOUNT_S:
                 row.counted, row.counted_at = 0, message.time
             if not row.counted >> (message.aircraft % 61) & 1:
