@@ -19,7 +19,7 @@ _SOLVED: Final = 2e-6  # of each clock's chi-square, which leaves it a metre or 
 _LASTING_M: Final = 30.0  # aircraft errors persist, so a second's mean is never better than this
 _MOST_WANDER_M2_S3: Final = 50.0
 _FLOOR: Final = 1000.0**-2  # a prior, so that what one second barely shows is not guessed at
-_COMPANY_S: Final = 15.0
+_COMPANY_S: Final = 40.0
 
 TERM = np.dtype(
     [*((name, "f4") for name in ("weight", "a", "b", "c")), ("receiver", "u4"), ("count", "u4")],

@@ -14,14 +14,17 @@ import numpy as np
 from skywatch.base.geo import LIGHT_M_S, Point, dot, east_north_up, minus, moved
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.learning.clocks.tracks import line_variance_m2
-from skywatch.core.learning.clocks.window import Window, copy_at, point_of
+from skywatch.core.learning.clocks.window import Basis, Window, copy_at, point_of
 
 OUTLIER_SIGMAS: Final = 4.0
+FIXING: Final = 3
+"""So many receivers fix a position by themselves."""
 
 _HONEST_M: Final = 60.0
 _LATENCY_S: Final = 0.35  # an honest position is this stale or early, one sigma
 _HEIGHT_M: Final = 250.0  # claimed heights are barometric
 _LOOSE_M: Final = 2_000.0
+_FREE_M: Final = 20_000.0  # a position that came from the clocks tells nothing more about them
 _LINEAR_M: Final = 5_000.0  # beyond this the straight-line model of the error fails
 _OUTLIER_COST: Final = 16.0  # costs are -2 log likelihood
 _LOOSE_COST: Final = 2.0
@@ -103,10 +106,9 @@ def sight(
 def agree(message: Record, witnesses: Array, believe: bool) -> Consensus:
     """Find the consensus, and mark who shares it. Without `believe`, the prior is always loose."""
     best, dissent = _NO_CONSENSUS, 0
+    wide = _isotropic(_FREE_M if message.basis == Basis.LOCATED.value else _LOOSE_M)
     for loose in range(not believe, 2):
-        fit, dropped = _trim(
-            witnesses, _isotropic(_LOOSE_M) if loose else _honest(message), loose > 0
-        )
+        fit, dropped = _trim(witnesses, wide if loose else _honest(message), loose > 0)
         if fit.cost + _LOOSE_COST * loose < best.cost:
             best, dissent = fit, dropped
         if not dropped and fit.cost < len(witnesses) + 4.0:
@@ -114,6 +116,23 @@ def agree(message: Record, witnesses: Array, believe: bool) -> Consensus:
     for index in range(len(witnesses)):
         witnesses[index].agrees = not dissent >> index & 1
     return best
+
+
+@inner
+def relocate(window: Window, tracks: Array, message: Record, island: int, witnesses: Array) -> None:
+    """Move a roughly located message to where this island's clocks put it."""
+    for _ in range(3):
+        present = witnesses[: gather(window, tracks, message, island, -1, witnesses)]
+        if len(present) < FIXING:
+            return
+        for witness in present:
+            witness.agrees = True
+        fit = _fit(present, _isotropic(_FREE_M), True)
+        step_m2 = fit.error_east_m**2 + fit.error_north_m**2
+        if not _LOOSE_M**2 < step_m2 < (2.0 * _FREE_M) ** 2:
+            return
+        point = located(fit, message, east_north_up(point_of(message)))[0]
+        message.x, message.y, message.z = moved(point, point, -step_m2 / (2.0 * dot(point, point)))
 
 
 @inner

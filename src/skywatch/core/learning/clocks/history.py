@@ -4,7 +4,7 @@ from typing import Final
 
 from skywatch.base.geo import LIGHT_M_S, east_north_up
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.learning.clocks.consensus import agree, expected, gather, located, sight
+from skywatch.core.learning.clocks.consensus import FIXING, agree, expected, gather, located, sight
 from skywatch.core.learning.clocks.line import FEWEST_MARKS, MAX_MARKS
 from skywatch.core.learning.clocks.window import (
     DISORDER_S,
@@ -17,7 +17,6 @@ from skywatch.core.learning.clocks.window import (
 )
 
 HISTORY_S: Final = 30.0
-_FIXING: Final = 3  # receivers that fix a position by themselves
 _VAGUE_M: Final = 400.0  # a mark less sure than this is no use
 
 
@@ -117,7 +116,7 @@ def take_marks(
     marks: Array,
 ) -> int:
     """Fill in and count marks: these copies, as timed by the other clocks of an island."""
-    fewest = 1 if believe else _FIXING
+    fewest = 1 if believe else FIXING
     shared = count = credit = 0
     for serial in serials:
         shared += _company(window, tracks, serial, island) >= fewest
@@ -129,7 +128,7 @@ def take_marks(
         copy, message = copy_at(window, serial), message_of(window, serial)
         others = witnesses[: gather(window, tracks, message, island, copy.receiver, witnesses)]
         believed = believe and message.basis == Basis.BELIEVED.value
-        if len(others) < (1 if believed else _FIXING):
+        if len(others) < (1 if believed else FIXING):
             continue
         fit = agree(message, others, believed)
         if fit.agreeing:

@@ -13,6 +13,7 @@ from skywatch.core.learning.clocks.consensus import (
     agree,
     gather,
     refit,
+    relocate,
 )
 from skywatch.core.learning.clocks.islands import link
 from skywatch.core.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose
@@ -29,6 +30,7 @@ _STEP_M: Final = 300.0  # the smallest step looked for: a microsecond
 _ALARM_NATS: Final = 12.5
 _MOST_NATS: Final = 3.2  # from one ordinary copy, so that it takes four to raise the alarm
 _TELLING_M: Final = 250.0  # the others must fix the time this well for a copy to vouch
+_TELLING_LOCATED_M: Final = 600.0  # in a siege there is nothing better
 _WARY_M: Final = 400.0  # the error allowed to every claim that corrects a clock
 _OUTLIER_MEMORY: Final = 128.0  # copies
 _STALE_S: Final = 1.0
@@ -47,6 +49,8 @@ def watch(
             continue
         _check_counters(window, tracks, message)
         island = _next_island(window, tracks, message, 0)
+        if island and message.basis == Basis.LOCATED.value:
+            relocate(window, tracks, message, island, witnesses)
         while island and message.basis != Basis.FALSE.value:
             present = witnesses[: gather(window, tracks, message, island, -1, witnesses)]
             island = _next_island(window, tracks, message, island)
@@ -91,10 +95,11 @@ def _next_island(window: Window, tracks: Array, message: Record, after: int) -> 
 def _judge(
     tracks: Array, message: Record, witnesses: Array, fit: Consensus, wary: Consensus
 ) -> None:
+    telling_m = _TELLING_LOCATED_M if message.basis == Basis.LOCATED.value else _TELLING_M
     for witness in witnesses:
         track = tracks[witness.receiver]
         late_m, variance_m2 = against_others(fit, witness)
-        witness.confirms = witness.agrees and variance_m2 < _TELLING_M**2 + 3.0 * track.noise_m2
+        witness.confirms = witness.agrees and variance_m2 < telling_m**2 + 3.0 * track.noise_m2
         if not witness.agrees:
             _accuse(track, message, late_m, variance_m2, fit)
         elif witness.confirms:

@@ -17,7 +17,7 @@ DISORDER_S: Final = 3.0
 """Samples come out of order by less than this."""
 
 _COPIES_PER_RECEIVER: Final = 256
-_LOCATED_M: Final = 3000.0
+_LOCATED_M: Final = 30_000.0
 
 
 class Basis(IntEnum):
