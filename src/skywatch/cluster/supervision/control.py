@@ -63,10 +63,15 @@ def record_pids(folder: Path, pids: dict[str, int]) -> None:
     draft.replace(draft.with_suffix(".json"))
 
 
+def recorded_pids(folder: Path) -> dict[str, int]:
+    """The nodes' and the supervisor's, by name. Any of them may have died since."""
+    return msgspec.json.decode((folder / "run" / "pids.json").read_bytes(), type=dict[str, int])
+
+
 def _living_pids(folder: Path) -> dict[str, int]:
     """Only the supervisor's own children, since any other process may have reused a number."""
     try:
-        pids: dict[str, int] = json.loads((folder / "run" / "pids.json").read_text())
+        pids = recorded_pids(folder)
         children = psutil.Process(pids[_SUPERVISOR]).children()
         living = {child.pid for child in children if child.status() != psutil.STATUS_ZOMBIE}
     except (OSError, ValueError, psutil.Error):

@@ -12,7 +12,7 @@ import pyarrow as pa
 from prometheus_client.parser import text_string_to_metric_families
 
 from skywatch.cluster.config import Config
-from skywatch.cluster.supervision.control import ask, read_status
+from skywatch.cluster.supervision.control import ask, recorded_pids
 from skywatch.offline.files.writer import table_writer
 from skywatch.testbed.bench.plan import Plan
 
@@ -86,13 +86,7 @@ def _bytes_so_far(config: Config) -> Counter[str]:
 
 
 def _processes(config: Config) -> dict[int, tuple[str, str]]:
-    local = {node.name for node in config.local_nodes}
-    nodes = read_status(config).nodes
-    found = {node.pid: (node.name, node.role) for node in nodes if node.pid and node.name in local}
-    for pid in list(found)[:1]:
-        with contextlib.suppress(psutil.Error):
-            found[psutil.Process(pid).ppid()] = (
-                f"supervisor-{config.own_machine.name}",
-                "supervisor",
-            )
-    return found
+    """Asking for the cluster's status would add to the cost that is being measured."""
+    nodes = {node.name: (node.name, node.role.value) for node in config.local_nodes}
+    supervisor = f"supervisor-{config.own_machine.name}", "supervisor"
+    return {pid: nodes.get(name, supervisor) for name, pid in recorded_pids(config.folder).items()}
