@@ -33,6 +33,9 @@ class Role(StrEnum):
     ARCHIVER = "archiver"
 
 
+_KEEPING_FILES: Final = (Role.STORAGE, Role.ARCHIVER, Role.INGEST, Role.GATEWAY, Role.SCORER)
+
+
 class Machine(msgspec.Struct, frozen=True):
     name: str
     host: str  # the name or address that others connect to
@@ -183,7 +186,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return path if path.is_dir() else None
 
     def data_dir(self, node: NodeSpec) -> Path | None:
-        keeps_files = node.role in (Role.STORAGE, Role.ARCHIVER, Role.INGEST, Role.GATEWAY)
+        keeps_files = node.role in _KEEPING_FILES
         return self.folder / self.data / node.name if keeps_files else None
 
     def probe_socket(self, node: NodeSpec) -> str:

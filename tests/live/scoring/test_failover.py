@@ -263,6 +263,42 @@ def test_a_scorer_that_restarts_is_given_a_checkpoint_and_runs_few_ticks_again(m
     assert longest_pause_s(cluster.ticks(), 5) < 1.5
 
 
+@pytest.mark.parametrize("disk", ["intact", "damaged", "another cluster's"])
+def test_a_local_checkpoint_shortens_a_restart_only_if_it_is_sound(disk, monkeypatch, tmp_path):
+    rerun, numbers = Replica.rerun, []
+    file = tmp_path / "data/scorer-0a/checkpoint"
+    file.parent.mkdir(parents=True)
+
+    async def noting_the_entry(replica, progress):
+        numbers.append(replica.number + 1)
+        return await rerun(replica, progress)
+
+    async def until_saved(world):
+        cluster = Cluster(world, 1, folder=tmp_path)
+        await asyncio.sleep(30)
+        return cluster, file.read_bytes()
+
+    async def scenario(world):
+        cluster, saved = await until_saved(world)
+        with scorers_down(cluster):
+            await asyncio.sleep(1)
+            damaged = saved[:-9] + bytes([saved[-9] ^ 1]) + saved[-8:]
+            file.write_bytes({"intact": saved, "damaged": damaged}.get(disk, foreign))
+            monkeypatch.setattr(Replica, "rerun", noting_the_entry)
+        cluster.nodes["scorer-0b"].kill()
+        await asyncio.sleep(4)
+        first = min(numbers)
+        cluster.nodes["scorer-0b"].revive()
+        await cluster.settle()
+        await check_replay(cluster)
+        assert (first > 2 * FEWEST_TICKS) == (disk == "intact") and not cluster.warnings
+        check_promises(cluster)
+
+    monkeypatch.setattr(checkpoints, "EVERY_S", 1e9)
+    foreign = simulate(until_saved, 2)[1] if disk == "another cluster's" else b""
+    simulate(scenario, 3)
+
+
 def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypatch):
     monkeypatch.setattr(checkpoints, "EVERY_S", 10.0)
     rerun, numbers = Replica.rerun, []

@@ -77,9 +77,10 @@ def receivers():
 
 
 class Cluster:
-    def __init__(self, world, shards=2, known=SKY.receivers):
+    def __init__(self, world, shards=2, known=SKY.receivers, folder=Path("/nonexistent")):
         random.seed(world.random.random())
         self.world, self.nodes, self.views, self.warnings = world, {}, {}, []
+        self.folder = folder
         self.slow_until_s = dict.fromkeys(range(INGESTS), 0.0)  # it commits nothing until then
         machines = [Machine(name, name, 7400) for name in MACHINES]
         self.layout = plan.plan(machines, SKY.receivers, shards)
@@ -128,7 +129,7 @@ class Cluster:
     async def _run(self, layout, spec, store):
         if spec.role is Role.INGEST:
             return await _record(store, spec.index, self.slow_until_s)
-        config = Config(folder=Path("/nonexistent"), layout=layout, password="")
+        config = Config(folder=self.folder, layout=layout, password="")
         log = SimpleNamespace(
             info=lambda *_, **__: None, warning=lambda _, **why: self.warnings.append(why)
         )

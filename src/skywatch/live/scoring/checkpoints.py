@@ -1,28 +1,71 @@
-"""When a shard's writer saves its state. A checkpoint is replicated, so it is taken seldom."""
+"""When and where a shard's writer saves its state.
+
+A replicated checkpoint is written six times over, so it is taken seldom. In between, the writer
+saves to its own disk, which only shortens a restart of both scorers, and may be lost or stale.
+"""
 
 import asyncio
+import zlib
 from contextlib import suppress
-from typing import Final
+from pathlib import Path
+from typing import Final, NamedTuple
 
 import msgspec
 
+from skywatch.base.errors import FormatError
+from skywatch.base.packing import pack, unpack
+from skywatch.base.private import sync
 from skywatch.cluster.logs import Shard
-from skywatch.formats.checkpoint import Checkpoint, encode_checkpoint
-from skywatch.formats.tick import Bookmark
+from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint, encode_checkpoint
+from skywatch.formats.tick import Bookmark, decode_progress
 from skywatch.live.scoring.replica import Replica
-from skywatch.storage.log import Bus, Message, Store
+from skywatch.storage.log import Bus, Log, Message, Store
 
 EVERY_S: Final = 60.0
-"""Of input. It bounds the work of a replay, and of a restart of both of a shard's scorers."""
+"""Of input, between replicated checkpoints. It bounds the work of a replay."""
+LOCAL_EVERY_S: Final = 15.0
 FEWEST_TICKS: Final = 50
 """Running this many again costs about as much as saving a checkpoint and loading it."""
 _ANSWER_S: Final = 3.0
+_LOCAL_FILE: Final = "checkpoint"
+_LOCAL_FORMAT: Final = "local-checkpoint/1"
+
+
+class _Local(NamedTuple):
+    tick: int
+    checksum: int
+    entry: bytes
 
 
 async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: bool) -> Bookmark:
     entry = await asyncio.to_thread(encode_checkpoint, checkpoint)
     number = await (await store.ledger(shard.checkpoints)).append(entry)
     return Bookmark(checkpoint.tick, number, fresh)
+
+
+async def load_local(folder: Path, log: Log, after: int, last: int) -> Checkpoint | None:
+    """The one in this folder, if it is whole, and is of one of these entries of this very log."""
+    with suppress(OSError, FormatError):
+        checkpoint = await asyncio.to_thread(_read_local, folder, after, last)
+        if checkpoint and checkpoint.progress == decode_progress(
+            (await log.get(checkpoint.tick)).data
+        ):
+            return checkpoint
+    return None
+
+
+def _read_local(folder: Path, after: int, last: int) -> Checkpoint | None:
+    tick, checksum, entry = unpack(_LOCAL_FORMAT, (folder / _LOCAL_FILE).read_bytes(), _Local)
+    sound = after < tick <= last and zlib.crc32(entry) == checksum
+    return decode_checkpoint(entry) if sound else None
+
+
+def _write_local(folder: Path, checkpoint: Checkpoint) -> None:
+    entry, draft = encode_checkpoint(checkpoint), folder / f"{_LOCAL_FILE}.new"
+    with suppress(OSError):  # a full disk
+        draft.write_bytes(pack(_LOCAL_FORMAT, _Local(checkpoint.tick, zlib.crc32(entry), entry)))
+        sync(draft)
+        draft.replace(folder / _LOCAL_FILE)
 
 
 async def ask_for_checkpoint(bus: Bus, shard: Shard, tick: int) -> Bookmark | None:
@@ -34,12 +77,13 @@ async def ask_for_checkpoint(bus: Bus, shard: Shard, tick: int) -> Bookmark | No
 
 
 class Checkpointer:
-    def __init__(self, store: Store, shard: Shard, replica: Replica) -> None:
-        self._store, self._shard, self._replica = store, shard, replica
-        self._period = self._period_of(replica.progress.now)
+    def __init__(self, store: Store, shard: Shard, replica: Replica, folder: Path) -> None:
+        self._store, self._shard, self._replica, self._folder = store, shard, replica, folder
+        self._replicated_at = self._saved_at = replica.progress.now
+        self._saved_tick = replica.number
         self._request: Message | None = None
         self._wanted = 0  # the entry that it asks for
-        self._taken = asyncio.Queue[Checkpoint](1)
+        self._taken = asyncio.Queue[tuple[Checkpoint, bool]](1)  # and whether to replicate it
         self._saving = False
 
     async def run(self) -> None:
@@ -49,16 +93,25 @@ class Checkpointer:
 
     async def between_ticks(self) -> None:
         """Take a snapshot if one is due or asked for. It is saved in the background."""
-        replica = self._replica
+        replica, now = self._replica, self._replica.progress.now
         if self._request and self._wanted <= replica.bookmark.tick:
             reply, self._request = self._request.reply, None
             await self._store.bus.publish(reply, msgspec.msgpack.encode(replica.bookmark))
-        period = self._period_of(replica.progress.now)
-        due = period > self._period and replica.number >= replica.bookmark.tick + FEWEST_TICKS
-        asked = self._request and replica.bookmark.tick < self._wanted <= replica.number
-        if (due or asked) and not self._saving:
-            self._period, self._saving = period, True
-            self._taken.put_nowait(replica.checkpoint())
+        asked = bool(self._request) and replica.bookmark.tick < self._wanted <= replica.number
+        replicate = asked or self._is_due(self._replicated_at, replica.bookmark.tick, EVERY_S)
+        due = replicate or self._is_due(self._saved_at, self._saved_tick, LOCAL_EVERY_S)
+        if due and not self._saving:
+            self._saved_at, self._saved_tick, self._saving = now, replica.number, True
+            self._replicated_at = now if replicate else self._replicated_at
+            self._taken.put_nowait((replica.checkpoint(), replicate))
+
+    def _is_due(self, saved_at: float, saved_tick: int, every_s: float) -> bool:
+        """Shards save in turn, not all at once."""
+        turn_s = self._shard.index / self._shard.count * EVERY_S
+        next_period = (self._replica.progress.now + turn_s) // every_s > (
+            saved_at + turn_s
+        ) // every_s
+        return next_period and self._replica.number >= saved_tick + FEWEST_TICKS
 
     async def _listen(self) -> None:
         async with self._store.bus.subscribe(_subject(self._shard)) as requests:
@@ -68,13 +121,15 @@ class Checkpointer:
 
     async def _save_each(self) -> None:
         while True:
-            checkpoint = await self._taken.get()
-            self._replica.bookmark = await save(self._store, self._shard, checkpoint, fresh=False)
+            checkpoint, replicate = await self._taken.get()
+            if replicate:
+                self._replica.bookmark = await save(
+                    self._store, self._shard, checkpoint, fresh=False
+                )
+            else:
+                await asyncio.to_thread(_write_local, self._folder, checkpoint)
+            del checkpoint  # it is large, and the next is a while off
             self._saving = False
-
-    def _period_of(self, now: float) -> int:
-        """Shards save in turn, not all at once."""
-        return int(now / EVERY_S + self._shard.index / self._shard.count)
 
 
 def _subject(shard: Shard) -> str:

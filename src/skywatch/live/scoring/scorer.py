@@ -128,7 +128,7 @@ class Scorer:
         await replica.models.at(max(replica.progress.calibration, 1))
         self._leading = replica
         sender = Sender(node.store.bus, self._shard)
-        checkpointer = checkpoints.Checkpointer(node.store, self._shard, replica)
+        checkpointer = checkpoints.Checkpointer(node.store, self._shard, replica, node.data_dir)
         publisher = Publisher(node.store.bus, self._shard.log, writer.last, node.machine)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(publisher.run())

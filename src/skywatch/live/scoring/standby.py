@@ -14,7 +14,7 @@ from skywatch.base.errors import FormatError
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_tick
-from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint
+from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint, load_local
 from skywatch.live.scoring.replica import Diverged, Replica
 from skywatch.storage.log import Duty, Log, Trimmed
 from skywatch.storage.log.duty import BEAT_S
@@ -128,7 +128,11 @@ class Standby:
             await asyncio.sleep(2 * BEAT_S)  # long enough to hear a writer
         newest = await self._newest()
         self._loaded = await self._checkpoint(since=(self.duty.rival_last or 0) - FEWEST_TICKS)
-        replica = await Replica.load(self._node.store, self._shard, self._loaded)
+        store, last = self._node.store, await self._log.last_hint()
+        if local := await load_local(self._node.data_dir, self._log, self._loaded.tick, last):
+            replica = Replica(store, self._shard, local, self._loaded)
+        else:
+            replica = await Replica.load(store, self._shard, self._loaded)
         self.hold(replica)
         await replica.models.read_ahead(replica.progress.calibration, newest.calibration)
         _LOADS.inc()
