@@ -221,7 +221,7 @@ def _weighing(folder, cluster):
             with contextlib.suppress(psutil.Error):
                 for child in psutil.Process(cluster.process.pid).children():
                     size = {"pid": child.pid, "mib": child.memory_info().rss >> 20}
-                    size |= {"node": child.cmdline()[-1:], "time": time.time()}
+                    size |= {"node": [child.name()], "time": time.time()}
                     append(folder / "memory.jsonl", size)
 
     with ThreadPoolExecutor(1) as thread:

@@ -16,7 +16,7 @@ import uuid
 
 import psutil
 
-from skywatch.cluster.supervision.processes import dying_with_parent
+from skywatch.base.children import dying_with_parent
 
 READY_S = 240
 WORLD = [[[-180, -90], [180, -90], [180, 90], [-180, 90], [-180, -90]]]

@@ -1,30 +1,24 @@
-"""One node's process: `python -m skywatch.cluster.runtime FOLDER NAME`."""
+"""One node's process, which `launcher.py` starts."""
 
 import asyncio
 import contextlib
 import ctypes
 import gc
-import os
 import signal
-import sys
-from functools import partial
-from pathlib import Path
 
 import msgspec
 import prometheus_client
 import structlog
 import uvloop
 
-from skywatch.base.background import to_background
 from skywatch.base.log_format import configure_logging
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.clock import Clock
-from skywatch.cluster.config import Config, NodeSpec, Role, load_config
+from skywatch.cluster.config import Config, NodeSpec, Role
 from skywatch.cluster.health import NodeHealth
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.cluster.roles import load_role
-from skywatch.cluster.supervision.turns import is_urgent, rank_of
 from skywatch.storage.log import Store
 from skywatch.storage.log.server import storage
 from skywatch.storage.log.server.elections import hurry_elections
@@ -39,9 +33,8 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         RightOfWay.on_machine(config.folder).claim_while(lambda: awaited)
     )
     await asyncio.sleep(0)
-    load = partial(load_role, spec.role)
-    role = load() if is_urgent(rank_of(config.layout, spec)) else await to_background(load)
-    _log.info("loaded")  # the first output lets the supervisor launch another node
+    role = load_role(spec.role)
+    _log.info("loaded")
     async with (
         Store.connect(access_of(config), spec.machine) as store,
         asyncio.TaskGroup() as tasks,
@@ -122,12 +115,10 @@ async def _main(config: Config, spec: NodeSpec) -> None:
         await run_node(config, spec)
 
 
-def main(folder: str, name: str) -> int:
+def main(config: Config, spec: NodeSpec) -> int:
     gc.set_threshold(20_000)
-    configure_logging(node=name)
+    configure_logging(node=spec.name)
     try:
-        config = load_config(Path(folder))
-        spec = config.layout.node(name)
         uvloop.run(_main(config, spec))
     except asyncio.CancelledError:
         _log.info("stopped")
@@ -135,7 +126,3 @@ def main(folder: str, name: str) -> int:
         _log.exception("failed")
         return 1
     return 0
-
-
-if __name__ == "__main__":
-    os._exit(main(*sys.argv[1:]))  # tearing down compiled code takes a second, and saves nothing

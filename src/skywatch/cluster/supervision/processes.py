@@ -2,29 +2,26 @@
 
 import asyncio
 import contextlib
-import ctypes
 import os
 import signal
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from logging import LogRecord
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import psutil
 import structlog
 
-from skywatch.cluster.supervision.turns import Turns
+from skywatch.base.children import adopt_orphans, dying_with_parent
 
 STOP_GRACE_S: Final = 5.0
 LONGEST_RESTART_WAIT_S: Final = 5.0
 LOG_FILE_BYTES: Final = 20_000_000
+TOGETHER_S: Final = 0.03
+"""Nodes that are asked for within this time share a launcher."""
 
-_PR_SET_PDEATHSIG: Final = 1
-_PR_SET_TIMERSLACK: Final = 29
-_TIMER_SLACK_NS: Final = 1_000_000  # while storage is awake, Go's monitor naps for 20 us at a time
-_LIBC: Final = ctypes.CDLL(None)
 _THREAD_POOLS: Final = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS")
 _THRIFT: Final = {
     "MALLOC_ARENA_MAX": "1",  # so that any thread can use what another has freed
@@ -35,67 +32,105 @@ _THRIFT: Final = {
 _log = structlog.get_logger()
 
 
-def dying_with_parent(niceness: int = 0) -> Callable[[], None]:
-    """A `preexec_fn` that has the kernel kill the child when this process ends."""
-    parent = os.getpid()
-
-    def arrange() -> None:
-        _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            os._exit(1)
-        os.nice(niceness)
-        _LIBC.prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NS))
-
-    return arrange
+def _command(module: str, *arguments: str) -> list[str]:
+    return [sys.executable, "-P", "-m", module, *arguments]
 
 
-async def run_module(
-    arguments: list[str],
-    log_file: Path,
-    started: Callable[[int], None] = lambda pid: None,
-    spoke: Callable[[], None] = lambda: None,
-    niceness: int = 0,
-) -> int:
+def _environment() -> dict[str, str]:
+    return _THRIFT | os.environ | dict.fromkeys(_THREAD_POOLS, "1")
+
+
+async def run_module(arguments: list[str], log_file: Path) -> int:
     """Run `python -m ARGUMENTS` to its end, or until cancelled, keeping its output."""
     process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-P", "-m", *arguments),
+        *_command(*arguments),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
-        env=_THRIFT | os.environ | dict.fromkeys(_THREAD_POOLS, "1"),
-        process_group=0,  # Ctrl-C is for the supervisor, which stops the nodes in order
-        preexec_fn=dying_with_parent(niceness),
+        env=_environment(),
+        process_group=0,  # Ctrl-C is for the supervisor
+        preexec_fn=dying_with_parent(),
     )
     assert process.stdout
-    copying = asyncio.create_task(_keep_output(process.stdout, log_file, spoke))
     try:
-        started(process.pid)
-        return await process.wait()
-    finally:
-        await _stop(process)
-        await copying
-
-
-async def _stop(process: asyncio.subprocess.Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        process.terminate()
-        process.send_signal(signal.SIGCONT)
-        try:
-            await asyncio.wait_for(process.wait(), STOP_GRACE_S)
-        except TimeoutError:
+        await _keep_output(process.stdout, log_file)
+    except asyncio.CancelledError:
+        with contextlib.suppress(ProcessLookupError):
             process.kill()
-    await process.wait()
+        raise
+    finally:
+        code = await process.wait()
+    return code
 
 
-async def _keep_output(output: asyncio.StreamReader, path: Path, spoke: Callable[[], None]) -> None:
+async def _keep_output(output: asyncio.StreamReader, path: Path) -> None:
     """A full disk loses log lines, but never blocks the node that writes them."""
     file = RotatingFileHandler(path, maxBytes=LOG_FILE_BYTES, backupCount=2, delay=True)
     file.terminator = ""
     while chunk := await output.read(1 << 16):
-        spoke()
         file.handle(LogRecord("", 0, "", 0, chunk.decode(errors="replace"), None, None))
     with contextlib.suppress(OSError):
         file.close()
+
+
+class _Launch(NamedTuple):
+    rank: int
+    name: str
+    output: int  # the end of a pipe that the node writes to
+
+
+class Launches:
+    """Starts nodes through `cluster/launcher.py`, those of the lowest rank first."""
+
+    def __init__(self, folder: Path) -> None:
+        adopt_orphans()
+        self._folder = folder
+        self._waiting: list[_Launch] = []
+
+    async def start(self, name: str, rank: int) -> tuple[int, asyncio.StreamReader]:
+        """A node's pid and output. Raises OSError if it could not be started."""
+        loop, output = asyncio.get_running_loop(), asyncio.StreamReader()
+        reading, writing = os.pipe()
+        protocol = asyncio.StreamReaderProtocol(output)
+        pipe, _ = await loop.connect_read_pipe(lambda: protocol, os.fdopen(reading, "rb"))
+        if not self._waiting:
+            loop.call_later(TOGETHER_S, self._launch)
+        self._waiting.append(launch := _Launch(rank, name, writing))
+        try:
+            pid = (await output.readline()).strip()
+        except asyncio.CancelledError:
+            pipe.close()  # a node that cannot tell its pid ends
+            if launch in self._waiting:
+                self._waiting.remove(launch)
+                os.close(writing)
+            raise
+        if not pid.isdigit():
+            raise ChildProcessError("its launcher ended first")
+        return int(pid), output
+
+    def _launch(self) -> None:
+        if not self._waiting:
+            return
+        (*forked, last), self._waiting = sorted(self._waiting), []
+        try:
+            self._spawn(forked, last)
+        except OSError as error:
+            _log.error("nodes could not be launched", error=str(error))
+        for launch in (*forked, last):
+            os.close(launch.output)
+
+    def _spawn(self, forked: Iterable[_Launch], last: _Launch) -> None:
+        nodes = [f"{launch.name}:{launch.output}" for launch in forked]
+        arguments = str(self._folder), str(os.getpid()), *nodes, last.name
+        files = [
+            (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+            *((os.POSIX_SPAWN_DUP2, last.output, standard) for standard in (1, 2)),
+            *((os.POSIX_SPAWN_DUP2, launch.output, launch.output) for launch in forked),
+        ]
+        command = _command("skywatch.cluster.launcher", *arguments)
+        # In a group of its own: Ctrl-C is for the supervisor, which stops the nodes in order.
+        pid = os.posix_spawn(command[0], command, _environment(), file_actions=files, setpgroup=0)
+        os.write(last.output, b"%d\n" % pid)
 
 
 class Child:
@@ -105,17 +140,16 @@ class Child:
         self,
         name: str,
         folder: Path,
-        turns: Turns,
+        launches: Launches,
         rank: int,
-        niceness: int,
         restarts: Callable[[], bool],
         changed: Callable[[], None],
     ) -> None:
         self.name = name
         self.pid: int | None = None
         self.starts = 0
-        self._folder = folder
-        self._turns, self._rank, self._niceness = turns, rank, niceness
+        self._log_file = folder / "logs" / f"{name}.log"
+        self._launches, self._rank = launches, rank
         self._restarts = restarts
         self._changed = changed
         self._asked = asyncio.Event()
@@ -137,28 +171,43 @@ class Child:
         loop, wait_s = asyncio.get_running_loop(), 0.0
         while True:
             began = loop.time()
-            await self._run_once()
+            try:
+                code = await self._run_once()
+                _log.warning("node ended", name=self.name, code=code, log=str(self._log_file))
+            except OSError as error:
+                _log.error("node could not start", name=self.name, error=str(error))
             self._asked.clear()
             brief = loop.time() - began < LONGEST_RESTART_WAIT_S
             wait_s = min(2 * wait_s + 0.1, LONGEST_RESTART_WAIT_S) if brief else 0.0
+            # A node that never began has not died, so it is always tried again.
+            again = self._restarts() or not self.starts
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._asked.wait(), wait_s if self._restarts() else None)
+                await asyncio.wait_for(self._asked.wait(), wait_s if again else None)
 
-    async def _run_once(self) -> None:
-        log_file = self._folder / "logs" / f"{self.name}.log"
-        arguments = ["skywatch.cluster.runtime", str(self._folder), self.name]
+    async def _run_once(self) -> int:
+        pid, output = await self._launches.start(self.name, self._rank)
+        ended = asyncio.create_task(self._wait(pid, output))
+        self._set_pid(pid)
         try:
-            async with self._turns.take(self._rank, self._asked) as end_turn:
-                code = await run_module(
-                    arguments, log_file, self._set_pid, end_turn, self._niceness
-                )
-            _log.warning("node ended", name=self.name, code=code, log=str(log_file))
-        except OSError as error:
-            _log.error("node could not start", name=self.name, error=str(error))
+            return await asyncio.shield(ended)
         finally:
+            await _stop(pid, ended)
             self._set_pid(None)
+
+    async def _wait(self, pid: int, output: asyncio.StreamReader) -> int:
+        await _keep_output(output, self._log_file)
+        return os.waitstatus_to_exitcode((await asyncio.to_thread(os.waitpid, pid, 0))[1])
 
     def _set_pid(self, pid: int | None) -> None:
         self.pid = pid
         self.starts += pid is not None
         self._changed()
+
+
+async def _stop(pid: int, ended: asyncio.Task[int]) -> None:
+    for signals in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
+        for number in () if ended.done() else signals:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        await asyncio.wait([ended], timeout=STOP_GRACE_S)
+    await ended

@@ -2,18 +2,15 @@
 
 import asyncio
 import contextlib
-import os
 
 import structlog
 from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Role
-from skywatch.cluster.right_of_way import RightOfWay
-from skywatch.cluster.roles import NICENESS
+from skywatch.cluster.roles import rank_of
 from skywatch.cluster.supervision.control import record_pids
-from skywatch.cluster.supervision.processes import Child
-from skywatch.cluster.supervision.turns import Turns, rank_of
+from skywatch.cluster.supervision.processes import Child, Launches
 from skywatch.storage.log.server.keeper import RESTART_FILE
 
 _log = structlog.get_logger()
@@ -25,7 +22,7 @@ class Supervisor:
         self.children: dict[str, Child] = {}
         self.layout_version = config.layout.version  # the newest that every child runs
         self._restart = restart
-        self._turns = Turns(len(os.sched_getaffinity(0)), RightOfWay.on_machine(config.folder))
+        self._launches = Launches(config.folder)
         self._started_on: dict[str, Layout] = {}
 
     def start_role(self, role: Role) -> None:
@@ -94,9 +91,8 @@ class Supervisor:
         self.children[name] = Child(
             name,
             self.config.folder,
-            self._turns,
-            rank_of(layout, node),
-            NICENESS.get(node.role, 0),
+            self._launches,
+            rank_of(node),
             lambda: self._restarts(name),
             self._record_pids,
         )

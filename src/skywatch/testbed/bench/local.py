@@ -14,10 +14,10 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from typing import Final
 
+from skywatch.base.children import dying_with_parent
 from skywatch.base.errors import InputError, SkywatchError
 from skywatch.cluster.config import Config, load_config
 from skywatch.cluster.supervision.control import read_status
-from skywatch.cluster.supervision.processes import dying_with_parent
 from skywatch.testbed.bench.clients import run_clients
 from skywatch.testbed.bench.load import run_load
 from skywatch.testbed.bench.meter import run_meter

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from rich.console import Console
 
+from skywatch.base.children import dying_with_parent
 from skywatch.base.errors import SkywatchError
 from skywatch.client import Client
 from skywatch.cluster import edits
@@ -20,7 +21,6 @@ from skywatch.cluster.access import commit
 from skywatch.cluster.config import CONFIG_FILE, load_config
 from skywatch.cluster.health import ClusterStatus
 from skywatch.cluster.supervision.control import read_status
-from skywatch.cluster.supervision.processes import dying_with_parent
 from skywatch.testbed.demo.commentary import Commentary
 from skywatch.testbed.simulator.live import feed, warm
 from skywatch.testbed.simulator.saving import write_world
