@@ -1,7 +1,9 @@
 import asyncio
 import contextlib
+import math
 import tempfile
 from collections.abc import AsyncIterator
+from datetime import UTC, datetime
 from pathlib import Path
 
 import click
@@ -19,7 +21,7 @@ from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.alerts import Delivery, Notice, alert_table, event_table
 from skywatch.history.archive import export
 from skywatch.history.archive.past import History
-from skywatch.history.archive.recording import Recording
+from skywatch.history.archive.recording import SAME_WITHIN_S, Period, Recording
 from skywatch.offline.files.writer import recording_writer, table_writer
 
 
@@ -34,6 +36,21 @@ def _with_lists(context: click.Context, option: click.Parameter, out: Path) -> P
     return _prepared(context, option, out)
 
 
+def _unix_time(text: str | float) -> float:
+    with contextlib.suppress(ValueError):
+        if not math.isnan(seconds := float(text)):
+            return seconds
+    when = datetime.fromisoformat(str(text))
+    return when.replace(tzinfo=when.tzinfo or UTC).timestamp()
+
+
+_TIME_HELP = "Unix seconds, or a time such as 2027-01-05T12:00, in UTC unless it says otherwise."
+_since_option = click.option(
+    "--since", type=_unix_time, default=-math.inf, metavar="TIME", help=_TIME_HELP
+)
+_until_option = click.option(
+    "--until", type=_unix_time, default=math.inf, metavar="TIME", help="Not included."
+)
 _out_option = click.option("--out", type=FILE, required=True, callback=_prepared)
 _parquet_option = click.option("--out", type=FILE, required=True, callback=_with_lists)
 
@@ -46,13 +63,16 @@ def command() -> None:
 @command.command()
 @config_option
 @_out_option
-def receptions(config: Config, out: Path) -> None:
+@_since_option
+@_until_option
+def receptions(config: Config, out: Path, since: float, until: float) -> None:
     """Write every recorded reception once, as a recording with an `id` column.
 
     OUT is Parquet, or CSV if its name ends in .csv.
+    --since and --until go by when a frame was sent.
     """
     with tempfile.TemporaryDirectory(prefix=f"{out.name}.", dir=out.parent) as scratch:
-        recording, ids = asyncio.run(_gather(config, Path(scratch)))
+        recording, ids = asyncio.run(_gather(config, Path(scratch), _period(since, until)))
         count = 0
         with recording_writer(out, ids, with_id=True) as write:
             for frames in recording.frames():
@@ -64,9 +84,15 @@ def receptions(config: Config, out: Path) -> None:
 @command.command()
 @config_option
 @_parquet_option
-def verdicts(config: Config, out: Path) -> None:
-    """Write every verdict, revision and late verdict, with the API's fields, as Parquet."""
-    click.echo(f"Wrote {asyncio.run(_write_verdicts(config, out)):,} verdicts to {out}")
+@_since_option
+@_until_option
+def verdicts(config: Config, out: Path, since: float, until: float) -> None:
+    """Write every verdict, revision and late verdict, with the API's fields, as Parquet.
+
+    --since and --until go by `issued`.
+    """
+    count = asyncio.run(_write_verdicts(config, out, _period(since, until)))
+    click.echo(f"Wrote {count:,} verdicts to {out}")
 
 
 @command.command()
@@ -87,6 +113,12 @@ def area_events(config: Config, out: Path) -> None:
     _write(event_table(notices), out, "openings and endings")
 
 
+def _period(since: float, until: float) -> Period:
+    if since >= until:
+        raise click.UsageError("--since must be before --until")
+    return Period(since, until)
+
+
 @contextlib.asynccontextmanager
 async def _stored(config: Config) -> AsyncIterator[tuple[History, export.Extent, Registry]]:
     async with storage_running(config), connect(config) as (store, registry):
@@ -96,12 +128,14 @@ async def _stored(config: Config) -> AsyncIterator[tuple[History, export.Extent,
         yield History(config, store), extent, registry
 
 
-async def _gather(config: Config, scratch: Path) -> tuple[Recording, list[str]]:
+async def _gather(config: Config, scratch: Path, period: Period) -> tuple[Recording, list[str]]:
     async with _stored(config) as (history, extent, registry):
-        recording = Recording(scratch, extent.receptions)
+        wide = period.widened(SAME_WITHIN_S)
+        rows = await export.rows_within(history.store, extent, wide)
+        recording = Recording(scratch, rows, period)
         with progress_bar() as bar:
-            task = bar.add_task("Reading", total=extent.receptions)
-            async for found in export.traffic(history, extent):
+            task = bar.add_task("Reading", total=rows)
+            async for found in export.traffic(history, extent, wide):
                 if isinstance(found, pa.Table):
                     recording.add_verdicts(found)
                 else:
@@ -110,11 +144,11 @@ async def _gather(config: Config, scratch: Path) -> tuple[Recording, list[str]]:
         return recording, [receiver.id for receiver in registry.receivers]
 
 
-async def _write_verdicts(config: Config, out: Path) -> int:
+async def _write_verdicts(config: Config, out: Path, period: Period) -> int:
     schema, count = verdict_table().schema, 0
     async with _stored(config) as (history, extent, _):
         with table_writer(out, schema) as write:
-            async for table in export.verdicts(history, extent):
+            async for table in export.verdicts(history, extent, period):
                 write(table.select(schema.names).cast(schema))
                 count += len(table)
     return count

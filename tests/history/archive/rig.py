@@ -134,8 +134,8 @@ class Rig:
     async def first(self, log):
         return await (await self.store.log(log)).first()
 
-    def written_verdicts(self, log):
-        outcomes = [decode_tick(data).outcome for data in self.world.entries(log)]
+    def written_verdicts(self, log, last=None):
+        outcomes = [decode_tick(data).outcome for data in self.world.entries(log)[:last]]
         return ticks_table([*enumerate(outcomes, 1)])
 
     def check_every_trim(self, monkeypatch):
@@ -166,7 +166,7 @@ class Rig:
                 read = [each.progress async for each in log.summaries(*span)]
                 assert read == [decode_tick(data).progress for data in written], name
                 read = by_aircraft([each async for each in log.verdicts(*span)])
-                assert read == by_aircraft([self.written_verdicts(name)]), name
+                assert read == by_aircraft([self.written_verdicts(name, len(written))]), name
             elif name in ("cells", "calibration"):
                 assert [entry.data async for entry in log.read(*span)] == written, name
 

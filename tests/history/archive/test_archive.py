@@ -15,6 +15,9 @@ from skywatch.core.intake.frames import frame_bytes
 from skywatch.formats.receptions import decode_batch
 from skywatch.formats.tick import decode_progress
 from skywatch.history.archive import export, planning
+from skywatch.history.archive.recording import Period
+from skywatch.history.archive.sources import Sources
+from skywatch.history.archive.tables.contents import sent
 from skywatch.history.archive.tables.frames import among
 from skywatch.history.replay import tape
 from skywatch.history.replay.choosing import sample
@@ -63,7 +66,7 @@ def test_the_manuals_views_give_every_reception_and_verdict_whole(run):
     run(story, shards=2)
 
 
-def test_export_reads_each_row_once_from_the_archive_and_the_logs(run):
+def test_export_reads_each_row_once_from_the_archive_and_the_logs(run, monkeypatch):
     async def story(rig):
         await asyncio.sleep(140)
         rig.pipeline.kill()
@@ -76,6 +79,16 @@ def test_export_reads_each_row_once_from_the_archive_and_the_logs(run):
         made = by_aircraft([rig.written_verdicts(f"shard-0-{i}") for i in range(2)])
         assert by_aircraft(each for each in found if not isinstance(each, np.ndarray)) == made
         assert by_aircraft([each async for each in export.verdicts(rig.history(), extent)]) == made
+
+        period, asked = Period(START + 50, START + 70), []
+        fetch = Sources.fetch
+        monkeypatch.setattr(Sources, "fetch", lambda *a: asked.append(a[1]) or fetch(*a))
+        found = by_aircraft([each async for each in export.verdicts(rig.history(), extent, period)])
+        assert found == [row for row in made if period.since <= row["issued"] < period.until] != []
+        assert len(asked) < extent.archived.number
+        found = [each async for each in export.traffic(rig.history(), extent, period)]
+        part = np.concatenate([each for each in found if isinstance(each, np.ndarray)])
+        assert set(rows["id"][period.has(sent(rows))]) < set(part["id"]) < set(rows["id"])
 
     run(story, shards=2)
 

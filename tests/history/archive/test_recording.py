@@ -7,7 +7,7 @@ from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import CLOCKED, RECEPTION
 from skywatch.history.archive import recording
-from skywatch.history.archive.recording import Recording, once
+from skywatch.history.archive.recording import Period, Recording, once
 
 HEAD = 0x8D4CA000
 
@@ -84,3 +84,18 @@ def test_a_recording_of_many_pieces_is_in_order_and_whole(tmp_path, monkeypatch,
     first["id"][::2] += count
     fields = ["server_time", "receiver", "clock", "id"]
     assert np.concatenate([*made.frames()])[fields].tolist() == sorted(first[fields].tolist())
+
+
+def test_each_reception_is_in_one_period_however_late_its_other_copy(tmp_path):
+    resent = rows_of((99.9, 1), (100.1, 2), (7299.9, 3, 7200), clock=5, flags=CLOCKED)
+    only_resent = rows_of((7350, 3, 7200), clock=6, flags=CLOCKED)
+    clockless = rows_of((190, 1), (260, 2))
+    rows = np.concatenate([resent, only_resent, clockless])
+    rows["id"] = range(len(rows))
+    found = []
+    for since in (0, 100, 200, 7200):
+        (folder := tmp_path / str(since)).mkdir()
+        made = Recording(folder, len(rows), Period(since, since + 100))
+        made.add_receptions(rows)
+        found.append(np.concatenate([*made.frames()])["id"].tolist())
+    assert found == [[0], [4, 3], [], []]

@@ -116,7 +116,7 @@ def test_a_refill_asks_both_holders_for_much_at_once_unless_answers_are_slow(
     run, monkeypatch, congested
 ):
     async def story(rig):
-        await asyncio.sleep(190)
+        await asyncio.sleep(400)
         rig.pipeline.kill()
         await asyncio.sleep(40)
         downloads = Downloads(monkeypatch, "c")

@@ -62,6 +62,7 @@ class Builder:
             await self._add(Part("alerts", _ranges(rows)), partial(contents.alerts, rows))
         manifest = encode_manifest(Manifest(self._parts, suspects=sorted(self._suspects)))
         await asyncio.to_thread(self._folder.finish, self._segment.name, manifest)
+        pa.system_memory_pool().release_unused()
 
     async def _add_shard(self, shard: Shard, ticks: tuple[int, int], heard: list[Row]) -> None:
         """One part, unless the shard worked through a backlog. The first has the receptions."""
@@ -88,7 +89,6 @@ class Builder:
 
         await self._node.way.give(unless=self._is_behind)
         part, files = await (asyncio.to_thread if self._is_behind() else to_background)(encode)
-        pa.system_memory_pool().release_unused()
         await asyncio.to_thread(self._folder.stage, self._segment.name, files)
         self._parts += [part] if files else []
 

@@ -35,6 +35,8 @@ class Segment(msgspec.Struct, frozen=True):
     through: float = 0.0  # the oldest tick in no segment yet was issued after this
     due: float = 0.0  # the next segment should be listed by then
     archived: int = 0  # the segments up to this one had been synced on two machines
+    next_ids: dict[str, int] = {}  # by reception log: the id that follows `ends`, if it is known
+    most_ticks: int = 0  # that would fill the next segment at this one's rate, if it is known
     suspects: list[int] = []  # in the first format; now they are in the manifest
 
     def ranges(self, before: "Segment") -> dict[str, tuple[int, int]]:

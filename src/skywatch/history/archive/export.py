@@ -13,6 +13,7 @@ from skywatch.formats.receptions import decode_header, first_id_of
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.opening import Query
 from skywatch.history.archive.past import History
+from skywatch.history.archive.recording import ALWAYS, Period
 from skywatch.history.archive.tables.contents import Contents
 from skywatch.history.archive.trimming import shards_of
 from skywatch.live.delivery.steps import decode_step
@@ -43,9 +44,21 @@ async def extent_of(store: Store, layout: Layout) -> Extent:
     return Extent(archived, shards, heard, count)
 
 
-async def traffic(history: History, extent: Extent) -> AsyncIterator[Array | pa.Table]:
-    """Arrays of receptions and tables of verdicts, in no order."""
-    async for part in history.archive.scan(extent.archived.number, Query("both")):
+async def rows_within(store: Store, extent: Extent, period: Period) -> int:
+    """Roughly, from the share of the segments that were listed then."""
+    catalogue, count = await Catalogue.open(store), extent.archived.number
+    first = await catalogue.bisect(count, lambda segment: segment.time >= period.since)
+    end = await catalogue.bisect(count, lambda segment: segment.time >= period.until)
+    return extent.receptions * (end - first + 1) // (count + 1)
+
+
+async def traffic(
+    history: History, extent: Extent, period: Period = ALWAYS
+) -> AsyncIterator[Array | pa.Table]:
+    """Arrays of receptions and tables of verdicts, in no order. Some are outside the period."""
+    async for part in history.archive.scan(
+        extent.archived.number, Query("both", "", None, *period)
+    ):
         yield part.receptions
         for table in _verdicts_of(part):
             yield table
@@ -57,13 +70,16 @@ async def traffic(history: History, extent: Extent) -> AsyncIterator[Array | pa.
         yield table
 
 
-async def verdicts(history: History, extent: Extent) -> AsyncIterator[pa.Table]:
-    """Each aircraft's are in the order of issue."""
-    async for part in history.archive.scan(extent.archived.number, Query("verdicts")):
+async def verdicts(
+    history: History, extent: Extent, period: Period = ALWAYS
+) -> AsyncIterator[pa.Table]:
+    """Those issued in the period. Each aircraft's are in the order of issue."""
+    query = Query("verdicts", "", None, *period)
+    async for part in history.archive.scan(extent.archived.number, query):
         for table in _verdicts_of(part):
-            yield table
+            yield table.filter(period.has(table["issued"].to_numpy()))
     async for table in _logged_verdicts(history, extent):
-        yield table
+        yield table.filter(period.has(table["issued"].to_numpy()))
 
 
 async def alerts(store: Store, last: int) -> tuple[list[Delivery], list[Notice]]:

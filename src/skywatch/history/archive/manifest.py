@@ -35,6 +35,7 @@ class Part(msgspec.Struct, frozen=True):
     ranges: dict[str, tuple[int, int]]  # by log: the first entry and the last
     files: dict[str, File] = {}  # by table; an empty table has no file
     shard: tuple[int, int] = (0, 1)  # it has only the aircraft of this shard, of this many
+    times: tuple[float, float] | None = None  # when its messages were sent and judged, if known
 
 
 class Manifest(msgspec.Struct, frozen=True):

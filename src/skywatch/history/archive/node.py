@@ -202,12 +202,12 @@ class Archiver:
 
     async def _trim(self) -> None:
         """Apart from the writing, since with many logs it takes many round trips."""
-        node, trimmed = self._node, 0
+        node, trimmed, floors = self._node, 0, dict[str, int]()
         while True:
             await self._backlog.news()
             archived = self._archived
             if archived.number > trimmed and self._backlog.newest.author == node.name:
                 from skywatch.history.archive.trimming import trim
 
-                await trim(node.store, node.newest_layout, self._catalogue, archived)
+                await trim(node.store, node.newest_layout, self._catalogue, archived, floors)
                 trimmed = archived.number

@@ -1,6 +1,7 @@
 """Finds the segments that hold a log's entries, and opens them ahead of their readers."""
 
 import asyncio
+import math
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Iterable
 from typing import Final, Literal, NamedTuple
@@ -36,8 +37,12 @@ class Query(NamedTuple):
     wanted: Literal["entries", "receptions", "verdicts", "both"]
     log: str = ""  # receptions are opened for every log together
     aircraft: Aircraft = None
+    since: float = -math.inf  # parts whose messages were all sent and judged outside are skipped
+    until: float = math.inf
 
     def tables_of(self, part: Part) -> Iterable[str]:
+        if part.times and (part.times[1] < self.since or part.times[0] >= self.until):
+            return []
         if self.wanted == "entries":
             return ["entries"] if self.log in part.ranges else []
         if self.aircraft is not None:
@@ -96,7 +101,9 @@ class Archive:
     async def scan(self, last: int, query: Query) -> AsyncGenerator[Contents, None]:
         """Every part of the segments up to this one, with only a few in memory at once."""
         ahead = deque[asyncio.Future[Contents]]()
-        async for segment in (await Catalogue.open(self._store)).read(1, last):
+        catalogue = await Catalogue.open(self._store)
+        first = await catalogue.bisect(last, lambda segment: segment.time >= query.since)
+        async for segment in catalogue.read(first, last):
             fetched = await self._sources.fetch(segment.name, query.tables_of)
             while fetched:
                 decoding = asyncio.to_thread(decode_part, fetched.pop(0), query.aircraft)

@@ -5,7 +5,6 @@ a verdict is never archived ahead of what replays it, which retention relies on.
 """
 
 import asyncio
-import math
 from typing import Final, NamedTuple
 
 from skywatch.cluster import logs
@@ -26,6 +25,7 @@ ANCHOR_S: Final = 600.0
 _WORTH_A_SEGMENT: Final = 1.5e6  # receptions times seconds, so 50,000 in 30 s, or 5,000 in 300 s
 _DUE_S: Final = (120.0, 3600.0)
 _DUE_GROWTH: Final = 4  # times the last segment's span, so that a stall under load soon shows
+_FILLED: Final = 0.9  # so that a guess seldom overflows
 _MOST_ALERT_STEPS: Final = 20_000
 
 
@@ -34,7 +34,9 @@ class _Reach(NamedTuple):
 
     ends: dict[str, int]
     progress: list[Progress | None]  # of each shard there, unless its log is empty
+    next_ids: dict[str, int]
     receptions: int
+    most_ticks: int  # that would fill a segment at this rate
 
 
 class Planner:
@@ -78,36 +80,43 @@ class Planner:
             through=through,
             due=through + min(max(_DUE_GROWTH * span_s, _DUE_S[0]), _DUE_S[1]),
             archived=archived,
+            next_ids=reach.next_ids,
+            most_ticks=reach.most_ticks,
         )
 
     async def _bounded(self, lasts: list[int]) -> _Reach:
-        """The first of as many equal pieces as the backlog needs."""
+        """As far as fits. Each try reads a large entry of every log, so the first is a guess."""
+        most = min(self._before.most_ticks or MOST_TICKS, MOST_TICKS)
         starts = [self._end(shard.log) for shard in self._shards]
-        ticks = [min(last - start, MOST_TICKS) for start, last in zip(starts, lasts, strict=True)]
+        ticks = [min(last - start, most) for start, last in zip(starts, lasts, strict=True)]
         while True:
-            reach = await self._reach([sum(each) for each in zip(starts, ticks, strict=True)])
-            pieces = math.ceil(reach.receptions / MOST_RECEPTIONS)
-            if pieces <= 1 or max(ticks) <= 1:
+            reach = await self._reach(ticks)
+            if reach.receptions <= MOST_RECEPTIONS or max(ticks) <= 1:
                 return reach
-            ticks = [math.ceil(count / pieces) for count in ticks]
+            ticks = [min(count, reach.most_ticks) for count in ticks]
 
-    async def _reach(self, lasts: list[int]) -> _Reach:
-        ends = {shard.log: last for shard, last in zip(self._shards, lasts, strict=True)}
+    async def _reach(self, ticks: list[int]) -> _Reach:
+        """With this many more ticks of each shard."""
+        pairs = zip(self._shards, ticks, strict=True)
+        ends = {shard.log: self._end(shard.log) + count for shard, count in pairs}
         reached = await asyncio.gather(*(self._progress(*place) for place in ends.items()))
         heard: dict[str, int] = {}
         for progress in filter(None, reached):
             for ingest, read in progress.consumed.items():
                 name = logs.reception_log(ingest)
                 heard[name] = max(read.number, heard.get(name, self._end(name)))
-        counts = await asyncio.gather(*(self._count(*place) for place in heard.items()))
-        return _Reach(self._before.ends | ends | heard, reached, sum(counts))
+        grown = {name: end for name, end in heard.items() if end > self._end(name)}
+        spans = await asyncio.gather(*(self._ids(*place) for place in grown.items()))
+        next_ids = self._before.next_ids | {n: s.stop for n, s in zip(grown, spans, strict=True)}
+        count = sum(map(len, spans))
+        most_ticks = max(int(_FILLED * MOST_RECEPTIONS * max(ticks) / count), 1) if count else 0
+        return _Reach(self._before.ends | ends | heard, reached, next_ids, count, most_ticks)
 
-    async def _count(self, name: str, end: int) -> int:
-        if end == self._end(name):
-            return 0
-        first = decode_header(await entry_of(self._store, name, self._end(name) + 1))
+    async def _ids(self, name: str, end: int) -> range:
+        if (first := self._before.next_ids.get(name)) is None:
+            first = decode_header(await entry_of(self._store, name, self._end(name) + 1)).first_id
         last = decode_header(await entry_of(self._store, name, end))
-        return last.first_id + last.count - first.first_id
+        return range(first, last.first_id + last.count)
 
     async def _other_ends(self, reach: _Reach) -> dict[str, int]:
         alerts = min(await self._last(logs.ALERTS), self._end(logs.ALERTS) + _MOST_ALERT_STEPS)

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -21,34 +21,61 @@ from skywatch.base.records import join
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.frames import frame_bytes
 from skywatch.core.intake.records import CLOCKED, FRAME, RECEPTION
+from skywatch.history.archive.tables.contents import sent
 from skywatch.history.archive.tables.frames import from_hex, heads_and_bodies
 
 PIECE_ROWS: Final = 1_000_000
 _MOST_PIECES: Final = 1 << 16
 _THREADS: Final = 3
-_SAME_WITHIN_S: Final = 600.0
+SAME_WITHIN_S: Final = 600.0
+_MARGINS_S: Final = (30.0, SAME_WITHIN_S)  # between two copies' times, with a counter and without
 _NO_REPEAT_WITHIN_S: Final = 0.2  # an aircraft sends its position every 0.4 to 0.6 s
 _MIXER: Final = np.uint64(0x9E3779B97F4A7C15)
 _NAMED: Final = np.dtype([("id", "i8"), ("head", "u4")])
 _T = TypeVar("_T")
 
 
-class Recording:
-    """Add everything, and then take the frames. `folder` needs 40 bytes for each row."""
+class Period(NamedTuple):
+    since: float = -math.inf
+    until: float = math.inf  # not included
 
-    def __init__(self, folder: Path, rows: int) -> None:
-        self._folder = folder
+    def has(self, times: Array) -> Array:
+        inside: Array = (times >= self.since) & (times < self.until)
+        return inside
+
+    def widened(self, margin_s: float) -> "Period":
+        return Period(self.since - margin_s, self.until + margin_s)
+
+
+ALWAYS: Final = Period()
+
+
+class Recording:
+    """Of the receptions that were sent in a period. `folder` needs 40 bytes for each row.
+
+    Add everything from `SAME_WITHIN_S` before it to as long after, and then take the frames.
+    """
+
+    def __init__(self, folder: Path, rows: int, period: Period = ALWAYS) -> None:
+        self._folder, self._period = folder, period
         self._pieces = min(max(math.ceil(rows / PIECE_ROWS), 1), _MOST_PIECES)
         self._receptions = _Spread(folder / "receptions", RECEPTION, self._by_aircraft)
         self._named = _Spread(folder / "named", _NAMED, self._by_aircraft)
         self._times = [np.zeros(1)]  # a sample, which is never empty
 
     def add_receptions(self, receptions: Array) -> None:
+        if self._period != ALWAYS:
+            times, clocked = sent(receptions), receptions["flags"] & CLOCKED != 0
+            near, far = (self._period.widened(s).has(times) for s in _MARGINS_S)
+            receptions = receptions.compress(np.where(clocked, near, far))
         self._receptions.add(receptions)
         self._times.append(receptions["server_time"][:: max(PIECE_ROWS // 100, 1)].copy())
 
     def add_verdicts(self, verdicts: pa.Table) -> None:
         """The ids that they name are the ones that are kept."""
+        if self._period != ALWAYS:
+            wide = self._period.widened(SAME_WITHIN_S)
+            verdicts = verdicts.filter(wide.has(verdicts["time"].to_numpy()))
         lists = verdicts["receptions"]
         named = np.zeros(len(ids := pc.list_flatten(lists)), _NAMED)
         heads, _ = heads_and_bodies(from_hex(verdicts["frame"]))
@@ -69,7 +96,8 @@ class Recording:
         for merged in self._each(
             lambda i: once(self._receptions.take(i), self._named.take(i)["id"])
         ):
-            by_time.add(merged)
+            inside = self._period.has(sent(merged))
+            by_time.add(merged if inside.all() else merged.compress(inside))
         by_time.flush()
         yield from self._each(lambda piece: _as_frames(by_time.take(piece)))
 
@@ -129,7 +157,7 @@ def once(rows: Array, named: Array) -> Array:
     if not (suspected := repeated.to_numpy(zero_copy_only=False)).any():
         return rows
     alike = rows.compress(suspected)
-    alike = alike.take(np.lexsort((alike["server_time"] - alike["lag_s"], keys[suspected])))
+    alike = alike.take(np.lexsort((sent(alike), keys[suspected])))
     is_named = pc.is_in(alike["id"].copy(), pa.array(named.copy())).to_numpy(zero_copy_only=False)
     kept = np.zeros(len(alike), np.bool_)
     _merge(alike, is_named, kept)
@@ -143,13 +171,15 @@ def _merge(rows: Array, is_named: Array, kept: Array) -> None:
     for end in range(1, len(rows) + 1):
         if end < len(rows) and _is_same_reception(rows, start, end):
             continue
-        chosen, first_time = start, rows[start].server_time
+        chosen = first = start
         for row in range(start, end):
-            kept[row], first_time = is_named[row], min(first_time, rows[row].server_time)
+            kept[row] = is_named[row]
+            first = row if rows[row].server_time < rows[first].server_time else first
             earlier = rows[row].server_time < rows[chosen].server_time
             if is_named[row] > is_named[chosen] or (is_named[row] == is_named[chosen] and earlier):
                 chosen = row
-        kept[chosen], rows[chosen].server_time = True, first_time
+        kept[chosen] = True
+        rows[chosen].server_time, rows[chosen].lag_s = rows[first].server_time, rows[first].lag_s
         start = end
 
 
@@ -167,7 +197,7 @@ def _is_same_reception(rows: Array, start: int, place: int) -> bool:
     for earlier in range(start, place):  # with no running counter, a repeat is a new transmission
         if rows[earlier].connection == row.connection:
             return False
-    return bool(row.clock != 0 or apart_s <= _SAME_WITHIN_S)
+    return bool(row.clock != 0 or apart_s <= SAME_WITHIN_S)
 
 
 def _as_frames(receptions: Array) -> Array:

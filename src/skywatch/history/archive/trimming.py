@@ -44,10 +44,13 @@ async def needed_by(
     return needed
 
 
-async def trim(store: Store, layout: Layout, catalogue: Catalogue, newest: Segment) -> None:
+async def trim(
+    store: Store, layout: Layout, catalogue: Catalogue, newest: Segment, floors: dict[str, int]
+) -> None:
     """Drop what is archived, unless scorers, the dispatcher or operators may yet read it.
 
-    `newest`, and every segment before it, must have been synced on two machines.
+    `newest`, and every segment before it, must have been synced on two machines. `floors` remembers
+    how far each log has been trimmed, since asking the log reads its large last entry.
     """
     since = newest.time - VERDICTS_KEPT_S
     old = await catalogue.get(await catalogue.bisect(newest.number, lambda s: s.time > since) - 1)
@@ -61,8 +64,11 @@ async def trim(store: Store, layout: Layout, catalogue: Catalogue, newest: Segme
             before = min(before, newest.ends.get(name, 0))
         if any(name == shard.log for shard in shards):
             before = min(before, old.ends.get(name, 0), dispatched.get(name, 0))
-        if min(before, await log.last_hint()) > await log.first():
-            await log.trim(before)
+        if before > floors.get(name, 1):
+            floor = min(before, await log.last_hint())
+            if floor > floors.get(name, 1):
+                await log.trim(floor)
+                floors[name] = floor
 
 
 async def _dispatched(store: Store, layout: Layout) -> dict[str, int]:

@@ -24,11 +24,24 @@ class Contents(NamedTuple):
     verdicts: pa.Table | None = None  # as `ticks_table` gives; each aircraft's are in order
     others: dict[str, pa.Table] = {}  # noqa: RUF012  # uptimes, squitters, alerts, area_events
 
+    def times(self) -> tuple[float, float] | None:
+        times = [sent(self.receptions)]
+        if self.verdicts:
+            times += [self.verdicts[name].to_numpy() for name in ("time", "issued")]
+        known = [float(f(each)) for each in times if len(each) for f in (np.nanmin, np.nanmax)]
+        return (min(known), max(known)) if known else None
+
     def suspects(self) -> set[int]:
         if self.verdicts is None:
             return set()
         named = self.verdicts["aircraft"].filter(self.verdicts["incident"].is_valid())
         return {int(address, 16) for address in named.unique().to_pylist()}
+
+
+def sent(receptions: Array) -> Array:
+    """When each was sent, as far as its own feed shows."""
+    times: Array = receptions["server_time"] - receptions["lag_s"]
+    return times
 
 
 def index(heard: list[Row], ticks: list[Row]) -> Contents:

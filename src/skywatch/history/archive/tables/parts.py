@@ -57,7 +57,7 @@ def encode_part(
             encoded = _parquet(named)
             files[name] = File.of(f"{name}-{place[1]}.parquet", encoded)
             data[files[name].name] = encoded
-    return msgspec.structs.replace(part, files=files), data
+    return msgspec.structs.replace(part, files=files, times=contents.times()), data
 
 
 def decode_part(fetched: Fetched, aircraft: Aircraft = None) -> Contents:
