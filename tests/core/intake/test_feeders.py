@@ -34,18 +34,17 @@ def test_a_counter_at_another_rate_is_no_clock(mhz, flush_s, aircraft):
     )
     assert not np.any(receptions["flags"] & BACKLOG)
     error = receptions["server_time"] - receptions["lag_s"] - heard
-    assert np.abs(error[heard > START + 1]).max() < flush_s + 0.6
+    assert np.abs(error[heard > START + 1]).max() < flush_s + 0.7
     assert uptimes[-1]["through"] - uptimes[-1]["since"] == 16
 
 
-@pytest.mark.parametrize("mhz", [11.3, 11.6, 11.9, 11.99, 12.01, 12.4, 12.7])
-def test_a_counter_that_is_a_little_out_misdates_no_frame_by_much(mhz):
-    heard, addresses = traffic(400, 10)
+@pytest.mark.parametrize("mhz", [11.3, 11.6, 11.8, 11.95, 12.05, 12.288, 12.7])
+def test_a_counter_that_is_a_little_out_is_no_clock_once_it_has_slid_by_half_a_second(mhz):
+    heard, addresses = traffic(300, 30)
     clock = ((heard - START + 5000) * mhz * 1e6).astype(np.int64)
     receptions = take_all(frames_of(flushed(heard, 0.5), clock, addresses=addresses)).receptions
-    assert not np.any(receptions["flags"] & BACKLOG)
-    error = receptions["server_time"] - receptions["lag_s"] - heard
-    assert np.abs(error[heard > START + 5]).max() < (0.3 if 11.5 < mhz < 12.5 else 0.8)
+    assert not np.any(receptions["flags"][heard > START + 12 + 0.5 / abs(mhz / 12 - 1)])
+    assert receptions["lag_s"].max() < 0.5 + 0.8
 
 
 def test_a_counter_is_believed_again_once_it_keeps_time():

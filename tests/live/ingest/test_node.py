@@ -345,8 +345,9 @@ async def test_a_stop_records_all_that_was_sent_and_a_restart_carries_on_the_ids
 
 
 async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log():
-    async with Rig() as rig:
+    async with Rig(nodes=2) as rig:
         reader, writer = await rig.connect("r0")
+        await asyncio.sleep(2.5)  # until the nodes have heard each other
         rig.clock_error_s = -300
         writer.write(messages([1]))
         await closed(reader)

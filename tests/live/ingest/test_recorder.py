@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import errno
 import os
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -106,6 +107,21 @@ async def test_what_a_full_disk_refused_is_held_later_though_nothing_more_is_rea
         recorder.add(empty, 3.0, False)
         await until(Holding(tmp_path).numbers)
     assert Holding(tmp_path).read(0).receptions["body"].tolist() == [7]
+
+
+async def test_a_parcel_that_cannot_be_opened_just_now_waits_and_is_not_lost(tmp_path, monkeypatch):
+    def refuse(_path):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    Holding(tmp_path).hold(0, batch_of([7]))
+    log = Log()
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        with monkeypatch.context() as failing:
+            failing.setattr(Path, "read_bytes", refuse)
+            await log.tick(recorder, batch_of([8]), 1.0)
+        await log.tick(recorder, batch_of([9]), 1.2)
+    assert log.serials() == [[8], [7, 9]]
 
 
 def test_parcels_are_held_on_a_disk_that_others_keep_full(tmp_path, monkeypatch):

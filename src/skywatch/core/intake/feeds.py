@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from skywatch.core.intake.drift import DRIFT
 from skywatch.core.intake.floods import VIEW
 from skywatch.core.intake.lag import TRACK
 from skywatch.core.intake.merging import MERGING
@@ -14,6 +15,7 @@ FEED = np.dtype(
         ("pace", PACE),
         ("track", TRACK),
         ("rate", RATE),
+        ("drift", DRIFT),
         ("merging", MERGING),
         ("seen", VIEW),
         ("quarantine", QUARANTINE),

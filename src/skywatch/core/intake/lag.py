@@ -19,7 +19,6 @@ import numpy as np
 
 from skywatch.base.jit import Record, inner
 from skywatch.core.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds
-from skywatch.core.intake.rate import TOLERANCE
 
 LIVE_S: Final = 2.5
 """The most lag that batching and the network explain. More than this is a backlog."""
@@ -30,8 +29,6 @@ _OLDEST_STRAY_S = 30.0  # a frame out of order by more than this is from another
 _DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
 _JUMP_BACK_S = 0.3
 _PAUSE_S, _LONG_PAUSE_S = 2.0, 5.0
-_CREEP, _CREEP_FROM_S, _CREEP_UNTIL_S = 1.5 * TOLERANCE, 0.1, 0.8
-_CREEP_AFTER_S, _CREEP_AFTER_FRAMES = 4.5, 16  # both
 _LONGEST_STEP, _NOT_GPS_S = 1 << 36, 60.0  # a longer step is a wild reading
 _DAY_S = 86_400.0
 
@@ -45,7 +42,6 @@ TRACK = np.dtype(
         ("run_floor", "f8"),
         ("run_since", "f8"),  # when the run began, or last caught up
         ("run_mark", "f8"),  # its floor then
-        ("touched", "f8"),  # server time of the last frame within _CREEP_FROM_S of the floor
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
         ("not_gps_until", "f8"),
@@ -54,7 +50,6 @@ TRACK = np.dtype(
         ("mean_lag_s", "f4"),
         ("disorder_s", "f4"),  # how far out of order frames have lately come
         ("gained_s", "f4"),  # how far the clock has lately outrun the server's
-        ("untouched", "i4"),  # frames since `touched`
         ("epoch", "i4"),  # names the floor; 0 until there is one
         ("former_epoch", "i4"),
         ("run_epoch", "i4"),  # what the run will be named if it becomes the floor
@@ -123,13 +118,7 @@ def is_racing(track: Record) -> bool:
 @inner
 def _stay(track: Record, seconds: float, time: float, lag: float) -> None:
     elapsed = time - track.seen
-    track.untouched += 1
-    if lag < _CREEP_FROM_S:
-        track.touched, track.untouched = time, 0
-    # A counter that is a little slow makes every frame seem later than the one before.
-    creeping = track.untouched > _CREEP_AFTER_FRAMES and track.seen - track.touched > _CREEP_AFTER_S
-    creeping &= track.seen - track.newest - track.floor < _CREEP_UNTIL_S  # else it is a queue
-    track.floor += min(lag, (_CREEP if creeping else _DRIFT) * elapsed)
+    track.floor += min(lag, _DRIFT * elapsed)
     track.mean_lag_s += 0.03 * (max(lag, 0.0) - track.mean_lag_s)
     gained = max(track.gained_s - 0.5 * elapsed, 0.0) - min(lag, 0.0)
     track.gained_s = min(gained, LIVE_S + 1.0)
@@ -189,7 +178,7 @@ def _adopt_run(track: Record, seconds: float, time: float) -> None:
     track.former_floor, track.former_epoch = track.floor, track.epoch
     track.floor, track.run_floor = track.run_floor, track.floor
     track.epoch, track.run_frames = track.run_epoch, 0
-    track.adopted, track.seen, track.touched, track.newest = time, time, time, seconds
+    track.adopted, track.seen, track.newest = time, time, seconds
 
 
 @inner

@@ -6,7 +6,7 @@ import numpy as np
 
 from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.intake import floods, lag, rate, spans
+from skywatch.core.intake import drift, floods, lag, rate, spans
 from skywatch.core.intake.clock import is_marker, is_time
 from skywatch.core.intake.feeds import FEED
 from skywatch.core.intake.frames import big_endian, hash_of, is_identification, is_position_message
@@ -104,20 +104,27 @@ def _follow_counter(frame: Record, feed: Record, radios: Array, note: Record) ->
     if math.isnan(reading_s):
         return reading_s
     if track.gps != was_gps:
-        rate.doubt(feed.rate)
+        _doubt(feed)
     if is_merged(feed.merging, radios, reading_s, time):
         impose(feed.quarantine, Reason.MERGED, time)
-    if feed.rate.wrong:
+    if feed.rate.wrong or feed.drift.wrong:
         lag.forget(track)
     else:
         before = track.epoch
         note.epoch = lag.follow(track, reading_s, time)
-        if track.epoch != before:
+        if track.epoch != before and not rate.seems_fast(feed.rate):
             spans.end_span(feed.pace)
             if before and feed.rate.proven:
-                rate.doubt(feed.rate)
-    rate.note_frame(feed.rate, reading_s, time)
+                _doubt(feed)
+    if rate.note_frame(feed.rate, reading_s, time):
+        drift.note_offset(feed.drift, time - reading_s, time)
     return reading_s
+
+
+@inner
+def _doubt(feed: Record) -> None:
+    rate.doubt(feed.rate)
+    drift.doubt(feed.drift)
 
 
 @inner

@@ -12,9 +12,7 @@ import numpy as np
 
 from skywatch.base.jit import Record, inner
 
-TOLERANCE = 0.04
-"""A smaller error in the rate is absorbed by the floor in `lag.py`."""
-
+_TOLERANCE = 0.04  # a smaller error is left to drift.py
 _WINDOW_S, _WINDOW_FRAMES = 1.0, 4  # both
 _PROOF_S = 8.0
 _JITTER_S, _BATCH_S = 0.3, 2.5
@@ -45,13 +43,14 @@ RATE = np.dtype(
 
 
 @inner
-def note_frame(rate: Record, reading_s: float, time: float) -> None:
+def note_frame(rate: Record, reading_s: float, time: float) -> bool:
+    """False for a wild reading, or the one after it."""
     offset, step_s, longest_s = time - reading_s, reading_s - rate.reading_s, time - rate.time + 1.0
     rate.reading_s, rate.time = reading_s, time
     if not rate.windows and not rate.frames:
         rate.began = offset
     if not 0.0 <= step_s < _FASTEST * longest_s:
-        return  # a wild reading, or the one after it
+        return False
     if time - rate.opened >= _WINDOW_S and rate.frames >= _WINDOW_FRAMES:
         if not rate.proven:
             _close_window(rate)
@@ -60,6 +59,7 @@ def note_frame(rate: Record, reading_s: float, time: float) -> None:
         rate.opened, rate.lowest = time, offset
     rate.lowest = min(rate.lowest, offset)
     rate.frames += 1
+    return True
 
 
 @inner
@@ -99,8 +99,8 @@ def _close_window(rate: Record) -> None:
     else:
         rate.first_opened, rate.first_lowest = rate.opened, rate.lowest
     tried_s, slid_s = rate.opened - rate.first_opened, rate.lowest - rate.first_lowest
-    sliding = min(slope, rate.last_slope) > TOLERANCE or max(slope, rate.last_slope) < -TOLERANCE
-    ended, beyond_s = tried_s >= _PROOF_S, abs(slid_s) - TOLERANCE * tried_s
+    sliding = min(slope, rate.last_slope) > _TOLERANCE or max(slope, rate.last_slope) < -_TOLERANCE
+    ended, beyond_s = tried_s >= _PROOF_S, abs(slid_s) - _TOLERANCE * tried_s
     again = ended and slid_s * rate.last_slid_s > 0.0
     if (sliding and beyond_s > _JITTER_S) or (again and beyond_s > 0.0):
         rate.wrong |= slid_s > (1.0 - _RACING) * tried_s or not rate.short_steps

@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 import ctypes
+import errno
+import os
+import resource
 import socket
 import ssl
 import struct
@@ -19,6 +22,9 @@ HANDSHAKE_S: Final = 10.0
 HANDSHAKE_BYTES: Final = 4096
 MOST_HANDSHAKES: Final = 4096
 """A further one closes the oldest, so idle connections cannot keep feeders out."""
+
+SPARE_FILES: Final = 256
+"""Of the process's limit, kept for its disk and its log. Further feeders wait to be accepted."""
 
 CLOSING_S: Final = 0.4
 """A round trip, in which connections that were begun are made and no others are."""
@@ -80,6 +86,7 @@ class Door:
     def _accept_waiting(self, listener: socket.socket, most: int) -> bool:
         for _ in range(most):
             try:
+                _require_spare_files(listener)
                 connection, address = listener.accept()
             except BlockingIOError:
                 break
@@ -127,6 +134,14 @@ class Door:
         if now >= self._quiet_until.get(reason, now):
             self._quiet_until[reason] = now + _LOG_EVERY_S
             self._log.warning("refused a feeder", reason=reason, peer=peer)
+
+
+def _require_spare_files(listener: socket.socket) -> None:
+    """A new file takes the lowest free number, so that number says how many are left."""
+    os.close(lowest := os.dup(listener.fileno()))
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    if lowest >= limit - min(SPARE_FILES, limit // 4):
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
 
 
 def ignore_new_connections(listener: socket.socket) -> None:

@@ -70,11 +70,13 @@ class Holding:
                 os.truncate(self._reserve, max(left - len(data) - _SLACK_BYTES, 0))
 
     def read(self, number: int) -> Batch:
-        """Empty if the file is damaged or gone."""
+        """Empty if the file is damaged or gone. Raises OSError if it cannot be read just now."""
         try:
             data = zstandard.decompress(self._path(number).read_bytes())
             return decode_batch(unpack(FORMAT, data, bytes))
         except (OSError, zstandard.ZstdError, FormatError) as error:
+            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, errno.EIO):
+                raise
             _log.error("held receptions are damaged", parcel=number, error=str(error))
             return empty_batch()
 

@@ -52,6 +52,7 @@ LAST_COMMIT_TICKS: Final = 25
 
 _LONGEST_STOP_TICKS = 100
 _REPORT_TICKS = 5
+_STEADY_TICKS = 25
 _TIMER_S = 0.004  # more than a timer is usually off by
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
@@ -90,7 +91,7 @@ class _Ingest:
         self._serving: list[asyncio.Task[None]] = []
         self._unacknowledged: set[Connection] = set()
         self._open = self._stopping = False
-        self._ticks = self._rested = 0
+        self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
         FEEDERS.set_function(lambda: len(self._feeders))
@@ -156,9 +157,9 @@ class _Ingest:
                 self._unacknowledged.add(connection)
 
     def _open_or_close(self) -> None:
-        problem = self._problem()
-        if problem and self._gossip.peers.all_slow and not self._recorder.is_full:
-            problem = None  # so that what feeders send is at least held on disk
+        problem = self._problem() if self._should_refuse() else None
+        if self._recorder.ticks_behind > SLOW_TICKS:
+            self._lagged = self._ticks
         if self._open and problem:
             self._node.log.error("refusing feeders", reason=problem)
             self._rested = self._ticks + RESTING_TICKS
@@ -170,6 +171,11 @@ class _Ingest:
                 for port, door in self._doors.items()
             ]
             self._node.log.info("taking feeders")
+
+    def _should_refuse(self) -> bool:
+        """In trouble, it keeps its feeders unless they have somewhere better to go."""
+        bus, peers = self._node.store.bus, self._gossip.peers
+        return self._recorder.is_full or not bus.connected or bus.slow or peers.most_keep_up
 
     def _send_all_away(self) -> None:
         if self._open:
@@ -203,10 +209,10 @@ class _Ingest:
 
     async def _report(self, reports: Inbox) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
-        prompt = self._recorder.ticks_behind <= SLOW_TICKS
+        prompt = self._ticks - self._lagged > _STEADY_TICKS
         if slow := self._node.store.bus.slow:
             self._rested = self._ticks + RESTING_TICKS
-        has_room = self._open and self._ticks >= self._rested
+        has_room = self._open and prompt and self._ticks >= self._rested
         report = self._gossip.exchange(heard, self._node.now(), Health(prompt, has_room, slow))
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 

@@ -29,7 +29,7 @@ _C = TypeVar("_C")
 
 class Report(msgspec.Struct, frozen=True, array_like=True):
     ingest: int
-    prompt: bool  # its log is keeping up
+    prompt: bool  # its log has kept up for the last few seconds
     feeders: int | None  # None while it wants no more
     connected: Array  # a bit for each receiver
     described: Array  # some of the receivers that feed it and have another connection too
@@ -72,9 +72,9 @@ class Peers:
         self._feeders = feeders
 
     @property
-    def all_slow(self) -> bool:
-        """Others are heard, and none is keeping up. A feeder has nowhere better to go."""
-        return bool(self._heard) and not any(report.prompt for _, report in self._heard.values())
+    def most_keep_up(self) -> bool:
+        """Of those that are heard. Otherwise moving feeders would only spread the trouble."""
+        return 2 * sum(report.prompt for _, report in self._heard.values()) > len(self._heard)
 
     def elsewhere(self, receivers: Array) -> Array:
         """For each receiver, another node that it feeds, or -1."""

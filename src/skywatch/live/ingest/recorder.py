@@ -29,6 +29,9 @@ MOST_IN_MEMORY: Final = 2_000_000
 MOST_WAITING: Final = 80_000_000
 """Receptions (1 GB of disk)."""
 
+_PROMPT_TICKS = 2
+_HELD_AT_ONCE = 8  # so that a slow disk syncs them together
+
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet committed")
 
@@ -131,33 +134,39 @@ class Recorder:
 
     async def _hold(self) -> bool:
         """Returns whether it wrote anything."""
-        before = len(self._on_disk)
-        for number, parcel in list(self._waiting.items()):
-            is_due = parcel.backlog or parcel.time < self.through - HOLD_AFTER_S
-            if is_due and parcel.batch and not parcel.held and number in self._waiting:
-                await asyncio.to_thread(self._holding.hold, number, parcel.batch)
-                parcel.held = True
-                self._on_disk.append(number)
+        due = [
+            (number, parcel)
+            for number, parcel in self._waiting.items()
+            if not parcel.held and (parcel.backlog or parcel.time < self.through - HOLD_AFTER_S)
+        ]
+        for start in range(0, len(due), _HELD_AT_ONCE):
+            writes = (self._write(*each) for each in due[start : start + _HELD_AT_ONCE])
+            for failure in filter(None, await asyncio.gather(*writes, return_exceptions=True)):
+                raise failure
+            self._free_memory()
+        self._free_memory()
+        return bool(due)
+
+    async def _write(self, number: int, parcel: _Parcel) -> None:
+        if parcel.batch and number in self._waiting:
+            await asyncio.to_thread(self._holding.hold, number, parcel.batch)
+            parcel.held = True
+            self._on_disk.append(number)
+
+    def _free_memory(self) -> None:
+        for parcel in self._waiting.values():
             if parcel.held and not self._is_fresh(parcel):
                 parcel.batch = None
-        return len(self._on_disk) > before
 
     def _is_fresh(self, parcel: _Parcel) -> bool:
         return not parcel.backlog and parcel.time > self.through - FRESH_S
 
     async def _commit(self) -> None:
-        taken: dict[int, _Parcel] = {}
-        left: dict[int, _Parcel] = {}
-        room = OLD_RECEPTIONS
-        for number, parcel in self._waiting.items():
-            is_fresh = self._is_fresh(parcel)
-            (taken if is_fresh or room > 0 else left)[number] = parcel
-            room -= 0 if is_fresh else parcel.count
-        parcels, through = [self._next, *_ranges(list(left))], self.through
-        backlog, batches = bool(left) or self._thawing, []
-        for number, parcel in taken.items():
-            batches.append(parcel.batch or await asyncio.to_thread(self._holding.read, number))
-        batch = _listening_only_after(joined(batches), list(left.values()))
+        waiting, next_number, through = dict(self._waiting), self._next, self.through
+        taken = await self._choose(waiting)
+        left = {number: parcel for number, parcel in waiting.items() if number not in taken}
+        parcels, backlog = [next_number, *_ranges(list(left))], bool(left) or self._thawing
+        batch = _listening_only_after(joined(taken.values()), list(left.values()))
         first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
         header = Header(self._last.through, through, first_id, count, parcels, backlog)
         await self._outlet.commit(header, batch)
@@ -165,6 +174,23 @@ class Recorder:
         for number in taken:
             del self._waiting[number]
         RECORDED.inc(count)
+
+    async def _choose(self, waiting: dict[int, _Parcel]) -> dict[int, Batch]:
+        """A log that is slow gets only one old parcel at a time."""
+        fresh = {number for number, parcel in waiting.items() if self._is_fresh(parcel)}
+        room = OLD_RECEPTIONS if self.ticks_behind <= _PROMPT_TICKS else 1
+        taken: dict[int, Batch] = {}
+        for number, parcel in waiting.items():
+            if number in fresh or room > 0:
+                try:
+                    batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)
+                except OSError as error:
+                    _log.warning("cannot read held receptions just now", error=str(error))
+                    room = 0
+                else:
+                    taken[number] = batch
+                    room -= 0 if number in fresh else parcel.count
+        return taken
 
 
 def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
