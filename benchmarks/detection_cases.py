@@ -5,7 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from detection_faults import with_dead_calibrators, with_outages, with_stalls
+from detection_faults import with_a_lagging_shard, with_dead_calibrators, with_outages, with_stalls
 
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import (
@@ -145,6 +145,9 @@ CASES["shared-addresses"] = _case("honest", runs=60, duration_s=60, twins=0.8)
 CASES["outages"] = _GROSSLY_SPOOFED._replace(faults=with_outages)
 CASES["dead-calibrators"] = _GROSSLY_SPOOFED._replace(runs=24, faults=with_dead_calibrators)
 CASES["stalls"] = _GROSSLY_SPOOFED._replace(runs=24, faults=with_stalls)
+CASES["lagging-shard"] = _case("honest", runs=8, duration_s=240)._replace(
+    faults=with_a_lagging_shard
+)
 SUITES = {
     "targets": list(_TARGETS),
     "real-attacks": list(_REAL_ATTACKS),
@@ -153,5 +156,5 @@ SUITES = {
     "physics-no-clocks": list(_PHYSICS_NO_CLOCKS),
     "offsets": list(_BY_OFFSET),
     "false-incidents": list(_HONEST),
-    "faults": ["outages", "dead-calibrators", "stalls"],
+    "faults": ["outages", "dead-calibrators", "stalls", "lagging-shard"],
 }

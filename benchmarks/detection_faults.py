@@ -1,12 +1,20 @@
 """Faults of the cluster, as the offline pipeline would see them, for detection.py."""
 
+from collections import deque
 from collections.abc import Iterator
+from typing import cast
 
 import numpy as np
+from msgspec.structs import replace
 
+from skywatch.base.records import join
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.samples import Training
 from skywatch.core.intake.intake import Intake
-from skywatch.core.intake.records import FRAME
+from skywatch.core.intake.records import FRAME, Batch
 from skywatch.core.learning.teacher import Calibrator, Learner
+from skywatch.core.model.model import Model
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.simulation import Second, Simulation
 
@@ -58,6 +66,45 @@ def with_stalls(simulation: Simulation, _: Pipeline) -> Iterator[Second]:
         held = np.concatenate([held, frames])
         due, held = held[(is_due := held["server_time"] < second.until)], held[~is_due]
         yield second._replace(frames=due[np.argsort(due["server_time"], kind="stable")])
+
+
+def with_a_lagging_shard(simulation: Simulation, pipeline: Pipeline) -> Iterator[Second]:
+    """Half of the aircraft are judged ever later, against the newest model, as under overload."""
+    pipeline._engine = cast(Engine, _TwoShards(pipeline))
+    return iter(simulation)
+
+
+class _TwoShards:
+    """The second runs two ticks in the time of three."""
+
+    def __init__(self, pipeline: Pipeline) -> None:
+        self._pipeline, self._prompt, self._lagging = pipeline, Engine(), Engine()
+        self._waiting: deque[tuple[Batch, float]] = deque()
+        self._ticks, self.due, self.listening = 0, 0.0, self._prompt.listening
+
+    @property
+    def unsettled(self) -> bool:
+        waiting = any(len(batch.receptions) for batch, _ in self._waiting)
+        return bool(waiting or self._prompt.unsettled or self._lagging.unsettled)
+
+    def tick(
+        self, batch: Batch, model: Model, now: float, issued: float
+    ) -> tuple[Outcome, Training]:
+        self._waiting.append((batch.only(lambda addresses: addresses % 2 == 1), now))
+        prompt = batch.only(lambda addresses: addresses % 2 == 0)
+        outcome, training = self._prompt.tick(prompt, model, now, issued)
+        self._ticks, self.due = self._ticks + 1, now
+        if self._ticks % 3:
+            old, then = self._waiting.popleft()
+            late, late_training = self._lagging.tick(old, model, then, issued)
+            self._pipeline._unstudied.append(late_training)
+            outcome = replace(
+                outcome,
+                verdicts=join([outcome.verdicts, late.verdicts]),
+                receptions=np.append(outcome.receptions, late.receptions),
+                incidents=outcome.incidents + late.incidents,
+            )
+        return outcome, training
 
 
 def _interrupt(pipeline: Pipeline, power_cut: bool) -> None:

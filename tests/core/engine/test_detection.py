@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 
 from skywatch.base.geo import distance_m, to_point
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.tables import verdict_table
 from skywatch.testbed.simulator.squitter import position_body
 from tests.core.engine.stage import EVERYONE, HEAD, HEIGHT_M, T0, Stage, cruise, first, kinds, near
 
@@ -329,3 +331,10 @@ def test_alerts_say_when_and_by_how_much_and_how_it_ended():
     assert 4 < opened.offset_km <= closed.largest_offset_km < 5.5
     assert opened.spoofed_from == closed.spoofed_from == pytest.approx(T0 + 20, abs=0.6)
     assert closed.spoofed_until == pytest.approx(T0 + 29.5, abs=0.1)
+
+
+def test_a_shard_that_lags_does_not_time_messages_by_clocks_from_a_minute_later():
+    stage, engine = Stage().fly(0, 20, truth=partial(cruise, north_km=2)), Engine()
+    stage.model.clocks["vouched"] = T0 + 80
+    outcomes = [engine.tick(batch, stage.model, now, T0 + 81)[0] for now, batch in stage.batches()]
+    assert kinds(verdict_table(*outcomes).to_pylist()) == {"insufficient_coverage"}

@@ -21,6 +21,8 @@ from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 _YOUNG_S = 4.0
 _BENT_M = 200.0
 _NEAR_S = 3.5  # in a backlog, the open messages may span minutes
+_FRESH_S = 1.1
+_CONFIRMED_M = 3000.0
 _LEAP_TELLS_S = 30.0
 _SPOT_SPEED_M_S, _SPOT_HEIGHT_M = 60.0, 3000.0  # slower and higher than traffic near an airport
 _HEARD_ELSEWHERE = 2.0  # nats
@@ -36,17 +38,18 @@ def examine(sky: Sky, slot: int, message: Record, count: int, tick: Tick, work: 
     if not dated or not tracking.is_confirmed(track):
         return
     flown_m = kinematics.frozen_error_m(aircraft.still, track, claim)
-    if flown_m:
-        if not standing.is_convicted(track, time):
+    troubled = flown_m or track.misfit.since or track.motion.strain_m > _BENT_M
+    due = track.messages > 1 and (troubled or time - track.began < _YOUNG_S)
+    seen_m = math.inf
+    if due and not standing.is_convicted(track, time):
+        seen_m = _preview(sky, slot, message, count, tick, work)
+    if flown_m and seen_m > flown_m:
+        if not track.truth.time:
             track.misfit_m = flown_m
         standing.convict(track, Reason.FROZEN.value, time, aircraft.still.since)
-    elif track.in_spot and _is_held_in_spot(track, time):
+    elif track.in_spot and seen_m > _CONFIRMED_M and _is_held_in_spot(track, time):
+        track.misfit_m = max(track.misfit_m, track.leap_m)
         standing.convict(track, Reason.SPOT.value, time, track.began)
-    troubled = track.misfit.since or track.motion.strain_m > _BENT_M
-    due = track.messages > 1 and (troubled or time - track.began < _YOUNG_S)
-    located = standing.is_convicted(track, time) and (track.truth.time or aircraft.incident.began)
-    if due and not located:
-        _preview(sky, slot, message, count, tick, work)
 
 
 @inner
@@ -90,7 +93,7 @@ def _is_held_in_spot(track: Record, time: float) -> bool:
     if standing.timing_resolution_km(track, time) < math.inf or track.messages < 2:
         return False
     unsure_m_s = 2.0 * math.sqrt(track.motion.speed_m2_s2)
-    slow = standing.ground_speed_m_s(track) + unsure_m_s < _SPOT_SPEED_M_S
+    slow = motion.ground_speed_m_s(track.motion) + unsure_m_s < _SPOT_SPEED_M_S
     elsewhere = track.fingerprint.finding.strength > _HEARD_ELSEWHERE
     return bool(
         track.reason
@@ -101,7 +104,8 @@ def _is_held_in_spot(track: Record, time: float) -> bool:
 
 
 @inner
-def _preview(sky: Sky, slot: int, judged: Record, count: int, tick: Tick, work: Work) -> None:
+def _preview(sky: Sky, slot: int, judged: Record, count: int, tick: Tick, work: Work) -> float:
+    """Weigh the open messages, and convict if they do. Returns the error that they rule out."""
     tracks, warned = sky.tracks[slot], sky.aircraft[slot].incident.began != 0
     track, time = tracks[judged.track], judged.claim.time
     work.trial[0] = track
@@ -114,7 +118,7 @@ def _preview(sky: Sky, slot: int, judged: Record, count: int, tick: Tick, work: 
         if (shared and not message.placed) or not _read_claim(track, message, claim):
             continue
         heard = gather(message, sky.copies, work.heard)
-        timed = ranges.load(work.ranges, work.heard, heard, tick.clocks, claim.time, tick.now)
+        timed = ranges.load(work.ranges, work.heard, heard, tick.clocks, claim.time, tick.issued)
         against = grounds(trial, warned, work.ranges[0], claim.time, tick.zones)
         found = steady.weigh(trial, claim, message.body, work.ranges, timed, against, shared)
         reason = found or reason
@@ -123,6 +127,8 @@ def _preview(sky: Sky, slot: int, judged: Record, count: int, tick: Tick, work: 
     if reason:
         track.truth, track.misfit_m = trial.truth, trial.misfit_m
         standing.convict(track, reason, time, trial.misfit.since or time)
+    confirmed = not trial.misfit.since and trial.window.time > time - _FRESH_S
+    return float(trial.timing_resolution_m) if confirmed else math.inf
 
 
 @inner

@@ -94,7 +94,7 @@ def test(
         ):
             continue
         witnesses = gather(message, sky.copies, work.heard)
-        loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time, tick.now)
+        loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time, tick.issued)
         chi2 = rivals.prefers_old(work.ranges, loaded, old, message, here, work.debts)
         timed, total_chi2 = timed + (chi2 > _MESSAGE_CHI2), total_chi2 + chi2
         # Frames from a backlog can pair with others sent long after, and decode a zone away.

@@ -6,9 +6,8 @@ then believed, up to the error that its type code declares.
 
 import math
 
-from skywatch.base.geo import Point, distance_m, dot, minus
+from skywatch.base.geo import Point, dot, minus
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import standing
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.position import cpr, motion
 from skywatch.core.engine.position.tracks import is_confirmed, is_established
@@ -32,7 +31,7 @@ _SHARED_S = 600.0
 
 _STILL_M = 30.0
 _BRAKING_M_S2 = 5.0
-_FLYING_M_S = 45.0
+_FLYING_M_S = 75.0  # faster than a helicopter, which can stop
 _STEADY_M = 150.0
 _STILL_S, _STILL_MESSAGES = 2.5, 4
 
@@ -54,7 +53,7 @@ def follow(aircraft: Record, tracks: Array, message: Record) -> None:
     if is_shared(aircraft, time):
         track.leap_m = 0.0
     if message.corroborated and honest.is_barometric(message.body):
-        height.note_claim(track.height, message.claim.alt_m, time)
+        height.note_claim(track, message.claim.alt_m, time)
 
 
 @inner
@@ -86,6 +85,8 @@ def _note_returns(sharing: Record, tracks: Array, message: Record) -> None:
 
 @inner
 def _note_declared(track: Record, declared_m: float, time: float) -> None:
+    if not declared_m and not track.allowed_m:
+        return
     if declared_m >= track.allowed_m - 1.0:
         track.allowed_m, track.declared = declared_m, time
     elif time - track.declared > _DECLARED_S:
@@ -129,10 +130,10 @@ def frozen_error_m(still: Record, track: Record, claim: Record) -> float:
     """
     elapsed_s, point = claim.time - still.since, (claim.x, claim.y, claim.z)
     last = still.x, still.y, still.z
-    if distance_m(point, last) > _STILL_M and _level_m(point, last) > _STILL_M:
+    if not still.since or motion.level_m(minus(point, last), point) > _STILL_M:
         speed_m_s = still.speed_m_s - _BRAKING_M_S2 * elapsed_s
         if is_established(track) and is_steady(track, 8) and track.motion.strain_m < _STEADY_M:
-            speed_m_s = max(speed_m_s, standing.ground_speed_m_s(track))
+            speed_m_s = max(speed_m_s, motion.ground_speed_m_s(track.motion))
         still.x, still.y, still.z = point
         still.since, still.speed_m_s, still.messages = claim.time, max(speed_m_s, 0.0), 1
         still.time = claim.time
@@ -142,11 +143,3 @@ def frozen_error_m(still: Record, track: Record, claim: Record) -> float:
     stopped = still.speed_m_s > _FLYING_M_S and still.messages >= _STILL_MESSAGES
     far = elapsed_s > _STILL_S and flown_m > honest.least_error_m(track.allowed_m)
     return float(flown_m) if stopped and far else 0.0
-
-
-@inner
-def _level_m(a: Point, b: Point) -> float:
-    """The distance between two near points, leaving out height."""
-    apart = minus(a, b)
-    up = dot(apart, a)
-    return math.sqrt(max(dot(apart, apart) - up * up / dot(a, a), 0.0))

@@ -24,11 +24,13 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
         return
     track, claim, warned = tracks[which], message.claim, aircraft.incident.began != 0
     track.well_heard += 0.1 * (message.corroborated - track.well_heard)
-    to_time = warned or steady.is_wanted(track, claim.time)
+    to_time = message.corroborated and (warned or steady.is_wanted(track, claim.time))
     if to_time or claim.time >= track.fingerprint.rest_until:
         count = grouping.gather(message, sky.copies, work.heard)
         if to_time:
-            timed = ranges.load(work.ranges, work.heard, count, tick.clocks, claim.time, tick.now)
+            timed = ranges.load(
+                work.ranges, work.heard, count, tick.clocks, claim.time, tick.issued
+            )
             grounds = examining.grounds(track, warned, work.ranges[0], claim.time, tick.zones)
             shared = examining.is_shared(aircraft, track, tracks[1 - which], claim.time)
             found = steady.weigh(track, claim, message.body, work.ranges, timed, grounds, shared)

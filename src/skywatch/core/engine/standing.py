@@ -37,7 +37,7 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
     needed_km = min(incident.offset_km, COARSEST_KM) if incident.began else COARSEST_KM
     if incident.began and incident.reason == Reason.HEIGHT.value:
         needed_km *= time - track.height.confirmed < _TIMING_LASTS_S
-    if height.has_stepped(track.height, time):
+    if height.has_stepped(track, time):
         needed_km = 0.0
     if resolution <= needed_km and since_s > 2.0 * window.MEMORY_S:
         track.clean_since, track.convicted, track.reason = track.clean_since or time, 0.0, 0
@@ -80,13 +80,6 @@ def is_crawling(track: Record) -> bool:
     speed = motion.velocity(track.motion)
     slow = dot(speed, speed) < _CRAWL_M_S * _CRAWL_M_S
     return bool(slow and track.messages > 8 and track.alt_m > _CRUISE_HEIGHT_M)
-
-
-@inner
-def ground_speed_m_s(track: Record) -> float:
-    speed, place = motion.velocity(track.motion), (track.motion.x, track.motion.y, track.motion.z)
-    up = dot(speed, place)
-    return math.sqrt(max(dot(speed, speed) - up * up / dot(place, place), 0.0))
 
 
 @inner

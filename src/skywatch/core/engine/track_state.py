@@ -6,7 +6,7 @@ from skywatch.base.cache import whole_lines
 from skywatch.core.engine.fingerprint.evidence import FINGERPRINT
 from skywatch.core.engine.position.motion import MOTION
 from skywatch.core.engine.timing.dissent import DISSENT
-from skywatch.core.engine.timing.height import HEIGHT
+from skywatch.core.engine.timing.height import ALTITUDE, HEIGHT
 from skywatch.core.engine.timing.misfit import MISFIT
 from skywatch.core.engine.timing.truth import TRUTH
 from skywatch.core.engine.timing.window import WINDOW
@@ -37,19 +37,21 @@ TRACK = whole_lines(
         ("unsteady", "u4"),  # its count of `messages` at the last one that came from a backlog
         ("in_spot", "?"),  # it claims a place that several aircraft falsely claim
         ("reason", "u1"),  # the `Reason` of its conviction, until it is cleared
-        ("declared", "f8"),  # when it last declared `allowed_m`
-        ("onset", "f8"),  # when, by that conviction, its claims began to be false
+        ("timing_against", "f4"),
+        ("timing_resolution_m", "f4"),
         ("convicted", "f8"),  # when evidence last showed that the claim is false
         ("clean_since", "f8"),
-        ("timing_against", "f8"),
-        ("timing_resolution_m", "f8"),
         ("disputed", "f8"),  # when arrival times last contradicted it, on however few clocks
+        ("altitude", ALTITUDE),
         ("misfit", MISFIT),
-        ("misfit_m", "f8"),  # the least error that would explain the evidence against it
-        ("truth", TRUTH),
+        # A healthy track's verdicts need nothing from here to the fingerprint but `window.time`.
         ("window", WINDOW),
         ("height", HEIGHT),
         ("dissent", DISSENT),
+        ("truth", TRUTH),
+        ("misfit_m", "f8"),  # the least error that would explain the evidence against it
+        ("onset", "f8"),  # when, by its conviction, its claims began to be false
+        ("declared", "f8"),  # when it last declared `allowed_m`
         ("fingerprint", FINGERPRINT),
     ]
 )

@@ -54,9 +54,19 @@ def prediction_m2(motion: Record, time: float) -> float:
 @inner
 def miss_m(motion: Record, point: Point, time: float) -> float:
     """How far a claim is from the prediction, over the ground."""
-    miss = minus(point, predict(motion, time))
-    up = dot(miss, point)
-    return math.sqrt(max(dot(miss, miss) - up * up / dot(point, point), 0.0))
+    return level_m(minus(point, predict(motion, time)), point)
+
+
+@inner
+def ground_speed_m_s(motion: Record) -> float:
+    return level_m(velocity(motion), (motion.x, motion.y, motion.z))
+
+
+@inner
+def level_m(vector: Point, at: Point) -> float:
+    """The length of a vector's horizontal part."""
+    up = dot(vector, at)
+    return math.sqrt(max(dot(vector, vector) - up * up / dot(at, at), 0.0))
 
 
 @inner

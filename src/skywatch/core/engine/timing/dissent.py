@@ -38,6 +38,33 @@ def screen(dissent: Record, ranges: Array, count: int, prior_m2: float, time: fl
 
 
 @inner
+def backers(ranges: Array, count: int, radius_m: float) -> int:
+    """Move the most ranges that agree on the claim to the front. Returns how many, if 2 or more."""
+    best, most = 0, 0
+    for index in range(count):
+        agreeing = 0
+        for other in range(count):
+            agreeing += _agree(ranges[index], ranges[other], radius_m)
+        if agreeing > most:
+            best, most = index, agreeing
+    rg.swap(ranges, 0, best)
+    found = 1
+    for index in range(1, count):
+        if _agree(ranges[0], ranges[index], radius_m):
+            rg.swap(ranges, index, found)
+            found += 1
+    return found if found > 1 else 0
+
+
+@inner
+def _agree(a: Record, b: Record, radius_m: float) -> bool:
+    """Whether two ranges differ by no more than noise and an offset of `radius_m` would explain."""
+    east, north, apart_m = a.east - b.east, a.north - b.north, a.residual_m - b.residual_m
+    noise_m2, offset_m2 = 1.0 / a.weight + 1.0 / b.weight, radius_m * radius_m
+    return bool(apart_m * apart_m < 9.0 * noise_m2 + offset_m2 * (east * east + north * north))
+
+
+@inner
 def _agree_elsewhere(ranges: Array, count: int) -> bool:
     """If so, those who seem to dissent are only the best placed to see a small error."""
     sums = rg.total(ranges, count)[0]

@@ -13,55 +13,68 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.timing import ranges as rg
 
+ALTITUDE = np.dtype(
+    [
+        ("claimed", "f8"),  # when `alt_m` was
+        ("stepped", "f8"),  # when it last changed faster than an aircraft can; 0 once confirmed
+        ("alt_m", "f4"),
+        ("before_step_m", "f4"),
+    ],
+    align=True,
+)
+"""What a track has claimed."""
+
 HEIGHT = np.dtype(
     [
         ("time", "f8"),
-        ("confirmed", "f8"),  # when it was last shown to be about right
-        ("claimed", "f8"),  # when `alt_m` was
-        ("stepped", "f8"),  # when the claim last changed faster than an aircraft can
-        ("alt_m", "f4"),
-        ("before_step_m", "f4"),
+        ("confirmed", "f8"),  # when the altitude was last shown to be about right
+        ("refuted_s", "f4"),  # for how long both estimates have been against it
         # Fading sums: with every receiver, and without the steepest.
         *((name, "f4", 2) for name in ("messages", "information", "pull")),
     ],
     align=True,
 )
+"""What its arrival times say."""
 
 _ALL, _REST = 0, 1
 _MEMORY_S = 8.0
 _LEVEL_M2 = 250.0**2  # an honest horizontal error, which can pass for one of height
 _WEATHER_M = 1000.0  # pressure altitude can be this far from height
-_LEAST_ERROR_M = 3000.0
+_LEAST_ERROR_M, _LEAST_UNANNOUNCED_M = 3000.0, 4000.0
+_MOST_ERROR_M = 16_000.0
 _INDEPENDENT = 2.0  # the most messages that the sums are worth, since errors last
-_LEAST_MESSAGES = 4.0
+_LEAST_MESSAGES = 3.5
 _SIGMAS, _SIGMAS_OF_REST, _SIGMAS_AFTER_STEP = 4.0, 2.0, 2.5
+_PATIENCE_S = 12.0  # a few hundred metres of clock error looks the same, and takes this to mend
 _STEP_M, _CLIMB_M_S = 2000.0, 100.0
 _STEP_TELLS_S = 120.0
 
 
 @inner
-def note_claim(height: Record, alt_m: float, time: float) -> None:
-    most_m = _STEP_M + _CLIMB_M_S * (time - height.claimed)
-    if abs(alt_m - height.alt_m) > most_m:
-        undone = has_stepped(height, time) and abs(alt_m - height.before_step_m) < most_m
-        height.stepped, height.before_step_m = 0.0 if undone else time, height.alt_m
-        height.time = 0.0  # which fades the sums to nothing
-    height.alt_m, height.claimed = alt_m, time
+def note_claim(track: Record, alt_m: float, time: float) -> None:
+    altitude = track.altitude
+    most_m = _STEP_M + _CLIMB_M_S * (time - altitude.claimed)
+    if abs(alt_m - altitude.alt_m) > most_m:
+        undone = has_stepped(track, time) and abs(alt_m - altitude.before_step_m) < most_m
+        altitude.stepped, altitude.before_step_m = 0.0 if undone else time, altitude.alt_m
+        track.height.time = 0.0  # which fades the sums to nothing
+    altitude.alt_m, altitude.claimed = alt_m, time
 
 
 @inner
-def has_stepped(height: Record, time: float) -> bool:
+def has_stepped(track: Record, time: float) -> bool:
     """Whether the altitude has lately made an impossible step, and has not been confirmed since."""
-    return bool(time - height.stepped < _STEP_TELLS_S and height.confirmed <= height.stepped)
+    return bool(time - track.altitude.stepped < _STEP_TELLS_S)
 
 
 @inner
-def weigh(height: Record, ranges: Array, count: int, time: float) -> float:
+def weigh(track: Record, ranges: Array, count: int, time: float) -> float:
     """Add a message's aimed ranges. Returns the error of height if that is proved, or else 0."""
-    if count < 3 or time < height.stepped:
+    height, altitude = track.height, track.altitude
+    if count < 3 or time < altitude.stepped:
         return 0.0
-    fade = 1.0 / (1.0 + max(time - height.time, 0.0) / _MEMORY_S)
-    height.time = max(height.time, time)
+    step_s = max(time - height.time, 0.0)
+    height.time, fade = max(height.time, time), 1.0 / (1.0 + step_s / _MEMORY_S)
     for row in range(2):
         height.messages[row] *= fade
         height.information[row] *= fade
@@ -70,22 +83,32 @@ def weigh(height: Record, ranges: Array, count: int, time: float) -> float:
         return 0.0
     error_m, sigma_m = _estimate(height, _ALL)
     if abs(error_m) + 2.0 * sigma_m < _LEAST_ERROR_M:
-        height.confirmed = time
-    if abs(error_m) < _LEAST_ERROR_M or height.messages[_ALL] < _LEAST_MESSAGES:
+        height.confirmed, altitude.stepped = time, 0.0
+    possible = _LEAST_ERROR_M < abs(error_m) < _MOST_ERROR_M
+    if not possible or height.messages[_ALL] < _LEAST_MESSAGES:
+        height.refuted_s = 0.0
         return 0.0
-    if has_stepped(height, time):
-        stayed = error_m * (height.before_step_m - height.alt_m) > 0.0
-        return abs(error_m) if stayed and abs(error_m) > _SIGMAS_AFTER_STEP * sigma_m else 0.0
+    if has_stepped(track, time):
+        step_m = float(altitude.before_step_m - altitude.alt_m)
+        stayed = error_m * step_m > 0.0 and abs(error_m) > _SIGMAS_AFTER_STEP * sigma_m
+        return abs(step_m) if stayed else 0.0
+    clear = abs(error_m) > max(_WEATHER_M + _SIGMAS * sigma_m, _LEAST_UNANNOUNCED_M)
+    if not _is_seconded(height, ranges, count, error_m) or not clear:
+        return 0.0
+    height.refuted_s += min(step_s, 2.0)
+    return abs(error_m) if height.refuted_s > _PATIENCE_S else 0.0
+
+
+@inner
+def _is_seconded(height: Record, ranges: Array, count: int, error_m: float) -> bool:
     steepest = 0
     for index in range(count):
         steepest = index if ranges[index].up > ranges[steepest].up else steepest
     if not _add(height, _REST, ranges, count, steepest):
-        return 0.0
-    rest_m, rest_sigma_m = _estimate(height, _REST)
-    rest_m *= math.copysign(1.0, error_m)
-    proved = abs(error_m) - _WEATHER_M > _SIGMAS * sigma_m
-    seconded = rest_m > max(_LEAST_ERROR_M, _WEATHER_M + _SIGMAS_OF_REST * rest_sigma_m)
-    return abs(error_m) if proved and seconded and height.messages[_REST] > _LEAST_MESSAGES else 0.0
+        return False
+    rest_m, sigma_m = _estimate(height, _REST)
+    least_m = max(_LEAST_ERROR_M, _WEATHER_M + _SIGMAS_OF_REST * sigma_m)
+    return rest_m * math.copysign(1.0, error_m) > least_m
 
 
 @inner
@@ -118,8 +141,8 @@ def _add(height: Record, row: int, ranges: Array, count: int, left_out: int) -> 
     chi2 = rg.solve((ee, en, nn, er, nr, rr, 0.0), _LEVEL_M2)[2]
     if not information > 0.0 or chi2 - pull * pull / information > 4.0 + 2.0 * count:
         return False
-    if abs(pull) > 20e3 * information + 4.0 * math.sqrt(information):  # no aircraft is that high
-        return False
+    if abs(pull) > _MOST_ERROR_M * information + 3.0 * math.sqrt(information):
+        return False  # a mistimed copy
     height.messages[row] += 1.0
     height.information[row] += information
     height.pull[row] += pull

@@ -53,7 +53,8 @@ class Grounds(IntEnum):
     INCIDENT = 3
 
 
-_GROSS_M = 3000.0
+GROSS_M = 3000.0
+
 _ECHO_M = 500.0  # the most that a lasting reflection is taken to delay a signal
 _ALIKE_M, _ALIKE, _REPEATS = 200.0, 0.1, 3
 _STEP_M, _GROWTH_M_S = 700.0, 300.0
@@ -136,11 +137,11 @@ def end(run: Record) -> None:
 
 
 @inner
-def has_lasted(run: Record, grounds: int, shared: bool) -> bool:
-    """`shared`: the address has another track at the same time, which is more likely the real."""
-    if run.sudden or shared:
+def has_lasted(run: Record, grounds: int, contested: bool) -> bool:
+    """It is `contested` if some receivers back the claim, or its address has other claims too."""
+    if run.sudden or contested:
         return bool(run.lasted_s >= _LONG_PATIENCE_S)
-    if grounds == Grounds.NONE.value and run.peak_m < _GROSS_M:
+    if grounds == Grounds.NONE.value and run.peak_m < GROSS_M:
         return bool(run.lasted_s >= _PATIENCE_S)
     return bool(run.messages >= _ENOUGH or run.lasted_s > _THREE_SPAN_S)
 
@@ -148,7 +149,16 @@ def has_lasted(run: Record, grounds: int, shared: bool) -> bool:
 @inner
 def is_gross(run: Record) -> bool:
     """Whether it is more than any receivers could fail to see."""
-    return bool(run.sudden or run.peak_m > _GROSS_M)
+    return bool(run.sudden or run.peak_m > GROSS_M)
+
+
+@inner
+def could_be_seam(run: Record) -> bool:
+    """Two groups of clocks can each be vouched for, and yet be a kilometre or two apart.
+
+    That gap is there from the first message, where a drag-off grows.
+    """
+    return bool(run.fitted < _ENOUGH and run.peak_m < GROSS_M)
 
 
 @inner

@@ -43,8 +43,13 @@ _HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
 
 
 @inner
-def load(ranges: Array, copies: Array, count: int, clocks: Array, time: float, now: float) -> int:
-    """Fill `ranges` from the copies whose clocks are on the commonest island."""
+def load(
+    ranges: Array, copies: Array, count: int, clocks: Array, time: float, issued: float
+) -> int:
+    """Fill `ranges` from the copies whose clocks are on the commonest island.
+
+    `issued` is the wall clock. A shard that lags has a model from after the time that it is at.
+    """
     for index in range(count):
         prefetch(clocks[copies[index].receiver], 0, 2 * LINE)
     island = lead = 0
@@ -59,7 +64,7 @@ def load(ranges: Array, copies: Array, count: int, clocks: Array, time: float, n
         clock = clocks[copy.receiver]
         if clock.island != island or math.isnan(copy.reading_s) or loaded == MAX_RANGES:
             continue
-        if not -_HOLDS_BEFORE_S < time - min(clock.vouched, now) < _HOLDS_AFTER_S:
+        if not -_HOLDS_BEFORE_S < time - min(clock.vouched, issued) < _HOLDS_AFTER_S:
             continue
         range_m = arrival_m(clock, copy.reading_s)
         origin_m = origin_m if loaded else range_m

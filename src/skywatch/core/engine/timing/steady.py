@@ -10,17 +10,18 @@ from skywatch.core.engine.timing.misfit import Grounds
 
 _DISPUTE_S = 30.0
 _WAVERING = 0.6  # a case that sinks only this far is kept, as thin coverage makes it waver
-_SURE_M = 450.0
+_SURE_M, _FAIRLY_SURE_M = 450.0, 900.0
+_BEYOND_SEAM = 2.0
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
 
 
 @inner
 def is_wanted(track: Record, time: float) -> bool:
-    """A track that is confirmed to a few hundred metres needs only every third message."""
-    sure = not track.misfit.since and track.timing_resolution_m + track.motion.strain_m < _SURE_M
-    return bool(
-        not sure or height.has_stepped(track.height, time) or time - track.window.time > 1.25
-    )
+    """A track that is confirmed finely needs only every second or fourth message."""
+    seen_m, rested_s = track.timing_resolution_m + track.motion.strain_m, time - track.window.time
+    if track.misfit.since or seen_m > _FAIRLY_SURE_M or height.has_stepped(track, time):
+        return True
+    return bool(rested_s > (1.75 if seen_m < _SURE_M else 0.75))
 
 
 @inner
@@ -42,7 +43,7 @@ def weigh(
     if track.allowed_m:
         rg.loosen(ranges, count, track.allowed_m)
     elif honest.is_barometric(body):
-        too_high_m = height.weigh(track.height, ranges, count, time)
+        too_high_m = height.weigh(track, ranges, count, time)
     count = dissent.screen(track.dissent, ranges, count, honest.variance_m2(track.allowed_m), time)
     if too_high_m:
         track.misfit_m = too_high_m
@@ -60,11 +61,13 @@ def weigh(
         return Reason.NONE.value
     gap_m, wide = misfit.gap(ranges, count, east_m, north_m)
     misfit.extend(track.misfit, time, step_s, gap_m, wide)
+    if gap_m > misfit.GROSS_M:
+        window.back(track.window, ranges, dissent.backers(ranges, count, disc[2]))
     if max(together, track.timing_against) < 1.0:
         return Reason.NONE.value
-    vouched, vouched_wide = misfit.on_vouched_clocks(track.misfit, ranges, count, disc)
+    vouched = misfit.on_vouched_clocks(track.misfit, ranges, count, disc)
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
-    convicts = _convicts(track, grounds, shared, vouched or agreeing >= 5, vouched_wide)
+    convicts = _convicts(track, grounds, shared, agreeing >= max(5, count - count // 8), vouched)
     return Reason.TIMING.value if convicts else Reason.NONE.value
 
 
@@ -82,18 +85,24 @@ def _assess(track: Record, disc: honest.Disc, time: float) -> float:
 
 
 @inner
-def _convicts(track: Record, grounds: int, shared: bool, sound: bool, vouched_wide: bool) -> bool:
-    """The table in `misfit`. `sound` means that the clocks are above suspicion."""
+def _convicts(
+    track: Record, grounds: int, shared: bool, located: bool, vouched: tuple[bool, bool]
+) -> bool:
+    """The table in `misfit`. It is `located` if five or more, and nearly all, agree on a place."""
     run, without_any = track.misfit, track.timing_against >= 1.0
     if grounds == Grounds.INCIDENT.value:
         return bool(without_any or misfit.is_wide(run))
-    if not misfit.has_lasted(run, grounds, shared):
-        return False
     if grounds == Grounds.LEAP.value and not run.sudden:
-        return True
+        return misfit.has_lasted(run, grounds, shared)
     backers, others = window.sides(track.window)
+    contested = backers > 0 and misfit.is_gross(run) and (run.sudden or not located)
+    if not misfit.has_lasted(run, grounds, shared or contested):
+        return False
     if without_any:
-        return sound and not (backers > max(others, 2) and misfit.is_gross(run))
-    hearers = max(others, track.fingerprint.finding.witnesses)
-    few = hearers <= _FEW_HEARERS or grounds == Grounds.HINT.value
-    return few and not backers and vouched_wide and misfit.is_wide(run)
+        if misfit.could_be_seam(run) and not located and track.timing_against < _BEYOND_SEAM:
+            return False
+        return (located or vouched[0]) and not (contested and backers > max(others, 2))
+    few = max(others, track.fingerprint.finding.witnesses) <= _FEW_HEARERS
+    hinted = grounds == Grounds.HINT.value
+    enough = hinted or (few and not misfit.could_be_seam(run))
+    return bool(enough and not backers and vouched[1] and misfit.is_wide(run))

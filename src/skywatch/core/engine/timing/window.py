@@ -58,6 +58,15 @@ def absorb(window: Record, ranges: Array, count: int, time: float, honest_chi2: 
 
 
 @inner
+def back(window: Record, ranges: Array, count: int) -> None:
+    """Note that these ranges agree on the claim, though the rest of their message does not."""
+    for index in range(count):
+        for row in range(1, 1 + _LINKS):
+            if window.receivers[row] == ranges[index].receiver + 1:
+                window.backs_s[row] = _BACKING_S
+
+
+@inner
 def forget(window: Record) -> None:
     for row in range(1 + _LINKS):
         for column in range(7):
