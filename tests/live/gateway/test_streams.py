@@ -105,6 +105,18 @@ async def test_a_stream_resumes_after_any_of_a_ticks_events(rig, monkeypatch, ke
         assert seen == [3, 4, 5, 6, 7, 8]
 
 
+async def test_a_client_that_moves_between_healthy_gateways_is_never_told_delayed(rig):
+    gateways, last = [await rig.gateway(machine) for machine in "ab"], None
+    await asyncio.sleep(1)  # a gateway knows nothing of the time before its start
+    for gateway in gateways * 3:
+        stream = await Stream.open(gateway, "verdicts", last)
+        status = await stream.next("status")
+        stream.response.close()
+        last = status.id
+        assert not status.data["delayed"]
+        await asyncio.sleep(0.5)
+
+
 async def test_whoever_is_sent_a_late_verdict_of_an_incident_is_sent_its_alerts(rig):
     gateway = await rig.gateway()
     verdicts, alerts = [await Stream.open(gateway, s, token="east") for s in ("verdicts", "alerts")]

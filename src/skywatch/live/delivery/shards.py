@@ -15,8 +15,8 @@ from skywatch.storage.log import Store
 from skywatch.storage.log.hedging import first_answer
 
 READ_TICKS: Final = 128
-READ_BYTES: Final = 4 << 20
-"""Of one excerpt from the log."""
+READ_BYTES, OPERATOR_BYTES = 4 << 20, 1 << 20
+"""Of one excerpt from the log, and of each operator's part of it, which a slow client holds."""
 _PROBE_S: Final = HOLD_S + 0.1
 _PROBES: Final = 5  # before the log is tried; a standby takes over sooner
 _ANSWER_S: Final = 3.0
@@ -82,7 +82,7 @@ class ShardReader:
         async with contextlib.aclosing(log.read(*span)) as entries:
             async for entry in entries:
                 excerpt.extend(query, decode_tick(entry.data))
-                if excerpt.size > READ_BYTES:
+                if excerpt.size > min(READ_BYTES, OPERATOR_BYTES * max(len(query.operators), 1)):
                     break
                 await asyncio.sleep(0)  # live work gets a turn between any two
         excerpt.more = not excerpt.watermark.successors

@@ -125,6 +125,15 @@ class Feed:
     def end(self) -> Position:
         return Position(self.generation, [ring.last for ring in self.rings])
 
+    def watermarks(self, position: Position) -> list[float]:
+        """For each shard, a time that it had surely reached there; 0 if none is known."""
+        if position.generation != self.generation:
+            return [0.0] * len(position.numbers)
+        return [
+            max((page.watermark.now for page in ring.pages if page.last <= number), default=0.0)
+            for ring, number in zip(self.rings, position.numbers, strict=True)
+        ]
+
     def silent_s(self) -> float:
         """For how long this gateway has had nothing new from the quietest shard."""
         now = self.now()

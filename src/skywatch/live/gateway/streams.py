@@ -85,7 +85,8 @@ async def _sending(request: web.Request, operator: Operator) -> AsyncIterator[_S
         _resend_promptly(request)
         with _STREAMS.labels(request.path).track_inprogress():
             sender = _Sender(request, operator)
-            await sender.response.prepare(request)
+            with contextlib.suppress(ConnectionError):  # the first write then ends the stream
+                await sender.response.prepare(request)
             with contextlib.suppress(ConnectionError):
                 yield sender
     finally:

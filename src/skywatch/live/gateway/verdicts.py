@@ -30,7 +30,7 @@ class _Reached(NamedTuple):
 class _Cursor:
     """What one shard has for this client. It holds no other operator's rows."""
 
-    def __init__(self, now: float = 0.0) -> None:
+    def __init__(self, now: float) -> None:
         self.unsent: deque[Share | _Reached] = deque()
         self.wanted: asyncio.Future[Page] | None = None  # from the backlog
         self.now = now  # the watermark of what has been sent; 0 if unknown
@@ -41,7 +41,7 @@ class VerdictStream:
     def __init__(self, feed: Feed, operator: str, place: Place, since: float = 0.0) -> None:
         """Ticks that were issued before `since` are passed over."""
         self._feed, self._operator, self.place, self._since = feed, operator, place, since
-        self._cursors = [_Cursor() for _ in place.position.numbers]
+        self._cursors = [*map(_Cursor, feed.watermarks(place.position))]
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
         self._since_status = 0  # bytes
