@@ -38,7 +38,8 @@ def list_(config: Config) -> None:
 
 
 def _shown(hook: Webhook) -> str:
-    return f"{hook.url} (answered 410; add it again to resume)" if hook.gone else hook.url
+    notes = {"with area events": hook.area_events, "answered 410; add it again": hook.gone}
+    return " ".join([hook.url, *(f"({note})" for note, holds in notes.items() if holds)])
 
 
 @command.command()

@@ -15,10 +15,11 @@ def command() -> None:
 @command.command()
 @click.argument("operator")
 @click.argument("url")
+@click.option("--area-events", is_flag=True, help="Also post when an area event opens or ends.")
 @config_option
-def add(operator: str, url: str, config: Config) -> None:
+def add(operator: str, url: str, area_events: bool, config: Config) -> None:
     """Add an address, or give it a new secret. Prints the secret that signs its requests."""
-    webhook = edits.new_webhook(url)
+    webhook = edits.new_webhook(url, area_events)
     commit(config, lambda registry: edits.put_webhook(registry, operator, webhook))
     click.echo(webhook.secret)
 

@@ -109,11 +109,12 @@ def revoke_token(registry: Registry, token_or_id: str) -> Change:
     return Change(tokens=[replace(token, revoked=True) for token in found])
 
 
-def new_webhook(url: str) -> Webhook:
+def new_webhook(url: str, area_events: bool = False) -> Webhook:
     address = urllib.parse.urlsplit(url)
     if address.scheme not in ("http", "https") or not address.hostname:
         raise InputError(f"{url!r} is not an http or https address")
-    return Webhook(url, f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}")
+    secret = f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}"
+    return Webhook(url, secret, area_events=area_events)
 
 
 def put_webhook(registry: Registry, name: str, webhook: Webhook) -> Change:

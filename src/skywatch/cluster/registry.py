@@ -41,6 +41,8 @@ class Webhook(msgspec.Struct, frozen=True):
     url: str
     secret: str  # "whsec_" and base64, as Standard Webhooks writes it
     gone: bool = False  # it answered 410, and is sent nothing until it is added again
+    area_events: bool = False
+    """Posts them too. Off unless asked for: a handler written for alerts alone would fail."""
 
 
 class Operator(msgspec.Struct, frozen=True):

@@ -5,6 +5,7 @@ import pytest
 import standardwebhooks
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from msgspec.structs import replace
 from prometheus_client import REGISTRY
 
 from skywatch.cluster.logs import WEBHOOKS
@@ -51,7 +52,7 @@ async def served(monkeypatch):
 
 async def cursors_saved(rig, hook, alert=0):
     cursors = Cursors(await rig.store.ledger(WEBHOOKS))
-    for key, seq in [((), alert), (("area events",), 0)]:
+    for key, seq in [((), alert), (("area events",), 0)][: 1 + hook.area_events]:
         name = webhooks._digest("west", hook.url, *key)
         while (saved := await cursors.get(name)) is None or saved < seq:
             await asyncio.sleep(0.05)
@@ -146,9 +147,9 @@ async def test_a_restored_cluster_posts_nothing_until_it_replaces_the_old_one(se
     await until(lambda: endpoints.seqs("good") == [1])
 
 
-async def test_an_area_event_is_posted_when_it_opens_and_when_it_ends(served):
+async def test_an_area_event_is_posted_when_it_opens_and_ends_to_those_who_asked(served):
     rig, endpoints, hook = served
-    await add(rig, hook("good"))
+    await add(rig, replace(hook("good"), area_events=True), hook("flaky"))
     began = time.time()
 
     def posted():
@@ -160,4 +161,6 @@ async def test_an_area_event_is_posted_when_it_opens_and_when_it_ends(served):
         await rig.shards[0].say(changes=changes)
         await until(lambda: len(posted()) == notices)  # noqa: B023
     assert posted() == [(1, "area_event.opened"), (2, "area_event.ended")]
+    await until(lambda: 6 in endpoints.seqs("flaky"))
+    assert {kind for *_, kind in endpoints.tries["flaky"]} == {"incident.opened", "incident.closed"}
     assert len({name for _, name, _ in endpoints.tries["good"]}) == len(endpoints.tries["good"])

@@ -62,10 +62,8 @@ class _Failure(NamedTuple):
 class Webhooks:
     def __init__(self, node: Node, alerts: SavedAlerts, cursors: Cursors) -> None:
         self._node, self._cursors = node, cursors
-        self._topics = (
-            _Topic((), alerts.last_seq, alerts.after),
-            _Topic(("area events",), alerts.last_notice, alerts.notices_after),
-        )
+        self._alerts = _Topic((), alerts.last_seq, alerts.after)
+        self._events = _Topic(("area events",), alerts.last_notice, alerts.notices_after)
         self._trying_since: dict[_Sender, float] = {}
 
     async def run(self) -> None:
@@ -92,7 +90,8 @@ class Webhooks:
         if self._node.registry.restored:
             return set()
         hooks = [(operator, hook) for operator, hook in self._hooks() if not hook.gone]
-        return {_Sender(*each, topic) for each in hooks for topic in self._topics}
+        events = {_Sender(name, hook, self._events) for name, hook in hooks if hook.area_events}
+        return events | {_Sender(name, hook, self._alerts) for name, hook in hooks}
 
     def _report(self) -> None:
         node, hooks = self._node, self._hooks()
