@@ -26,7 +26,7 @@ from skywatch.formats.receptions import (
     first_id_of,
     numbered,
 )
-from skywatch.live.ingest import holdback, peers
+from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.cutter import Cutter
@@ -74,20 +74,16 @@ async def run(node: Node) -> None:
         last = decode_header((await log.get(writer.last)).data)
     else:
         last = Header(0.0, 0.0, first_id_of(node.spec.index), 0)
-    async with (
-        node.store.bus.subscribe(peers.SUBJECT) as reports,
-        node.store.bus.subscribe(f"{holdback.SUBJECT}.{node.spec.index}") as told,
-    ):
-        await _Ingest(node, writer, last, told).run(reports)
+    async with node.store.bus.subscribe(peers.SUBJECT) as reports:
+        await _Ingest(node, writer, last).run(reports)
 
 
 class _Ingest:
-    def __init__(self, node: Node, writer: Writer, last: Header, told: Inbox) -> None:
-        self._node, self._writer, self._told = node, writer, told
+    def __init__(self, node: Node, writer: Writer, last: Header) -> None:
+        self._node, self._writer = node, writer
         self._feeders = Feeders()
         self._cutter = Cutter(node.spec.index, node.registry.row_behind)
         self._gossip = Gossip(node.spec.index, self._feeders, self._cutter)
-        self._holdback = holdback.Holdback(node.spec.index, self._gossip.peers)
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
         outlet = Outlet(self._commit, self._slices.publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir))
@@ -153,7 +149,6 @@ class _Ingest:
 
     def _record(self, sweep: Sweep, now: float, through: float) -> None:
         batch = self._cutter.cut(sweep, now)
-        batch = self._holdback.filter(batch, [message.data for message in self._told.drain()])
         parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
         self._feeders.close(each for each in self._cutter.garbled if not each.closed)
         for connection in sweep.changed:
@@ -228,8 +223,6 @@ class _Ingest:
         payload = encode_entry(header, batch, shards)
         number = await self._writer.append(payload)
         self._slices.add(number, payload)
-        for other, keys in self._holdback.to_tell(batch.receptions).items():
-            await node.store.bus.publish(f"{holdback.SUBJECT}.{other}", keys)
         asyncio.get_running_loop().call_soon(self._acknowledge)
 
     def _acknowledge(self) -> None:
