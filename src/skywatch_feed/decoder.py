@@ -9,7 +9,8 @@ from typing import Final
 from skywatch_feed.network import Address, cause_of, connection
 from skywatch_feed.wire import PIECE_BYTES
 
-PIECE_S: Final = 0.2
+PIECE_S: Final = 0.23
+"""Not a node's 0.2 s between reads, or the wait for one would creep, as if the counter drifted."""
 
 _SILENCE_S = 150.0  # idle decoders send a heartbeat every minute
 _BYTE = rb"(?:[^\x1a]|\x1a\x1a)"
