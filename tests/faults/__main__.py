@@ -14,19 +14,27 @@ from pathlib import Path
 
 import click
 
+from skywatch.testbed.simulator.live import Route
 from tests.faults import rig
 from tests.faults.bugs import BUGS, plant
 from tests.faults.catalogue import FAULTS
-from tests.faults.habits import Feeding
+from tests.faults.habits import Crowd, Feeding
 from tests.faults.membership import FLEET_FAULTS
+from tests.faults.operators import authority_of, resume_alerts
 from tests.faults.promises import check
-from tests.faults.upgrades import RELEASES, UPGRADES
+from tests.support.cluster import Cluster
 
 FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
 out_option = click.option("--out", type=FOLDER, required=True, help="Gets the record.")
 cluster_option = click.option("--dir", "cluster", type=FOLDER, required=True, help="Any machine's.")
 feeders_option = click.option(
     "--feeders", type=click.Choice(Feeding, case_sensitive=False), default=Feeding.PROMPT
+)
+route_option = click.option(
+    "--route",
+    type=click.Choice([Route.ONCE, Route.TWICE], case_sensitive=False),
+    default=Route.ONCE,
+    help="Whether each receiver has one connection or two.",
 )
 seed_option = click.option("--seed", default=0)
 jobs_option = click.option("--jobs", default=1, help="Clusters at a time. Each needs two cores.")
@@ -46,11 +54,11 @@ def main():
 @out_option
 @world_option("medium")
 @feeders_option
+@route_option
 @seed_option
 @jobs_option
 @click.option("--each", default=6, help="Faults for each cluster.")
-@click.option("--release", type=click.Choice(RELEASES), default=RELEASES[-1], help="To upgrade.")
-def local(faults, out, world, feeders, seed, jobs, each, release):
+def local(faults, out, world, feeders, route, seed, jobs, each):
     """Run the named faults, or all but partitions and upgrades. Keeps the records of failures."""
     faults = faults or [*random.Random(seed).sample(list(FAULTS), len(FAULTS)), *FLEET_FAULTS]
     shared = [name for name in faults if name not in FLEET_FAULTS]
@@ -58,25 +66,24 @@ def local(faults, out, world, feeders, seed, jobs, each, release):
     batches += [[name] for name in faults if name in FLEET_FAULTS]
     with ProcessPoolExecutor(jobs) as pool:
         runs = [
-            pool.submit(_run, out, world, feeders, seed + i, batch, release)
+            pool.submit(_run, out, world, Crowd(feeders, route), seed + i, batch)
             for i, batch in enumerate(batches)
         ]
     sys.exit(not all(run.result() for run in runs))
 
 
-def _run(out, world, feeders, seed, faults, release):
+def _run(out, world, crowd, seed, faults):
     folder = out / f"seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
     try:
         scenario = replace(rig.WORLDS[world], seed=seed)
-        rig.run_locally(folder, scenario, faults, feeding=feeders, release=release)
+        rig.run_locally(folder, scenario, faults, crowd=crowd)
         report = check(folder)
         passed = not report.breaches
     except Exception:
         report, passed = traceback.format_exc(), False
-    again = f"local --world {world} --feeders {feeders} --seed {seed} --each {len(faults)}"
-    if UPGRADES.keys() & faults:
-        again += f" --release {release}"
+    again = f"local --world {world} --feeders {crowd.feeding} --route {crowd.route}"
+    again += f" --seed {seed} --each {len(faults)}"
     click.echo(f"{'passed' if passed else 'FAILED'}: {again} {' '.join(faults)}\n{report}\n")
     if passed:
         shutil.rmtree(folder)
@@ -121,10 +128,11 @@ def inputs(out, world):
 @cluster_option
 @world_option("peak")
 @feeders_option
+@route_option
 @seed_option
 @click.option("--seconds", default=600)
 @click.option("--webhook-port", default=0, help="The cluster posts alerts to it. By default, any.")
-def load(out, cluster, world, feeders, seed, seconds, webhook_port):
+def load(out, cluster, world, feeders, route, seed, seconds, webhook_port):
     """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl.
 
     SIGTERM ends the run early, with a whole record.
@@ -133,9 +141,18 @@ def load(out, cluster, world, feeders, seed, seconds, webhook_port):
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     scenario = replace(rig.WORLDS[world], seed=seed)
     rig.write_inputs(out, scenario)
-    with rig.load(out, scenario, cluster, feeders, webhook_port):
+    with rig.load(out, scenario, Cluster(cluster), Crowd(feeders, route), webhook_port):
         click.echo(f"feeding from {time.time():.0f}")
         stopped.wait(seconds)
+
+
+@main.command()
+@click.argument("url")
+@out_option
+@cluster_option
+def resume(url, out, cluster):
+    """While `load` runs, open 80 alert streams from the first alert on the gateway at URL."""
+    resume_alerts(out, url, authority_of(cluster))
 
 
 @main.command("check")

@@ -8,10 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from tests.faults.feeders import flood
+from tests.faults.operators import authority_of, resume_alerts
 
 ROLES = "storage keeper ingest scorer calibrator learner dispatcher gateway archiver".split()  # noqa: SIM905
 DOWN_S = 12  # longer than an election
 FROZEN_S = 15
+SLOW_S = 60
+RESTARTING_S = 200
 
 
 def crash(choose, n):
@@ -154,23 +157,59 @@ def two_damaged_replicas(n):
     empty_disks(lambda _: [whole], n)
 
 
-def harm_a_sharing_archiver(harm, n):
-    """In a network so large that they share each segment: each, as it writes its share."""
-    n.add_idle_receivers(25_000)
-    time.sleep(30)
-    for name in n.rng.sample(n.named(role="archiver"), 3):
-        deadline = time.time() + 120
-        while not any(n.disk(name).glob("incoming/*/receptions-*")):
-            assert time.time() < deadline, f"{name} wrote nothing"
-            time.sleep(0.005)
-        harm(lambda _, name=name: [name], n)
+def harm_writing_archivers(harm, n):
+    """Three times, whichever is the first to have a file of a new segment."""
+    archivers = n.named(role="archiver")
+
+    def files():
+        return {(each, path) for each in archivers for path in n.disk(each).glob("incoming/*/*")}
+
+    for _ in range(3):
+        deadline, before = time.time() + 150, files()
+        while not (new := files() - before):
+            assert time.time() < deadline, "no archiver wrote anything"
+            time.sleep(0.002)
+        harm(lambda _, new=new: [min(new)[0]], n)
         n.settle()
-        time.sleep(5)
 
 
-def freeze_past_a_grace(choose, n):
-    """The author waits 15 s for a share, and then writes it itself."""
-    freeze(choose, n, seconds=25)
+def keep_restarting(choose, n):
+    """For longer than the archive may fall behind, and never as long apart as two segments."""
+    deadline = time.time() + RESTARTING_S
+    while time.time() < deadline:
+        bounce(choose, n)
+        time.sleep(n.rng.uniform(10, 20))
+
+
+def slow_down(choose, n):
+    n.throttle(choose(n), 1 / 3, SLOW_S)
+
+
+def stop_idlest_ingest(n):
+    """With loyal feeders, it has none."""
+    name = min(n.named(role="ingest"), key=lambda name: n.nodes[name]["facts"]["feeders"])
+    n.kill(name, how=signal.SIGTERM)
+    n.hold(20)
+    n.start(name)
+
+
+def freeze_after_a_restart(n):
+    """The feeders should have moved back by then."""
+    restarted, other = n.rng.sample(n.named(role="ingest"), 2)
+    bounce(lambda _: [restarted], n)
+    n.settle()
+    time.sleep(20)
+    freeze(lambda _: [other], n)
+
+
+def resume_on_a_restarted_gateway(n):
+    time.sleep(15)  # for some alerts
+    n.kill(name := n.one("gateway"))
+    (url,), authority = n.addresses("api", [name]), authority_of(n.cluster.folder)
+    with ThreadPoolExecutor(1) as thread:
+        resumed = thread.submit(resume_alerts, n.folder, url, authority)
+        n.start(name)
+    resumed.result()
 
 
 def flip_a_bit(data, rng):
@@ -282,7 +321,7 @@ def _copy_disks(n, names):
     for name in _with_disks(n, names):
         n.copy_disk(name)
     n.start(*names)
-    n.cluster.wait_ready()
+    n.settle()
     time.sleep(10)
     n.survey()
 
@@ -321,8 +360,14 @@ FAULTS = {
     "flipped-machine": partial(damaged_disks, machine, flip_a_bit),
     "truncated-machine": partial(damaged_disks, machine, cut_short),
     "two-damaged-replicas": two_damaged_replicas,
-    "crash-sharing-archiver": partial(harm_a_sharing_archiver, crash),
-    "freeze-sharing-archiver": partial(harm_a_sharing_archiver, freeze_past_a_grace),
+    "crash-writing-archiver": partial(harm_writing_archivers, crash),
+    "freeze-writing-archiver": partial(harm_writing_archivers, partial(freeze, seconds=25)),
+    "keep-restarting-archivers": partial(keep_restarting, every("archiver")),
+    "keep-restarting-everything": partial(keep_restarting, everything),
+    "slow-machine": partial(slow_down, machine_of("scorer")),
+    "stop-idlest-ingest": stop_idlest_ingest,
+    "freeze-after-a-restart": freeze_after_a_restart,
+    "resume-on-a-restarted-gateway": resume_on_a_restarted_gateway,
     "old-majority": partial(forgetful_majority, lambda n, name: n.put_back_copy(name)),
     "empty-majority": partial(forgetful_majority, lambda n, name: n.empty_disk(name)),
     "crash-while-spreading": partial(harm_while_spreading, crash),

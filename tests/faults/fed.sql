@@ -4,16 +4,31 @@ create table exported as
 select id, server_time, hash(frame) as bytes, hash(receiver, frame, coalesce(clock, 0)::bigint, signal::int) as copy
 from receptions where mine(frame[2:4]);
 
+-- With two connections a copy is owed whatever became of either, unless several machines were harmed.
+-- `nodes` are the ingest nodes that it was written to. Some decoders report a frame twice with one
+-- counter value, and that is one reception.
 create table copies as
-select copy, any_value(bytes) as bytes, count(written)::int as sent, count(server_time)::int as recorded,
-    count_if(safe)::int as owed, min(written) as written, min(server_time) as server_time
+with risks as (select began - 5 as since, ended + 20 as until from faults where several),
+risky as (select list(struct_pack(since, until)) as spans from risks)
+select copy, any_value(bytes) as bytes, any_value(receiver) as receiver, count(written)::int as sent,
+    if(bool_or(counted), 1, sent) as distinct_copies,
+    count(server_time)::int as recorded, least(count_if(safe), distinct_copies)::int as owed,
+    min(written) as written,
+    min(server_time) as server_time, bit_or(nodes)::smallint as nodes
 from (
     select hash(printf('rx%05d', receiver), frame::blob, clock, signal::int) as copy, hash(frame::blob) as bytes,
-        written, written < unsafe as safe, null::double as server_time
-    from 'sent-*.parquet' s join links l on s.part = l.part and s.connection = l.number
+        receiver, clock != 0 as counted, written, coalesce(a.bit, 0) | coalesce(b.bit, 0) as nodes,
+        case when written < greatest(a.unsafe, b.unsafe) then true
+            else given and coalesce(len([1 for span in spans if written between span.since and span.until]), 0) = 0
+        end as safe,
+        null::double as server_time
+    from 'sent-*.parquet' s
+    left join links a on s.part = a.part and s.connection = a.number
+    left join links b on s.part = b.part and s.twin = b.number
+    cross join two_connections cross join risky
     where mine((frame::blob)[2:4])
     union all
-    select copy, bytes, null, false, server_time from exported
+    select copy, bytes, null, null, null, 0, false, server_time from exported
 )
 group by copy;
 

@@ -21,9 +21,9 @@ from tests.faults.record import FLOOD, FLOOD_ADDRESSES
 from tests.support.cluster import uuid_of
 
 
-def run_feeders(part, folder, scenario, feeding, addresses, together, start, stop):
+def run_feeders(part, folder, scenario, crowd, addresses, together, start, stop):
     """One process's share. `start` and `stop` are shared times; `start` is set at the barrier."""
-    simulation = Simulation(scenario, part=part)
+    simulation, (feeding, route) = Simulation(scenario, part=part), crowd
     live.warm()
     together.wait()
     together.wait()
@@ -33,11 +33,11 @@ def run_feeders(part, folder, scenario, feeding, addresses, together, start, sto
         messages = stack.enter_context(_table_file(folder / "messages.parquet"))
         writing = stack.enter_context(ThreadPoolExecutor(1))
         seconds = stack.enter_context(
-            contextlib.closing(live.feed(simulation, addresses, start.value))
+            contextlib.closing(live.feed(simulation, addresses, start.value, route))
         )
         jobs = []
         for fed in seconds:
-            jobs.append(writing.submit(sent, _receptions, fed, part[0]))
+            jobs.append(writing.submit(sent, _receptions, fed, part[0], simulation, route))
             if part[0] == 0:
                 jobs.append(writing.submit(messages, _messages, fed.second.messages))
             if 0 < stop.value <= fed.second.until:
@@ -68,19 +68,26 @@ def _table_file(path):
         yield write
 
 
-def _receptions(fed, part):
-    frames = fed.second.frames
+def _receptions(fed, part, simulation, route):
+    """With two connections, also those that neither took, unless the receiver itself was down."""
+    frames, offered = fed.second.frames, fed.connection >= 0
+    if route is live.Route.TWICE:
+        outages = live._outages(simulation)
+        since_s = fed.second.until - outages["time"]
+        down = outages["receiver"][(since_s > 0) & (since_s < outages["size"] + 2)]
+        offered |= ~np.isin(frames["receiver"], down)
     kind, code = frames["data"][:, 0], frames["data"][:, 4] >> 3
     squitter = (kind >> 3 == 17) | (kind == 18 << 3)
-    chosen = squitter & (code >= 9) & (code <= 22) & (code != 19) & (fed.connection >= 0)
+    chosen = squitter & (code >= 9) & (code <= 22) & (code != 19) & offered
     columns = {name: frames[name][chosen] for name in ("receiver", "clock", "signal")}
     return pa.table(
         columns
         | {
             "frame": _binary(frames["data"][chosen]),
-            "written": fed.written[chosen],
+            "written": np.where(fed.connection >= 0, fed.written, frames["server_time"])[chosen],
             "part": np.full(chosen.sum(), part, np.int8),
             "connection": fed.connection[chosen],
+            "twin": fed.twin[chosen],
         }
     )
 

@@ -10,6 +10,8 @@ from tests.support.cluster import Cluster, skywatch
 class Fleet:
     """Answers as a `Cluster` does, through its oldest machine. Machine mN is at 127.0.0.N."""
 
+    MACHINE = Cluster
+
     def __init__(self, folder, stack):
         self._folder, self._stack, self._port = folder, stack, free_block()
         self._running = {}
@@ -56,6 +58,6 @@ class Fleet:
         return ()
 
     def _serve(self, machine):
-        serving = Cluster(self._folder / machine, "serve", "--no-restart")
+        serving = self.MACHINE(self._folder / machine, "serve", "--no-restart")
         serving._command[:0] = self._wrapper(machine)
         self._running[machine] = self._stack.enter_context(serving)

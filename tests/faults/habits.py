@@ -4,8 +4,10 @@ import random
 import selectors
 import time
 from enum import StrEnum
+from typing import NamedTuple
 
 from skywatch.testbed.simulator.links import Links
+from skywatch.testbed.simulator.live import Route
 
 
 class Feeding(StrEnum):
@@ -17,6 +19,11 @@ class Feeding(StrEnum):
 
     def of(self, receiver):
         return [*Feeding][receiver % 4] if self is Feeding.MIXED else self
+
+
+class Crowd(NamedTuple):
+    feeding: Feeding = Feeding.PROMPT
+    route: Route = Route.ONCE
 
 
 class HabitualLinks(Links):

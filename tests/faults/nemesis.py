@@ -9,20 +9,23 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.faults.record import Fault, append
-from tests.support.cluster import is_gone, uuid_of, wait_until
+from tests.support.cluster import is_gone, wait_until
 
 RECOVERY_S = 120
 
 
 class Nemesis:
     def __init__(self, cluster, folder, rng):
-        self.cluster, self.rng, self._folder = cluster, rng, folder
+        self.cluster, self.rng, self.folder = cluster, rng, folder
         self._frozen = {}  # since when
+        self._away = {}  # ingest nodes that are down or frozen, and since when
+        self._ailing = set()  # machines harmed since `status` last passed
 
     def inflict(self, name, harm):
         """Run `harm(self)`, which also repairs, and then wait until the cluster is ready again."""
         self.survey()
-        self.fault = Fault(name, time.time())
+        self.fault = Fault(name, time.time(), ingest_only=True)
+        self._ailing.clear()
         harm(self)
         self.fault.ended = time.time()
         try:
@@ -32,11 +35,11 @@ class Nemesis:
             self.say(f"not ready: {error}")
         else:
             self.say(f"ready {time.time() - self.fault.ended:.0f} s after the repair")
-        append(self._folder / "faults.jsonl", self.fault)
+        append(self.folder / "faults.jsonl", self.fault)
         return self.fault
 
     def say(self, text):
-        with (self._folder / "story.txt").open("a") as story:
+        with (self.folder / "story.txt").open("a") as story:
             print(f"{time.time():.1f} {time.strftime('%T')} {self.fault.name}: {text}", file=story)
 
     def survey(self):
@@ -46,6 +49,20 @@ class Nemesis:
     def settle(self):
         self.cluster.wait_ready()
         self.survey()
+        self._ailing.clear()
+
+    def note_harm(self, names):
+        self._ailing |= {self.nodes[name]["machine"] for name in names}
+        self.fault.several |= len(self._ailing) > 1
+        self.fault.ingest_only &= all(self.nodes[name]["role"] == "ingest" for name in names)
+        self.fault.sick += self.addresses("feed", names)
+
+    def addresses(self, kind, names):
+        """`status` lists addresses by the nodes' numbers, but nodes by machine."""
+        in_order = sorted(self.named(role={"feed": "ingest", "api": "gateway"}[kind]))
+        return [
+            each for name, each in zip(in_order, self.status[kind], strict=True) if name in names
+        ]
 
     def named(self, **wanted):
         return [name for name, node in self.nodes.items() if wanted.items() <= node.items()]
@@ -63,35 +80,47 @@ class Nemesis:
 
     def kill(self, *names, how=signal.SIGKILL):
         if how == signal.SIGKILL:
-            self._note_crash(names)
+            self.note_crash(names)
         pids = self._signal(how, names)
         wait_until(lambda: all(map(is_gone, pids)))
+        self._note_absence(names)
 
     def freeze(self, *names):
-        gateways = {*names}.intersection(self.named(role="gateway"))
-        self.fault.hushed += [self._address("api", name) for name in gateways]
+        self.fault.hushed += self.addresses("api", names)
+        self._note_absence(names)
         self._frozen |= dict.fromkeys(names, time.time())
         self._signal(signal.SIGSTOP, names)
 
+    def throttle(self, names, share, seconds):
+        """They run for this share of each tenth of a second."""
+        deadline, pids = time.time() + seconds, self._signal(signal.SIGCONT, names)
+        while time.time() < deadline:
+            for number, lasts in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
+                for pid in pids:
+                    os.kill(pid, number)
+                time.sleep(lasts / 10)
+
     def thaw(self, *names):
+        self._note_return(names)
         self._signal(signal.SIGCONT, names)
         for name in names:
             del self._frozen[name]
 
     def start(self, *names):
         self.say(f"start {' '.join(names)}")
+        self._note_return(names)
         with ThreadPoolExecutor(len(names)) as threads:
             list(threads.map(self.cluster.start, names))
         self.survey()
 
     def kill_supervisor(self):
         self.say("kill `up`")
-        self._note_crash(self.nodes)
+        self.note_crash(self.nodes)
         self.cluster.stop(signal.SIGKILL)
 
     def destroy_machine(self, machine):
         self.say(f"destroy {machine}")
-        self._note_crash(self.named(machine=machine))
+        self.note_crash(self.named(machine=machine))
         self.cluster.destroy(machine)
 
     def hold(self, seconds):
@@ -106,20 +135,11 @@ class Nemesis:
         yield
         self.fault.outage = began, time.time()
 
-    def add_idle_receivers(self, count):
-        ids = [f"idle{number}" for number in range(count)]
-        rows = (
-            f"{each},{uuid_of(each)},{self.rng.uniform(-60, -20)},{self.rng.uniform(-170, 170)},0"
-            for each in ids
-        )
-        (path := self._folder / "idle.csv").write_text("\n".join(["id,uuid,lat,lon,alt_m", *rows]))
-        self.cluster.run("receivers", "add", path)
-
     def disk(self, name):
         return Path(self.nodes[name]["data_dir"])
 
     def copy_disk(self, name):
-        shutil.copytree(self.disk(name), self._folder / f"copy-of-{name}")
+        shutil.copytree(self.disk(name), self.folder / f"copy-of-{name}")
 
     def empty_disk(self, name):
         self.say(f"empty the disk of {name}")
@@ -129,7 +149,7 @@ class Nemesis:
     def put_back_copy(self, name):
         self.say(f"give {name} its old disk")
         shutil.rmtree(self.disk(name))
-        (self._folder / f"copy-of-{name}").rename(self.disk(name))
+        (self.folder / f"copy-of-{name}").rename(self.disk(name))
 
     def damage(self, name, how, count=3):
         """Files are drawn by size, and `how` takes one's bytes and gives what is left of them."""
@@ -147,16 +167,22 @@ class Nemesis:
         self.say(f"{number.name} {' '.join(names)}")
         pids = [self.nodes[name]["pid"] for name in names]
         assert all(pids), f"a node has died by itself: {dict(zip(names, pids, strict=True))}"
+        self.note_harm(names)
         for pid in pids:
             os.kill(pid, number)
         return pids
 
-    def _note_crash(self, names):
+    def note_crash(self, names, since=None):
+        self.note_harm(names)
         for name in names:
-            stopped = self._frozen.pop(name, time.time())
-            if self.nodes[name]["role"] == "ingest":
-                self.fault.crashed.append((self._address("feed", name), stopped))
+            stopped = self._frozen.pop(name, since or time.time())
+            self.fault.crashed += [(each, stopped) for each in self.addresses("feed", [name])]
 
-    def _address(self, kind, name):
-        """`status` lists addresses by the nodes' numbers, but nodes by machine."""
-        return self.status[kind][sorted(self.named(role=self.nodes[name]["role"])).index(name)]
+    def _note_absence(self, names):
+        for name in {*names}.intersection(self.named(role="ingest")):
+            self._away.setdefault(name, time.time())
+
+    def _note_return(self, names):
+        self.fault.absent += [
+            (self._away.pop(each), time.time()) for each in {*names} & {*self._away}
+        ]

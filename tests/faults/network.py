@@ -48,6 +48,19 @@ class RoutedFleet(Fleet):
             _ip(f"rule del {rule}")
 
     @contextlib.contextmanager
+    def unplugging(self, machine):
+        """Nothing reaches it or leaves it, and no sender is told: frames go to a wrong address."""
+        ends = [
+            ("", f"{self._host(machine)} dev {machine}"),
+            (f"-n {_space(machine)}", f"{self._router(machine)} dev eth0"),
+        ]
+        for where, neighbour in ends:
+            _ip(f"{where} neighbour replace {neighbour} lladdr 02:00:00:00:00:01 nud permanent")
+        yield
+        for where, neighbour in ends:
+            _ip(f"{where} neighbour del {neighbour}")
+
+    @contextlib.contextmanager
     def choking(self, machine, mbit_s, remote):
         """Caps all that the machine sends and receives, its feeders and clients included.
 
@@ -73,8 +86,11 @@ class RoutedFleet(Fleet):
     def _host(self, machine):
         return f"10.0.{machine[1:]}.2"
 
+    def _router(self, machine):
+        return f"10.0.{machine[1:]}.1"
+
     def _wrapper(self, machine):
-        space, router = _space(machine), f"10.0.{machine[1:]}.1"
+        space, router = _space(machine), self._router(machine)
         _ip(f"netns add {space}")
         self._stack.callback(_ip, f"netns del {space}")
         _ip(f"link add {machine} up type veth peer name eth0 netns {space}")
@@ -87,8 +103,27 @@ class RoutedFleet(Fleet):
 
 
 def cut(choose, n):
-    with _dropping(n, choose(n)):
+    with _dropping(n, paths := choose(n)):
         n.hold(CUT_S)
+    if len(alone := _on_every(paths)) == 1:
+        n.fault.cut_off = n.addresses("api", names := n.named(machine=alone[0]))
+        if n.addresses("feed", names):
+            n.fault.absent.append((n.fault.began, time.time()))
+
+
+def unplug(n, power_loss=False):
+    """From its feeders and clients too. With its power gone, it sends them no reset."""
+    names = n.named(machine=(machine := n.nodes[n.one("ingest")]["machine"]))
+    n.say(f"unplug {machine}")
+    n.note_harm(names)
+    n.fault.hushed += n.addresses("api", names)
+    with n.cluster.unplugging(machine):
+        if power_loss:
+            n.kill(*names)
+        time.sleep(CUT_S)
+    n.fault.absent.append((n.fault.began, time.time()))
+    if power_loss:
+        n.start(*names)
 
 
 def flap(n):
@@ -107,6 +142,7 @@ def all_apart(n):
 def choke(n, remote=False):
     machine = n.nodes[n.one("ingest")]["machine"]
     n.say(f"hold {machine} to {CHOKE_MBIT_S} Mbit/s")
+    n.note_harm(n.named(machine=machine))
     with n.cluster.choking(machine, CHOKE_MBIT_S, remote):
         n.hold(CHOKE_S)
 
@@ -138,12 +174,21 @@ def _machines(n):
 
 def _dropping(n, paths):
     n.say(f"drop {', '.join(map(' to '.join, paths))}")
+    for machine in _on_every(paths) or _machines(n):
+        n.note_harm(n.named(machine=machine))
     return n.cluster.dropping(paths)
+
+
+def _on_every(paths):
+    return sorted(set.intersection(*map(set, paths)))
 
 
 NETWORK_FAULTS = {
     "cut-ingest-machine": partial(cut, partial(both_ways, "ingest")),
     "cut-dispatcher-machine": partial(cut, partial(both_ways, "dispatcher")),
+    "cut-gateway-machine": partial(cut, partial(both_ways, "gateway")),
+    "unplug-machine": unplug,
+    "silent-power-loss": partial(unplug, power_loss=True),
     "cannot-send": partial(cut, partial(outwards, "scorer")),
     "cannot-hear": partial(cut, partial(inwards, "gateway")),
     "cut-link": partial(cut, one_link),

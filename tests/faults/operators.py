@@ -13,9 +13,13 @@ from typing import NamedTuple
 import aiohttp
 import zstandard
 
+from tests.faults.record import append
+
 SILENCE_S = 3.0
 """Both streams speak once a second, so a client leaves a gateway that is silent for this long."""
 LAST_WORDS_S = 240.0
+_RESUMING_S = 25.0
+_KINDS = "verdicts", "late", "status", "lost", "alerts", "pauses", "visits", "refusals"
 _BROKEN = aiohttp.ClientError, TimeoutError, OSError
 
 
@@ -33,6 +37,10 @@ class Listener(NamedTuple):
     @property
     def name(self):
         return f"{self.operator}.{self.habit}"
+
+
+def authority_of(cluster_folder):
+    return next(cluster_folder.glob("tls/ca.pem"), None)
 
 
 def run_operators(listeners, folder, urls, authority, together, finish):
@@ -64,7 +72,7 @@ class _Client:
 
     async def run(self):
         with contextlib.ExitStack() as files:
-            for kind in ("verdicts", "status", "lost", "alerts", "pauses", "refusals"):
+            for kind in _KINDS:
                 path = self._folder / f"{kind}-{self._listener.name}.jsonl.zst"
                 self._files[kind] = files.enter_context(
                     zstandard.open(path, "wb", zstandard.ZstdCompressor(1))
@@ -89,7 +97,7 @@ class _Client:
                 resume = {"Last-Event-ID": event_id}
                 if kind in self._files:
                     self._note(kind, data)
-                if kind == "status" and not (status := json.loads(data))["delayed"]:
+                if kind == "status" and _is_whole(status := json.loads(data)):
                     self._through = status["time"] - status["lag_s"]
                 self.begun.set()
                 if self._away():
@@ -130,15 +138,25 @@ class _Client:
         """Those of one connection. A restless client hangs up after any event."""
         restless = self._listener.habit is Habit.RESTLESS
         leave = time.time() + (self._rng.uniform(0.5, 6) if restless else 1e9)
-        with contextlib.suppress(*_BROKEN):
+        with self._visiting(url) as visit, contextlib.suppress(*_BROKEN):
             async with self._session.get(url, headers=self._headers | resume) as response:
                 if await self._accepted(response):
                     async for fields in self._timed(url, _server_sent(response.content)):
+                        visit["heard"] = time.time()
                         if b"event" in fields:
                             yield fields[b"event"].decode(), fields[b"id"].decode(), fields[b"data"]
                         if time.time() > leave:
                             return
         await asyncio.sleep(0.1)
+
+    @contextlib.contextmanager
+    def _visiting(self, url):
+        visit = {"url": url, "opened": time.time(), "heard": time.time()}
+        try:
+            yield visit
+        finally:
+            if not self._files["visits"].closed:
+                self._note("visits", json.dumps(visit).encode())
 
     async def _timed(self, url, events):
         """A `status` or a comment is a sign of life."""
@@ -170,6 +188,42 @@ class _Client:
             b'{"client":"%b","event":%d,"received":%.3f,"data":%b}\n'
             % (self._listener.name.encode(), next(self._count), time.time(), data)
         )
+
+
+def _is_whole(status):
+    return not (status["delayed"] or status.get("partial"))
+
+
+def resume_alerts(folder, url, authority, streams=80):
+    """Open many alert streams at once, from the first alert, as soon as the gateway listens."""
+    tokens = json.loads((folder / "tokens.json").read_text()).values()
+
+    async def resume(session, token):
+        headers = {"Authorization": f"Bearer {token}", "Last-Event-ID": "0"}
+        while True:
+            opened = said_ok = time.time()
+            with contextlib.suppress(aiohttp.ClientError):
+                async with session.get(f"{url}/v1/alerts", headers=headers) as response:
+                    response.raise_for_status()
+                    async for fields in _server_sent(response.content):
+                        if b"event" in fields:
+                            row = {"time": opened, "first_s": time.time() - opened}
+                            row["ok_s"] = said_ok - opened
+                            return append(folder / "resumed.jsonl", row)
+                        said_ok = time.time() if fields.get(b"") == b"ok" else said_ok
+            await asyncio.sleep(0.05)
+
+    async def main():
+        connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=authority), limit=0)
+        async with aiohttp.ClientSession(connector=connector) as session:
+            chosen = itertools.islice(itertools.cycle(tokens), streams)
+            tasks = [asyncio.create_task(resume(session, token)) for token in chosen]
+            done, waiting = await asyncio.wait(tasks, timeout=_RESUMING_S)
+            for task in waiting:  # their operators may have no alert yet
+                task.cancel()
+            assert [task.result() for task in done], "no stream was sent an alert"
+
+    asyncio.run(main())
 
 
 async def _server_sent(content):

@@ -15,9 +15,13 @@ INFERRED_SHARE, INFERRED_SHARE_OF_A_SECOND, INFERRED_FEW = 0.001, 0.01, 5
 _EXAMPLES = 4
 _SUMS = {
     "receptions sent": "select sum(sent) from copies",
-    "not recorded": "select sum(sent - recorded) from copies",
+    "not recorded": "select sum(greatest(distinct_copies - recorded, 0)) from copies",
     "messages": "select sum(repeats) from messages",
     "verdicts": "select count(*) from verdicts",
+    "late verdicts": "select count(*) from verdicts where late",
+    "of them insufficient_coverage": "select count(*) from verdicts "
+    "where late and verdict = 'insufficient_coverage'",
+    "with no after_seq": "select count(*) from verdicts where late and after_seq is null",
     "clean verdicts": "select count(*) from verdicts where verdict = 'clean'",
     "incidents": "select count(*) from incidents",
     "alerts received": "select count(*) from alerts where mine(client)",
@@ -29,19 +33,57 @@ _SUMS = {
     "faults": "select count(*) from faults where mine(began)",
 }
 _SECONDS = "select round(max(time) - min(time))::int from 'messages.parquet'"
-_WAITS = """
-    select began, max(wait_s) as wait_s, max(received) filter (wait_s > 5) as late_until
-    from waits asof join faults on time + 5 >= began group by began
-"""
+_PARTS = {
+    "waited": """
+        select began, hidden, ceil(wait_s * 10) / 10 as wait_s, count(*) as times
+        from waits join periods using (began) where began = 0 or time <= ended + 20 group by all
+    """,
+    "slowest": """
+        select began, max(wait_s) as wait_s, max(received) filter (wait_s > 5) as late_until
+        from waits group by began
+    """,
+    "alerted": """
+        select p.began, a.received - m.time as wait_s
+        from alerts a join verdicts v on v.id = verdict_id join messages m using (bytes)
+        asof join periods p on m.time + 5 >= p.began
+        where state = 'opened' and repeats = 1 and client like '%.steady'
+            and (p.began = 0 or m.time <= ended + 20)
+    """,
+    "passed": """
+        select began, count(*) as verdicts, count_if(late) as late
+        from verdicts asof join periods on dated + 5 >= began where revision = 0 group by all
+    """,
+}
 _COSTS = """
-    with shown as (from statuses where delayed)
-    select name, round(ended - began),
-        (select round(max(wait_s), 1) from longest l where l.began = f.began),
-        (select round(max(late_until) - ended, 1) from longest l where l.began = f.began),
-        (select round(max(received) - ended, 1) from shown where received between began and next)
-    from (select *, lead(began, 1, 'inf') over (order by began) as next from faults) f
+    with shown as (from statuses where delayed or partial),
+    ranks as (
+        select *, sum(times) over (partition by began order by wait_s)
+            / sum(times) over (partition by began) as share
+        from waited where not hidden
+    )
+    select name as fault, round(ended - began) as lasted,
+        (select min(wait_s) from ranks r where r.began = f.began and share >= 0.5) as p50,
+        (select min(wait_s) from ranks r where r.began = f.began and share >= 0.99) as p99,
+        (select max(wait_s) from ranks r where r.began = f.began) as most,
+        (select round(max(wait_s), 1) from slowest s where s.began = f.began) as "of all",
+        (select round(median(wait_s), 1) from alerted a where a.began = f.began) as "alert p50",
+        (select round(100 * sum(late) / sum(verdicts), 3) from passed p where p.began = f.began)
+            as "% late",
+        (select round(max(late_until) - zero, 1) from slowest s where s.began = f.began)
+            as "5 s until",
+        (select round(max(received) filter (delayed) - zero, 1) from shown
+            where received between began and next) as "delayed",
+        (select round(max(received) filter (partial) - zero, 1) from shown
+            where received between began and next) as "partial"
+    from (
+        select *, lead(began, 1, 'inf') over (order by began) as next,
+            if(began = 0, (select began from run), ended) as zero
+        from periods
+    ) f
     order by began
 """
+"""The first three waits are of messages that a healthy ingest node heard, until 20 s after the
+repair. The last three columns are in seconds from the repair."""
 
 
 class Breach(NamedTuple):
@@ -57,24 +99,27 @@ class Report(NamedTuple):
     breaches: dict[str, Breach]
     allowed: dict[str, Breach]
     figures: dict[str, int]
-    costs: list[tuple]
+    costs: list[tuple]  # the heading first
 
     def __str__(self):
         lines = [", ".join(f"{value:,} {name}" for name, value in self.figures.items())]
-        heading = "fault", "lasted", "longest wait", "late until", "delayed until"
-        for row in [heading, *self.costs]:
-            lines.append(f"  {row[0]:28}" + "".join(f"{each!s:>14}" for each in row[1:]))
+        for name, *cells in self.costs:
+            lines.append(f"  {name:30}" + "".join(f"{_cell(each):>10}" for each in cells))
         lines += [f"  inexact: {name}: {dict(each.during)}" for name, each in self.allowed.items()]
         lines += [f"  BROKEN: {name}: {breach}" for name, breach in self.breaches.items()]
         lines.append(f"  {len(PROMISES) - len(self.breaches)} of {len(PROMISES)} promises held")
         return "\n".join(lines)
 
 
+def _cell(value):
+    return "-" if value is None else str(value)
+
+
 def check(folder):
     """Leaves the rows that break a promise in FOLDER/broken."""
     db, figures = open_record(folder), Counter()
     for _ in each_slice(db):
-        for name, query in (PROMISES | {"longest": _WAITS}).items():
+        for name, query in (PROMISES | _PARTS).items():
             _gather(db, name, query)
         figures.update({name: _number(db, query) for name, query in _SUMS.items()})
     figures["seconds"] = _number(db, _SECONDS)
@@ -85,7 +130,10 @@ def check(folder):
         for name in list(breaches)
         if "(inferred)" in name and _is_rare(breaches[name], figures)
     }
-    return Report(breaches, allowed, figures, db.execute(_COSTS).fetchall())
+    if slowest := _number(db, "select max(first_s) from resumed"):
+        figures["ms to a resumed stream's first alert, at most"] = round(1000 * slowest)
+    costs = db.sql(_COSTS)
+    return Report(breaches, allowed, figures, [tuple(costs.columns), *costs.fetchall()])
 
 
 def _gather(db, table, query):

@@ -1,6 +1,6 @@
 -- Each promise is a query for the rows that break it. `time` says when, to find the fault.
--- Those marked (speed) also fail on a machine that is too busy. Those marked (inferred) rest on the
--- engine's estimate of when a message was sent, and have the allowance that promises.py gives.
+-- Those marked (speed) also fail on a machine that is too busy. The one marked (inferred) asks for more
+-- than the copies always show, and has the allowance that promises.py gives.
 -- Each query runs once for each slice of the aircraft. A part that reads only whole.sql's tables, or
 -- compares ids across aircraft, shares out its rows among the slices with `mine`.
 
@@ -8,6 +8,9 @@
 -- Every reception that a feeder sent is in the export once, a crashed ingest node's last second aside.
 select written as time, case when recorded < owed then 'lost' else 'extra' end as what, sent, recorded
 from copies where recorded < owed or recorded > sent
+union all
+select c.written, 'echo', sent, recorded from copies c join messages using (bytes)
+where repeats = 1 and recorded > distinct_copies and recorded <= sent
 union all
 select min(server_time), 'one id, two receptions', null, count(*) from receptions where mine(id)
 group by id having count(*) > 1;
@@ -20,46 +23,90 @@ anti join exported e on e.id = reception and e.bytes = v.bytes
 union all
 select issued, id, null from verdicts where not coalesce(len(receptions) > 0 and model != '', false);
 
--- promise: archived by all
--- Each archiver's own files hold each reception once, but for those of the last 150 s.
+-- promise: first time kept
+-- The export has a reception's first `server_time`, so none is dated after a verdict that used it.
+select issued as time, v.id, reception, server_time - issued as after_s
+from (select id, issued, unnest(receptions) as reception from verdicts) v join exported e on e.id = reception
+where server_time > issued + 1;
+
+-- promise: archived thrice
+-- Three archivers' own files hold each reception once, but for those of the last 150 s.
 with old as (from receptions where mine(id) and server_time < (select ended from run) - 150)
-select server_time as time, node, id, 'missing' as what
-from old cross join (select distinct node from archived) anti join archived using (node, id)
-union all
-select null, node, id, 'twice' from archived where mine(id) group by node, id having count(*) > 1;
+select any_value(server_time) as time, id, count(distinct node) as archivers, count(node) as copies
+from old left join (from archived where mine(id)) using (id) where exists (from memory)
+group by id having archivers < 3 or copies > archivers;
 
--- promise: no silence (inferred)
--- Every recorded message has a verdict, unless a later one had been judged before it came.
-with judged as (select bytes, min(issued) as issued from verdicts where revision = 0 group by all),
-told as (
-    select m.*, issued,
-        min(issued) over (
-            partition by aircraft order by time desc rows between unbounded preceding and 1 preceding
-        ) as overtaken
-    from messages m left join judged using (bytes) where plain or repeats > 1
-),
-unjudged as materialized (from told where issued is null and plain)
-select time, aircraft, copies, first_seen - time as came_after_s, overtaken - first_seen as overtaken_after_s
-from unjudged
-where overtaken is null or overtaken - first_seen > case when excused(first_seen) then 2 else 0.25 end;
+-- promise: archive keeps up (speed)
+-- A reception is in an archiver's files within 150 s, however often nodes restart.
+select any_value(server_time) as time, id, min(saved - server_time) as after_s
+from receptions join archived using (id) where mine(id) group by id having after_s > 150;
 
--- promise: one seq a message (inferred)
--- No message takes two, and no verdict is for a message that was never recorded.
-select coalesce(any_value(time), min(issued)) as time, min(id) as id, max(id) as other_id, count(*) as seqs, any_value(repeats) as messages
+-- promise: no silence
+-- Every recorded message has a verdict, with a `seq` or late.
+with judged as (select bytes, count(*) as verdicts from verdicts where revision = 0 group by all)
+select time, aircraft, copies, repeats, shown, coalesce(verdicts, 0) as verdicts, first_seen - time as came_after_s
+from messages left join judged using (bytes)
+where coalesce(verdicts, 0) < shown and aircraft not in (from flooded) and time > (select upgraded from run);
+
+-- promise: one verdict a message
+-- No message takes two `seq`s, or a late verdict as well, and none is judged that was never recorded.
+select coalesce(any_value(time), min(issued)) as time, min(id) as id, max(id) as other_id,
+    count_if(not late) as seqs, count_if(late) as lates, any_value(repeats) as messages
 from verdicts left join messages using (bytes) where revision = 0
-group by bytes having count(*) > coalesce(any_value(repeats), 0);
+group by bytes having count(*) > coalesce(any_value(repeats), 0) and min(issued) > (select upgraded from run);
+
+-- promise: never against both orders
+-- No message is numbered after one that was both sent later and first seen 0.1 s later.
+with placed as materialized (
+    select v.id, v.aircraft, seq, time, first_seen from numbered v join messages using (bytes) where repeats = 1
+),
+passed as (
+    from placed
+    qualify time < max(time) over (partition by aircraft order by seq rows unbounded preceding exclude current row)
+)
+select a.time, a.id, min(b.id) as after, max(b.time - a.time) as sent_later_s, max(b.first_seen - a.first_seen) as seen_later_s
+from passed a join placed b on a.aircraft = b.aircraft
+where b.seq < a.seq and b.time > a.time and b.first_seen >= a.first_seen + 0.1 and a.time > (select upgraded from run)
+group by all;
+
+-- promise: late verdicts are placed
+-- A late verdict has no `seq` and no revision, and comes once. Its `after_seq` is null, or lies between
+-- a message that was sent before it and one that was sent after.
+with placed as materialized (
+    select v.aircraft, seq, time, last_time from numbered v join messages using (bytes)
+),
+told as (select v.id, v.aircraft, after_seq, time from verdicts v join messages using (bytes) where late and plain)
+select l.time, id, 'follows a later message' as what, after_seq, p.time - l.time as by_s
+from told l left join placed p on p.aircraft = l.aircraft and p.seq = after_seq
+where after_seq > 0 and not coalesce(p.time < l.time, false)
+union all
+select l.time, id, 'precedes an earlier message', after_seq, l.time - p.last_time
+from told l join placed p on p.aircraft = l.aircraft and p.seq = after_seq + 1 where p.last_time < l.time
+union all
+select issued, id, 'in the wrong form', after_seq, null from verdicts where late != (seq is null) or (late and revision > 0)
+union all
+select min(received), id, 'twice to ' || client, null, null from received where late group by client, id having count(*) > 1;
+
+-- promise: most get a seq (speed)
+-- With no fault, 99.9% of messages do.
+with quiet as (
+    select late, time from verdicts join messages using (bytes) asof join periods p on time + 5 >= p.began
+    where revision = 0 and (harmless or time > ended + 20) and time > (select upgraded from run)
+)
+select min(time) as time, count_if(late) as late_verdicts, count(*) as verdicts from quiet
+having late_verdicts > 0.001 * verdicts;
 
 -- promise: in message order (inferred)
 -- An aircraft's seq follows the order in which it really sent the messages.
-select m.time, id from verdicts v join messages m using (bytes) where revision = 0 and plain
+select m.time, id from numbered v join messages m using (bytes) where plain
 qualify m.time > lead(m.time) over (partition by v.aircraft order by seq);
 
 -- promise: in sequence
 -- An aircraft's seq rises by one, and reaches each client in that order.
-select issued as time, id, 'a gap or a repeat' as what from verdicts where revision = 0
+select issued as time, id, 'a gap or a repeat' as what from numbered
 qualify seq != lag(seq) over (partition by aircraft order by seq) + 1
 union all
-select received, id, 'overtook, to ' || client from received where revision = 0
+select received, id, 'overtook, to ' || client from received where revision = 0 and not late
 qualify seq <= lag(seq) over (partition by client, aircraft order by turn);
 
 -- promise: one id, one content
@@ -67,11 +114,11 @@ qualify seq <= lag(seq) over (partition by client, aircraft order by turn);
 select min(received) as time, id from deliveries where mine(id) and aircraft not in (from flooded)
 group by id having min(content) != max(content)
 union all
-select min(issued), min(id) from verdicts group by aircraft, seq, revision having count(*) > 1;
+select min(issued), min(id) from verdicts where not late group by aircraft, seq, revision having count(*) > 1;
 
 -- promise: numbered revisions
 -- A client gets revisions 0, 1, 2 of a message in turn, each once, and all that anyone got.
-select received as time, client, id from received
+select received as time, client, id from received where not late
 qualify revision != row_number() over (partition by client, aircraft, seq order by turn) - 1
 union all
 select v.issued, r.client, v.id
@@ -117,7 +164,7 @@ where revision = 0 and verdict != 'suspect'
 with silences as (
     select v.aircraft, bytes, max(last_seen) over in_turn as since,
         lead(first_seen, 1, (select ended from run)) over in_turn as until
-    from verdicts v join messages using (bytes) where revision = 0
+    from numbered v join messages using (bytes)
     window in_turn as (partition by v.aircraft order by seq)
     qualify until > since + 12 and bool_and(plain) over (partition by v.aircraft)
 )
@@ -129,16 +176,16 @@ select received, client, aircraft, 'told twice' from told where bytes is null an
 
 -- promise: lost is deserved
 -- `lost` comes only 10 s after the last message that a client was told of, and with none between.
--- One between is excused if the cluster was then `delayed`, since a stalled node may have held it.
+-- One between is excused if the cluster was then `delayed` or `partial`, since a stalled node may have held it.
 with heard as (
     select v.aircraft, bytes, first_seen, lead(first_seen) over (partition by v.aircraft order by seq) as next
-    from verdicts v join messages using (bytes) where revision = 0
+    from numbered v join messages using (bytes)
     qualify bool_and(plain) over (partition by v.aircraft)
 ),
 early as materialized (
     from told join heard using (aircraft, bytes) where lost_at is not null and least(lost_at, next) < first_seen + 10
 ),
-shown as (select distinct round(time) as second from statuses where delayed)
+shown as (select distinct round(time) as second from statuses where delayed or partial)
 select lost_at as time, client, aircraft, least(lost_at, next) - first_seen as unheard_s
 from early
 where lost_at < first_seen + 10
@@ -153,27 +200,60 @@ where mine(client) and not exists (
 );
 
 -- promise: delay is shown
--- No status says that all is on time while a verdict is over 5 s late.
-with late as (from waits where wait_s > 5), calm as (from statuses where not delayed)
-select w.time, w.client, id, wait_s, s.time - w.time as called_on_time_after_s
-from late w asof join calm s on s.client = w.client and s.received < w.received
+-- No status says that all is on time while a verdict is over 5 s late. `partial` covers only a
+-- message that no healthy ingest node heard.
+with calm as (
+    select *, false as hidden from statuses where not delayed
+    union all select *, true from statuses where not delayed and partial is not true
+)
+select w.time, w.client, id, w.hidden, wait_s, issued_s, s.time - w.time as called_on_time_after_s
+from overdue w asof join calm s on s.client = w.client and s.hidden = w.hidden and s.received < w.received
 where s.time > w.time + 5;
 
+-- promise: partial is shown
+-- From 5 s after an ingest node is stopped, frozen or cut off, every status is `partial` or `delayed`.
+select time, client, lag_s from statuses join absences on time between began + 5 and ended
+where mine(client) and not delayed and partial is not true
+union all
+select null, client, null from statuses
+where mine(client) and partial is null and time > (select upgraded from run) group by client;
+
+-- promise: an ingest node delays nobody (speed)
+-- From 5 s after one ingest node alone has failed, no status is `delayed`.
+select time, client, lag_s from statuses join faults on time between began + 5 and ended
+where mine(client) and delayed and ingest_only and not several and not harmless;
+
+-- promise: one failure delays nothing (speed)
+-- While one machine fails in any way, verdicts come within 5 s: all of them with two connections, and
+-- otherwise all that another ingest node heard.
+select time, client, id, hidden, wait_s, held_s, issued_s from overdue join periods using (began)
+where held_s > 5 and not several and not harmless and time <= ended + 20
+    and (not hidden or (from two_connections));
+
+-- promise: cut-off gateways send clients on (speed)
+-- From 3 s after a gateway is cut from its peers, it keeps no client for over a second.
+select greatest(opened, began + 3) as time, client, url, least(closed, ended) - time as kept_s
+from visits, faults, unnest(cut_off) as gateways (base)
+where mine(client) and starts_with(url, base || '/') and kept_s > 1;
+
+-- promise: old alerts come at once (speed)
+-- An alert stream that starts from an old cursor is sent an alert within a second, or stops saying `ok`.
+from resumed where mine(time) and ok_s > 1;
+
 -- promise: on time (speed)
--- With no fault, and from 20 s after a repair, verdicts come within 5 s and none is called delayed.
+-- With no fault, and from 20 s after a repair, verdicts come within 5 s and none is `delayed` or `partial`.
 -- An alert comes within 5 s of the first verdict that names its incident.
-with late as materialized (from waits where wait_s > 5),
-shown as materialized (from statuses where delayed and mine(client)),
+with shown as materialized (from statuses where (delayed or partial) and mine(client)),
 named as (select client, incident, min(received) as time from received group by all),
 alerted as materialized (
     select time, client, incident, received - time as wait_s from named join alerts using (client, incident)
     where state = 'opened' and wait_s > 5 and client not like '%.latecomer'
 )
-select time, client, id, wait_s from late where not excused(time)
+select time, client, id, wait_s from overdue where not excused(time)
 union all
 from alerted where not excused(time)
 union all
-select received, client, 'called delayed', lag_s from shown
+select received, client, if(delayed, 'called delayed', 'called partial'), lag_s from shown
 where not excused(received) and received > (select began from run);
 
 -- promise: no false clean
@@ -196,12 +276,13 @@ where plain and error_km >= 150 and copies >= 6 and last_seen < time + 2
 group by aircraft having count(*) >= 20;
 
 -- promise: closes when cleared
--- An incident closes after 30 s of clean verdicts with no suspect among them, or 30 minutes unheard.
--- It never closes sooner, and does not outlast 32 s of unbroken clean ones, or 31 minutes unheard.
+-- An incident closes after 30 s of clean verdicts that could have seen its offset, with no suspect among
+-- them, or 30 minutes unheard. It never closes sooner, or on a late verdict. It does not outlast 32 s of
+-- unbroken clean ones, or 31 minutes unheard.
 with named as (
     select *, max(issued) filter (verdict = 'suspect') over story as doubted,
         verdict != 'clean' or dated > lag(dated) over story + 2 as breaks
-    from verdicts where incident is not null and (revision = 0 or verdict = 'suspect')
+    from verdicts where incident is not null and not late and (revision = 0 or verdict = 'suspect')
     window story as (partition by incident order by issued, seq)
 ),
 cleared as (
@@ -213,12 +294,16 @@ closed as (select distinct incident, verdict_id as id, issued as time from alert
 select time, incident, 'too soon' as what from closed join cleared using (incident, id)
 where time < dated + 1800 and not (verdict = 'clean' and clean_s > 29.99)
 union all
+select time, incident, if(late, 'by a late verdict', 'too coarse')
+from closed join (select * exclude (incident) from verdicts) using (id) join episodes using (aircraft)
+where late or (time < dated + 1800 and resolution_km > most_km)
+union all
 select max(issued), incident, 'still open' from cleared where verdict = 'clean'
 group by incident, stretch having max(dated) > min(dated) + 32
 union all
 select max(v.issued), i.incident, 'never closed'
-from (from incidents anti join closed using (incident)) i join verdicts v using (aircraft)
-where v.issued >= i.issued and revision = 0
+from (from incidents anti join closed using (incident)) i join numbered v using (aircraft)
+where v.issued >= i.issued
 group by i.incident having bool_or(v.incident is null and v.issued > i.issued)
     or max(v.issued) + 1860 < (select ended from run);
 
@@ -271,15 +356,8 @@ union all
 select issued, id, 'not what was sent' from replayed join verdicts on id = v.id where hash(v) != content;
 
 -- promise: no majority, no pretence
--- With no majority, nothing new is judged, feeders are turned away, and clients are told.
-select m.time, 'judged' as what from waits m join outages on m.time > began and received < ended
-union all
-select opened, 'kept a feeder' from connections join outages
-    on opened < ended - 2 and coalesce(closed, 'inf') > ended and ended > began + 10
-anti join unaware using (part, number, began)
-where mine(receiver) and not exists (
-    from crashes k where k.address = connections.address and k.time < ended and k.repaired > began
-)
+-- With no majority, nothing new is judged, and clients are told.
+select m.time, 'judged' as what from waits m join outages on m.time > outages.began and received < ended
 union all
 select began, 'told nobody' from outages
 where mine(began) and not mute and not exists (from statuses where delayed and received between began and ended);

@@ -7,16 +7,20 @@
 | `sent-*.parquet`       | every reception that a feeder wrote, with when and to which     |
 | `connections-*.jsonl`  | the feeders' connections                                        |
 | `verdicts-*.jsonl.zst` | one client's `verdicts` events, with the time that each arrived |
-| `status-*.jsonl.zst`   | the same for its `status` events                                |
+| `late-*.jsonl.zst`     | the same for its `late` events                                  |
+| `status-*.jsonl.zst`   | for its `status` events                                         |
 | `lost-*.jsonl.zst`     | for its `lost` events                                           |
 | `alerts-*.jsonl.zst`   | and for its alerts                                              |
 | `pauses-*.jsonl.zst`   | each time that an open stream gave no sign of life for a second |
+| `visits-*.jsonl.zst`   | each of its requests for a stream, and how long that lasted     |
 | `refusals-*.jsonl.zst` | answers to it that were neither 200 nor 503                     |
+| `resumed.jsonl`        | how soon alert streams that began at an old cursor were served  |
+| `tokens.json`          | each operator's token                                           |
 | `hooked.json`          | the operators that have a webhook                               |
 | `posts.jsonl`          | each request to one                                             |
 | `memory.jsonl`         | the size of each local node, once a second                      |
 | `export.parquet`       | what `skywatch export receptions` gave at the end               |
-| `archived.parquet`     | the ids in each local archiver's files, at the end              |
+| `archived.parquet`     | the ids in each local archiver's files, and when each was saved |
 | `replay.json`          | a list of `Replay`                                              |
 
 The checker adds `scratch/`, which may be a link to another disk, and `broken/`, with the rows that
@@ -40,6 +44,11 @@ class Fault(msgspec.Struct):
     outage: tuple[float, float] | None = None  # while there was no majority
     mute: bool = False  # no gateway was left to tell of the outage
     hushed: list[str] = []  # URLs of gateways that were frozen, or cut off from their clients
+    cut_off: list[str] = []  # URLs of gateways that were cut from their peers throughout
+    sick: list[str] = []  # feed addresses of the ingest nodes that were harmed in any way
+    absent: list[tuple[float, float]] = []  # while an ingest node was down, frozen or cut off
+    several: bool = False  # more than one machine was harmed at a time
+    ingest_only: bool = False  # no other role was harmed
     harmless: bool = False  # it excuses no lateness
     called_ready: bool = False  # `status` exited 0 while a node was down
     recovered: bool = True  # `status` exited 0 afterwards, with no help

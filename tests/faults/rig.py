@@ -15,7 +15,6 @@ from dataclasses import replace
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -35,16 +34,16 @@ from skywatch.testbed.simulator.simulation import Simulation
 from tests.faults.catalogue import FAULTS
 from tests.faults.feeders import run_feeders
 from tests.faults.fleet import Fleet
-from tests.faults.habits import Feeding
+from tests.faults.habits import Crowd
 from tests.faults.membership import FLEET_FAULTS
 from tests.faults.nemesis import Nemesis
 from tests.faults.network import NETWORK_FAULTS, RoutedFleet
-from tests.faults.operators import Habit, Listener, run_operators
+from tests.faults.operators import Habit, Listener, authority_of, run_operators
 from tests.faults.record import FLOOD, Replay, append
 from tests.faults.tables import verdicts_after_faults
-from tests.faults.upgrades import RELEASES, UPGRADES, ReleasedCluster, ReleasedFleet, check_out
+from tests.faults.upgrades import UPGRADES, ReleasedCluster, ReleasedFleet, check_out
 from tests.faults.webhooks import endpoints
-from tests.support.cluster import SKYWATCH, Cluster, skywatch, uuid_of
+from tests.support.cluster import SKYWATCH, Cluster, uuid_of
 
 ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS | UPGRADES
 QUIET_S = 15
@@ -103,6 +102,7 @@ _EXPORT = pa.schema(
     {"id": "i8", "receiver": "str", "server_time": "f8"}
     | {"clock": "i8", "signal": "u1", "frame": "binary"}
 )
+_ARCHIVED = pa.schema({"node": "str", "saved": "f8", "id": "i8"})
 
 
 def write_inputs(folder, scenario):
@@ -125,16 +125,15 @@ def run_locally(
     faults,
     calm_s=CALM_S,
     other_processor=True,
-    feeding=Feeding.PROMPT,
-    release=RELEASES[-1],
+    crowd=Crowd(),  # noqa: B008
 ):
     """Start a cluster, put it through the named faults in turn, and leave the record."""
     inputs = write_inputs(folder, scenario)
     if UPGRADES.keys() & faults:
-        check_out(release, folder)
+        os.environ["SKYWATCH_OLD_PYTHON"] = str(check_out(folder))
     with _cluster_for(faults, folder / "cluster", *inputs) as cluster:
         nemesis = Nemesis(cluster, folder, random.Random(scenario.seed))
-        with load(folder, scenario, cluster.folder, feeding), _weighing(folder, cluster):
+        with load(folder, scenario, cluster, crowd), _weighing(folder, cluster):
             time.sleep(QUIET_S)
             for name in faults:
                 fault = nemesis.inflict(name, ALL_FAULTS[name])
@@ -146,7 +145,7 @@ def run_locally(
 
 
 def _cluster_for(faults, *paths):
-    if "upgrade-machine" in faults:
+    if "upgrade-machines" in faults:
         return ReleasedFleet.up(*paths)
     if "upgrade-up" in faults:
         return ReleasedCluster.up(*paths, "--no-restart")
@@ -158,21 +157,21 @@ def _cluster_for(faults, *paths):
 
 
 @contextlib.contextmanager
-def load(folder, scenario, cluster_folder, feeding, webhook_port=0):
+def load(folder, scenario, cluster, crowd, webhook_port=0):
     """The sky runs from the start of the block to its end."""
-    status = json.loads(skywatch("status", "--json", "--dir", cluster_folder, check=False).stdout)
-    authority = next(cluster_folder.glob("tls/ca.pem"), None)
-    listeners = _listeners(scenario, cluster_folder)
+    status, authority = cluster.status(), authority_of(cluster.folder)
+    listeners = _listeners(scenario, cluster)
+    (folder / "tokens.json").write_text(
+        json.dumps({each.operator: each.token for each in listeners})
+    )
     parts, spawn = math.ceil(scenario.receivers / _RECEIVERS_PER_PROCESS), _spawning()
     together = spawn.Barrier(2 * parts + 1, timeout=600)
     began, stop, finish = (spawn.Value("d") for _ in range(3))
-    sending = folder, scenario, feeding, status["feed"], together, began, stop
+    sending = folder, scenario, crowd, status["feed"], together, began, stop
     listening = folder, status["api"], authority, together, finish
     hooked = [each.operator for each in listeners if each.habit is Habit.RESTLESS]
     with contextlib.ExitStack() as stack:
-        stack.enter_context(
-            endpoints(folder, hooked, cluster_folder, status["api"][0], webhook_port)
-        )
+        stack.enter_context(endpoints(folder, hooked, cluster, status["api"][0], webhook_port))
         for i in range(parts):
             stack.enter_context(_process(run_operators, listeners[i::parts], *listening))
         stack.callback(lambda: setattr(finish, "value", time.time() + 3))
@@ -199,14 +198,11 @@ def _process(target, *arguments):
     assert process.exitcode == 0, f"{target.__name__} failed"
 
 
-def _listeners(scenario, cluster_folder):
+def _listeners(scenario, cluster):
     operators = [f"op{number + 1}" for number in range(scenario.operators)] + ["rest"]
 
-    def token(operator):
-        return skywatch("token", operator, "--dir", cluster_folder).stdout.strip()
-
     with ThreadPoolExecutor(4) as threads:
-        tokens = dict(zip(operators, threads.map(token, operators), strict=True))
+        tokens = dict(zip(operators, threads.map(cluster.token, operators), strict=True))
     middle = operators[scenario.operators // 2 :]  # where the jamming is
     habits = {Habit.STEADY: operators, Habit.RESTLESS: middle[:4], Habit.LATECOMER: middle[:1]}
     return [Listener(each, habit, tokens[each]) for habit in Habit for each in habits[habit]]
@@ -256,12 +252,12 @@ def _export(folder, cluster_folder):
 
 
 def _list_archived(folder, archivers):
-    """An id of -1 keeps an archiver that has no files in the record."""
-    tables = []
+    tables = [_ARCHIVED.empty_table()]
     for node in archivers:
-        paths = Path(node["data_dir"]).glob("segments/*/*/receptions-*.parquet")
-        ids = np.concatenate([[-1], *(pq.read_table(path, columns=["id"])["id"] for path in paths)])
-        tables.append(pa.table({"node": pa.repeat(node["name"], len(ids)), "id": ids}))
+        for path in Path(node["data_dir"]).glob("segments/*/*/receptions-*.parquet"):
+            ids = pq.read_table(path, columns=["id"])["id"]
+            columns = [pa.repeat(each, len(ids)) for each in (node["name"], path.stat().st_mtime)]
+            tables.append(pa.table([*columns, ids], schema=_ARCHIVED))
     pq.write_table(pa.concat_tables(tables), folder / "archived.parquet")
 
 

@@ -12,20 +12,21 @@ from shapely.geometry import shape
 from tests.faults.record import FLOOD, FLOOD_ADDRESSES, Replay, read_faults
 
 _VERDICT = """struct(
-    id text, aircraft text, seq bigint, revision int, verdict text, resolution_km double,
-    frame text, "time" double, issued double, lat double, lon double, model text,
-    receptions bigint[], incident text
+    id text, aircraft text, seq bigint, after_seq bigint, revision int, verdict text,
+    resolution_km double, frame text, "time" double, issued double, lat double, lon double,
+    model text, receptions bigint[], incident text
 )"""
 _DELIVERIES = f"""
     select client, event * 1000000 + place as turn, received, v.id, v.aircraft, v.seq, v.revision,
+        v.after_seq, parse_filename(filename) like 'late-%' as late,
         v.verdict, v.resolution_km, v.time as dated, v.issued, v.lat, v.lon, v.model, v.incident,
         v.receptions, hash(unhex(v.frame)) as bytes, hash(v) as content,
         slice_of(unhex(v.aircraft)) as slice
     from (
         select * exclude (data), unnest(data) as v, generate_subscripts(data, 1) as place
-        from read_json('verdicts-*.jsonl.zst', format = 'newline_delimited', columns = {{
+        from read_json(['verdicts-*.jsonl.zst', 'late-*.jsonl.zst'], filename = true, columns = {{
             client: 'text', event: 'bigint', received: 'double', data: '{_VERDICT}[]'
-        }}, maximum_object_size = 100000000)
+        }}, format = 'newline_delimited', maximum_object_size = 100000000)
     )
 """
 _SLICE_RECEPTIONS = 40_000_000
@@ -40,7 +41,10 @@ def open_record(folder):
     db.execute("create table memory (time double, pid int, node text[], mib int)")
     if (folder / "memory.jsonl").exists():
         db.execute("insert into memory by name from read_json('memory.jsonl')")
-    db.execute("create table archived (node text, id bigint)")
+    db.execute("create table resumed (time double, first_s double, ok_s double)")
+    if (folder / "resumed.jsonl").exists():
+        db.execute("insert into resumed by name from read_json('resumed.jsonl')")
+    db.execute("create table archived (node text, saved double, id bigint)")
     if (folder / "archived.parquet").exists():
         db.execute("insert into archived from 'archived.parquet'")
     add_tables(db, "whole")
@@ -71,7 +75,7 @@ def verdicts_after_faults(folder):
             select name, began, min_by(id, issued, 3) as ids
             from seconds join deliveries on second = floor(issued)
             where issued between moment and moment + 10
-            group by name, began, moment, verdict = 'suspect'
+            group by name, began, moment, verdict = 'suspect', late
         )
         select name, list_distinct(flatten(list(ids))) from firsts group by name, began
     """
@@ -107,15 +111,14 @@ def _add_deliveries(db, parsed):
 
 
 def _add_faults(db, faults):
-    _table(
-        db,
-        "faults (name text, began double, ended double, harmless bool, called_ready bool, "
-        "recovered bool, hushed text[])",
-        [
-            (f.name, f.began, f.ended, f.harmless, f.called_ready, f.recovered, f.hushed)
-            for f in faults
-        ],
-    )
+    columns = {"name": "text", "began": "double", "ended": "double"}
+    columns |= dict.fromkeys(("hushed", "cut_off", "sick"), "text[]")
+    flags = "harmless", "several", "ingest_only", "called_ready", "recovered"
+    columns |= dict.fromkeys(flags, "bool")
+    rows = [[getattr(fault, name) for name in columns] for fault in faults]
+    _table(db, f"faults ({', '.join(map(' '.join, columns.items()))})", rows)
+    absences = [each for fault in faults for each in fault.absent]
+    _table(db, "absences (began double, ended double)", absences)
     crashes = [(*crash, f.ended) for f in faults for crash in f.crashed]
     _table(db, "crashes (address text, time double, repaired double)", crashes)
     outages = [(*f.outage, f.mute) for f in faults if f.outage]

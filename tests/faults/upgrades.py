@@ -1,67 +1,74 @@
-"""Upgrades from a release, which is taken from the repository's history.
+"""Upgrades from the last release, which is taken from the repository's history.
 
-A run that names one of these starts on that release. Other faults may come between them.
+A run that names one of these starts on that release. The whole cluster stops for it.
 """
 
 import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.faults.fleet import Fleet
 from tests.support.cluster import SKYWATCH, Cluster
 
-RELEASES = "e740dd0", "e0cc51e"
-"""Oldest first."""
+RELEASE = "cb68ade"
 
 
-def check_out(release, record):
-    """Its source is kept beside the record."""
+def check_out(record):
+    """Its source is kept beside the record. Returns a Python that runs it."""
     (source := record / "released").mkdir()
     repository = Path(__file__).parents[2]
-    archive = subprocess.check_output(["git", "archive", f"{release}:src"], cwd=repository)
+    archive = subprocess.check_output(["git", "archive", f"{RELEASE}:src"], cwd=repository)
     subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
-
-
-def _released(cluster_folder):
-    """The words that make a command run the release that was checked out."""
-    return "env", f"PYTHONPATH={cluster_folder.parent / 'released'}"
-
-
-class ReleasedFleet(Fleet):
-    def old_machines(self):
-        return [name for name, each in self._running.items() if each._command[0] == "env"]
-
-    def upgrade(self, machine):
-        _upgrade(self._running[machine])
-
-    def _wrapper(self, _machine):
-        return _released(self._folder)
-
-    def _init(self, *arguments):
-        command = *_released(self._folder), *SKYWATCH, "init", *map(str, arguments)
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    python = source / "python"
+    python.write_text(f'#!/bin/sh\nPYTHONPATH="{source}" exec "{sys.executable}" "$@"\n')
+    python.chmod(0o755)
+    return python
 
 
 class ReleasedCluster(Cluster):
+    """Its commands are the release's too, until it is upgraded."""
+
     def __init__(self, folder, *command):
         super().__init__(folder, *command)
-        self._command[:0] = _released(folder)
+        self._command[0] = _python_above(folder)
+
+    def run(self, *arguments, check=True):
+        return _run(self._command[0], *arguments, "--dir", self.folder, check=check)
+
+    @property
+    def supervisors(self):
+        return [self]
 
 
-def _upgrade(supervisor):
-    assert supervisor.stop() == 0
-    del supervisor._command[: supervisor._command.index(SKYWATCH[0])]
-    supervisor.launch()
+class ReleasedFleet(Fleet):
+    MACHINE = ReleasedCluster
+
+    @property
+    def supervisors(self):
+        return list(self._running.values())
+
+    def _init(self, *arguments):
+        _run(_python_above(self._folder), "init", *arguments, check=True)
 
 
-def upgrade_machine(n):
-    """One more of the three, as the runbook says."""
-    n.say(f"upgrade {(machine := n.rng.choice(n.cluster.old_machines()))}")
-    n.cluster.upgrade(machine)
+def _python_above(folder):
+    return str(next(path for up in folder.parents if (path := up / "released/python").exists()))
 
 
-def upgrade_up(n):
-    n.say("upgrade `up`")
-    _upgrade(n.cluster)
+def _run(python, *arguments, check):
+    command = [python, *SKYWATCH[1:], *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, check=check)
 
 
-UPGRADES = {"upgrade-machine": upgrade_machine, "upgrade-up": upgrade_up}
+def upgrade(n):
+    n.say("upgrade")
+    n.note_harm(n.nodes)
+    with ThreadPoolExecutor() as threads:
+        assert not any(threads.map(Cluster.stop, n.cluster.supervisors))
+    for supervisor in n.cluster.supervisors:
+        supervisor._command[0] = SKYWATCH[0]
+        supervisor.launch()
+
+
+UPGRADES = {"upgrade-machines": upgrade, "upgrade-up": upgrade}

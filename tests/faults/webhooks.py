@@ -11,11 +11,10 @@ from urllib.parse import urlsplit
 from standardwebhooks import Webhook, WebhookVerificationError
 
 from tests.faults.record import append
-from tests.support.cluster import skywatch
 
 
 @contextlib.contextmanager
-def endpoints(folder, operators, cluster_folder, api, port):
+def endpoints(folder, operators, cluster, api, port):
     """Listens on the address from which this machine reaches `api`."""
     secrets = {}
 
@@ -26,7 +25,8 @@ def endpoints(folder, operators, cluster_folder, api, port):
                 return
             post = {"operator": operator, "id": self.headers["webhook-id"], "received": time.time()}
             post["signed"] = _is_signed(secrets[operator], body, dict(self.headers))
-            append(folder / "posts.jsonl", post | {"alert": json.loads(body)["data"]})
+            if (event := json.loads(body))["type"].startswith("incident."):
+                append(folder / "posts.jsonl", post | {"alert": event["data"]})
             self.send_response_only(204)
             self.end_headers()
 
@@ -35,8 +35,8 @@ def endpoints(folder, operators, cluster_folder, api, port):
     with ThreadingHTTPServer((_own_address(urlsplit(api)), port), Endpoint) as server:
         host, port = server.server_address
         for operator in operators:
-            hook = operator, f"http://{host}:{port}/{operator}", "--dir", cluster_folder
-            secrets[operator] = skywatch("webhooks", "add", *hook).stdout.strip()
+            hook = operator, f"http://{host}:{port}/{operator}"
+            secrets[operator] = cluster.run("webhooks", "add", *hook).stdout.strip()
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield
         server.shutdown()

@@ -1,4 +1,4 @@
--- What is small enough to keep whole. tables.py makes `faults`, `crashes`, `outages`, `flooded` and `regions`.
+-- What is small enough to keep whole. tables.py makes `faults`, `crashes`, `absences`, `outages` and more.
 
 create macro excused(t) as exists (
     from faults f where not f.harmless and t between f.began - 5 and f.ended + 20
@@ -9,31 +9,53 @@ create table connections as from read_json('connections-*.jsonl', columns = {
     opened: 'double', closed: 'double', stuck_since: 'double'
 });
 
+-- Each feed address is a bit, so that a set of ingest nodes is a number.
+create table addresses as
+select address, 1 << (row_number() over (order by address) - 1) as bit
+from (select address from connections union select unnest(sick) from faults);
+
+create table two_connections as
+select exists (from 'sent-*.parquet' where twin >= 0) as given;
+
+-- From each fault's start to the next one's. The first row is for the time before any.
+create table periods as
+select name, began, ended, several, harmless, (
+    select coalesce(bit_or(bit), 0) from addresses where address in sick
+) as sick
+from faults
+union all
+select 'no fault', 0, 0, false, true, 0;
+
 -- What a feeder wrote from `unsafe` on may be lost: the feeder itself gave up on it, or it was
 -- the last second before its ingest node crashed.
 create table links as
-select part, number, coalesce(least(any_value(stuck_since), min(k.time) - 1), 'inf') as unsafe
-from connections c left join crashes k
+select part, number, bit, coalesce(least(any_value(stuck_since), min(k.time) - 1), 'inf') as unsafe
+from connections c join addresses using (address) left join crashes k
     on k.address = c.address and c.opened < k.repaired and coalesce(c.closed, 'inf') > k.time - 1
 group by all;
 
--- A feeder that never reads cannot know of a close, or even a reset, until it next writes.
-create table unaware as
-select part, number, began from connections, outages where habit = 'deaf'
-except
-select c.part, number, began
-from 'sent-*.parquet' s join connections c on s.part = c.part and s.connection = c.number, outages
-where habit = 'deaf' and written between began + 10 and ended;
-
 create table statuses as
 select client, received, data.* from read_json('status-*.jsonl.zst', format = 'newline_delimited', columns = {
-    client: 'text', received: 'double', data: 'struct(delayed bool, lag_s double, time double)'
+    client: 'text', received: 'double', data: 'struct(delayed bool, partial bool, lag_s double, time double)'
 }) where client not like '%.latecomer';
 
 create table pauses as
 select client, received, data.* from read_json('pauses-*.jsonl.zst', format = 'newline_delimited', columns = {
     client: 'text', received: 'double', data: 'struct(url text, pause_s double)'
 }) where client not like '%.latecomer';
+
+create table visits as
+select client, received as closed, data.* from read_json('visits-*.jsonl.zst', format = 'newline_delimited', columns = {
+    client: 'text', received: 'double', data: 'struct(url text, opened double, heard double)'
+}) where client not like '%.latecomer';
+
+-- A client may leave a gateway that has been silent for a second. These are slower, and stay for 3 s.
+create table dawdled as
+select client, heard + 1 as since, closed as until from visits
+where url like '%/verdicts' and closed > heard + 1 and exists (
+    from faults, unnest(hushed) as gateways (base)
+    where starts_with(url, base || '/') and closed between began and ended + 5
+);
 
 create table alerts as
 select client, split_part(client, '.', 1) as operator, event, received, data::text as content,
@@ -64,4 +86,5 @@ from glob('verdicts-*.jsonl.zst');
 create view receptions as from 'export.parquet' where receiver != getvariable('flood');
 
 create table run as
-select (select min(time) from 'messages.parquet') as began, (select max(server_time) from receptions) as ended;
+select (select min(time) from 'messages.parquet') as began, (select max(server_time) from receptions) as ended,
+    (select coalesce(max(ended), 0) from faults where name like 'upgrade-%') as upgraded;
