@@ -105,7 +105,13 @@ def _catch(out, name):
     bug, folder = BUGS[name], out / name.replace(" ", "-")
     shutil.rmtree(folder, ignore_errors=True)
     os.environ["PYTHONPATH"] = str(plant(bug, folder))
-    rig.run_locally(folder, rig.WORLDS["medium"], [bug.fault], other_processor=False)
+    rig.run_locally(
+        folder,
+        rig.WORLDS["medium"],
+        [bug.fault],
+        other_processor=False,
+        crowd=Crowd(route=bug.route),
+    )
     broken = check(folder).breaches
     caught = bug.breaks in broken
     counts = ", ".join(f"{name} ({breach.during.total()})" for name, breach in broken.items())

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import skywatch
+from skywatch.testbed.simulator.live import Route
 
 
 class Bug(NamedTuple):
@@ -13,6 +14,7 @@ class Bug(NamedTuple):
     file: str
     old: str
     new: str
+    route: Route = Route.ONCE
 
 
 BUGS = {
@@ -27,8 +29,16 @@ BUGS = {
         "recorded once",
         "crash-two-replicas",
         "live/ingest/recorder.py",
-        "not any(map(len, self._cuts[-1].batch))",
-        "True",
+        "parcel.batch or await asyncio.to_thread(self._holding.read, number)",
+        "parcel.batch or empty_batch()",
+    ),
+    "export keeps both connections' rows": Bug(
+        "recorded once",
+        "crash-gateway",
+        "history/archive/recording.py",
+        "    _merge(alike, is_named, kept)\n",
+        "    kept[:] = True\n",
+        Route.TWICE,
     ),
     "verdicts name the wrong copies": Bug(
         "shown only if recorded",
@@ -37,33 +47,70 @@ BUGS = {
         "from_arrays(offsets, used)",
         "from_arrays(offsets, used + 1)",
     ),
-    "archivers shelve a share twice": Bug(
-        "archived by all",
-        "crash-sharing-archiver",
-        "storage/archive/sharing.py",
-        "edge(*ends, place + 1) - 1)",
-        "min(edge(*ends, place + 1), ends[1]))",
+    "export keeps the later time": Bug(
+        "first time kept",
+        "freeze-ingest",
+        "history/archive/recording.py",
+        "min(first_time, rows[row].server_time)",
+        "max(first_time, rows[row].server_time)",
+        Route.TWICE,
+    ),
+    "segments have two copies": Bug(
+        "archived thrice",
+        "keep-restarting-archivers",
+        "history/archive/placement.py",
+        "COPIES: Final = 3",
+        "COPIES: Final = 2",
+    ),
+    "archivers wait after each start": Bug(
+        "archive keeps up (speed)",
+        "keep-restarting-archivers",
+        "history/archive/node.py",
+        "self._node, self._backlog, 0.0",
+        "self._node, self._backlog, self._node.now()",
     ),
     "scorers skip a backlog": Bug(
-        "no silence (inferred)",
+        "no silence",
         "crash-every-scorer",
         "live/scoring/pacer.py",
-        "return Step(now, self.consumed, cuts,",
-        "return Step(now, self.consumed, cuts if clock - now < 5 else [],",
+        "return TickInput(now, self.consumed, slices, partial)",
+        "return TickInput(now, self.consumed, slices if clock - now < 5 else [], partial)",
     ),
     "revisions are not numbered": Bug(
-        "one seq a message (inferred)",
+        "one verdict a message",
         "freeze-ingest",
         "core/engine/tables.py",
         'rows["revision"].astype(np.int64)',
         'rows["revision"].astype(np.int64) * 0',
     ),
-    "a backlog is judged as it comes": Bug(
+    "neighbours swap their seqs": Bug(
+        "never against both orders",
+        "crash-gateway",
+        "core/engine/tables.py",
+        'rows["seq"].astype(np.int64)',
+        '(rows["seq"].astype(np.int64) + 1 ^ 1) - 1',
+    ),
+    "after_seq is one too many": Bug(
+        "late verdicts are placed",
+        "freeze-ingest",
+        "core/engine/history/hindsight.py",
+        "return int(earlier) if",
+        "return int(later) if",
+    ),
+    "no message waits for an earlier one": Bug(
+        "most get a seq (speed)",
+        "stalled-clients",
+        "core/engine/ordering.py",
+        "if gap_s > _NO_ROOM_S:",
+        "if False:",
+    ),
+    "a backlog is numbered as it comes": Bug(
         "in message order (inferred)",
         "freeze-everything",
-        "live/ingest/cutter.py",
-        "receptions = batch.receptions\n",
-        'receptions = batch.receptions; receptions["lag_s"] = 0\n',
+        "core/engine/ordering.py",
+        "if best == NONE or precedence.goes_before(message, "
+        "sky.messages[best], sky.copies, clocks):",
+        "if best == NONE or message.body < sky.messages[best].body:",
     ),
     "gateways reverse a burst": Bug(
         "in sequence",
@@ -76,22 +123,23 @@ BUGS = {
         "one id, one content",
         "crash-gateway",
         "live/gateway/encoding.py",
-        "verdicts = shown.verdicts",
-        'verdicts = shown.verdicts; verdicts["time"] += __import__("os").getpid() / 1e3',
+        "    lines = io.BytesIO()\n",
+        "    lines = io.BytesIO()\n    for each in outcomes: "
+        'each.verdicts["time"] += __import__("os").getpid() / 1e3\n',
     ),
     "resuming repeats a tick": Bug(
         "numbered revisions",
         "crash-gateway",
         "live/gateway/events.py",
-        'int(each.rstrip("v"))',
-        'int(each.rstrip("v")) - 1',
+        "[int(number) for number, _ in shards]",
+        "[max(int(number) - 1, 0) for number, _ in shards]",
     ),
     "resuming skips a tick": Bug(
         "nothing skipped",
         "crash-gateway",
         "live/gateway/events.py",
-        'int(each.rstrip("v"))',
-        'int(each.rstrip("v")) + 1',
+        "[int(number) for number, _ in shards]",
+        "[int(number) + 1 for number, _ in shards]",
     ),
     "suspects go only where they claim": Bug(
         "sent where heard",
@@ -107,48 +155,84 @@ BUGS = {
         'table["route_lon"], table["route_true_lon"]',
         'table["route_lon"] - 0.1, table["route_true_lon"]',
     ),
-    "aircraft are given up early": Bug(
-        "lost is deserved",
-        "crash-scorer",
-        "core/engine/visit.py",
-        "LOST_S = 10.0",
-        "LOST_S = 9.0",
-    ),
     "resuming forgets lost aircraft": Bug(
         "lost is told",
         "crash-gateway",
         "live/gateway/verdicts.py",
-        'yield event(b"lost", place.id(), share.lost)',
-        'yield event(b"lost", place.id(), share.lost) if self.since else b""',
+        "share.late, share.lost)",
+        'share.late, share.lost if self._since else b"")',
+    ),
+    "aircraft are given up early": Bug(
+        "lost is deserved",
+        "crash-scorer",
+        "core/engine/silence.py",
+        "LOST_S: Final = 10.0",
+        "LOST_S: Final = 9.0",
     ),
     "gateways fall silent in an outage": Bug(
         "streams stay alive (speed)",
         "crash-every-scorer",
         "live/gateway/verdicts.py",
-        "if now < self._status_due and delayed == self._delayed:",
-        "if (now < self._status_due or delayed) and delayed == self._delayed:",
+        "if self._feed.now() >= self._status_due:",
+        "if self._feed.now() >= self._status_due and not self._feed.stalled():",
     ),
     "gateways never say delayed": Bug(
         "delay is shown",
         "crash-every-scorer",
         "live/gateway/verdicts.py",
-        "delayed = not through or is_delayed(self.feed, lag_s)",
-        "delayed = False",
+        '"delayed": self._delayed,',
+        '"delayed": not through,',
+    ),
+    "scorers never say partial": Bug(
+        "partial is shown",
+        "crash-ingest",
+        "live/scoring/pacer.py",
+        "partial = bool(self.lagging) or",
+        "partial = False and",
+    ),
+    "partial counts as delayed": Bug(
+        "an ingest node delays nobody (speed)",
+        "crash-ingest",
+        "live/gateway/verdicts.py",
+        '"delayed": self._delayed,',
+        '"delayed": self._delayed or through < feed.rings[0].partial_until,',
+    ),
+    "shards wait for a frozen log": Bug(
+        "one failure delays nothing (speed)",
+        "freeze-ingest",
+        "live/scoring/pacer.py",
+        "due = max(overdue, min((log.reached for log in awaited), default=0.0))",
+        "due = min((log.reached for log in logs), default=0.0)",
+    ),
+    "cut-off gateways keep their clients": Bug(
+        "cut-off gateways send clients on (speed)",
+        "cut-gateway-machine",
+        "live/gateway/streams.py",
+        "return self._gateway.rivals.send_offs != self._send_offs or self._gateway.cut_off()",
+        "return False",
+    ),
+    "old alerts wait behind an ok": Bug(
+        "old alerts come at once (speed)",
+        "resume-on-a-restarted-gateway",
+        "live/gateway/alerts.py",
+        "        deliveries = []\n",
+        "        deliveries = []\n        if self._seq == 0 and now < "
+        "self._served_at + 3:\n            return OK\n",
     ),
     "gateways stay slow after a start": Bug(
         "on time (speed)",
         "crash-gateway",
         "live/gateway/feed.py",
-        "self.rings[shard].add(Page(number, tick))",
-        "self.rings[shard].add(Page(number, tick)); await asyncio.sleep(6 * (number % 100 == 0))",
+        "ring.add(page)",
+        "ring.add(page); await asyncio.sleep(6 * (self.now() % 20 < 1))",
     ),
     "thin coverage is shown as clean": Bug(
         "no false clean",
         "crash-ingest",
         "live/gateway/encoding.py",
-        "verdicts = shown.verdicts",
-        'verdicts = shown.verdicts; verdicts["verdict"]['
-        'verdicts["verdict"] == Verdict.INSUFFICIENT_COVERAGE] = Verdict.CLEAN',
+        "    lines = io.BytesIO()\n",
+        "    lines = io.BytesIO()\n    for each in outcomes: "
+        'each.verdicts["verdict"] = Verdict.CLEAN\n',
     ),
     "alerts name the wrong aircraft": Bug(
         "no false incident",
@@ -161,8 +245,8 @@ BUGS = {
         "one incident an episode",
         "crash-scorer",
         "live/scoring/scorer.py",
-        "self._bookmark = self._replica.progress.checkpoint",
-        "self._bookmark = self._replica.progress.checkpoint; self._replica.engine = Engine()",
+        "            return standby.replica\n",
+        "            standby.replica.engine = Engine()\n            return standby.replica\n",
     ),
     "incidents close early": Bug(
         "closes when cleared",
@@ -178,13 +262,6 @@ BUGS = {
         "if name in self.closed or",
         'if change.state == "closed" or name in self.closed or',
     ),
-    "webhooks skip alerts": Bug(
-        "webhooks get every alert",
-        "crash-every-dispatcher",
-        "live/delivery/webhooks.py",
-        "await self._send(http, operator, hook, delivery)",
-        "seq % 5 == 4 or await self._send(http, operator, hook, delivery)",
-    ),
     "acks are not kept": Bug(
         "each alert once",
         "crash-gateway",
@@ -196,23 +273,29 @@ BUGS = {
         "alerts are kept",
         "crash-every-dispatcher",
         "live/delivery/turn.py",
-        "self._unsaved += self._state.dispatch(tick.outcome, tick.routes)",
-        "self._unsaved += self._state.dispatch(tick.outcome, tick.routes) "
-        "if self._now() - tick.progress.issued < 5 else []",
+        "for part in excerpt.parts:",
+        "for part in [p for p in excerpt.parts if self._node.now() - p.outcome.issued < 5]:",
+    ),
+    "webhooks skip alerts": Bug(
+        "webhooks get every alert",
+        "crash-every-dispatcher",
+        "live/delivery/webhooks.py",
+        "await self._send(http, sender, message)",
+        "seq % 5 == 4 or await self._send(http, sender, message)",
     ),
     "a takeover is not recorded": Bug(
         "replays exactly",
         "crash-scorer",
         "live/scoring/scorer.py",
-        "self._bookmark = self._replica.progress.checkpoint",
-        "self._bookmark = self._replica.progress.checkpoint; self._replica.engine = Engine()",
+        "            return standby.replica\n",
+        "            standby.replica.engine = Engine()\n            return standby.replica\n",
     ),
-    "ingest never refuses": Bug(
+    "gateways hide an outage": Bug(
         "no majority, no pretence",
         "crash-two-replicas",
-        "live/ingest/recorder.py",
-        "if self._ticks_waited > STALLED_TICKS and",
-        "if False and",
+        "live/gateway/verdicts.py",
+        '"delayed": self._delayed,',
+        '"delayed": False,',
     ),
     "status overlooks keepers": Bug(
         "status is true",
@@ -226,8 +309,8 @@ BUGS = {
         "stalled-clients",
         "live/gateway/streams.py",
         "await self.response.write(events)",
-        "self._request.transport.set_write_buffer_limits(1 << 30); "
-        "await self.response.write(events)",
+        "self._request.transport.set_write_buffer_limits(1 << 30); await "
+        "self.response.write(events)",
     ),
 }
 
