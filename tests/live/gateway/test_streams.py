@@ -110,10 +110,10 @@ async def test_a_client_that_moves_between_healthy_gateways_is_never_told_delaye
     await asyncio.sleep(1)  # a gateway knows nothing of the time before its start
     for gateway in gateways * 3:
         stream = await Stream.open(gateway, "verdicts", last)
-        status = await stream.next("status")
+        statuses = [await stream.next("status") for _ in range(4)]
         stream.response.close()
-        last = status.id
-        assert not status.data["delayed"]
+        last = statuses[-1].id
+        assert not any(status.data["delayed"] for status in statuses)
         await asyncio.sleep(0.5)
 
 
