@@ -48,6 +48,8 @@ _REASONS = {
     ClockState.MOVING: "The antenna seems to move. Only fixed receivers can be used.",
 }
 
+_SAMPLED_WHOLLY = 8000  # receivers
+
 CLOCK = np.dtype(
     [
         ("reading_s", "f8"),  # a reading of the receiver's clock
@@ -68,9 +70,14 @@ CLOCK = np.dtype(
 )
 
 
+def first_share(receivers: int) -> float:
+    """Until each receiver's traffic is known. A large network would swamp the calibrator."""
+    return min(_SAMPLED_WHOLLY / max(receivers, 1), 1.0)
+
+
 def unknown_clocks(count: int) -> Array:
     clocks = np.zeros(count, CLOCK)
-    clocks["share"] = 1.0
+    clocks["share"] = first_share(count)
     return clocks
 
 

@@ -127,7 +127,7 @@ class Scorer:
         node, inputs = self._node, replica.inputs
         await replica.models.at(max(replica.progress.calibration, 1))
         self._leading = replica
-        sender = Sender(node.store.bus, self._shard)
+        sender = Sender(node.store.bus, self._shard, node.now)
         checkpointer = checkpoints.Checkpointer(node.store, self._shard, replica, node.data_dir)
         publisher = Publisher(node.store.bus, self._shard.log, writer.last, node.machine)
         async with asyncio.TaskGroup() as tasks:

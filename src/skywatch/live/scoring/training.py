@@ -1,6 +1,6 @@
 """Carries training samples from the scorers to the teachers, once a second. Any may be lost."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Final
 
 import msgspec
@@ -20,7 +20,10 @@ from skywatch.storage.log.bus import MESSAGE_BYTES
 FOR_CALIBRATOR: Final = "training.calibrator"
 FOR_LEARNER: Final = "training.learner"
 STALE_S: Final = 2.5
-"""Samples this far behind the newest are dropped: a shard has a backlog, or the teacher has."""
+"""Samples this far behind those that came before them are dropped: their shard has a backlog."""
+BEHIND_S: Final = 8.0
+"""A teacher that is this far behind skips ahead. Of shards that are, only the first sends samples,
+since the others' would mostly be dropped."""
 
 _FORMAT: Final = f"training/{ENGINE_VERSION}"
 _LONG_AGO_S: Final = 255  # longer than any tally is kept
@@ -37,8 +40,8 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
 class Sender:
     """Holds samples until the second ends, since that is when the calibrator uses them."""
 
-    def __init__(self, bus: Bus, shard: Shard) -> None:
-        self._bus, self._shard = bus, shard
+    def __init__(self, bus: Bus, shard: Shard, clock: Callable[[], float]) -> None:
+        self._bus, self._shard, self._clock = bus, shard, clock
         self._second = 0
         self._held: list[Training] = []
 
@@ -48,7 +51,8 @@ class Sender:
         if self._second == told:
             return
         training, self._held = joined(self._held), []
-        if not (len(training.prompt.messages) or len(training.tallies)):
+        behind = self._shard.index and self._clock() - now > BEHIND_S
+        if behind or not (len(training.prompt.messages) or len(training.tallies)):
             return
         # Every shard knows who was listening, so they take turns to say it.
         our_turn = self._second % self._shard.count == self._shard.index
@@ -73,9 +77,12 @@ class Receiver:
 
     def drain(self, sites: int) -> list[tuple[Training, Array]]:
         """What has come, with who was listening, for a teacher that knows this many sites."""
-        notes = list(self._notes())
-        self.now = max([self.now, *(note.now for note in notes)])
-        fresh = [note for note in notes if note.now > self.now - STALE_S and note.sites <= sites]
+        timely = []
+        for note in self._notes():
+            self.now = max(self.now, note.now)
+            if note.now > self.now - STALE_S and note.sites <= sites:
+                timely.append(note)
+        fresh = [note for note in timely if note.now > self.now - BEHIND_S]
         if told := [note for note in fresh if note.spans]:
             self._spans = unpack_spans(told[-1].spans, told[-1].now)
         if len(self._spans) != sites:

@@ -33,6 +33,8 @@ from skywatch.core.learning.clocks.tracks import (
 from skywatch.core.learning.clocks.window import MAX_COPIES, Window, copy_at, message_of, point_of
 
 _MOST_COPIES: Final = 256
+_FITS_A_ROUND: Final = 8000
+"""About a third of a second. A calibrator that falls far behind loses samples, and starts again."""
 _TRIES: Final = 4  # for one clock in one second, as its neighbours gain lines
 _LONGEST_RETRY_S: Final = 10.0
 _REVIEW_S: Final = 20.0
@@ -73,11 +75,17 @@ def new_scratch(receivers: int) -> Scratch:
 def acquire(
     window: Window, tracks: Array, due: Array, unused_island: int, now: float, scratch: Scratch
 ) -> None:
-    """Try a fit for each receiver in `due`, and for the neighbours that it brings within reach."""
+    """Try a fit for each receiver in `due`, and for the neighbours that it brings within reach.
+
+    Those that are within reach when the round's fits run out stay `queued`.
+    """
+    fits = 0
     for first in due:
         scratch.queue[0], head, tail = first, 0, int(tracks[first].tries == 0)
         while head < tail:
-            receiver, head = scratch.queue[head], head + 1
+            if fits == _FITS_A_ROUND:
+                return
+            receiver, head, fits = scratch.queue[head], head + 1, fits + 1
             track = tracks[receiver]
             track.queued, track.tries = False, track.tries + 1
             serials = scratch.serials[: recall(window, track, now, HISTORY_S, scratch.serials)]

@@ -82,7 +82,9 @@ class ClockCalibrator:
         """
         bridged_s = min((self._newest - self._oldest) / 2.0, _LONGEST_SILENCE_S)
         if newest - self._newest > max(bridged_s, DISORDER_S):
+            shares = self._tracks["share"]
             self._tracks, self._oldest = new_tracks(self._places, 0), newest - DISORDER_S
+            self._tracks["share"] = shares
             self._surveyor.restart()
         self._newest = newest
 
@@ -104,6 +106,8 @@ class ClockCalibrator:
             islands.split(tracks)
             self._split_at = now + _SPLIT_EVERY_S
         count = islands.renumber(tracks)
-        due = due[np.argsort(-tracks["prompted"][due], kind="stable")]
+        # First where the last round stopped, so that an island grows and no rival is founded.
+        due = due[np.lexsort((-tracks["prompted"][due], ~tracks["queued"][due]))]
+        tracks["queued"] = False
         acquire(self._window, tracks, due, count + 1, now, self._scratch)
         islands.renumber(tracks)

@@ -26,10 +26,10 @@ _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
 _MAX_OUTLIERS: Final = 0.07
 _TAILS: Final = 20.0  # each 5% of outliers adds the noise's variance again
-_LEAST_PER_S, _MOST_PER_S, _NEW_PER_S = 4.0, 10.0, 16.0
+_LEAST_PER_S, _MOST_PER_S = 4.0, 10.0
 """Copies wanted from each receiver. The more share its messages, the less rests on its clock."""
 _PER_S_AMONG_ONE: Final = 120.0
-_NEW_S: Final = 12.0
+_NEW_S, _NEW_BOOST = 12.0, 1.6  # for the delays, which are learned from a fifth as many
 
 
 @kernel
@@ -65,7 +65,7 @@ def _has_lapsed(track: Record, now: float) -> bool:
 def _set_share(track: Record, elapsed_s: float) -> None:
     track.sampled_s += elapsed_s * (track.prompted > 0)
     usual = min(max(_PER_S_AMONG_ONE / max(track.company, 1.0), _LEAST_PER_S), _MOST_PER_S)
-    wanted = (_NEW_PER_S if track.sampled_s < _NEW_S else usual) * elapsed_s
+    wanted = usual * elapsed_s * (_NEW_BOOST if track.sampled_s < _NEW_S else 1.0)
     change = math.sqrt((wanted + 1.0) / (track.prompted + 1.0))
     track.share = min(max(track.share * change, 0.002), 1.0)
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.model.clocks import first_share
 
 VOUCHERS: Final = 3
 """So many different aircraft must confirm a clock. Each is then judged on the word of two more."""
@@ -82,7 +83,7 @@ def new_tracks(places: Array, first: int) -> Array:
     for name in ("x", "y", "z", "alt_m"):
         tracks[name] = places[name]
     tracks["link"] = tracks["beside"] = first + np.arange(len(places))
-    tracks["share"], tracks["wander_m2_s3"] = 1.0, WANDER_M2_S3
+    tracks["share"], tracks["wander_m2_s3"] = first_share(first + len(places)), WANDER_M2_S3
     tracks["since"] = tracks["heard"] = tracks["vouched"] = tracks["due"] = -np.inf
     return tracks
 

@@ -38,7 +38,6 @@ MESSAGE = np.dtype(
         ("north_m_s", "f4"),
         ("aircraft", "u4"),
         ("count", "u1"),
-        ("doubted", "?"),  # by its scorer
         ("basis", "u1"),
     ],
     align=True,
@@ -123,7 +122,9 @@ def store(
                 if copy.receiver < len(tracks):
                     track = tracks[copy.receiver]
                     track.prompted += prompt
-                    track.company += (sample.hearers - track.company) * 0.02
+                    track.company += (sample.hearers - track.company) * (
+                        0.02 if track.company else 1.0
+                    )
                 if _is_timed(copy, tracks):
                     timed += 1
                     wanted |= tracks[copy.receiver].share >= 1.0
@@ -151,7 +152,7 @@ def _store_message(window: Window, sample: Record, count: int) -> None:
         message.basis = Basis.LOCATED.value + (sample.true_radius_m > _LOCATED_M)
         message.x, message.y, message.z = sample.true_x, sample.true_y, sample.true_z
     message.first, message.count = cursor.copies, count
-    message.aircraft, message.doubted = sample.aircraft, sample.standing & DOUBTED
+    message.aircraft = sample.aircraft
     east, north, _ = east_north_up(point_of(message))
     velocity = sample.velocity[0], sample.velocity[1], sample.velocity[2]
     message.east_m_s, message.north_m_s = dot(velocity, east), dot(velocity, north)

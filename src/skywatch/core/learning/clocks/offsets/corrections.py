@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.geo import EQUATOR_RADIUS_M, east_north_up, moved
-from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.base.jit import Array, Record, inner, jit, kernel
 from skywatch.core.learning.aircraft import NO_ROW, row_of
 from skywatch.core.learning.clocks.history import HISTORY_S, recall
 from skywatch.core.learning.clocks.window import Basis, Window, claim_of, message_of
@@ -27,11 +27,15 @@ def note(corrections: Array, addresses: Array, offsets_m: Array, now: float) -> 
             correction.east_m, correction.north_m = offsets_m[index, 0], offsets_m[index, 1]
 
 
-@kernel
+@jit
 def apply(
-    corrections: Array, window: Window, tracks: Array, receivers: Array, now: float, serials: Array
+    corrections: Array, window: Window, tracks: Array, receivers: Array, now: float, shifted: bool
 ) -> None:
-    """Correct what these receivers heard. Among them, a claim that no survey bore out is false."""
+    """Believe what these receivers heard as far as a survey bore it out, whatever scorers doubt.
+
+    Where aircraft are `shifted`, any other claim is taken to be false.
+    """
+    serials = np.empty(256, np.int64)
     for receiver in receivers:
         track = tracks[receiver]
         span_s = LASTS_S / 3.0 if track.island else HISTORY_S
@@ -40,15 +44,13 @@ def apply(
             correction = corrections[max(row_of(corrections, message.aircraft, now), 0)]
             if correction.aircraft == message.aircraft and now - correction.time < LASTS_S:
                 _correct(message, correction)
-            elif message.basis <= Basis.DOUBTED.value:
+            elif shifted and message.basis <= Basis.DOUBTED.value:
                 message.basis = Basis.FALSE.value
 
 
 @inner
 def _correct(message: Record, correction: Record) -> None:
     east_m, north_m, point = float(correction.east_m), float(correction.north_m), claim_of(message)
-    if not east_m and not north_m and message.doubted:
-        return
     east, north, up = east_north_up(point)
     point = moved(moved(point, east, east_m), north, north_m)
     drop_m = (east_m * east_m + north_m * north_m) / (2.0 * EQUATOR_RADIUS_M)

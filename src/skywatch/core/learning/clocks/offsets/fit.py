@@ -38,6 +38,12 @@ def is_honest(traffic: Traffic) -> bool:
     return bool(np.mean(np.abs(traffic.differences.miss_m) < _TOLERANCE_M) > _HONEST_SHARE)
 
 
+def no_offset(traffic: Traffic) -> Offsets:
+    found, count = traffic.differences, len(traffic.addresses)
+    known = _borne_out(found, np.abs(found.miss_m) < _TOLERANCE_M, count)
+    return Offsets(np.zeros((count, 2)), known)
+
+
 def shared_offset(traffic: Traffic) -> Offsets | None:
     """None unless one offset explains much that the claims do not."""
     found = traffic.differences
@@ -48,8 +54,7 @@ def shared_offset(traffic: Traffic) -> Offsets | None:
     longer_m = _lengthening(found, field_m[found.aircraft])[0]
     shifted = _labels(found, longer_m, _TOLERANCE_M, len(field_m))
     fits = np.abs(_left_m(found, longer_m, shifted)) < _TOLERANCE_M
-    fitting, involved = (_by_aircraft(found, each, len(field_m)) for each in (fits, fits | True))
-    known = (fitting >= 2) & (2 * fitting > involved)
+    known = _borne_out(found, fits, len(field_m))
     if np.count_nonzero(known & shifted) < _FEWEST_AIRCRAFT or not _convinces(found, fits):
         return None
     return Offsets(field_m * shifted[:, None], known)
@@ -132,5 +137,7 @@ def _left_m(found: Differences, longer_m: Array, shifted: Array) -> Array:
     return np.asarray(found.miss_m - (longer_m * shifted[found.aircraft]).sum(axis=1))
 
 
-def _by_aircraft(found: Differences, chosen: Array, count: int) -> Array:
-    return np.bincount(found.aircraft[chosen].ravel(), minlength=count)
+def _borne_out(found: Differences, fits: Array, count: int) -> Array:
+    fitting = np.bincount(found.aircraft[fits].ravel(), minlength=count)
+    involved = np.bincount(found.aircraft.ravel(), minlength=count)
+    return np.asarray((fitting >= 2) & (2 * fitting > involved))

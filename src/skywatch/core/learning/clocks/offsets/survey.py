@@ -8,7 +8,7 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.learning.aircraft import new_table
 from skywatch.core.learning.clocks.offsets import corrections, fit
-from skywatch.core.learning.clocks.offsets.differences import SPAN_S, observed
+from skywatch.core.learning.clocks.offsets.differences import SPAN_S, Traffic, observed
 from skywatch.core.learning.clocks.tracks import FRESH_S, VOUCHERS
 from skywatch.core.learning.clocks.window import Window
 
@@ -18,7 +18,7 @@ _MOST_MEMBERS: Final = 32
 _STARVED_SHARE: Final = 0.35  # of a district's clocks, that no three aircraft vouch for
 _FOLLOW_EVERY_S: Final = 3.0
 _ROUTINE_EVERY_S: Final = 10.0
-_LONGEST_WAIT_S: Final = 60.0
+_LONGEST_WAIT_S: Final = 40.0
 _PATIENCE_S: Final = 15.0  # for a first result, before clocks are acquired without one
 _SURVEYS_A_SECOND: Final = 12
 
@@ -30,6 +30,7 @@ class _District:
     surveyed: float = -np.inf
     due: float = -np.inf
     failures: int = 0
+    starved: bool = False
     first_tried: float = np.inf
     cleared: bool = False  # its claims were once found true, so its clocks were learned rightly
     offset_until: float = -np.inf
@@ -40,7 +41,6 @@ class Surveyor:
         self._districts: list[_District] = []
         self._home = np.zeros(0, np.int64)
         self._corrections = new_table(corrections.CORRECTION, receivers)
-        self._serials = np.zeros(256, np.int64)
         self._routine_at = -np.inf
 
     def add_sites(self, places: Array) -> None:
@@ -70,9 +70,10 @@ class Surveyor:
         for district in self._chosen(tracks, now):
             self._survey(district, window, tracks, now)
         for district in self._districts:
-            if district.offset_until > now:
+            shifted = district.offset_until > now
+            if shifted or (district.starved and district.surveyed > now - corrections.LASTS_S):
                 rows = district.receivers
-                corrections.apply(self._corrections, window, tracks, rows, now, self._serials)
+                corrections.apply(self._corrections, window, tracks, rows, now, shifted)
 
     def _chosen(self, tracks: Array, now: float) -> list[_District]:
         """Those whose clocks are starved or that have an offset, and now and then one more."""
@@ -85,8 +86,8 @@ class Surveyor:
         urgent, routine = [], []
         for row in active:
             district = self._districts[row]
-            troubled = starved[row] > _STARVED_SHARE * hearing[row] or district.offset_until > now
-            if troubled and district.due <= now:
+            district.starved = starved[row] > _STARVED_SHARE * hearing[row]
+            if (district.starved or district.offset_until > now) and district.due <= now:
                 urgent.append(district)
             elif district.surveyed + _ROUTINE_EVERY_S <= now:
                 routine.append(district)
@@ -101,13 +102,11 @@ class Surveyor:
         district.surveyed, district.first_tried = now, min(district.first_tried, now)
         enough = fit.is_enough(traffic)
         if enough and fit.is_honest(traffic):
+            self._note(traffic, fit.no_offset(traffic), now)
             district.cleared, district.offset_until = True, -np.inf
             district.failures, district.due = 0, now + _ROUTINE_EVERY_S
         elif enough and (found := fit.shared_offset(traffic)):
-            known = found.known
-            corrections.note(
-                self._corrections, traffic.addresses[known], found.offset_m[known], now
-            )
+            self._note(traffic, found, now)
             if not district.cleared and district.offset_until == -np.inf:
                 _forget_lines(tracks, district.receivers, now)
             district.offset_until = now + corrections.LASTS_S
@@ -116,7 +115,11 @@ class Surveyor:
             tracks["due"][district.receivers] = now + 1.5
         else:
             district.failures += 1
-            district.due = now + min(1.5**district.failures, _LONGEST_WAIT_S)
+            district.due = now + min(1.5 ** min(district.failures, 20), _LONGEST_WAIT_S)
+
+    def _note(self, traffic: Traffic, found: fit.Offsets, now: float) -> None:
+        addresses, offsets_m = traffic.addresses[found.known], found.offset_m[found.known]
+        corrections.note(self._corrections, addresses, offsets_m, now)
 
 
 def _forget_lines(tracks: Array, receivers: Array, now: float) -> None:
