@@ -46,6 +46,7 @@ async def test_a_slow_teacher_keeps_its_own_backlog_but_not_a_shard_s():
         await senders[2].send(NOW - 20, 9, one_message(2), spans)
         for second in range(-5, 1):
             await senders[1].send(NOW + second, 9, one_message(1), spans)
+        await asyncio.sleep(0.1)
         await senders[0].send(NOW - 4, 9, one_message(0), spans)
         await asyncio.sleep(0.1)
         notes = receiver.drain(9)

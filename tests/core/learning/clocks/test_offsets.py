@@ -48,6 +48,13 @@ def test_a_misplaced_site_is_no_offset():
     assert fit.shared_offset(traffic) is None
 
 
+@pytest.mark.parametrize("error", [-0.017, 0.002])
+def test_counters_that_all_run_at_a_wrong_rate_give_no_clock(error):
+    world = small_world(44)
+    world.rate += error
+    assert not any(world.usable.any() for _ in world.seconds(60))
+
+
 def test_a_sparse_network_that_is_all_dragged_and_then_freed_keeps_its_clocks():
     world = World(43, receivers=8, aircraft=50, side_m=500e3)
     world.run(30)

@@ -26,7 +26,7 @@ _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
 _MAX_OUTLIERS: Final = 0.07
 _TAILS: Final = 20.0  # each 5% of outliers adds the noise's variance again
-_LEAST_PER_S, _MOST_PER_S = 4.0, 10.0
+_LEAST_PER_S, _MOST_PER_S = 2.5, 10.0
 """Copies wanted from each receiver. The more share its messages, the less rests on its clock."""
 _PER_S_AMONG_ONE: Final = 120.0
 _NEW_S, _NEW_BOOST = 12.0, 1.6  # for the delays, which are learned from a fifth as many

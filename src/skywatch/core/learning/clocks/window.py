@@ -122,9 +122,8 @@ def store(
                 if copy.receiver < len(tracks):
                     track = tracks[copy.receiver]
                     track.prompted += prompt
-                    track.company += (sample.hearers - track.company) * (
-                        0.02 if track.company else 1.0
-                    )
+                    step = 0.02 if track.company else 1.0
+                    track.company += (sample.hearers - track.company) * step
                 if _is_timed(copy, tracks):
                     timed += 1
                     wanted |= tracks[copy.receiver].share >= 1.0

@@ -72,11 +72,12 @@ def observed(window: Window, tracks: Array, members: Array, now: float) -> Traff
     range_m, east_m, north_m = np.moveaxis(pairs["sight"][rows], 2, 0)
     receivers = np.column_stack(np.divmod(pair[rows[:, 0]], len(tracks)))
     found = Differences(miss_m, range_m, east_m, north_m, aircraft[rows], receivers)
-    telling = np.hypot(*(_twice(part / range_m) for part in (east_m, north_m))) > _TELLING
+    telling = np.hypot(*(twice(part / range_m) for part in (east_m, north_m))) > _TELLING
     return Traffic(found.only(telling), addresses, pairs["claim"][first])
 
 
-def _twice(values: Array) -> Array:
+def twice(values: Array) -> Array:
+    """The double difference of something that each aircraft has at each receiver."""
     return np.asarray(values[:, 0, 0] - values[:, 0, 1] - values[:, 1, 0] + values[:, 1, 1])
 
 

@@ -9,11 +9,12 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.core.learning.clocks.offsets.differences import Differences, Traffic
+from skywatch.core.learning.clocks.offsets.differences import Differences, Traffic, twice
 
 _TOLERANCE_M: Final = 350.0  # for the latency and height errors of two honest aircraft
 _LEAST_M: Final = 400.0  # the clocks' own fits allow every claim this much
 _LARGEST_M: Final = 300e3
+_MOST_RATE_ERROR: Final = 0.001
 _HONEST_SHARE: Final = 0.75
 _FEWEST_AIRCRAFT: Final = 4
 _FEWEST_DIFFERENCES: Final = 24
@@ -36,6 +37,15 @@ def is_enough(traffic: Traffic) -> bool:
 
 def is_honest(traffic: Traffic) -> bool:
     return bool(np.mean(np.abs(traffic.differences.miss_m) < _TOLERANCE_M) > _HONEST_SHARE)
+
+
+def is_misscaled(traffic: Traffic) -> bool:
+    """Whether the misses grow with the ranges, as they do if no counter runs at 12 MHz."""
+    miss_m, range_m = traffic.differences.miss_m, twice(traffic.differences.range_m)
+    error = (miss_m / range_m)[np.abs(range_m) >= np.median(np.abs(range_m))]
+    left_m = np.abs(miss_m - np.median(error) * range_m)
+    explained = np.median(left_m) < min(0.7 * np.median(np.abs(miss_m)), _TOLERANCE_M)
+    return bool(abs(np.median(error)) > _MOST_RATE_ERROR and explained)
 
 
 def no_offset(traffic: Traffic) -> Offsets:

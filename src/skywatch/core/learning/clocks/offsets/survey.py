@@ -101,7 +101,10 @@ class Surveyor:
         traffic = observed(window, tracks, members[:: 1 + len(members) // _MOST_MEMBERS], now)
         district.surveyed, district.first_tried = now, min(district.first_tried, now)
         enough = fit.is_enough(traffic)
-        if enough and fit.is_honest(traffic):
+        if enough and fit.is_misscaled(traffic):
+            district.due = now + _FOLLOW_EVERY_S
+            _forget_lines(tracks, district.receivers, now + _ROUTINE_EVERY_S)
+        elif enough and fit.is_honest(traffic):
             self._note(traffic, fit.no_offset(traffic), now)
             district.cleared, district.offset_until = True, -np.inf
             district.failures, district.due = 0, now + _ROUTINE_EVERY_S
@@ -122,6 +125,6 @@ class Surveyor:
         corrections.note(self._corrections, addresses, offsets_m, now)
 
 
-def _forget_lines(tracks: Array, receivers: Array, now: float) -> None:
-    for name, value in {"island": 0, "failures": 0, "faults": 0, "outliers": 0, "due": now}.items():
+def _forget_lines(tracks: Array, receivers: Array, due: float) -> None:
+    for name, value in {"island": 0, "failures": 0, "faults": 0, "outliers": 0, "due": due}.items():
         tracks[name][receivers] = value
