@@ -5,6 +5,7 @@ a time; when the shards change, the scorers are. The others find the new layout 
 """
 
 import hashlib
+import math
 import ssl
 from enum import StrEnum
 from pathlib import Path
@@ -17,6 +18,7 @@ from skywatch.base.private import write_private
 
 CONFIG_FILE: Final = "cluster.json"
 LOOPBACK: Final = "127.0.0.1"
+_TICKS_S: Final = ((16, 0.2), (200, 0.4), (math.inf, 0.6))
 
 Port = Literal["client", "route", "feed", "relay", "api"]
 
@@ -76,6 +78,16 @@ class Layout(msgspec.Struct, frozen=True):
     @property
     def shards(self) -> int:
         return self.shard_counts[-1]
+
+    @property
+    def tick_s(self) -> float:
+        """How often reception logs advance, and so shards tick.
+
+        Each tick, every log sends every shard a message, and every shard sends every gateway one.
+        In a large cluster those cost more than the receptions in them, so it ticks less often.
+        """
+        pairs = len(self.with_role(Role.INGEST)) * self.shards
+        return next(tick_s for most, tick_s in _TICKS_S if pairs <= most)
 
     def node(self, name: str) -> NodeSpec:
         for node in self.nodes:

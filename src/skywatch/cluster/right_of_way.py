@@ -11,8 +11,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final, Self
 
-LATE_S: Final = 0.8
-"""Well short of the lag at which operators are told of a delay."""
+LATE_S: Final = 1.3
+"""Short of the lag at which operators are told of a delay."""
 PATIENCE_S: Final = 20.0
 _LOOK_S: Final = 0.1
 _CLAIM_S: Final = 0.5

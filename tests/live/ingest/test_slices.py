@@ -56,7 +56,7 @@ async def read_all(world):
     return counts
 
 
-@pytest.mark.parametrize(("behind_s", "most_requests"), [(1, ENTRIES), (30, 1)])
+@pytest.mark.parametrize(("behind_s", "most_requests"), [(1, ENTRIES), (30, 2)])
 def test_a_reader_that_is_behind_asks_less_often_and_gets_no_whole_entry(behind_s, most_requests):
     async def scenario(world):
         world.has_every_log = False

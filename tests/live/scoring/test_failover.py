@@ -291,7 +291,7 @@ def test_a_local_checkpoint_shortens_a_restart_only_if_it_is_sound(disk, monkeyp
         cluster.nodes["scorer-0b"].revive()
         await cluster.settle()
         await check_replay(cluster)
-        assert (first > 2 * FEWEST_TICKS) == (disk == "intact") and not cluster.warnings
+        assert (first > 4 * FEWEST_TICKS) == (disk == "intact") and not cluster.warnings
         check_promises(cluster)
 
     monkeypatch.setattr(checkpoints, "EVERY_S", 1e9)
@@ -322,6 +322,24 @@ def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypa
         assert not cluster.warnings
 
     simulate(scenario, 3)
+
+
+def test_a_duty_that_is_handed_back_costs_no_pause_and_no_checkpoint(monkeypatch):
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(10)
+        monkeypatch.setattr(Replica, "load", None)
+        world.slow.add(cluster.nodes["scorer-0a"].machine)
+        await asyncio.sleep(5)
+        assert cluster.active("scorer") == "scorer-0b"
+        world.slow.clear()
+        await cluster.settle()
+        assert cluster.active("scorer") == "scorer-0a"
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    assert longest_pause_s(cluster.ticks(), 5) < 0.5
 
 
 def test_a_writer_that_falls_behind_is_relieved_and_does_not_come_back_at_once(monkeypatch):

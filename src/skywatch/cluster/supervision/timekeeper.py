@@ -12,6 +12,7 @@ from skywatch.cluster.health import Clocks
 from skywatch.cluster.supervision.peers import Peers
 
 EVERY_S: Final = 1.0
+STEERS_PER_READING: Final = 10  # a reading asks every machine, and clocks drift slowly
 WAIT_FOR_UMPIRE_S: Final = 30.0
 EXCHANGES: Final = 5
 GOOD_ROUND_TRIP_S: Final = 0.005
@@ -45,9 +46,11 @@ class Timekeeper:
 
     async def steer(self) -> None:
         while True:
-            await asyncio.sleep(EVERY_S)
-            offsets, own = await self._offsets(), self._clock.now() - uptime()
-            self._clock.steer([each.wall - own for each in offsets], EVERY_S)
+            offsets = await self._offsets()
+            for _ in range(STEERS_PER_READING):
+                await asyncio.sleep(EVERY_S)
+                own = self._clock.now() - uptime()
+                self._clock.steer([each.wall - own for each in offsets], EVERY_S)
 
     async def _offsets(self) -> list[Clocks]:
         """The clocks of every machine that answers, this one's too, less this one's uptime."""

@@ -108,7 +108,7 @@ class Feed:
                 pages = {r: asking.pop(r).result() for r in [*asking] if asking[r].done()}
                 await self._end_round(pages)
                 if not any(page.excerpt.more for page in pages.values()):
-                    await asyncio.sleep(began + ROUND_S - clock())
+                    await asyncio.sleep(began + self._node.newest_layout.tick_s - clock())
 
     def backlog(self, generation: int, shard: int) -> Backlog:
         node, log = self._node, shard_log(generation, shard)

@@ -86,7 +86,7 @@ class _Ingest:
         self._gossip = Gossip(node.spec.index, self._feeders, self._cutter)
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
         outlet = Outlet(self._commit, self._slices.publish_watermark)
-        self._recorder = Recorder(outlet, last, Holding(node.data_dir))
+        self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
         self._doors = self._make_doors()
         self._serving: list[asyncio.Task[None]] = []
         self._unacknowledged: set[Connection] = set()

@@ -59,12 +59,17 @@ class Outlet(NamedTuple):
 
 
 class Recorder:
-    def __init__(self, outlet: Outlet, last: Header, holding: Holding) -> None:
-        """Carry on from the log's last entry, and from what an earlier run held."""
+    def __init__(
+        self, outlet: Outlet, last: Header, holding: Holding, every_s: float = 0.0
+    ) -> None:
+        """Carry on from the log's last entry, and from what an earlier run held.
+
+        With `every_s`, the ticks of each such period share an entry.
+        """
         self.through = last.through  # the last tick
         self.ticks_behind = 0  # since the last one that the log has reached
         self._outlet, self._last, self._holding = outlet, last, holding
-        self._thawing = False
+        self._thawing, self._every_s = False, every_s
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
         self._next, *ends = last.parcels if isinstance(last.parcels, list) else [0]
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
@@ -83,13 +88,16 @@ class Recorder:
     def add(self, batch: Batch, through: float, thawing: bool) -> range:
         """Take a tick's batch. Returns the numbers of its parcels."""
         first = self._next
+        before = self.through
         self.through, self._thawing = max(through, self.through), thawing
         for part, backlog in _parcels_of(batch):
             self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
             self._next += 1
         self.ticks_behind += 1
-        self._ticked.set()
-        self._to_hold.set()
+        stuck = through <= before  # its clock is behind its log
+        if stuck or not self._every_s or self._period_of(through) > self._period_of(before):
+            self._ticked.set()
+            self._to_hold.set()
         return range(first, self._next)
 
     def is_recorded(self, parcels: range) -> bool:
@@ -134,10 +142,11 @@ class Recorder:
 
     async def _hold(self) -> bool:
         """Returns whether it wrote anything."""
+        since = self.through - max(HOLD_AFTER_S, self._every_s - 0.01)
         due = [
             (number, parcel)
             for number, parcel in self._waiting.items()
-            if not parcel.held and (parcel.backlog or parcel.time < self.through - HOLD_AFTER_S)
+            if not parcel.held and (parcel.backlog or parcel.time < since)
         ]
         for start in range(0, len(due), _HELD_AT_ONCE):
             writes = (self._write(*each) for each in due[start : start + _HELD_AT_ONCE])
@@ -157,6 +166,9 @@ class Recorder:
         for parcel in self._waiting.values():
             if parcel.held and not self._is_fresh(parcel):
                 parcel.batch = None
+
+    def _period_of(self, through: float) -> float:
+        return (through + 0.01) // self._every_s
 
     def _is_fresh(self, parcel: _Parcel) -> bool:
         return not parcel.backlog and parcel.time > self.through - FRESH_S

@@ -8,7 +8,7 @@ local, or while its writer does not answer, and so adds nothing to it.
 import asyncio
 from collections import OrderedDict
 from collections.abc import AsyncGenerator
-from contextlib import AbstractAsyncContextManager, aclosing, suppress
+from contextlib import AbstractAsyncContextManager, aclosing
 from typing import Final
 
 import msgspec
@@ -18,7 +18,8 @@ from skywatch.formats.receptions import slice_of
 from skywatch.storage.log import Bus, Entry, Inbox, Message, Store, Trimmed
 from skywatch.storage.log.bus import MESSAGE_BYTES
 
-ANSWER_BYTES: Final = 1 << 20
+ANSWER_BYTES: Final = 128 << 10
+"""Every scorer may have an answer on its way at once, and heartbeats queue behind them all."""
 KEPT_ENTRIES: Final = 450
 KEPT_BYTES: Final = 192 << 20
 """Older entries are read from the log, once for all the scorers that are about as far behind."""
@@ -26,6 +27,7 @@ PATIENCE_S: Final = 5.0
 """For an answer. It is long, since whole entries would add to whatever is slowing the answer."""
 
 _HOLD_S: Final = 2.0  # before a scorer is told that there is no new entry
+_PROBE_S: Final = 1.0
 _READ_ENTRIES: Final = 25
 _WATERMARKS: Final = "watermarks"
 
@@ -42,6 +44,7 @@ class _Request(msgspec.Struct, frozen=True, array_like=True):
     first: int
     shard: int
     shards: int
+    most_bytes: int  # with 0, it only asks whether the writer is there
 
 
 class _Answer(msgspec.Struct, frozen=True, array_like=True):
@@ -84,21 +87,21 @@ class SliceServer:
                 answers.create_task(self._answer(request))
 
     async def _answer(self, message: Message) -> None:
-        first, shard, shards = msgspec.structs.astuple(
-            msgspec.msgpack.decode(message.data, type=_Request)
-        )
+        request = msgspec.msgpack.decode(message.data, type=_Request)
+        first, shard, shards, most_bytes = msgspec.structs.astuple(request)
         try:
             async with asyncio.timeout(_HOLD_S):
-                while self._last < first:
+                while most_bytes and self._last < first:
                     await self._grown.wait()
-                await self._load(first)
+                if most_bytes:
+                    await self._load(first)
         except Trimmed:
             return  # the scorer will find that out from the log
         except TimeoutError:
             pass
         slices: list[bytes] = []
         size = 0
-        while size < ANSWER_BYTES and (number := first + len(slices)) in self._entries:
+        while size < most_bytes and (number := first + len(slices)) in self._entries:
             self._entries.move_to_end(number)
             slices.append(slice_of(self._entries[number], shard, shards))
             size += len(slices[-1])
@@ -135,34 +138,39 @@ async def follow_slices(
     """Like the log's `follow`, but an entry's data may decode only for this shard."""
     log, machine = await store.log(reception_log(ingest)), ""
 
-    async def ask() -> list[bytes]:
+    async def ask(most_bytes: int) -> list[bytes] | None:
         nonlocal machine
-        request = msgspec.msgpack.encode(_Request(first, shard, shards))
-        data = await store.bus.request(_subject(ingest), request, PATIENCE_S, at=machine)
+        if store.has_every_log:
+            return None
+        request = msgspec.msgpack.encode(_Request(first, shard, shards, most_bytes))
+        try:
+            data = await store.bus.request(_subject(ingest), request, PATIENCE_S, at=machine)
+        except TimeoutError:
+            return None
         answer = msgspec.msgpack.decode(data, type=_Answer)
         machine = answer.machine
         return answer.slices
 
     async def until_served() -> None:
-        while True:
-            if not store.has_every_log:
-                with suppress(TimeoutError):
-                    await ask()
-                    return
+        while await ask(0) is None:
             await asyncio.sleep(_HOLD_S)
 
     while True:
-        with suppress(TimeoutError):
-            while not store.has_every_log:
-                for piece in await ask():
-                    yield Entry(first, piece, epoch=0)
-                    first += 1
+        if (pieces := await ask(ANSWER_BYTES)) is not None:
+            for piece in pieces:
+                yield Entry(first, piece, epoch=0)
+                first += 1
+            continue
         served = asyncio.create_task(until_served())
         try:
+            # A writer that is only slow answers that soon, and then costs just one whole entry.
+            await asyncio.wait([served], timeout=0 if store.has_every_log else _PROBE_S)
             async with aclosing(log.follow(first)) as entries:
-                while not served.done():
+                while True:
                     yield await anext(entries)
                     first += 1
+                    if served.done():
+                        break
         finally:
             served.cancel()
 

@@ -24,7 +24,7 @@ from skywatch.storage.log import Bus, Log, Message, Store
 EVERY_S: Final = 60.0
 """Of input, between replicated checkpoints. It bounds the work of a replay."""
 LOCAL_EVERY_S: Final = 15.0
-FEWEST_TICKS: Final = 50
+FEWEST_TICKS: Final = 25
 """Running this many again costs about as much as saving a checkpoint and loading it."""
 _ANSWER_S: Final = 3.0
 _LOCAL_FILE: Final = "checkpoint"

@@ -24,7 +24,7 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
-from skywatch.live.scoring import checkpoints, recovery
+from skywatch.live.scoring import checkpoints, handover, recovery
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.replica import Replica
 from skywatch.live.scoring.standby import Sealed, Standby, check_open
@@ -130,7 +130,8 @@ class Scorer:
         sender = Sender(node.store.bus, self._shard, node.now)
         checkpointer = checkpoints.Checkpointer(node.store, self._shard, replica, node.data_dir)
         publisher = Publisher(node.store.bus, self._shard.log, writer.last, node.machine)
-        async with asyncio.TaskGroup() as tasks:
+        warned = node.store.bus.subscribe(handover.subject(self._shard))
+        async with warned as warnings, asyncio.TaskGroup() as tasks:
             tasks.create_task(publisher.run())
             tasks.create_task(replica.models.keep_current(lambda: inputs.pacer.now))
             tasks.create_task(inputs.hear_watermarks())
@@ -150,6 +151,7 @@ class Scorer:
                     sites = len(replica.models.current.model.clocks)
                     await sender.send(due.now, sites, training, replica.engine.listening.spans)
                 await checkpointer.between_ticks()
+                await handover.stop_if_warned(node.store.bus, warnings)
 
     def _current_regions(self) -> Regions:
         registry = self._node.registry

@@ -4,8 +4,8 @@ One that cannot get the committed result has diverged, and starts again from a l
 """
 
 import asyncio
-from collections import deque
 from contextlib import aclosing
+from functools import partial
 from typing import Final
 
 from prometheus_client import Counter
@@ -15,6 +15,7 @@ from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_tick
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint, load_local
+from skywatch.live.scoring.handover import warn_writer
 from skywatch.live.scoring.replica import Diverged, Replica
 from skywatch.storage.log import Duty, Log, Trimmed
 from skywatch.storage.log.duty import BEAT_S
@@ -22,7 +23,7 @@ from skywatch.storage.log.duty import BEAT_S
 CAUGHT_UP_TICKS: Final = 5
 OUTPACING_S: Final = 0.8
 """With this much input that the writer has yet to decide, a standby could do better."""
-_TREND_BEATS: Final = 10
+_GAIN_S: Final = 0.1  # in one tick
 _RETRY_S: Final = 2.0
 
 _DIVERGENCES = Counter("skywatch_divergences", "Times that committed ticks could not be run again")
@@ -45,8 +46,9 @@ class Standby:
         self.replica: Replica | None = None
         self.diverged: Diverged | FormatError | None = None
         rank = node.group.index(node.spec)
-        self.duty = Duty(node.store.bus, log, rank, self._is_caught_up, self._outpaces_writer)
-        self._lags_s = deque[float](maxlen=_TREND_BEATS)
+        bus, warn = node.store.bus, partial(warn_writer, node.store.bus, shard)
+        self.duty = Duty(bus, log, rank, self._is_caught_up, self._outpaces_writer, warn=warn)
+        self._writer_is_gaining = False
         self._loaded = Bookmark(0, 0)
 
     def hold(self, replica: Replica | None) -> None:
@@ -94,10 +96,8 @@ class Standby:
         """Whether it is left idle by a writer that has a backlog, and is not gaining on it."""
         if (replica := self.replica) is None:
             return False
-        self._lags_s.append(self._node.now() - replica.progress.now)
         idle = not replica.dirty and replica.number >= (self.duty.rival_last or 0)
-        gaining = len(self._lags_s) < _TREND_BEATS or self._lags_s[-1] < max(self._lags_s) - BEAT_S
-        return idle and replica.inputs.pacer.ready_s > OUTPACING_S and not gaining
+        return idle and replica.inputs.pacer.ready_s > OUTPACING_S and not self._writer_is_gaining
 
     async def _verify_entries(self) -> None:
         """Returns when a checkpoint must be loaded, or is the quicker way to catch up."""
@@ -113,6 +113,10 @@ class Standby:
                 if restarted or await self._is_overtaken(replica):
                     replica.dirty = True
                     return
+                before, after = (
+                    each.issued - each.now for each in (replica.progress, tick.progress)
+                )
+                self._writer_is_gaining = after < before - _GAIN_S
                 await replica.verify(tick)
 
     async def _is_overtaken(self, replica: Replica) -> bool:

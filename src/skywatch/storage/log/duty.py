@@ -2,7 +2,7 @@
 
 import asyncio
 import struct
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from typing import Final, NamedTuple
 
@@ -16,7 +16,7 @@ BEAT_S: Final = 0.2
 SILENT_BEATS: Final = 5  # before a standby takes over
 RANK_BEATS: Final = 2  # more for each rank after the first standby's
 SETTLED_BEATS: Final = 15  # ready for this long before taking the duty back
-OUTPACING_BEATS: Final = 5  # more beats ahead of a slow writer than not, before relieving it
+OUTPACING_BEATS: Final = 5  # ahead of a slow writer, less twice those not, to relieve it
 RELIEVED_BEATS: Final = 150  # in place of SETTLED_BEATS, for a node that was too slow
 SECURE_BEATS: Final = 150  # a turn this long shows that the node is fit
 LONGEST_PENALTY: Final = 16
@@ -47,6 +47,7 @@ class Duty:
     A standby that is `ready` also relieves a writer on a slow machine, or one that it `outpaces`.
     With `hands_back` false, whoever has the duty keeps it while it is well. A job that no verdict
     waits for can have a longer `beat_s`, which stretches every wait and costs an idle cluster less.
+    `warn` is awaited before a writer that is still heard is deposed.
 
     while True:
         async with duty.turn() as writer:
@@ -62,10 +63,11 @@ class Duty:
         outpaces: Callable[[], bool] = lambda: False,
         hands_back: bool = True,
         beat_s: float = BEAT_S,
+        warn: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         self._bus = bus
         self._log = log
-        self._rank, self._beat_s = rank, beat_s
+        self._rank, self._beat_s, self._warn = rank, beat_s, warn
         self._ready, self._outpaces, self._hands_back = ready, outpaces, hands_back
         self._subject = f"duty.{log.name}"
         self._epoch = 0  # the highest heard of
@@ -128,6 +130,8 @@ class Duty:
             await asyncio.sleep(RECOVERY_S)
         elif not self._epoch:  # an election may have used up the preferred node's head start
             await asyncio.sleep(HEAD_START_S * self._rank)
+        elif self._warn and self.rival_last is not None:
+            await self._warn()
         return await self._log.take_over()
 
     def _listen(self, inbox: Inbox) -> None:
@@ -141,7 +145,7 @@ class Duty:
         self._settled = self._settled + 1 if fit and self._hands_back and not outranked else 0
         rival, outpaces = self._rival, self._outpaces()
         quicker = fit and rival and (rival.slow or (outpaces and rival.stalled_s < _WAITING_S))
-        self._outpacing = self._outpacing + 1 if quicker else max(self._outpacing - 1, 0)
+        self._outpacing = self._outpacing + 1 if quicker else max(self._outpacing - 2, 0)
 
     def _newest(self, inbox: Inbox) -> _Beat | None:
         """The latest writer's heartbeat, if one has come. Deposed writers' do not count."""

@@ -1,7 +1,8 @@
 """A connection to every server, and a running opinion of which ones work.
 
-Ten times a second a probe goes out through the server in use, and should come back through all.
-A frozen or cut-off server shows within four probes, long before TCP would notice.
+A probe goes out through the server in use, and should come back through all.
+A frozen or cut-off server shows within four probes, a tenth of a second apart, long before
+TCP would notice.
 
 While all is well, only the machine's keeper probes, and it reports to the other processes. Each
 of those probes for itself whenever a report is overdue, or leaves any server in doubt.
@@ -16,14 +17,14 @@ from typing import Final
 import msgspec
 from nats.aio.msg import Msg
 
-from skywatch.storage.log.access import Access, Server
+from skywatch.storage.log.access import REPLICAS, Access, Server
 from skywatch.storage.log.jetstream.link import Handler, Link
 
 PROBE_S: Final = 0.1
 _DOUBTED_PROBES: Final = 2  # unheard for this many, and probes go out through every server
-_REPORT_PROBES: Final = 2  # between reports that say the same
-_OVERDUE_S: Final = (_REPORT_PROBES + 1.5) * PROBE_S
-_TIMED_PROBES: Final = 10
+_REPORT_S: Final = 0.2
+_OVERDUE_S: Final = _REPORT_S + 1.5 * PROBE_S
+_TIMED_PROBES: Final = 5
 
 
 class _Report(msgspec.Struct, frozen=True, array_like=True):
@@ -45,7 +46,7 @@ class Links:
         self._probes = f"probe.{secrets.token_hex(8)}"
         self._nearest = nearest_first[0].machine
         self._reports = f"links.{self._nearest}"
-        self._report = _Report()  # the last one sent or heard; empty once it is overdue
+        self._report = _Report()  # the last one heard; empty once it is overdue
         self._overdue: asyncio.TimerHandle | None = None
         self._in_doubt = asyncio.Event()
         self._subjects: dict[Handler, tuple[str, int]] = {}
@@ -83,7 +84,6 @@ class Links:
 
     async def run(self) -> None:
         maintained: set[Link] = set()
-        probes = 0
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._in_doubt.clear()
@@ -95,13 +95,26 @@ class Links:
                 if self._is_vouched_for():
                     await self._in_doubt.wait()
                     continue
-                await self._probe()
-                await asyncio.sleep(PROBE_S)
-                for link in self.all.values():
-                    link.age()
-                probes += 1
                 if self.is_prober:
-                    await self._send_report(is_due=probes % _REPORT_PROBES == 0)
+                    await self._probe_and_report()
+                else:
+                    await self._probe()
+
+    async def _probe_and_report(self) -> None:
+        """While all is well it rests between probes, the longer the more servers each goes to."""
+        await self._probe()
+        well = frozenset(
+            name
+            for name, link in self.all.items()
+            if link.linked and max(link.unheard, link.unlinked) < _DOUBTED_PROBES
+        )
+        report = msgspec.msgpack.encode(_Report(well, self.slow))
+        await self.all[self._nearest].publish(self._reports, report)
+        if all(link.steady if name in well else link.is_gone for name, link in self.all.items()):
+            if len(self.all) > REPLICAS:
+                await asyncio.sleep(_REPORT_S)
+                await self.all[self._nearest].publish(self._reports, report)
+            await asyncio.sleep(_REPORT_S - PROBE_S)
 
     async def _maintain(self, link: Link) -> None:
         async def on_probe(message: Msg) -> None:
@@ -121,17 +134,9 @@ class Links:
         for link in self.all.values():
             if link in best or max(link.unheard, link.unlinked) >= _DOUBTED_PROBES:
                 await link.publish(self._probes, msgspec.msgpack.encode((link.server.machine, now)))
-
-    async def _send_report(self, is_due: bool) -> None:
-        well = (
-            name
-            for name, link in self.all.items()
-            if link.linked and max(link.unheard, link.unlinked) < _DOUBTED_PROBES
-        )
-        report, before = _Report(frozenset(well), self.slow), self._report
-        if is_due or report != before:
-            self._report = report
-            await self.all[self._nearest].publish(self._reports, msgspec.msgpack.encode(report))
+        await asyncio.sleep(PROBE_S)
+        for link in self.all.values():
+            link.age()
 
     async def _on_report(self, message: Msg) -> None:
         if self.is_prober:

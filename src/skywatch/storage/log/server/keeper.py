@@ -15,6 +15,7 @@ from typing import Final
 import msgspec
 import psutil
 import structlog
+from nats.aio.client import Client
 
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
@@ -48,6 +49,7 @@ async def keep(store: Store, machine: str, data_dir: Path, give_way: GiveWay) ->
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(keeper.slowness.watch())
         tasks.create_task(keeper.give_up_ledgers())
+        tasks.create_task(keeper.stay_connected())
         for work in (keeper.answer, keeper.take_reports, keeper.scrub, keeper.cure):
             tasks.create_task(work())
 
@@ -60,6 +62,7 @@ class _Keeper:
         self._give_way = give_way
         self.slowness = Slowness(store, machine, disk.folder, self._is_busy)
         self._written_bytes = 0
+        self._system: Client | None = None
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
         self._complaints = ""  # from the server's own health check
         self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
@@ -147,12 +150,24 @@ class _Keeper:
             problems.append("checking the replicas")
         return problems
 
-    async def _ask_complaints(self) -> str:
+    async def stay_connected(self) -> None:
+        """To the server's system account."""
         access = self._store.links.access
+        while True:
+            broken = asyncio.Event()
+            with suppress(*BROKEN):
+                async with connection(
+                    access, access.server(self._machine), SYSTEM, broken
+                ) as client:
+                    self._system = client
+                    await broken.wait()
+            await asyncio.sleep(_LOOK_S / 4)
+
+    async def _ask_complaints(self) -> str:
         with suppress(*BROKEN):
-            async with connection(access, access.server(self._machine), SYSTEM) as client:
-                answer = await ask_server(client, self._machine, "HEALTHZ", details=True)
-            return str(answer.get("data", {}).get("errors"))
+            if self._system:
+                answer = await ask_server(self._system, self._machine, "HEALTHZ", details=True)
+                return str(answer.get("data", {}).get("errors"))
         return ""
 
     def _has_failed_a_write(self) -> bool:

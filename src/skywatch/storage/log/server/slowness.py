@@ -21,8 +21,6 @@ import structlog
 from skywatch.storage.log.store import Store
 
 LOOK_S: Final = 0.5
-SLOW_S: Final = 0.06
-"""Of delay: in being woken, in queues on the way to the best-connected peer, or in one sync."""
 SLOWER_BY: Final = 4
 """Than the typical other machine."""
 SLOW_LOOKS: Final = 4  # of the last `_RECENT_LOOKS`
@@ -30,6 +28,7 @@ WELL_LOOKS: Final = 30  # in a row, before it is trusted again
 
 _RECENT_LOOKS: Final = 5
 _FLOOR_LOOKS: Final = 1200  # a link's quickest round trip in this many is its length, not a queue
+_ONE_IN: Final = 8  # machines may be slow at once
 _SILENT_S: Final = 10.0
 _SUBJECT: Final = "slowness"
 _SYNC_FILE: Final = "sync-probe"
@@ -41,6 +40,10 @@ class Delays(msgspec.Struct, frozen=True, array_like=True):
     processor: float = 0.0
     network: float = 0.0
     disk: float = 0.0
+
+
+SLOW: Final = Delays(processor=0.06, network=0.25, disk=0.15)
+"""In being woken, in queues on the way to the best-connected peer, and in one sync."""
 
 
 class _News(msgspec.Struct, frozen=True, array_like=True):
@@ -59,7 +62,7 @@ class Judge:
     def look(self, own: Delays, others: Collection[Delays]) -> None:
         def is_slow(part: str) -> bool:
             usual_s = statistics.median_low(getattr(other, part) for other in others)
-            return bool(getattr(own, part) > max(SLOW_S, SLOWER_BY * usual_s))
+            return bool(getattr(own, part) > max(getattr(SLOW, part), SLOWER_BY * usual_s))
 
         self._recent.append(next(filter(is_slow, own.__struct_fields__), None) if others else None)
         causes = list(filter(None, list(self._recent)[-_RECENT_LOOKS:]))
@@ -95,7 +98,9 @@ class Slowness:
     def _decide(self, delays: Delays, since: float) -> _News:
         heard = (news for at, news in self._heard.values() if at > since)
         others, before = [news for news in heard if news.machine != self._machine], self.judge.cause
-        self.judge.look(delays, [news.delays for news in others])
+        # Where many are slow, the cluster is overloaded, and moving their work makes that worse.
+        if before or sum(news.slow for news in others) < max(len(others) // _ONE_IN, 1):
+            self.judge.look(delays, [news.delays for news in others])
         if bool(self.judge.cause) != bool(before):
             event = "this machine is slow" if self.judge.cause else "this machine is quick again"
             _log.warning(event, **msgspec.structs.asdict(delays))

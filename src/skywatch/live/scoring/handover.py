@@ -1,0 +1,31 @@
+"""Lets a shard's duty move without spoiling the old writer's engine. Safety never depends on it.
+
+A writer that is fenced in the middle of a tick has to load a checkpoint. One that is warned stops
+between two ticks, and goes straight on as the standby.
+"""
+
+import asyncio
+from contextlib import suppress
+from typing import Final
+
+from skywatch.cluster.logs import Shard
+from skywatch.storage.log import Bus, Inbox
+
+_ANSWER_S: Final = 1.0
+_STOPPED_S: Final = 1.5  # after which a writer that has not been deposed carries on
+
+
+def subject(shard: Shard) -> str:
+    return f"handover.{shard.log}"
+
+
+async def warn_writer(bus: Bus, shard: Shard) -> None:
+    with suppress(TimeoutError):
+        await bus.request(subject(shard), b"", _ANSWER_S)
+
+
+async def stop_if_warned(bus: Bus, warnings: Inbox) -> None:
+    """For the writer, between ticks."""
+    for warning in warnings.drain()[-1:]:
+        await bus.publish(warning.reply, b"")
+        await asyncio.sleep(_STOPPED_S)
