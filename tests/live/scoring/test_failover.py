@@ -120,7 +120,7 @@ def test_a_calm_shard_ticks_just_behind_the_clock(calm):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_faults_break_no_promise(seed):
+def test_random_faults_break_no_promise(seed, calm):
     async def scenario(world):
         world.has_every_log = seed % 2 == 0
         cluster = Cluster(world)
@@ -129,6 +129,7 @@ def test_random_faults_break_no_promise(seed):
         await cluster.settle()
         check_promises(cluster)
         assert not cluster.warnings
+        assert set(first_verdicts(cluster)) == set(first_verdicts(calm))
         await check_replay(cluster)
 
     simulate(scenario, seed)
@@ -149,10 +150,10 @@ def test_the_standby_takes_over_in_about_a_second(fault, calm):
     cluster = simulate(scenario, 1)
     check_promises(cluster)
     assert 0.9 < longest_pause_s(cluster.ticks(), 5) < 1.5
-    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+    assert first_verdicts(cluster) == first_verdicts(calm)
 
 
-def test_a_stalled_ingest_log_costs_one_pause_and_no_reception():
+def test_a_stalled_ingest_log_costs_one_pause_and_no_verdict(calm):
     async def scenario(world):
         cluster = Cluster(world)
         await asyncio.sleep(15)
@@ -170,9 +171,23 @@ def test_a_stalled_ingest_log_costs_one_pause_and_no_reception():
     assert max(t.issued - t.now for t in ticks if 16 < t.issued - START < 45) < 0.25
     partial = [tick.now - START for tick in ticks if tick.partial]
     assert 16.5 < partial[0] < 17.5 and 29.5 < partial[-1] < 33
-    used = {each for tick in cluster.all_ticks() for each in tick.outcome.receptions}
     assert ticks[-1].consumed[1].number == len(cluster.world.entries("receptions-1"))
-    assert any(each >> 44 == 1 for each in used)
+    assert first_verdicts(cluster) == first_verdicts(calm)
+
+
+@pytest.mark.parametrize("slow_s", [0.5, 5])
+def test_a_slow_ingest_node_holds_up_nothing_and_costs_no_verdict(slow_s, calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        cluster.slow_until_s[1] = 15 + slow_s
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 2)
+    check_promises(cluster)
+    assert longest_pause_s(cluster.ticks(), 5) < 0.6
+    assert first_verdicts(cluster) == first_verdicts(calm)
 
 
 def test_an_idle_shard_commits_seldom_and_is_at_full_strength():
@@ -228,7 +243,7 @@ def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
 
     cluster = simulate(scenario, 3)
     check_promises(cluster)
-    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+    assert first_verdicts(cluster) == first_verdicts(calm)
     assert len([t for t in cluster.ticks() if 26 < t.progress.now - START < 54]) < 100
     assert not any(tick.progress.partial for tick in cluster.ticks())
 
@@ -387,7 +402,7 @@ def test_changing_the_number_of_shards_keeps_order_and_incidents(counts, calm):
 
     cluster = simulate(scenario, 4)
     check_promises(cluster)
-    assert len(first_verdicts(cluster)) == pytest.approx(len(first_verdicts(calm)), abs=2)
+    assert first_verdicts(cluster) == first_verdicts(calm)
     for shard in range(counts[0]):
         seals = [tick.progress.successors for tick in cluster.ticks(shard)]
         assert seals == [0] * (len(seals) - 1) + [counts[1]]
