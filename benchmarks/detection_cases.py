@@ -66,6 +66,10 @@ _REAL_ATTACKS = {
     "altitude": _case("mixed", runs=2, attacks=(Attack(Spoof.ALTITUDE, 6),)),
     "siege": _case("siege"),
     "siege-of-all": _case("siege", siege=Siege(radius_km=20_000)),
+    **{
+        f"shifted-{km}km": _case("shifted", siege=Siege(Attack(Spoof.JUMP, km), 20_000, 0.9))
+        for km in (3, 30)
+    },
     "forgers": _case("forgers", runs=8),
     "mishaps": _case("mishaps", runs=2),
 }

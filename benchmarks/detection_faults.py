@@ -80,7 +80,7 @@ class _TwoShards:
     def __init__(self, pipeline: Pipeline) -> None:
         self._pipeline, self._prompt, self._lagging = pipeline, Engine(), Engine()
         self._waiting: deque[tuple[Batch, float]] = deque()
-        self._ticks, self.due, self.listening = 0, 0.0, self._prompt.listening
+        self._ticks, self.due, self.listening = 0, np.inf, self._prompt.listening
 
     @property
     def unsettled(self) -> bool:
