@@ -88,11 +88,11 @@ def test_live_traffic_after_an_undated_backlog_is_no_jump():
     assert not stage.incidents
 
 
-def test_a_dead_stop_needs_no_clocks():
-    stage = clockless().fly(0, 20, by=PAIR).fly(20, 30, claim=lambda _: cruise(20), by=PAIR)
+@pytest.mark.parametrize(("make", "after_s"), [(Stage, 750 / 230), (clockless, 24.5)])
+def test_a_dead_stop_needs_only_two_hearers_and_waits_longer_with_no_clocks(make, after_s):
+    stage = make().fly(0, 20, by=PAIR).fly(20, 50, claim=lambda _: cruise(20), by=PAIR)
     stage.run()
-    (time,) = opened_at(stage)
-    assert time < 20 + 750 / 230 + 2
+    assert opened_at(stage) == [pytest.approx(20 + after_s, abs=0.5)]
     assert "stopped dead" in stage.incidents[0].evidence
 
 

@@ -21,6 +21,7 @@ from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 _YOUNG_S = 4.0
 _BENT_M = 200.0
 _NEAR_S = 3.5  # in a backlog, the open messages may span minutes
+_STALE_S = 24.0  # real feeds show positions that stood still for 10 or 20 s
 _FRESH_S = 1.1
 _CONFIRMED_M = 3000.0
 _LEAP_TELLS_S = 30.0
@@ -40,10 +41,11 @@ def examine(sky: Sky, slot: int, message: Record, count: int, tick: Tick, work: 
     flown_m = kinematics.frozen_error_m(aircraft.still, track, claim)
     troubled = flown_m or track.misfit.since or track.motion.strain_m > _BENT_M
     due = track.messages > 1 and (troubled or time - track.began < _YOUNG_S)
-    seen_m = math.inf
-    if due and not standing.is_convicted(track, time):
+    seen_m, seconded = math.inf, standing.is_convicted(track, time)
+    if due and not seconded:
         seen_m = _preview(sky, slot, message, count, tick, work)
-    if flown_m and seen_m > flown_m:
+        seconded = work.trial[0].misfit.messages >= 2
+    if flown_m and (seconded or (seen_m > flown_m and time - aircraft.still.since > _STALE_S)):
         if not track.truth.time:
             track.misfit_m = flown_m
         standing.convict(track, Reason.FROZEN.value, time, aircraft.still.since)
