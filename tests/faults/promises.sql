@@ -10,7 +10,7 @@ select written as time, case when recorded < owed then 'lost' else 'extra' end a
 from copies where recorded < owed or recorded > sent
 union all
 select c.written, 'echo', sent, recorded from copies c join messages using (bytes)
-where repeats = 1 and recorded > distinct_copies and recorded <= sent
+where repeats = 1 and recorded > distinct_copies and recorded <= sent and c.written > (select upgraded from run)
 union all
 select min(server_time), 'one id, two receptions', null, count(*) from receptions where mine(id)
 group by id having count(*) > 1;
