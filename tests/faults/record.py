@@ -19,7 +19,7 @@
 | `hooked.json`          | the operators that have a webhook                               |
 | `posts.jsonl`          | each request to one                                             |
 | `memory.jsonl`         | the size of each local node, once a second                      |
-| `export.parquet`       | what `skywatch export receptions` gave at the end               |
+| `export-*.parquet`     | what `skywatch export receptions` gave at the end               |
 | `archived.parquet`     | the ids in each local archiver's files, and when each was saved |
 | `replay.json`          | a list of `Replay`                                              |
 

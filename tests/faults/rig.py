@@ -1,11 +1,13 @@
 """Runs feeders and operators against a cluster, while something else harms it."""
 
 import contextlib
+import itertools
 import json
 import math
 import multiprocessing
 import os
 import random
+import shutil
 import subprocess
 import sys
 import threading
@@ -98,6 +100,7 @@ WORLDS = {
 }
 _RECEIVERS_PER_PROCESS = 1400
 _PATIENCE_S = 400
+_STRETCH_S = 200
 _EXPORT = pa.schema(
     {"id": "i8", "receiver": "str", "server_time": "f8"}
     | {"clock": "i8", "signal": "u1", "frame": "binary"}
@@ -243,12 +246,22 @@ def collect(folder, cluster_folder, other_processor=True):
 
 
 def _export(folder, cluster_folder):
-    """What a cluster cannot export counts as lost."""
-    path = folder / "export.parquet"
-    done = _ask(["export", "receptions", "--dir", cluster_folder, "--out", path], {})
-    if done.returncode:
-        print(f"export failed: {done.stderr.decode()}", file=sys.stderr)
-        pq.write_table(_EXPORT.empty_table(), path)
+    """A long run goes in stretches, to save room. What a cluster cannot export counts as lost."""
+    times = pq.ParquetFile(folder / "messages.parquet").read(["time"])["time"].to_numpy()
+    edges = [None, *range(int(times.min()) + _STRETCH_S, int(times.max()), _STRETCH_S), None]
+    (scratch := folder / "scratch").mkdir(exist_ok=True)
+
+    def export(number, since, until):
+        path = scratch / f"export-{number}.parquet"
+        limits = [f"--{name}={at}" for name, at in (("since", since), ("until", until)) if at]
+        done = _ask(["export", "receptions", "--dir", cluster_folder, "--out", path, *limits], {})
+        if done.returncode:
+            print(f"export failed: {done.stderr.decode()}", file=sys.stderr)
+            pq.write_table(_EXPORT.empty_table(), path)
+        shutil.move(path, folder / path.name)
+
+    with ThreadPoolExecutor(3) as threads:
+        list(threads.map(export, itertools.count(), edges, edges[1:]))
 
 
 def _list_archived(folder, archivers):

@@ -83,7 +83,7 @@ create table clients as
 select regexp_extract(file, 'verdicts-([^/]*)\.jsonl', 1) as client, split_part(client, '.', 1) as operator
 from glob('verdicts-*.jsonl.zst');
 
-create view receptions as from 'export.parquet' where receiver != getvariable('flood');
+create view receptions as from 'export-*.parquet' where receiver != getvariable('flood');
 
 create table run as
 select (select min(time) from 'messages.parquet') as began, (select max(server_time) from receptions) as ended,
