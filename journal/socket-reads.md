@@ -27,7 +27,30 @@ takes minutes to forget that.
 Three whole nodes took 0.45 cores at 211,000 receptions a second with position frames only, and 0.55
 with six other frames for each (one run each, on a busy machine).
 
+## Down to a tenth of a core
+
+The whole cluster's budget at peak left 0.3 cores for ingest. `benchmarks/ingest.py` runs one node of
+three, with six other frames a position. Milliseconds in each 0.2 s, one run each, at loads of 37 to 77 on 32 cores:
+
+| version | reading | parsing, with its Python | intake | encoding | cores |
+| --- | --- | --- | --- | --- | --- |
+| a sweep each 0.2 s | 13.6 | 9.5 | 7.3 | 3.3 | 0.17 and 0.19 |
+| frames copied with no branch, and less Python for each connection | 13.6 | 6.9 | | | |
+| other frames from mid-flush only counted | | | 5.5 | 3.1 | 0.16 |
+| a compiled loop around `recv` | 9.5 | 4.0 | 5.5 | 3.1 | 0.13 |
+
+So the compiled loop that we had dismissed was worth writing once reads were few. By itself it took 0.053 to
+0.061 cores against 0.096 to 0.110, in three alternating rounds. Python's share was larger than it had
+looked, probably because each connection's objects have left the cache after 0.2 s. The loop also needs no `epoll`,
+and no copy of the bytes. Connections that have just opened or closed, or that hold half a frame or a
+backlog, still go through Python, as do relays and hubs.
+
+What remains is mostly the kernel's 7 µs a read, and only fewer reads can cut that. We did not drop other
+frames in the parser, though it would save more: their number is the only sign of a backlog from a receiver with no counter.
+
 ## Exactly once from `skywatch feed`
+
+This was later [given up](live-first.md#the-relay), once readers merged copies.
 
 A node can commit a piece and die before it says so. Sending the piece to another node would record
 it twice. We considered asking the dead node's log, but a node that is only cut off may commit later,

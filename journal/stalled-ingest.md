@@ -1,5 +1,7 @@
 # An ingest node that is slow, frozen or cut off
 
+This design has since been [replaced](live-first.md). Its measurements of TCP still hold.
+
 ## The problem
 
 On small worlds every fault kept "no silence". At peak, on machines of four cores, a freeze left 14,701 messages with no
