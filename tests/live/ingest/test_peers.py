@@ -64,3 +64,10 @@ def test_nothing_moves_to_nodes_that_want_no_more_or_for_a_small_difference():
 def test_a_slow_machine_gives_up_its_feeders():
     network = Network([(row, row % 3) for row in range(900)])
     assert network.run(20, full=(0,), slow=(0,))[0] <= 5
+
+
+def test_the_last_connection_of_a_receiver_that_feeds_twice_is_never_moved():
+    network = Network([(row, node) for node in (0, 1) for row in range(300)], nodes=2)
+    network.run(10)
+    del network.places[300:]  # they still wait for a machine that has lost power and is back
+    assert network.run(20) == [300, 0]

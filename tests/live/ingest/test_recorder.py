@@ -161,3 +161,12 @@ async def test_what_the_first_format_held_is_recorded_unless_the_log_has_it(tmp_
     async with log.recorder(tmp_path) as recorder:
         await log.tick(recorder, batch_of([]), 9.0)
     assert log.serials() == [[0], [1, 2]] and not list(tmp_path.glob("*.held"))
+
+
+async def test_ticks_that_share_an_entry_are_not_behind_until_it_is_due(tmp_path):
+    log, behind = Log(), []
+    recorder = Recorder(Outlet(log.commit, log.quiet), Header(0, 6.0, 0, 0), Holding(tmp_path), 0.6)
+    for tick in range(31, 36):
+        recorder.add(batch_of([tick]), tick * 0.2, False)
+        behind.append(recorder.ticks_behind)
+    assert behind == [0, 0, 1, 2, 3]

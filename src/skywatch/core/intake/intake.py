@@ -57,6 +57,10 @@ class Intake:
         """Which of these feeds' clocks were first tied to the server's after this time."""
         return np.asarray(self._feeds["track"]["adopted"][feeds] >= since)
 
+    def are_live(self, feeds: Array, now: float) -> Array:
+        """Which of these feeds have just sent a frame that was not a backlog."""
+        return np.asarray(self._feeds["live"][feeds] > now - lag.LIVE_S)
+
     def conditions(self, feeds: Array, now: float) -> tuple[Array, Array]:
         """Each feed's Reason for quarantine, and the seconds since its last position.
 

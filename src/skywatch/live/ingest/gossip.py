@@ -45,8 +45,21 @@ class Gossip:
         stations = self._cutter.intake.describe(feeds[chosen], now)
         feeders = len(staying) - len(spare) if health.has_room else None
         return Report(
-            self._ingest, health.prompt, feeders, as_bits(receivers), receivers[chosen], stations
+            self._ingest,
+            health.prompt,
+            feeders,
+            as_bits(self._sending(now)),
+            receivers[chosen],
+            stations,
         )
+
+    def _sending(self, now: float) -> Array:
+        feeds = [
+            feed for each in self._feeders if not each.sent_away for feed in each.feeds.values()
+        ]
+        staying = np.array(feeds, np.int64)
+        live = staying[self._cutter.intake.are_live(staying, now)]
+        return np.asarray(self._cutter.feeds.table["receiver"][live])
 
     def _compare(self, report: Report, feeds: Array, receivers: Array, now: float) -> None:
         if len(report.described):

@@ -22,6 +22,7 @@ SETTLED_REPORTS: Final = 4
 
 _FORMAT = "ingest-report/1"
 _GONE_REPORTS = 3
+_TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
 _FEWEST_MOVES = 20  # at a time; of a large excess, a third
 
 _C = TypeVar("_C")
@@ -31,7 +32,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     ingest: int
     prompt: bool  # its log has kept up for the last few seconds
     feeders: int | None  # None while it wants no more
-    connected: Array  # a bit for each receiver
+    connected: Array  # a bit for each receiver that is sending to it, and has not been sent away
     described: Array  # some of the receivers that feed it and have another connection too
     stations: Array  # a STATION for each of those
 
@@ -55,6 +56,7 @@ class Peers:
         self._heard: dict[int, tuple[int, Report]] = {}
         self._feeders: dict[int, int] = {}  # of the others that take feeders
         self._asked: set[int] = set()
+        self._twice: Array = np.zeros(0, np.int64)  # by receiver: for how many reports, or for good
 
     def hear(self, reports: Iterable[Report]) -> None:
         """Take what has been said since this node's last report."""
@@ -89,6 +91,7 @@ class Peers:
 
         Each receiver is asked once, since it may know no other address. A `slow` node has no share.
         """
+        self._note_twice(np.array([row for row, _ in connections], np.int64))
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
             return []
         newest = dict(connections)
@@ -106,9 +109,18 @@ class Peers:
         self._asked.update(chosen)
         return list(chosen.values())
 
+    def _note_twice(self, receivers: Array) -> None:
+        counts = np.bincount(receivers, minlength=len(self._twice))
+        before = np.pad(self._twice, (0, len(counts) - len(self._twice)))
+        counts[receivers] += self.elsewhere(receivers) >= 0
+        self._twice = np.where((counts > 1) | (before >= _TWICE_REPORTS), before + 1, 0)
+
     def _movable(self, receivers: list[int]) -> list[int]:
-        """Only one of a receiver's two nodes may move it, or both might at once."""
+        """A receiver that feeds twice must lose nothing, so its other connection must be working.
+
+        Only one of its two nodes may move it, or both might at once.
+        """
         rows = np.array([row for row in receivers if row not in self._asked], np.int64)
         other = self.elsewhere(rows)
         ours = (other >= 0) & ((other > self._ingest) == (rows % 2 == 0))
-        return [*rows[ours].tolist(), *rows[other < 0].tolist()]
+        return [*rows[ours].tolist(), *rows[self._twice[rows] == 0].tolist()]

@@ -67,7 +67,7 @@ class Recorder:
         With `every_s`, the ticks of each such period share an entry.
         """
         self.through = last.through  # the last tick
-        self.ticks_behind = 0  # since the last one that the log has reached
+        self.ticks_behind = 0  # since the oldest entry that is not yet committed was due
         self._outlet, self._last, self._holding = outlet, last, holding
         self._thawing, self._every_s = False, every_s
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
@@ -93,11 +93,12 @@ class Recorder:
         for part, backlog in _parcels_of(batch):
             self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
             self._next += 1
-        self.ticks_behind += 1
         stuck = through <= before  # its clock is behind its log
         if stuck or not self._every_s or self._period_of(through) > self._period_of(before):
             self._ticked.set()
-            self._to_hold.set()
+        if self.ticks_behind or self._ticked.is_set():
+            self.ticks_behind += 1
+        self._to_hold.set()
         return range(first, self._next)
 
     def is_recorded(self, parcels: range) -> bool:
@@ -121,7 +122,7 @@ class Recorder:
                 await self._commit()
             else:
                 await self._outlet.quiet(self.through)
-            self.ticks_behind -= ticks
+            self.ticks_behind = self.ticks_behind - ticks if self._ticked.is_set() else 0
 
     async def hold_while_slow(self) -> None:
         reserved = refused = False

@@ -4,12 +4,12 @@ import selectors
 import ssl
 import time
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
 from skywatch.testbed.simulator.links import Link, Links
-from skywatch_feed.decoder import PIECE_S
+from skywatch_feed.decoder import PIECE_S, whole_frames
 from skywatch_feed.feeder import ACK_S, ANSWER_S, WINDOW_PIECES
 from skywatch_feed.spool import Held
 from skywatch_feed.wire import PIECE_BYTES, Ack, Hello, Piece, Welcome, encode, split
@@ -60,12 +60,10 @@ class RelayLinks(Links):
         super().close()
 
     def _send(self, link: Link, spool: _Spool, now: float) -> None:
-        while spool.heard:
-            data = spool.heard.pop(0)
-            while spool.heard and len(data) < PIECE_BYTES:
-                data += spool.heard.pop(0)
+        for data in _in_pieces(spool.heard):
             spool.last += 1
             spool.pieces.append(Held(spool.last, now, data))
+        spool.heard.clear()
         if link.number >= 0 and now - (spool.owed_since or now) > ANSWER_S:
             self._fail(link)
         elif link.number >= 0 and spool.welcomed:
@@ -114,3 +112,13 @@ class RelayLinks(Links):
             spool.pieces.popleft()
         is_owed = spool.pieces and spool.pieces[0].number <= spool.sent
         spool.owed_since = time.time() if is_owed else None
+
+
+def _in_pieces(writes: list[bytes]) -> Iterator[bytes]:
+    data = b"".join(writes)
+    while len(data) > PIECE_BYTES:
+        frames, rest = whole_frames(data[:PIECE_BYTES])
+        data = rest + data[PIECE_BYTES:]
+        yield frames
+    if data:
+        yield data
