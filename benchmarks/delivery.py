@@ -24,6 +24,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from skywatch.cluster.access import StoredRegistry
+from skywatch.cluster.config import Layout, NodeSpec, Role
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
 from skywatch.cluster.planning.ports import is_free
 from skywatch.cluster.registry import Operator, pack_region
@@ -37,7 +38,6 @@ from skywatch.storage.log import Access, Store
 from tests.live.gateway.rig import founding, make_layout, make_node, make_tick
 from tests.storage.log.servers import Servers, free_ports
 
-TICKS_PER_S = 5
 SETTLE_S, MEASURE_S = 8, 15
 
 
@@ -48,6 +48,13 @@ class Load(NamedTuple):
     shards: int
     gateways: int
     connected: bool = True
+
+    @property
+    def layout(self) -> Layout:
+        """With an ingest node for each gateway, since their number sets the length of a tick."""
+        layout = make_layout(self.shards)
+        ingests = [NodeSpec(f"ingest-{n}", Role.INGEST, n, "a", {}) for n in range(self.gateways)]
+        return replace(layout, nodes=layout.nodes + ingests)
 
 
 LOADS = {
@@ -85,19 +92,19 @@ def make_outcome(count: int, copies: int, rng: np.random.Generator) -> Outcome:
 
 def make_ticks(load: Load, operators: list[Operator], count: int) -> list[Tick]:
     rng, regions = np.random.default_rng(), Regions(operators)
-    size = load.verdicts_per_s // load.shards // TICKS_PER_S
+    size = round(load.verdicts_per_s / load.shards * load.layout.tick_s)
     return [make_tick(make_outcome(size, load.copies, rng), regions=regions) for _ in range(count)]
 
 
 async def write(access: Access, load: Load, operators: list[Operator]) -> None:
-    ticks = itertools.cycle(make_ticks(load, operators, 20))
+    ticks, tick_s = itertools.cycle(make_ticks(load, operators, 20)), load.layout.tick_s
     async with Store.connect(access, "a") as store, asyncio.TaskGroup() as group:
         publishers = [Publisher(store.bus, shard_log(0, s), 0, "a") for s in range(load.shards)]
         for publisher in publishers:
             group.create_task(publisher.run())
         gc.freeze()
         for number in itertools.count(1):
-            await asyncio.sleep(1 / TICKS_PER_S - time.time() % (1 / TICKS_PER_S) + 0.002)
+            await asyncio.sleep(tick_s - time.time() % tick_s + 0.002)
             for publisher, tick in zip(publishers, ticks, strict=False):
                 now = time.time()
                 progress = replace(tick.progress, now=now - 0.2, issued=now)
@@ -107,14 +114,14 @@ async def write(access: Access, load: Load, operators: list[Operator]) -> None:
 
 async def dispatch(access: Access, load: Load) -> None:
     async with Store.connect(access, "b") as store:
-        node = await make_node(store, make_layout(load.shards), time.time, "b")
+        node = await make_node(store, load.layout, time.time, "b")
         log = await store.log(ALERTS)
         await Turn(node).run(log, await log.take_over())
 
 
 async def serve(access: Access, load: Load, machine: str, port: int) -> None:
     async with Store.connect(access, machine) as store, asyncio.TaskGroup() as group:
-        node = await make_node(store, make_layout(load.shards), time.time, machine)
+        node = await make_node(store, load.layout, time.time, machine)
         runner = make_runner(await open_gateway(node, group))
         await runner.setup()
         await web.TCPSite(runner, "127.0.0.1", port).start()
@@ -144,7 +151,7 @@ async def measure(servers: Servers, name: str, load: Load) -> None:
     await servers.healthy()
     operators, access = make_operators(load.operators, np.random.default_rng()), servers.access
     async with Store.connect(access, "a") as store:
-        first = founding(make_layout(load.shards), operators)
+        first = founding(load.layout, operators)
         await StoredRegistry(await store.ledger(REGISTRY)).edit(lambda _: first)
     ports = free_ports(load.gateways)
     roles = {

@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from benchmarks.delivery import LOADS, TICKS_PER_S, make_operators, make_ticks
+from benchmarks.delivery import LOADS, make_operators, make_ticks
 from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
 from skywatch.formats.tick import encode_tick
@@ -32,13 +32,14 @@ from skywatch.live.gateway.index import Index
 from skywatch.live.gateway.verdicts import VerdictStream
 from skywatch.storage.log import Store
 from tests.live.delivery.outcomes import WEST, change, outcome
-from tests.live.gateway.rig import REGIONS, founding, make_layout, make_node
+from tests.live.gateway.rig import REGIONS, founding, make_node
 from tests.storage.log.servers import Servers
 
 STEPS = (1_023, 10_239)  # each just short of a checkpoint, which is the worst case
 STEPS_PER_INCIDENT = 2
 STREAMS = 80
 BACKLOG_S = 120
+TICKS_PER_S = round(1 / LOADS["peak"].layout.tick_s)
 CLIENTS = (1, 20)  # at once, on one gateway
 
 
@@ -82,7 +83,7 @@ async def alerts(store: Store, kept: Path) -> None:
 
 
 async def verdicts(store: Store) -> None:
-    load, layout = LOADS["peak"], make_layout(LOADS["peak"].shards)
+    load, layout = LOADS["peak"], LOADS["peak"].layout
     operators = make_operators(load.operators, np.random.default_rng())
     await StoredRegistry(await store.ledger(REGISTRY)).edit(lambda _: founding(layout, operators))
     node, ticks = await make_node(store, layout, time.time, "a"), BACKLOG_S * TICKS_PER_S

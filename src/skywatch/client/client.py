@@ -16,7 +16,7 @@ from skywatch.base.private import write_private
 from skywatch.client.events import Event, read_events
 
 SILENCE_S = 1.5
-"""A gateway speaks four times a second, so one silent for this long is frozen or unreachable."""
+"""A gateway speaks several times a second, so one silent for this long is frozen or unreachable."""
 RETRY_S = 0.2
 REQUEST_S = 15.0
 _FIRST_PATIENCE, _RECOVERED_STATUSES = 2, 40
@@ -38,7 +38,7 @@ class _Stalls:
         self._patience = _FIRST_PATIENCE
 
     def should_leave(self, stalled: bool) -> bool:
-        """Call this for each status, of which there are four a second."""
+        """Call this for each status, of which there are two to five a second."""
         self._stalled = self._stalled + 1 if stalled else 0
         self._healthy = 0 if stalled else self._healthy + 1
         if self._healthy >= _RECOVERED_STATUSES:

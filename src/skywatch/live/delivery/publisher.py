@@ -27,7 +27,7 @@ ANSWER_BYTES: Final = 512 << 10
 HOLD_S: Final = 0.25
 """For an answer with no rows, if the reader wants the next incident as soon as it is committed.
 A writer that has stopped moving holds every such answer, so that its successor's comes first."""
-_STOPPED_S: Final = 0.75
+_STOPPED_S: Final = 1.0
 
 _BYTES = Counter("skywatch_excerpt_bytes", "Bytes of ticks sent to their readers", ["reader"])
 

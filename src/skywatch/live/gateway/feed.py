@@ -4,7 +4,6 @@ It works in rounds: ask every shard, encode all the answers in one call, and wak
 """
 
 import asyncio
-import itertools
 import math
 from collections import Counter, deque
 from typing import Final
@@ -21,7 +20,8 @@ from skywatch.live.delivery.shards import Position, ShardReader
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.pages import Page, encode
 
-ROUND_S: Final = 0.2
+LONGEST_ROUND_S: Final = 0.4
+"""A round lasts as long as a tick, up to this: each ends with a status, and one a second is due."""
 STALL_S: Final = 2.0
 DELAYED_S: Final = 5.0 - JUDGED_BY_S
 """With more lag than this, a verdict may be missing 5 s after its message."""
@@ -29,7 +29,6 @@ KEEP_S: Final = 12.0
 SEND_S: Final = 3.0
 """A page's JSON is kept this long. A client that is further behind is served from a backlog."""
 _GATHER_S: Final = 0.1  # a slower shard's answer goes into the next round
-_IDLE_ROUNDS: Final = 2  # with no client, only one in this many asks the shards
 _SKIP_S: Final = 20.0  # further behind, the feed goes to the newest tick and leaves a backlog
 _WATCH_S: Final = 30.0
 
@@ -49,7 +48,7 @@ class Ring:
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
         self.successors = page.watermark.successors
         if page.watermark.partial:  # what comes in as that ends may still be held
-            self.partial_until = self.now + LONGEST_HOLD_S + ROUND_S
+            self.partial_until = self.now + LONGEST_HOLD_S + LONGEST_ROUND_S
         while self.pages[0].watermark.issued < self.issued - KEEP_S:
             self.pages.popleft()
         for each in self.pages:
@@ -96,11 +95,11 @@ class Feed:
         asking: dict[Ring, asyncio.Task[Page]] = {}
         clock = asyncio.get_running_loop().time
         async with asyncio.TaskGroup() as group:
-            for count in itertools.count():
+            while True:
                 began, operators, asked = clock(), self._operators(), []
+                round_s = min(self._node.newest_layout.tick_s, LONGEST_ROUND_S)
                 for shard, ring in enumerate(self.rings):
-                    due = operators or count % _IDLE_ROUNDS == 0
-                    if due and ring not in asking and not ring.successors:
+                    if ring not in asking and not ring.successors:
                         asking[ring] = group.create_task(self._ask(shard, operators))
                         asked.append(asking[ring])
                 if asked:
@@ -108,7 +107,9 @@ class Feed:
                 pages = {r: asking.pop(r).result() for r in [*asking] if asking[r].done()}
                 await self._end_round(pages)
                 if not any(page.excerpt.more for page in pages.values()):
-                    await asyncio.sleep(began + self._node.newest_layout.tick_s - clock())
+                    await asyncio.sleep(
+                        began + (round_s if operators else LONGEST_ROUND_S) - clock()
+                    )
 
     def backlog(self, generation: int, shard: int) -> Backlog:
         node, log = self._node, shard_log(generation, shard)

@@ -10,9 +10,10 @@ import msgspec
 
 from skywatch.live.delivery.excerpts import Watermark
 from skywatch.live.gateway.events import KINDS, Place, event
-from skywatch.live.gateway.feed import DELAYED_S, ROUND_S, Feed
+from skywatch.live.gateway.feed import DELAYED_S, Feed
 from skywatch.live.gateway.pages import Page, Share
 
+_STATUS_S = 0.05  # apart at the least, while a backlog is sent
 _STATUS_BYTES = 32 << 10
 _EVENT_BYTES = 64 << 10
 """An event ends with the tick that takes it past this."""
@@ -159,7 +160,7 @@ class VerdictStream:
         through = min(cursor.now for cursor in self._cursors)
         lag_s, stalled = now - (through or self._opened), leaving or feed.stalled()
         self._delayed = not through or abs(lag_s) > DELAYED_S or stalled
-        self._status_due, self._since_status = now + ROUND_S / 4, 0
+        self._status_due, self._since_status = now + _STATUS_S, 0
         status = {
             "delayed": self._delayed,
             "partial": any(through < ring.partial_until for ring in feed.rings if through),
