@@ -1,5 +1,7 @@
 # Ten bytes a reception, on two machines before any trim
 
+The layout and the writing described here have been [replaced](archive-segments.md).
+
 A reception is 40 bytes in memory and 19.3 in the log, where an entry is too short to hold much that
 repeats. Thirty days of peak is 520 billion of them.
 

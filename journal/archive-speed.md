@@ -1,5 +1,7 @@
 # Making the archive keep up
 
+The copying described here is still in use. The shared writing has been [replaced](archive-segments.md).
+
 Two things were too slow on real machines. At peak, an archiver with an empty disk copied a 30 s segment of 116 MB in
 9 s, so a month would have taken nine days. At growth the archive fell behind for good, though
 [a benchmark](archive-layout.md#one-author-could-not-keep-up-with-growth) said that it had a third to spare.
