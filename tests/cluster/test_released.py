@@ -13,6 +13,7 @@ from types import SimpleNamespace
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from skywatch.client import Client
 from skywatch.cluster.access import commit
@@ -135,18 +136,6 @@ async def test_alerts_go_on_after_what_was_acknowledged(old):
         assert (alert["incident"], alert["state"]) == (old.alerts[0]["incident"], "closed")
 
 
-async def test_its_verdict_stream_goes_on_from_an_old_event_id(old):
-    if old.cluster.folder.name != "cluster":
-        pytest.skip("a restored cluster has ids of its own")
-    due, found = old.verdicts[old.verdict_cursor["after"] :], []
-    stream = Client(old.cluster.status()["api"], old.token).verdicts(old.verdict_cursor["id"])
-    async with asyncio.timeout(60), contextlib.aclosing(stream):
-        while len(found) < len(due):
-            event = await anext(stream)
-            found += event.data if event.kind == "verdicts" else []
-    assert same_in_their_fields(found[: len(due)], due)
-
-
 async def test_its_marks_are_kept(old):
     if not hasattr(old, "marking"):
         pytest.skip("this sample has no marks")
@@ -175,6 +164,24 @@ def test_a_backup_of_both_formats_restores_and_then_thins(old, old_python, tmp_p
         suspect = [verdict["id"] for verdict in old.verdicts if verdict["incident"]]
         replayed = cluster.run("replay", "--old-python", old_python, *suspect).stdout
         assert len(replayed.splitlines()) == len(suspect) > 100
+
+
+async def test_its_verdict_stream_goes_on_from_an_old_event_id(tmp_path):
+    """With no archivers, since they would trim the verdicts: the sample is over an hour old."""
+    home = unpack(LAST_RELEASE, tmp_path) / "cluster"
+    move_to_free_ports(home)
+    config = load_config(home)
+    nodes = [node for node in config.layout.nodes if node.role != "archiver"]
+    replace(config, layout=replace(config.layout, nodes=nodes)).save()
+    old = SimpleNamespace(**json.loads((tmp_path / "received.json").read_text()))
+    due, found = old.verdicts[old.verdict_cursor["after"] :], []
+    with Cluster.up(home, tmp_path / "receivers.csv", tmp_path / "operators.geojson") as cluster:
+        stream = Client(cluster.status()["api"], old.token).verdicts(old.verdict_cursor["id"])
+        async with asyncio.timeout(60), contextlib.aclosing(stream):
+            while len(found) < len(due):
+                event = await anext(stream)
+                found += event.data if event.kind == "verdicts" else []
+    assert same_in_their_fields(found[: len(due)], due)
 
 
 def keep_nothing(cluster):
