@@ -191,6 +191,12 @@ def test_lingering_in_a_spot_convicts_unless_an_airport_would_explain_it(alt_m, 
     assert kinds(stage.fly(0, 8, circling, by=PAIR, alt_m=alt_m).run(), 4) == {kind}
 
 
+def test_a_jump_into_a_spot_is_alerted_at_its_second_message():
+    stage = with_zone(clockless(), ZoneKind.SPOT, near(0, 200), 5)
+    stage.fly(0, 20, by=PAIR).fly(20, 25, circling, by=PAIR).run()
+    assert opened_at(stage) == [pytest.approx(20.6, abs=0.1)]
+
+
 def test_an_aircraft_that_flies_through_a_spot_is_clean_if_clocks_confirm_it():
     verdicts = with_zone(Stage(), ZoneKind.SPOT, cruise(30), 5).fly(0, 60).run()
     assert kinds(verdicts, 4) == {"clean"}

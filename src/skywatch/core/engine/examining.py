@@ -62,14 +62,8 @@ def grounds(track: Record, warned: bool, heard_at: Record, time: float, zones: A
     if _has_leapt(track, time):
         return Grounds.LEAP.value
     near_victims = _is_in(zones, ZoneKind.AREA.value, (heard_at.x, heard_at.y, heard_at.z), time)
-    if (
-        near_victims
-        or track.in_spot
-        or track.fingerprint.finding.doubt
-        or standing.is_crawling(track)
-    ):
-        return Grounds.HINT.value
-    return Grounds.NONE.value
+    odd = track.in_spot or track.fingerprint.finding.doubt or standing.is_crawling(track)
+    return Grounds.HINT.value if near_victims or odd else Grounds.NONE.value
 
 
 @inner
@@ -92,17 +86,13 @@ def _is_in(zones: Array, kind: int, point: Point, time: float) -> bool:
 @inner
 def _is_held_in_spot(track: Record, time: float) -> bool:
     """Honest aircraft cross a spot and land in it, so one more thing must be against the claim."""
-    if standing.timing_resolution_km(track, time) < math.inf or track.messages < 2:
+    if standing.timing_resolution_km(track, time) < math.inf:
         return False
     unsure_m_s = 2.0 * math.sqrt(track.motion.speed_m2_s2)
     slow = motion.ground_speed_m_s(track.motion) + unsure_m_s < _SPOT_SPEED_M_S
     elsewhere = track.fingerprint.finding.strength > _HEARD_ELSEWHERE
-    return bool(
-        track.reason
-        or _has_leapt(track, time)
-        or elsewhere
-        or (slow and track.alt_m > _SPOT_HEIGHT_M)
-    )
+    lingers = slow and track.alt_m > _SPOT_HEIGHT_M
+    return bool(track.reason or _has_leapt(track, time) or elsewhere or lingers)
 
 
 @inner

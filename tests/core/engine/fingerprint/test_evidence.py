@@ -186,6 +186,15 @@ def test_silence_alone_never_convicts():
     assert "suspect" not in kinds(crowd.run())
 
 
+def test_three_receivers_cannot_invent_an_aircraft_that_more_should_have_heard():
+    crowd = Crowd()
+    crowd.fly(0, 240)
+    assert "clean" in kinds(crowd.run())
+    liars = Crowd(reach_km=0)
+    liars.liars = dict.fromkeys(liars.nearest(cruise(120), 3), cruise(120))
+    assert "clean" not in kinds(liars.fly(0, 240).run())
+
+
 def test_two_hearers_never_make_a_claim_clean():
     crowd = Crowd(sites=[near(0, 20), near(10, -20)]).fly(0, 60)
     assert kinds(crowd.run()) == {"insufficient_coverage"}
