@@ -21,6 +21,7 @@ class ClockState(IntEnum):
     ROUGH = 7
     MISTIMED = 8
     MOVING = 9
+    FORGED = 10
 
     @property
     def reason(self) -> str:
@@ -46,6 +47,10 @@ _REASONS = {
     ),
     ClockState.MISTIMED: "Too many frames carry a wrong timestamp. Update the decoder.",
     ClockState.MOVING: "The antenna seems to move. Only fixed receivers can be used.",
+    ClockState.FORGED: (
+        "With other receivers, it gave one aircraft timestamps that the rest contradict. "
+        "Send the radio's own output, unchanged. Its clock is used again after an hour."
+    ),
 }
 
 _SAMPLED_WHOLLY = 8000  # receivers

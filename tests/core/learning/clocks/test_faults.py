@@ -127,5 +127,22 @@ def test_a_moving_site_is_excluded(world):
     assert states(world) == {ClockState.MOVING}
 
 
+def test_receivers_that_mistime_one_aircraft_together_are_barred(world):
+    victim = np.hypot(*(world.place_m - 500e3).T).argmin()
+    world.height_m[victim] = 10e3
+    away_m = np.hypot(*(world.site_m - world.place_m[victim]).T)
+    forgers = np.flatnonzero((away_m > 60e3) & (away_m < 0.8 * world.reach_m))[:3]
+    world.forged_s[victim, forgers] = 20e-6, -15e-6, 25e-6
+    world.run(40)
+    barred = np.flatnonzero(~world.usable)
+    assert len(barred) >= 2 and set(barred) <= set(forgers)  # one alone can frame nobody
+    assert (world.clocks["state"][barred] == ClockState.FORGED).all()
+
+
+def test_aircraft_with_false_heights_get_no_receiver_barred(world):
+    world.height_error_m[::5] = 6000
+    assert all(ClockState.FORGED not in world.clocks["state"] for _ in world.seconds(60))
+
+
 def test_every_state_has_a_reason():
     assert len({state.reason for state in ClockState}) == len(ClockState)

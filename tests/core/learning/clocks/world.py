@@ -49,6 +49,7 @@ class World:
         self.noise_m = noise * rng.uniform(20, 70, receivers)
         self.mistimed = np.zeros(receivers)
         self.second_radio_s = np.zeros(receivers)  # the clock of half its copies is this far off
+        self.forged_s = np.zeros((aircraft, receivers))
         self.slow = np.zeros(receivers, bool)
         self.place_m = rng.uniform(0, side_m, (aircraft, 2))
         heading = rng.uniform(0, 2 * np.pi, aircraft)
@@ -86,6 +87,7 @@ class World:
         bad = self.rng.random(len(receiver)) < self.mistimed[receiver]
         reading_s += bad * self.rng.uniform(-50e-6, 50e-6, len(receiver))
         reading_s += self.second_radio_s[receiver] * self.rng.integers(0, 2, len(receiver))
+        reading_s += self.forged_s[sender, receiver]
         draw = self.rng.random((2, len(self.place_m)))[:, sender]
         wanted = (draw[0] < self.clocks["share"][receiver]) & ~self.slow[receiver]
         rank = np.arange(len(sender)) - np.searchsorted(sender, sender)

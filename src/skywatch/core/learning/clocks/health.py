@@ -88,6 +88,8 @@ def _state(track: Record, place: Record, now: float) -> ClockState:
     vouched = track.vouched[VOUCHERS - 1]
     if not track.island and now - track.heard > _TRIAL_S:
         return ClockState.UNHEARD
+    if now < track.barred_until:
+        return ClockState.FORGED
     if track.outliers > _MAX_OUTLIERS * (0.5 if track.state == ClockState.MISTIMED.value else 1.0):
         return ClockState.MISTIMED
     if track.moves > MOVING:

@@ -63,6 +63,10 @@ TRACK = np.dtype(
         ("failures", "i8"),  # fits refused in a row
         ("tries", "i8"),  # fits tried in this second
         ("due", "f8"),  # no new fit before this time
+        ("framed", "u4"),  # an aircraft that it and another receiver have been mistiming
+        ("framings", "i4"),  # in so many messages
+        ("framing_since", "f8"),
+        ("barred_until", "f8"),
         ("state", "u1"),  # as last published
         ("borders", "?"),  # it shared a message with a larger island in this second
         ("queued", "?"),

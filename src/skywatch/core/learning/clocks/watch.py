@@ -6,6 +6,7 @@ from typing import Final
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.learning.clocks.adjust import add_terms
+from skywatch.core.learning.clocks.collusion import note_dissent
 from skywatch.core.learning.clocks.consensus import (
     OUTLIER_SIGMAS,
     Consensus,
@@ -59,6 +60,7 @@ def watch(
             fit = agree(message, present, message.basis == Basis.BELIEVED.value)
             if fit.agreeing:
                 wary = refit(present, fit, _WARY_M)
+                note_dissent(tracks, message, present, fit)
                 _judge(tracks, message, present, fit, wary)
                 add_terms(terms[count:], unknowns, present, wary, message.time)
                 count += fit.agreeing
