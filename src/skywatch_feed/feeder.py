@@ -18,14 +18,15 @@ from skywatch_feed.wire import Ack, Hello, Piece, Welcome, encode, receive
 
 ACK_S: Final = 0.5
 ANSWER_S: Final = 2.0
-"""A node that owes an Ack for this long is left for another."""
+"""A node that owes an Ack for this long is left for another. The time doubles until a piece
+is recorded, or resends would add to whatever slows the whole cluster."""
 WINDOW_PIECES: Final = 496
 """Sent and not yet recorded. So is at most `_WINDOW_BYTES`, give or take one write."""
 SAVE_S: Final = 5.0
 """How often pieces are written to the disk, while some have waited longer than ANSWER_S."""
 
 _WINDOW_BYTES = 256 * 1024
-_LONGEST_PAUSE_S = 5.0
+_LONGEST_PAUSE_S, _LONGEST_ANSWER_S = 5.0, 30.0
 
 _log = logging.getLogger(__name__)
 
@@ -60,6 +61,7 @@ class Feeder:
 
     async def _forward(self) -> None:
         pause_s, told = 0.0, dict[Address, str]()
+        session = _Session(self._spool, self._changed)
         for target in itertools.cycle(self._targets):
             try:
                 async with connection(target, self._tls) as (reader, writer):
@@ -69,7 +71,7 @@ class Feeder:
                             raise ConnectionError(refusal)
                     _log.info("feeding %s, with %d bytes spooled", target, self._spool.bytes)
                     pause_s, told = 0.0, {}
-                    await _Session(self._spool, self._changed).run(reader, writer)
+                    await session.run(reader, writer)
             except* OSError as errors:
                 if (cause := cause_of(errors.exceptions[0])) != told.get(target):
                     _log.warning("cannot feed %s: %s", target, cause)
@@ -79,13 +81,16 @@ class Feeder:
 
 
 class _Session:
-    """One connection. It begins with the oldest piece that no node has acknowledged."""
+    """One connection at a time. Each begins with the oldest piece that no node has acknowledged."""
 
     def __init__(self, spool: Spool, changed: asyncio.Event) -> None:
         self._spool, self._changed = spool, changed
         self._sent: deque[tuple[int, int]] = deque()  # the number and size of each piece in flight
+        self._answer_s = ANSWER_S / 2
 
     async def run(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._sent.clear()
+        self._answer_s = min(2 * self._answer_s, _LONGEST_ANSWER_S)
         async with asyncio.timeout(None) as self._patience, asyncio.TaskGroup() as group:
             group.create_task(self._send(writer))
             group.create_task(self._hear(reader))
@@ -112,6 +117,7 @@ class _Session:
             recorded = (await receive(reader, Ack)).recorded
             while self._sent and self._sent[0][0] <= recorded:
                 self._sent.popleft()
+                self._answer_s = ANSWER_S
             self._spool.recorded(recorded)
             self._expect_ack(bool(self._sent))
             self._changed.set()
@@ -119,4 +125,4 @@ class _Session:
     def _expect_ack(self, expected: bool) -> None:
         if not self._patience.expired():
             now = asyncio.get_running_loop().time()
-            self._patience.reschedule(now + ANSWER_S if expected else None)
+            self._patience.reschedule(now + self._answer_s if expected else None)

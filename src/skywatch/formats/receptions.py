@@ -84,11 +84,6 @@ def decode_header(payload: bytes) -> Header:
     return _open(payload).header
 
 
-def count_parts(payload: bytes) -> int:
-    """The number of shards that the entry was written for."""
-    return len(_open(payload).parts)
-
-
 def decode_uptimes(payload: bytes) -> Array:
     stored = _open(payload)
     if isinstance(stored, _FirstStored):
@@ -114,11 +109,6 @@ def decode_aircraft(payload: bytes, keep: Callable[[Array], Array] | None) -> Ba
     """The records of the addresses that `keep` picks, or of all, in the order of their ids."""
     batch = joined(map(_expand, _open(payload).parts))._replace(uptimes=decode_uptimes(payload))
     return _by_id(batch.only(keep) if keep else batch)
-
-
-def decode_parts(payload: bytes) -> tuple[list[Array], Array]:
-    """Each shard's receptions, and the uptimes."""
-    return [_expand(part).receptions for part in _open(payload).parts], decode_uptimes(payload)
 
 
 def slice_of(payload: bytes, shard: int, shards: int) -> bytes:

@@ -117,11 +117,12 @@ async def test_a_feeder_that_does_not_name_a_receiver_is_refused(greeting, reaso
     assert uuid_of("stranger") not in str(lines)
 
 
-async def test_revoking_a_receiver_closes_its_connection_and_no_other():
+@pytest.mark.parametrize("digest", [None, b"of a new UUID"])
+async def test_revoking_a_uuid_closes_its_connection_and_no_other(digest):
     async with Rig() as rig:
         (reader, _kept_open), (_, other) = await rig.connect("r0"), await rig.connect("r1")
         await until(lambda: rig.nodes[0].facts.get("feeders") == 2)
-        rig.registry.apply(Change(receivers={0: Receiver("r0", 60, 25, 0, None)}))
+        rig.registry.apply(Change(receivers={0: Receiver("r0", 60, 25, 0, digest)}))
         await closed(reader)
         await until(lambda: rig.nodes[0].facts["feeders"] == 1)
         assert await ask_about(rig.world.store().bus, 0) is None

@@ -5,15 +5,12 @@ connection, so that feeders try another node. It records whatever it has read wh
 """
 
 import asyncio
-import functools
 import math
-import socket
 from typing import Final
 
 import numpy as np
 from prometheus_client import Gauge
 
-from skywatch.cluster.config import Port
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
@@ -30,10 +27,9 @@ from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
 from skywatch.live.ingest.gossip import Gossip, Health
-from skywatch.live.ingest.greeting import greet_beast, greet_relay
 from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.ports import Ports
 from skywatch.live.ingest.recorder import Outlet, Recorder
 from skywatch.live.ingest.slices import SliceServer
 from skywatch.live.ingest.sweep import Feeders
@@ -87,26 +83,27 @@ class _Ingest:
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
         outlet = Outlet(self._commit, self._slices.publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
-        self._doors = self._make_doors()
-        self._serving: list[asyncio.Task[None]] = []
+        self._ports = Ports(node, self._feeders)
         self._unacknowledged: set[Connection] = set()
-        self._open = self._stopping = False
+        self._stopping = False
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
         FEEDERS.set_function(lambda: len(self._feeders))
 
     async def run(self, reports: Inbox) -> None:
-        recorder, answering = (
-            self._recorder,
+        jobs = (
+            self._read(reports),
+            self._recorder.commit_each_tick(),
+            self._recorder.hold_while_slow(),
+            self._slices.serve(),
             answer_enquiries(self._node, self._feeders, self._cutter),
         )
         async with asyncio.TaskGroup() as self._group:
-            jobs = self._read(reports), recorder.commit_each_tick(), recorder.hold_while_slow()
-            work = [
-                self._group.create_task(job) for job in (*jobs, answering, self._slices.serve())
-            ]
-            self._node.ready(self._problem, lambda: None if self._open else "refusing feeders")
+            work = [self._group.create_task(job) for job in jobs]
+            self._node.ready(
+                self._problem, lambda: None if self._ports.are_open else "refusing feeders"
+            )
             try:
                 await asyncio.Future()
             except asyncio.CancelledError:
@@ -160,16 +157,12 @@ class _Ingest:
         problem = self._problem() if self._should_refuse() else None
         if self._recorder.ticks_behind > SLOW_TICKS:
             self._lagged = self._ticks
-        if self._open and problem:
+        if self._ports.are_open and problem:
             self._node.log.error("refusing feeders", reason=problem)
             self._rested = self._ticks + RESTING_TICKS
-            self._send_all_away()
-        elif not (self._open or problem or self._stopping) and self._doors_are_shut():
-            self._open = True
-            self._serving = [
-                self._group.create_task(door.serve(self._listen(port)))
-                for port, door in self._doors.items()
-            ]
+            self._ports.close()
+        elif not (self._ports.are_open or problem or self._stopping) and self._ports.are_shut:
+            self._ports.open(self._group)
             self._node.log.info("taking feeders")
 
     def _should_refuse(self) -> bool:
@@ -177,24 +170,13 @@ class _Ingest:
         bus, peers = self._node.store.bus, self._gossip.peers
         return self._recorder.is_full or not bus.connected or bus.slow or peers.most_keep_up
 
-    def _send_all_away(self) -> None:
-        if self._open:
-            self._open = False
-            for task in self._serving:
-                task.cancel()
-        self._feeders.send_away(self._feeders)
-
-    def _doors_are_shut(self) -> bool:
-        return all(task.done() for task in self._serving)
-
     async def _stop(self) -> None:
         self._stopping, calm = True, 0
-        self._send_all_away()
+        self._ports.close()
         for _ in range(_LONGEST_STOP_TICKS):
             await self._tick()
             calm = 0 if self._feeders.behind else calm + 1
-            greeting = not self._doors_are_shut() or self._doors["feed"].is_greeting
-            if calm > STOP_TICKS or not (self._feeders or greeting):
+            if calm > STOP_TICKS or not (self._feeders or self._ports.may_admit):
                 break
         self._feeders.close(self._feeders)
         for _ in range(LAST_COMMIT_TICKS):
@@ -212,7 +194,7 @@ class _Ingest:
         prompt = self._ticks - self._lagged > _STEADY_TICKS
         if slow := self._node.store.bus.slow:
             self._rested = self._ticks + RESTING_TICKS
-        has_room = self._open and prompt and self._ticks >= self._rested
+        has_room = self._ports.are_open and prompt and self._ticks >= self._rested
         report = self._gossip.exchange(heard, self._node.now(), Health(prompt, has_room, slow))
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
@@ -235,28 +217,7 @@ class _Ingest:
                 except OSError:
                     self._feeders.close([each])
 
-    def _make_doors(self) -> dict[Port, Door]:
-        node, tls = self._node, self._node.config.public_tls
-        beast = functools.partial(greet_beast, node.registry)
-        relay = functools.partial(
-            greet_relay, node.registry, f"{node.layout.cluster_id}/{node.name}"
-        )
-        return {
-            "feed": Door(beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol),
-            "relay": Door(relay, self._admit, node.log, tls=tls.server_context if tls else None),
-        }
-
-    def _admit(self, connection: Connection) -> None:
-        self._feeders.add(connection)
-        if not self._open:  # closing would discard what it sends before it notices
-            self._feeders.send_away([connection])
-
     def _close_revoked(self, change: Change) -> None:
-        rows = {row for row, receiver in change.receivers.items() if not receiver.uuid_digest}
-        senders = rows | {hub.id for hub in change.hubs if not hub.uuid_digest}
+        """A receiver's row changes only when its UUID does."""
+        senders = {*change.receivers, *(hub.id for hub in change.hubs if not hub.uuid_digest)}
         self._feeders.close(each for each in self._feeders if each.sender in senders)
-
-    def _listen(self, port: Port) -> socket.socket:
-        address = self._node.config.listen, self._node.spec.ports[port]
-        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        return socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)

@@ -1,0 +1,60 @@
+"""An ingest node's two ports, which are open only while it takes feeders."""
+
+import asyncio
+import functools
+import socket
+
+from skywatch.cluster.config import Port
+from skywatch.cluster.node import Node
+from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
+from skywatch.live.ingest.greeting import greet_beast, greet_relay
+from skywatch.live.ingest.sweep import Feeders
+
+
+class Ports:
+    def __init__(self, node: Node, feeders: Feeders) -> None:
+        self.are_open = False
+        self._node, self._feeders = node, feeders
+        self._serving: list[asyncio.Task[None]] = []
+        name, tls = f"{node.layout.cluster_id}/{node.name}", node.config.public_tls
+        beast = functools.partial(greet_beast, node.registry)
+        relay = functools.partial(greet_relay, node.registry, name)
+        self._doors: dict[Port, Door] = {
+            "feed": Door(beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol),
+            "relay": Door(relay, self._admit, node.log, tls=tls.server_context if tls else None),
+        }
+
+    @property
+    def are_shut(self) -> bool:
+        """Closing takes a moment."""
+        return all(task.done() for task in self._serving)
+
+    @property
+    def may_admit(self) -> bool:
+        """Whether a Beast connection may yet be handed over."""
+        return not self.are_shut or self._doors["feed"].is_greeting
+
+    def open(self, group: asyncio.TaskGroup) -> None:
+        self.are_open = True
+        self._serving = [
+            group.create_task(door.serve(self._listen(port))) for port, door in self._doors.items()
+        ]
+
+    def close(self) -> None:
+        """And send every feeder away."""
+        if self.are_open:
+            self.are_open = False
+            for task in self._serving:
+                task.cancel()
+        self._feeders.send_away(self._feeders)
+
+    def _admit(self, connection: Connection) -> None:
+        self._feeders.add(connection)
+        if not self.are_open:  # closing would discard what it sends before it notices
+            self._feeders.send_away([connection])
+
+    def _listen(self, port: Port) -> socket.socket:
+        address = self._node.config.listen, self._node.spec.ports[port]
+        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+        return socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
