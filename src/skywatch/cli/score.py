@@ -6,6 +6,7 @@ import click
 from skywatch.base.jit import Array
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cli._progress import progress_bar
+from skywatch.core.intake.quarantine import ADVICE, Reason
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import describe_set_aside
 from skywatch.live.delivery.regions import Regions
@@ -14,6 +15,8 @@ from skywatch.offline.files.recordings import count_rows, read_frames
 from skywatch.offline.overlap import ahead
 from skywatch.offline.pipeline import Pipeline
 from skywatch.offline.results import Totals, write_results
+
+_NAMED = 5
 
 
 @click.command()
@@ -45,6 +48,8 @@ def command(
     click.echo(_summary(totals, out))
     for line in describe_set_aside(sites.ids, pipeline.model.radios):
         click.echo(line)
+    for line in _quarantines(pipeline.intake.quarantined(), sites.ids):
+        click.echo(line)
 
 
 def _summary(totals: Totals, out: Path) -> str:
@@ -60,6 +65,13 @@ def _summary(totals: Totals, out: Path) -> str:
     if messages and not clean + suspect:
         lines.append("No position could be checked, so this says nothing about spoofing.")
     return "\n".join(lines)
+
+
+def _quarantines(reasons: dict[int, Reason], ids: list[str]) -> Iterator[str]:
+    for reason in sorted(set(reasons.values())):
+        names = [ids[row] for row, own in reasons.items() if own == reason]
+        more = f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else ""
+        yield f"Quarantined {', '.join(names[:_NAMED])}{more}: {ADVICE[reason]}"
 
 
 def _frames(recordings: tuple[Path, ...], ids: list[str]) -> Iterator[Array]:

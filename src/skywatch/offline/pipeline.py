@@ -12,7 +12,7 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.intake.intake import Intake
-from skywatch.core.intake.records import FRAME, TICK_S
+from skywatch.core.intake.records import FRAME, TICK_S, Batch
 from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.model import Model
 
@@ -22,7 +22,7 @@ _NO_FRAMES = np.zeros(0, FRAME)
 class Pipeline:
     def __init__(self, model: Model) -> None:
         self.model = model
-        self._intake, self._engine = Intake(), Engine()
+        self.intake, self._engine = Intake(), Engine()
         self._calibrator, self._learner = Calibrator(model), Learner(model)
         self._unstudied: list[Training] = []
         self._published: dict[str, Any] = {}
@@ -49,7 +49,11 @@ class Pipeline:
 
     def _step(self, tick: int, frames: Array) -> Outcome:
         self._tick, now = tick, round(tick * TICK_S, 3)
-        outcome, training = self._engine.tick(self._intake.take(frames, now), self.model, now, now)
+        return self.judge(self.intake.take(frames, now), now)
+
+    def judge(self, batch: Batch, now: float) -> Outcome:
+        """One tick of the engine and of learning."""
+        outcome, training = self._engine.tick(batch, self.model, now, now)
         # In the cluster a version must be saved before use, so it misses the next tick. Here too.
         if self._published:
             self.model, self._published = self.model.with_parts(**self._published), {}

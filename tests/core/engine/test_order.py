@@ -18,6 +18,7 @@ from tests.core.engine.stage import (
     cruise,
     first,
     kinds,
+    late,
     passing_by,
 )
 
@@ -47,7 +48,7 @@ def test_what_a_thawed_log_brings_from_beyond_the_watermark_waits_for_it():
 
 
 @pytest.mark.parametrize("seed", [10, 35, 38])
-def test_a_message_that_a_twin_overtakes_while_it_waits_for_a_witness_gets_no_verdict(seed):
+def test_a_message_that_a_twin_overtakes_while_it_waits_for_a_witness_skips_no_seq(seed):
     stage, twin, rng = Stage(), passing_by(52, 45), np.random.default_rng(seed)
     stage.model.radios["delay_spread_s"][4:] = 0.6
     stage.fly(0, 10).fly(0.2, 10, twin, twin)
@@ -58,14 +59,16 @@ def test_a_message_that_a_twin_overtakes_while_it_waits_for_a_witness_gets_no_ve
     assert seqs == list(range(1, len(seqs) + 1))
 
 
+def test_a_message_that_comes_after_the_hold_is_late():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=2.0).fly(10.5, 20)
+    assert [(v["frame"][8:22], v["after_seq"]) for v in late(stage.run())] == [
+        (stage.frames[20], 20)
+    ]
+
+
 def test_a_message_that_only_a_slow_feed_heard_keeps_its_place():
     stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=1.4).fly(10.5, 20)
     assert bodies(stage.run()) == stage.frames
-
-
-def test_a_message_that_comes_after_a_later_verdict_takes_no_seq():
-    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=6.0).fly(10.5, 20)
-    assert bodies(stage.run()) == stage.frames[:20] + stage.frames[21:]
 
 
 @pytest.mark.parametrize("clocked", [True, False])
@@ -127,6 +130,48 @@ def test_a_receiver_that_reports_a_message_three_times_is_one_witness():
     assert kinds(verdicts) == {"insufficient_coverage"}
 
 
+def test_one_radio_under_two_ids_is_one_witness():
+    stage = Stage().fly(0, 20, by=[2])
+    for _, time, clock, body, *_ in list(stage._rows):
+        stage.hear(time, body, 3, clock)
+    verdicts = stage.run()
+    assert {len(verdict["receptions"]) for verdict in verdicts} == {2}
+    assert kinds(verdicts) == {"insufficient_coverage"}
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("path", [cruise, lambda t: cruise(0)], ids=["moving", "frozen"])
+def test_a_second_connection_changes_no_verdict(clocked, path):
+    stage = Stage().fly(0, 20, path, path, clocked=clocked)
+    stage._rows = [(*row[:2], row[2] * clocked, *row[3:]) for row in stage._rows]
+    expected = stage.run()
+    for _, time, clock, body, _, receiver, *_ in list(stage._rows):
+        stage.hear(time - 0.01, body, receiver, clock, 0.05, clocked=clocked, connection=1)
+    told = [(v["seq"], v["frame"], v["verdict"], len(v["receptions"])) for v in stage.run()]
+    assert told == [(v["seq"], v["frame"], v["verdict"], 8) for v in expected]
+
+
+@pytest.mark.parametrize("wrong_s", [1, 30, 40_000])
+def test_one_misdated_copy_costs_its_message_nothing(wrong_s):
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=range(1, 8), late_s=0.2).fly(10.5, 20)
+    stage.hear(T0 + 10 - wrong_s, int(stage.frames[20], 16), 0, clock=1, late_s=wrong_s)
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames and not late(verdicts)
+    assert kinds(verdicts, 5) == {"clean"}
+
+
+def test_a_counter_that_jumps_back_reorders_nothing():
+    stage = Stage().fly(0, 0.5, by=[0])
+    stage.send(-0.5, cruise(0.5), cruise(0.5), by=[0], late_s=1.0)
+    verdicts = stage.run()
+    assert (bodies(verdicts), len(late(verdicts))) == (stage.frames[:1], 1)
+
+
+def test_a_message_after_a_gap_is_held_for_a_second():
+    verdicts = first(Stage().fly(0, 10).fly(12, 14).run(), 12)
+    assert [round(v["issued"] - T0, 1) for v in verdicts] == [13.1, 13.1, 13.1, 13.6]
+
+
 def test_merged_radios_are_no_witnesses():
     stage = Stage().fly(0, 20, flags=HEARSAY)
     verdicts = stage.run()
@@ -155,11 +200,6 @@ def test_silence_is_reported_once_and_seq_outlasts_it():
     assert [v["seq"] for v in stage.run()] == list(range(1, 23))
     lost = [round(o.issued - T0) for o in stage.outcomes for _ in o.lost]
     assert lost == [15, 111, 315]
-
-
-def test_a_lone_copy_that_is_far_late_and_has_no_clock_takes_no_seq():
-    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=12.2, clocked=False).fly(10.5, 30)
-    assert bodies(stage.run()) == stage.frames[:20] + stage.frames[21:]
 
 
 def test_late_copies_take_no_second_seq_while_later_messages_wait():

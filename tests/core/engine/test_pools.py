@@ -27,7 +27,7 @@ def test_a_verdict_names_its_own_copies_however_many_there_are():
 
 
 def test_memory_returns_after_a_burst_of_addresses_and_a_flight_is_judged_as_before():
-    stage = Stage().fly(0, 700)
+    stage = Stage().fly(0, 20).fly(600, 660)
     expected = stage.run()
     burst = np.zeros(40_000, RECEPTION)
     burst["head"], burst["server_time"] = HEAD + 1 + np.arange(len(burst)), T0 + 1

@@ -12,7 +12,8 @@ from skywatch.core.engine.ledger import ledger_after
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.engine.tables import verdict_table
-from tests.core.engine.stage import HEAD, T0, Stage, cruise
+from skywatch.core.intake.records import joined
+from tests.core.engine.stage import HEAD, T0, Stage, cruise, first
 
 
 @pytest.fixture(scope="module")
@@ -77,6 +78,38 @@ def test_another_engine_version_carries_on_seq_and_incidents_from_the_ledger(sta
         seqs = [v["seq"] for v in verdicts if v["aircraft"] == aircraft]
         assert seqs == list(range(1, len(seqs) + 1))
     assert {v["incident"] for v in verdicts} == {v["incident"] for v in stage.expected.values()}
+
+
+@pytest.mark.parametrize("cut_s", [3.35, 15.35, 33])
+def test_an_engine_that_takes_up_anothers_ticks_judges_the_rest_once_and_reports_losses(
+    stage, cut_s
+):
+    engine = Engine()
+    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, cut_s)
+    for outcome in before:
+        ledger = ledger_after(ledger, outcome)
+    engine, now = Engine.from_ledger(ledger, before), T0 + cut_s
+    again = joined(batch for at, batch in stage.batches() if now - 6 < at < now)
+    after = [engine.tick(again, stage.model, now, now)[0], *run(engine, stage, cut_s, np.inf)]
+
+    def told(verdicts):
+        return sorted((v["aircraft"], v["seq"], v["frame"]) for v in first(verdicts))
+
+    assert told(verdict_table(*before, *after).to_pylist()) == told(stage.expected.values())
+    assert not any(outcome.verdicts["late"].any() for outcome in after)
+    lost = np.concatenate([outcome.lost for outcome in before + after])
+    assert len(lost) == 12 and np.isfinite(lost["route_lat"]).all()
+
+
+def test_history_and_the_seqs_of_departed_aircraft_survive_a_snapshot():
+    stage = Stage().fly(0, 5, head=HEAD + 1).fly(500, 720).fly(710, 715, head=HEAD + 1)
+    stage.fly(500, 520, by=[0], late_s=210)
+    engine = Engine()
+    outcomes = run(engine, stage, 0, 705)
+    assert stored(engine).departed.tolist() == [(HEAD + 1 & 0xFFFFFF, 11)]
+    outcomes += run(Engine.restore([stored(engine)]), stage, 705, np.inf)
+    verdicts = verdict_table(*outcomes).to_pylist()
+    assert by_id(verdicts) == by_id(stage.run()) and len(verdicts) == 460
 
 
 def test_shards_are_even_for_a_fleets_run_of_addresses():

@@ -5,13 +5,13 @@ import math
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import ordering, outvoting, precedence, verdicts
 from skywatch.core.engine.context import Output, Tick, Work
-from skywatch.core.engine.history import chains, hindsight
+from skywatch.core.engine.history import chains
+from skywatch.core.engine.late import issue_late
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr, pairs
 from skywatch.core.engine.position.tracks import decode_on
 from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S, Role, Sky
 
-_GATHERING_S = 0.5  # for a late message's other copies, which may show that it is not late
 _NEIGHBOURS = 8
 
 
@@ -38,6 +38,8 @@ def outvote_before(
         if message.dissents and message.fit != next_.fit:
             outvoting.doubt(aircraft, message, tick.now)
             _report(message, out)
+        elif message.clocked and next_.clocked and outvoting.collides(message, next_):
+            outvoting.doubt(aircraft, message, tick.now)
         late = not _may_go_first(sky, aircraft, message, open_, tick.clocks)
         _answer(sky, slot, line, place, late, tick, work, out)
 
@@ -55,7 +57,7 @@ def answer_overdue(sky: Sky, slot: int, line: Array, tick: Tick, work: Work, out
                 _answer(sky, slot, line, place, True, tick, work, out)
             elif message.role == Role.CONTESTED.value:
                 doubted = outvoting.is_doubted(aircraft, message, tick.now)
-                if doubted:
+                if doubted and message.dissents:
                     outvoting.doubt(aircraft, message, tick.now)
                 late = doubted or _is_anyone_waiting(sky.messages, line)
                 late = late or not _may_go_first(sky, aircraft, message, line[:0], tick.clocks)
@@ -75,8 +77,8 @@ def _waits_until(message: Record) -> float:
     if message.role == Role.ANSWERED.value:
         return ordering.settles_at(message)  # it may yet lend its witnesses, or pair with another
     if message.role == Role.CONTESTED.value:
-        return float(max(message.arrived + _GATHERING_S, ordering.all_in_at(message)))
-    return float(message.arrived + _GATHERING_S)
+        return ordering.overdue_at(message)
+    return float(message.arrived + ordering.GATHERING_S)  # they may show that it is not late
 
 
 @inner
@@ -102,32 +104,26 @@ def _answer(
     sky: Sky, slot: int, line: Array, place: int, late: bool, tick: Tick, work: Work, out: Output
 ) -> None:
     aircraft, message = sky.aircraft[slot], sky.messages[line[place]]
-    claim, outvoted = message.claim, message.role == Role.CONTESTED.value
-    kind, resolution_km, chain = Verdict.INSUFFICIENT_COVERAGE.value, math.nan, chains.DOUBTFUL
+    claim = message.claim
     claim.lat, claim.lon = _decode_by_pair(sky.messages, line, place)
-    seq = aircraft.next_seq
-    if late:
-        gap = hindsight.find_gap(sky.pages, aircraft, message, work)
-        seq = hindsight.after_seq(gap, aircraft.next_seq)
-        if gap.on_path or math.isnan(claim.lat):
-            claim.lat, claim.lon = hindsight.decode(gap, message.body)
-        if not outvoted and (gap.on_path or message.corroborated):
-            claim.time, chain = gap.time, chains.LATE
-            kind, resolution_km = hindsight.verdict_then(gap, message)
-        aircraft.late_verdicts += 1
-    else:
-        aircraft.next_seq += 1
-        aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
-    if outvoted and message.fit != NONE:
+    if message.role == Role.CONTESTED.value and message.fit != NONE:
         track = sky.tracks[slot, message.fit]
         claim.lat, claim.lon, _ = decode_on(track, message.body)
         outvoting.count_beat(track.crowd, claim.time)
-    verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)
-    verdict.seq, verdict.late, verdict.outvoted = seq, late, outvoted
-    verdict.late_number, verdict.callsign = aircraft.late_verdicts * late, aircraft.callsign
-    verdict.incident = aircraft.incident.began * (kind == Verdict.SUSPECT.value)
-    verdicts.route_alone(message, verdict, sky.copies, tick.sites)
-    chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])
+    if late:
+        issue_late(sky, aircraft, message, tick, work, out)
+    else:
+        kind = Verdict.INSUFFICIENT_COVERAGE.value
+        verdict = verdicts.begin(message, sky.copies, kind, math.nan, out)
+        verdict.seq, verdict.outvoted = aircraft.next_seq, True
+        verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
+        chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, tick.now, work.entries[0])
+        aircraft.outvoted_route[0], aircraft.outvoted_route[1] = (
+            message.route.lat,
+            message.route.lon,
+        )
+        aircraft.next_seq += 1
+        aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
     message.role = Role.ANSWERED.value
 
 

@@ -1,11 +1,15 @@
 """When a message was sent, from each copy's server time less its lag and its feed's delay."""
 
+from typing import Final
+
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import UNKNOWN_SPREAD_S
 from skywatch.core.engine.state import SAME_S, UNKNOWN_AGE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
 
-_LONGEST_BATCH_S = 0.6
+LONGEST_BATCH_S: Final = 0.6
+"""For which a decoder holds frames before it sends them."""
+
 _SECOND_HAND_S = 3.0
 _LAST_RESORT_S = 1e4
 
@@ -30,7 +34,7 @@ def date(message: Record, reception: Record, flags: int, sent: float, spread_s: 
     A long lag may be a clock that jumped back, so one such copy alone is not believed.
     """
     lag_s = reception.lag_s
-    rank = sent + lag_s + 2.0 * spread_s + (lag_s if lag_s > _LONGEST_BATCH_S else 0.0)
+    rank = sent + lag_s + 2.0 * spread_s + (lag_s if lag_s > LONGEST_BATCH_S else 0.0)
     agreed = abs(sent - message.earliest) + spread_s < SAME_S and flags & CLOCKED
     if agreed and sent < message.claim.time - SAME_S:
         rank = sent
@@ -38,7 +42,7 @@ def date(message: Record, reception: Record, flags: int, sent: float, spread_s: 
         rank += _SECOND_HAND_S
     if spread_s >= UNKNOWN_AGE_S:
         rank = sent + _LAST_RESORT_S
-    elif message.spread_s >= UNKNOWN_AGE_S:
+    elif message.spread_s >= UNKNOWN_AGE_S and not flags & CLOCKED:
         sent = min(sent, message.claim.time)
     if rank < message.rank:
         message.rank, message.claim.time, message.spread_s = rank, sent, spread_s

@@ -17,22 +17,25 @@ from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine import dating, pools
 from skywatch.core.engine.context import BLOCK, Tick
-from skywatch.core.engine.repeats import is_repeating, note_repeat
+from skywatch.core.engine.ordering import GATHERING_S
+from skywatch.core.engine.repeats import is_repeating, note_repeat, was_repeated
 from skywatch.core.engine.state import (
     BLANK_MESSAGE,
     MAX_COPIES,
     NONE,
     SAME_S,
+    SETTLE_S,
+    UNKNOWN_AGE_S,
+    Repeat,
     Role,
     Sky,
     bit_of,
 )
 from skywatch.core.engine.warming import warm_receptions
-from skywatch.core.intake.clock import clock_seconds, is_marker
-from skywatch.core.intake.records import CLOCKED, GPS_CLOCK, HEARSAY
+from skywatch.core.intake.clock import COUNTS_PER_S, clock_seconds, is_marker
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
 from skywatch.core.model.clocks import arrival_m
 
-_ECHO_S = 0.1  # some decoders report one reception two or three times
 _FLIGHT_S = 0.01  # longer than any signal takes
 _AGREED_S = 0.25
 _VOTERS = 4
@@ -56,10 +59,13 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, cur
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
         sent, spread_s = dating.sent_at(reception, feeds)
         aircraft = sky.aircraft[slots[row]]
-        index, held, repeats = _match(aircraft, sky, reception, sent, spread_s, tick.clocks)
+        index, held, repeat = _match(aircraft, sky, reception, sent, spread_s, tick.clocks)
         if index == NONE:
-            index = _open(aircraft, sky, reception, repeats, tick.now)
+            index = _open(aircraft, sky, reception, tick.now)
         message = sky.messages[index]
+        if repeat:
+            message.repeat = max(message.repeat, repeat)
+            note_repeat(aircraft, message.body)
         if not held and message.count < MAX_COPIES:
             _join(message, sky, reception, flags)
             message.share = max(message.share, share)
@@ -87,35 +93,40 @@ def gather(message: Record, copies: Array, heard: Array) -> int:
 @inner
 def _match(
     aircraft: Record, sky: Sky, reception: Record, sent: float, spread_s: float, clocks: Array
-) -> tuple[int, bool, bool]:
+) -> tuple[int, bool, int]:
     """The open message that this is a copy of, or NONE.
 
-    Also whether that has this receiver's copy already, and whether a new one repeats an open one.
+    Also whether that has this receiver's copy already, and what this shows of its `Repeat`.
     """
     body: Any = np.int64(reception.body)
-    best, best_apart_s, best_held, any_open = NONE, math.inf, False, False
-    index = aircraft.newest if aircraft.open_bits & bit_of(body) else NONE
+    best, best_apart_s, best_held, repeat = NONE, math.inf, False, Repeat.NONE.value
+    index, noted = aircraft.newest if aircraft.open_bits & bit_of(body) else NONE, False
     while index != NONE:
         message = sky.messages[index]
         if message.body == body and message.head == reception.head:
-            apart_s, any_open = abs(sent - message.claim.time), True
-            repeating = is_repeating(aircraft, body)
+            repeating, apart_s = is_repeating(aircraft, body), abs(sent - message.claim.time)
             held, earlier_s = _since_own_copy_s(message, sky.copies, reception, repeating)
-            if earlier_s < _ECHO_S or (apart_s < SAME_S and not repeating):
-                return int(index), held, False
-            counted_s = _by_calibrated_clocks_s(message, sky.copies, reception, clocks)
+            prompt = earlier_s == math.inf and apart_s < SAME_S
+            if earlier_s < SAME_S or (prompt and not repeating and not message.repeat):
+                return int(index), held, Repeat.NONE.value
+            repeat = max(repeat, Repeat.TIMED.value)
+            noted |= message.repeat == Repeat.SHOWN.value
             if earlier_s < math.inf:
-                note_repeat(aircraft, body)
-            elif abs(counted_s) < _FLIGHT_S:
-                return int(index), held, False
-            elif not _is_later(message, sky.copies, counted_s, sent) and apart_s < best_apart_s:
-                best, best_apart_s, best_held = index, apart_s, held
+                if earlier_s < SETTLE_S and (message.judged or not message.unique):
+                    repeat = Repeat.SHOWN.value
+            else:
+                counted_s = _by_calibrated_clocks_s(message, sky.copies, reception, clocks)
+                apart_s *= not abs(counted_s) < _FLIGHT_S
+                if apart_s < best_apart_s and not _is_later(message, sky.copies, counted_s, sent):
+                    best, best_apart_s, best_held = index, apart_s, held
         index = message.older
-    still = best != NONE and is_repeating(aircraft, body) and not aircraft.moving
-    apart = still and best_apart_s > SAME_S + 1.5 * (spread_s + sky.messages[best].spread_s)
-    if apart and not reception.flags & HEARSAY:
-        return NONE, False, True
-    return best, best_held, any_open
+    if best != NONE and was_repeated(aircraft, body) and not aircraft.moving:
+        spread_s += sky.messages[best].spread_s
+        dated = spread_s < UNKNOWN_AGE_S and not reception.flags & HEARSAY
+        if dated and best_apart_s > SAME_S + 1.5 * spread_s:
+            return NONE, False, repeat
+    joins = best != NONE and (noted or repeat != Repeat.SHOWN.value)
+    return best, best_held, Repeat.NONE.value if joins else repeat
 
 
 @inner
@@ -165,19 +176,29 @@ def _since_own_copy_s(
                 return True, 0.0
             if reception.flags & HEARSAY or not (same_line or counter != copy.counter):
                 return True, math.inf
-            by_clock_s = abs(clock_seconds(reception.clock, reception.flags) - copy.reading_s)
-            by_server_s = abs(reception.server_time - reception.lag_s - copy.heard)
-            return True, float(by_server_s if math.isnan(by_clock_s) else by_clock_s)
+            return True, _between_s(copy, reception)
     return False, math.inf
 
 
 @inner
-def _open(aircraft: Record, sky: Sky, reception: Record, repeats: bool, now: float) -> int:
+def _between_s(copy: Record, reception: Record) -> float:
+    """Between two of one receiver's frames. Counters far out of step are of two merged radios."""
+    by_server_s = abs(reception.server_time - reception.lag_s - copy.heard)
+    by_clock_s = abs(clock_seconds(reception.clock, reception.flags) - copy.reading_s)
+    if abs(by_clock_s - by_server_s) < SETTLE_S:
+        return float(by_clock_s)
+    if reception.clock and reception.flags & (BACKLOG | CLOCKED) == BACKLOG:  # it came all at once
+        return float(min((reception.clock - copy.counter & 0xFFFF_FFFF) / COUNTS_PER_S, 1.0))
+    return float(by_server_s)
+
+
+@inner
+def _open(aircraft: Record, sky: Sky, reception: Record, now: float) -> int:
     index = pools.take(sky.spare_messages)
     sky.messages[index] = BLANK_MESSAGE[0]
     message = sky.messages[index]
     message.body, message.head, message.arrived = reception.body, reception.head, now
-    message.kept_until, message.repeats = now + 0.5, repeats  # for the rest of a backlog's copies
+    message.kept_until = now + GATHERING_S
     stamp = message.stamp
     stamp.receiver, stamp.connection = reception.receiver, reception.connection
     stamp.clock = reception.clock

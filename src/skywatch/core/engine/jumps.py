@@ -31,8 +31,8 @@ from skywatch.core.engine.timing import ranges as rg
 from skywatch.core.intake.records import BACKLOG
 from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 
-_OUTLAST_GLITCH = 4  # positions go out at least 0.4 s apart, so this many span over a second
-_GLITCH_S = 1.25  # a second, and the most that three messages can span beyond it
+OUTLAST_GLITCH = 4  # positions go out at least 0.4 s apart, so this many span over a second
+GLITCH_S = 1.25  # a second, and the most that three messages can span beyond it
 _TESTED_S = 12.0  # after which the old track's prediction says too little
 _LEAP_TESTED_S = 28.0
 _MESSAGE_CHI2 = 6.0
@@ -41,9 +41,9 @@ _TOTAL_CHI2 = 24.0
 # Means over the messages, in nats. They share their hearers, so a sum would overstate.
 _CONVINCING = 2.0
 _FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
-_NOT_AGAINST = -2.0
+NOT_AGAINST = -2.0
 
-_PLAIN_LEAP_M = 1300.0
+PLAIN_LEAP_M = 1300.0
 _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
 
@@ -82,7 +82,7 @@ def test(
     if not _has_lasted(sky, old, near, newest, shared, work.open[:count], tick.zones):
         return Reason.NONE.value, False
     far = motion.miss_m(old.motion, anchor, newest.claim.time) > 1e3 * LONG_JUMP_KM
-    comparable = decoded and is_confirmed(near) and (far or near.leap_m > _PLAIN_LEAP_M)
+    comparable = decoded and is_confirmed(near) and (far or near.leap_m > PLAIN_LEAP_M)
     timed = compared = 0
     total_chi2 = total_llr = 0.0
     rivals.begin(work.debts)
@@ -110,7 +110,7 @@ def test(
             reason = Reason.JUMP_FINGERPRINT.value
         elif _is_one_flight(sky.aircraft[slot], old, near, newest):
             unbroken = near.began - old.motion.time < _TESTED_S or standing.is_crawling(near)
-            if total_llr > (_NOT_AGAINST if unbroken else _FAVOURED) * compared:
+            if total_llr > (NOT_AGAINST if unbroken else _FAVOURED) * compared:
                 reason = Reason.JUMP.value
     return reason, True
 
@@ -142,7 +142,7 @@ def _has_lasted(
     if newest.track != NONE and not shared and near.began > old.motion.time:
         earliest = min(earliest, near.began)
     span_s = latest - earliest
-    if span_s > _GLITCH_S + 2.0 * newest.spread_s or (strays >= _OUTLAST_GLITCH and span_s > 0.8):
+    if span_s > GLITCH_S + 2.0 * newest.spread_s or (strays >= OUTLAST_GLITCH and span_s > 0.8):
         return True
     missed_a_beat = strays >= 2 and latest - old.motion.time > 3.0 * LEAST_INTERVAL_S
     there = motion.predict(old.motion, latest)
@@ -176,9 +176,9 @@ def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record) 
     Otherwise it may be another aircraft with the address, or a spoof that has just ended.
     """
     gap_s = new.began - old.motion.time
-    if new.leap_m < _PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
+    if new.leap_m < PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
         return False
-    if not kinematics.is_steady(new, 1 if message.clocked else _OUTLAST_GLITCH):
+    if not kinematics.is_steady(new, 1 if message.clocked else OUTLAST_GLITCH):
         return False
     level = abs(new.alt_m - old.alt_m) < _CLIMB_M + _CLIMB_M_S * (new.motion.time - old.motion.time)
     doubted = aircraft.incident.began or old.leap_m or standing.is_questioned(old, old.motion.time)

@@ -20,6 +20,8 @@ LONGEST_HOLD_S: Final = 2.2
 """A message has its verdict this long after `now` has passed its first copy and it was given."""
 JUDGED_BY_S: Final = 3.25
 """And this long after it was really sent, if its first copy took 2 s at most."""
+GATHERING_S: Final = 0.5
+"""For the other copies of a message that came late."""
 
 _NO_ROOM_S = 0.78
 _HOLD_S = 1.0
@@ -92,6 +94,12 @@ def all_in_at(message: Record) -> float:
     """When the slowest feed should have brought its copy. An unlearned feed may itself be that."""
     unlearned = message.spread_s >= UNKNOWN_SPREAD_S
     return float(message.claim.time + (_UNLEARNED_FEED_S if unlearned else _SLOWEST_FEED_S))
+
+
+@inner
+def overdue_at(message: Record) -> float:
+    """When it has waited long enough, for its copies or for a backlog that keeps going first."""
+    return float(max(all_in_at(message), message.arrived + GATHERING_S))
 
 
 @inner

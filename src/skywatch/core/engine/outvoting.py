@@ -6,24 +6,27 @@ the others. It waits to one side for more copies. If none come it is *outvoted*:
 of insufficient coverage, and changes no track, route or incident.
 
 A real jump is often heard by few receivers at first. So contested messages from one place pool
-their witnesses, and two are enough once the crowd's own track has fallen silent.
+their witnesses, and any one is enough once the crowd's own track has fallen silent. Receivers that
+keep being outvoted are *doubted* about that aircraft. They get neither benefit for some seconds
+after the crowd last heard it, or for as long as it has an incident.
 """
 
 import math
 from typing import Final
 
-from skywatch.base.geo import distance_m, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.history.pages import cpr_steps
+from skywatch.core.engine.ordering import overdue_at
 from skywatch.core.engine.position import cpr, pairs
-from skywatch.core.engine.state import NONE, SURE_S, bit_of
+from skywatch.core.engine.state import NONE, SURE_S
 
 CROWD: Final = 3
 SILENT_S: Final = 1.9
 """The crowd's track has missed too many messages for that to be chance."""
 
-_LASTS_S = 10.0  # as long as an aircraft's last verdict stands
-_DOUBTED_S = 30.0
+_LASTS_S = 10.0
+_AUTHORITY_S = 7.5  # so that an address which is still heard is not `lost` meanwhile
+_DOUBTED_S, _OUTLAST_GLITCH = 30.0, 4
 _LOOSE = 0.6  # of the miss that would be a jump. Nearer claims cannot drag a track off the crowd's.
 _LEAST_APART_S = 0.25
 _BEAT_S, _BURST_S = 0.35, 2.0  # a transponder averages 0.5 s, but its messages may come bunched
@@ -37,37 +40,30 @@ def is_contested(
 ) -> bool:
     """For a message whose `fit` is set. Also notes whether the crowd is behind it."""
     message = messages[line[place]]
-    time, strong = message.claim.time, message.third != NONE
-    message.dissents, message.backed = True, strong
-    if message.fit != NONE:
-        track = tracks[message.fit]
-        note_hearers(track.crowd, message)
-        crowded = is_crowded(track.crowd, time)
-        leading = crowded or track.generation == aircraft.main_generation
-        if strong or (leading and not _is_superseded(aircraft, tracks, message)):
-            if crowded and not strong and _is_one_too_many(track, messages, line, place):
-                message.dissents = False
-                return bool(now - aircraft.crowd_at < SILENT_S)
-            message.dissents = crowded and not strong and message.miss > _LOOSE
-            message.backed = crowded and not message.dissents
-            if not message.dissents:
-                return False
-    elif strong:
-        aircraft.strayed_at = max(aircraft.strayed_at, time)
-    if strong or not (has_authority(aircraft, now) or aircraft.incident.began):
+    strong = message.third != NONE
+    doubted = not strong and is_doubted(aircraft, message, now)
+    message.dissents, message.backed = not _is_with_crowd(aircraft, tracks, message), strong
+    if strong:
+        if message.fit == NONE:
+            aircraft.strayed_at = max(aircraft.strayed_at, message.claim.time)
         return False
-    witnesses = _pooled(messages, line, place)
-    message.backed = witnesses == CROWD
-    if message.backed or is_doubted(aircraft, message, now):
-        return not message.backed
-    if has_authority(aircraft, now):
-        return bool(witnesses < 2 or now - aircraft.crowd_at < SILENT_S)
-    return bool(witnesses < 2 and message.fit == NONE and not _is_reachable(aircraft, message))
+    unanswered = now >= overdue_at(message) and aircraft.crowd_at <= message.arrived
+    heard: bool = now - aircraft.crowd_at < SILENT_S and not unanswered
+    if not message.dissents:
+        track = tracks[message.fit]
+        crowded = is_crowded(track.crowd, message.claim.time)
+        surplus = doubted or (crowded and _is_one_too_many(track, messages, line, place))
+        message.backed = crowded and not surplus
+        return bool(surplus and heard)
+    if doubted:
+        return bool(has_authority(aircraft, now) or aircraft.incident.began)
+    message.backed = has_authority(aircraft, now) and _is_pooled_crowd(messages, line, place)
+    return heard and not message.backed
 
 
 @inner
 def has_authority(aircraft: Record, now: float) -> bool:
-    return bool(now - aircraft.crowd_at < _LASTS_S)
+    return bool(now - aircraft.crowd_at < _AUTHORITY_S)
 
 
 @inner
@@ -107,24 +103,57 @@ def count_beat(crowd: Record, time: float) -> None:
 
 @inner
 def doubt(aircraft: Record, message: Record, now: float) -> None:
-    """These witnesses put the aircraft elsewhere, while the crowd went on hearing it."""
+    """These witnesses contradicted the crowd while it went on hearing the aircraft.
+
+    Only the latest two are kept, so a crowd is never doubted as a whole.
+    """
+    doubted = aircraft.doubted
     if now - aircraft.doubted_at > _DOUBTED_S:
-        aircraft.doubted = 0
-    aircraft.doubted, aircraft.doubted_at = aircraft.doubted | message.receiver_bits, now
+        doubted[0], doubted[1], aircraft.offences = NONE, NONE, 0
+    for receiver in (message.witness, message.second):
+        if receiver != NONE and receiver != doubted[0]:
+            doubted[0], doubted[1] = receiver, doubted[0]
+    aircraft.doubted_at, aircraft.offences = now, min(aircraft.offences + 1, _OUTLAST_GLITCH)
 
 
 @inner
 def is_doubted(aircraft: Record, message: Record, now: float) -> bool:
-    """Now and then by mistake, which only makes a message wait for a third witness."""
-    others = 0
+    """Whether it has no witnesses but those that keep contradicting the crowd."""
+    if aircraft.offences < _OUTLAST_GLITCH or now - aircraft.doubted_at > _DOUBTED_S:
+        return False
+    doubted = True
     for receiver in (message.witness, message.second):
-        others |= 0 if receiver == NONE else bit_of(receiver) & ~aircraft.doubted
-    return bool(now - aircraft.doubted_at <= _DOUBTED_S and not others)
+        doubted &= receiver == NONE or receiver in (aircraft.doubted[0], aircraft.doubted[1])
+    return doubted
+
+
+@inner
+def collides(message: Record, other: Record) -> bool:
+    """Whether the crowd heard the other so close in time that one transponder cannot send both."""
+    close = abs(other.claim.time - message.claim.time) < _LEAST_APART_S
+    sure = other.spread_s + message.spread_s < SURE_S
+    return bool(close and sure and other.third != NONE and other.fit == message.fit)
 
 
 @inner
 def _all_heard_at(crowd: Record) -> float:
     return float(min(crowd.times[0], crowd.times[1], crowd.times[2]))
+
+
+@inner
+def _is_with_crowd(aircraft: Record, tracks: Array, message: Record) -> bool:
+    """Whether it simply continues a track that the crowd hears, or was the last to hear."""
+    if message.fit == NONE:
+        return False
+    track = tracks[message.fit]
+    note_hearers(track.crowd, message)
+    if message.third != NONE:
+        return True
+    if _is_superseded(aircraft, tracks, message):
+        return False
+    if is_crowded(track.crowd, message.claim.time):
+        return bool(message.miss <= _LOOSE)
+    return bool(track.generation == aircraft.main_generation)
 
 
 @inner
@@ -140,21 +169,15 @@ def _is_superseded(aircraft: Record, tracks: Array, message: Record) -> bool:
 @inner
 def _is_one_too_many(track: Record, messages: Array, line: Array, place: int) -> bool:
     message = messages[line[place]]
-    time = message.claim.time
-    if track.crowd.beat > time + 0.5 * _BURST_S:
-        return True
+    crowded_out = track.crowd.beat > message.claim.time + 0.5 * _BURST_S
     for index in line[max(place - 2, 0) : place + 3]:
-        other = messages[index]
-        close = abs(other.claim.time - time) < _LEAST_APART_S
-        sure = other.spread_s + message.spread_s < SURE_S
-        if close and sure and other.third != NONE and other.fit == message.fit:
-            return True
-    return False
+        crowded_out |= collides(message, messages[index])
+    return bool(crowded_out)
 
 
 @inner
-def _pooled(messages: Array, line: Array, place: int) -> int:
-    """How many receivers, up to the crowd, have lately put the aircraft where this message does."""
+def _is_pooled_crowd(messages: Array, line: Array, place: int) -> bool:
+    """Whether three receivers have lately put the aircraft where this message does."""
     message = messages[line[place]]
     one, two = message.witness, message.second
     for index in line[max(place - _NEIGHBOURS, 0) : place + _NEIGHBOURS]:
@@ -167,9 +190,9 @@ def _pooled(messages: Array, line: Array, place: int) -> int:
                     and _are_together(message, other)
                 ):
                     if two != NONE:
-                        return CROWD
+                        return True
                     one, two = receiver, one
-    return int(one != NONE) + int(two != NONE)
+    return False
 
 
 @inner
@@ -178,16 +201,3 @@ def _are_together(message: Record, other: Record) -> bool:
     if cpr.is_odd(message.body) == cpr.is_odd(other.body):
         return bool(5.0 * cpr_steps(message.body, other.body) < 300.0 + _FASTEST_M_S * apart_s)
     return not math.isnan(pairs.decode(message, other.body, apart_s)[0])
-
-
-@inner
-def _is_reachable(aircraft: Record, message: Record) -> bool:
-    """From the aircraft's last claim. One that has none may be anywhere."""
-    last = aircraft.route
-    if math.isnan(last.lat):
-        return True
-    lat, lon = cpr.decode_near(message.body, last.lat, last.lon)
-    if math.isnan(lat):
-        return False
-    away_m = distance_m(to_point(lat, lon, 0.0), to_point(last.lat, last.lon, 0.0))
-    return bool(away_m < 1000.0 + _FASTEST_M_S * (message.claim.time - aircraft.last_time))

@@ -14,7 +14,8 @@ from typing import Final
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine.state import SETTLE_S, UNKNOWN_AGE_S
+from skywatch.core.engine.dating import LONGEST_BATCH_S
+from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
 from skywatch.core.intake.records import BACKLOG
 from skywatch.core.model.clocks import arrival_m
 
@@ -61,13 +62,14 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
     by_place = (
         _sign(placed_s, max(_CLEAR_S, message.blur_s)) if abs(placed_s - apart_s) < slack_s else 0
     )
-    by_time = _sign(apart_s, _CLEAR_S + 4.0 * spread_s) if spread_s < UNKNOWN_AGE_S else 0
+    noise_s = _CLEAR_S + 4.0 * spread_s
+    by_time = _sign(apart_s, noise_s) if spread_s < UNKNOWN_AGE_S else 0
     if by_place and by_place == by_time:
         return by_place
     by_counter = _by_one_receiver(message, other, copies, apart_s, slack_s)
-    if not by_counter:
+    if not by_counter and not _may_have_jumped(message if apart_s > 0.0 else other, copies):
         counted_s = _by_calibrated_clocks(message, other, copies, clocks)
-        by_counter = _sign(counted_s, 1e-2) if abs(counted_s - apart_s) < slack_s else 0
+        by_counter = _sign(counted_s, 2.0 * _CLEAR_S) if abs(counted_s - apart_s) < noise_s else 0
     if by_counter:
         return 0 if by_counter == -by_place and by_counter != by_time else by_counter
     if by_place:
@@ -80,7 +82,8 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
 def is_passed(aircraft: Record, message: Record) -> bool:
     """Whether a later message seems to have its `seq`. A mistake costs only a late verdict."""
     apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
-    if apart_s > -SETTLE_S and _follows(message.stamp, aircraft.last_stamp):
+    plausible = apart_s > -SETTLE_S and not lead_s < -_WAITING_S  # or the counter has restarted
+    if plausible and _follows(message.stamp, aircraft.last_stamp):
         return False
     if message.spread_s >= UNKNOWN_AGE_S:
         return _is_old(lead_s, message.claim.time - aircraft.last_dated)
@@ -89,10 +92,20 @@ def is_passed(aircraft: Record, message: Record) -> bool:
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged.
     doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
-    if doubted and lead_s < -(max(_CLEAR_S, message.blur_s) if rough else _LATENCY_S):
+    sure = message.third != NONE and message.clocked and message.spread_s < ROUGH_S
+    if (
+        doubted
+        and not sure
+        and lead_s
+        < -(max(_CLEAR_S, message.blur_s) if rough or not message.clocked else _LATENCY_S)
+    ):
         return True
     if rough and apart_s > -SETTLE_S and _CLEAR_S < lead_s < _WAITING_S:
         return False
+    outranks = message.third != NONE and not aircraft.last_strong
+    if message.clocked and not rough and not outranks and apart_s < -spread_s:
+        # Another aircraft's. Its first copy may be in a stalled log, from before the last one's.
+        return bool(message.claim.time + TOGETHER_S < aircraft.latest_seen or apart_s < -_TWIN_S)
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return bool(apart_s < -max(_TWIN_S, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))
 
@@ -121,17 +134,31 @@ def _is_old(lead_s: float, room_s: float) -> bool:
 def _by_one_receiver(
     message: Record, other: Record, copies: Array, apart_s: float, slack_s: float
 ) -> int:
-    """The order that the receivers which heard both agree on, if there are any."""
+    """The order that the receivers which heard both agree on, if there are any.
+
+    A counter that runs against its own stream may have jumped back, so it takes two of those.
+    """
     before = after = 0
     for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
         for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
             if own.receiver == others.receiver:
                 counted_s = others.reading_s - own.reading_s
+                one_stream, sooner = own.connection == others.connection, own.id < others.id
                 if abs(counted_s - apart_s) < slack_s:
-                    before, after = before + (counted_s > 0.0), after + (counted_s < 0.0)
-                elif own.flags & others.flags & BACKLOG and own.connection == others.connection:
-                    before, after = before + (own.id < others.id), after + (own.id > others.id)
-    return int(before > 2 * after) - int(after > 2 * before)
+                    weight = 2 if one_stream and sooner == (counted_s > 0.0) else 1
+                    before += weight * (counted_s > 0.0)
+                    after += weight * (counted_s < 0.0)
+                elif one_stream and (
+                    own.flags & others.flags & BACKLOG or own.heard == others.heard
+                ):
+                    before, after = before + 2 * sooner, after + 2 * (not sooner)
+    return int(before > 2 * after + 1) - int(after > 2 * before + 1)
+
+
+@inner
+def _may_have_jumped(message: Record, copies: Array) -> bool:
+    """A clock that jumps back makes its copy look slow, and so sent earlier than it was."""
+    return bool(not message.corroborated and copies[message.copies].lag_s > LONGEST_BATCH_S)
 
 
 @inner

@@ -8,39 +8,41 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Work
 from skywatch.core.engine.history import chains, hindsight
 from skywatch.core.engine.position import cpr
-from skywatch.core.engine.state import NONE, SAME_S, SETTLE_S, SURE_S, UNKNOWN_AGE_S
+from skywatch.core.engine.state import NONE, SAME_S, SETTLE_S, SURE_S, UNKNOWN_AGE_S, Repeat, Sky
 
 _LIVE_S = 2.0
 _UNDISTURBED_S = 30.0
 
 
 @inner
-def is_copy(
-    pages: Array, aircraft: Record, tracks: Array, message: Record, now: float, work: Work
-) -> bool:
+def is_copy(sky: Sky, slot: int, message: Record, now: float, work: Work) -> bool:
     """For a message whose `fit` and `lead_s` are set."""
+    aircraft, tracks, pages = sky.aircraft[slot], sky.tracks[slot], sky.pages
     if message.unique or _is_next_step(pages, aircraft, tracks, message, now):
         message.unique = True
         return False
     equal, nearest_s = chains.look_up(pages, aircraft, message, now, work.cursor, work.entries)
-    message.unique = not equal
-    if not equal:
+    again = _follows_own_copy(aircraft, message, sky.copies)
+    shown = again or message.repeat == Repeat.SHOWN.value
+    message.unique = not equal or (equal == 1 and shown)
+    if message.unique:
         return False
     time, sure = message.claim.time, message.clocked and message.spread_s < SURE_S
     if sure and nearest_s < SAME_S + message.spread_s:
         return True
     if message.spread_s >= UNKNOWN_AGE_S:
         unheard = time - aircraft.last_dated > _LIVE_S
-        return not (unheard and (message.repeats or _follows_own_copy(aircraft, message)))
+        draining = message.repeat and aircraft.last_spread_s >= UNKNOWN_AGE_S
+        return not (unheard and (again or draining))
     if time < aircraft.last_time - (0.0 if sure else 2.0 * message.spread_s):
-        if not (sure and (message.repeats or equal > 1)):
+        if not (sure and equal > 1):
             return True
-        return hindsight.find_gap(pages, aircraft, message, work).after == NONE
-    if (message.repeats and nearest_s < SETTLE_S) or (sure and message.third != NONE):
+        return not hindsight.stood_still(hindsight.find_gap(pages, aircraft, message, work))
+    if (message.repeat and nearest_s < SETTLE_S) or (sure and message.third != NONE):
         return False
     if not (aircraft.hovering or is_last_place(aircraft, message.body)):
         return True
-    if message.repeats or _follows_own_copy(aircraft, message):
+    if message.repeat or again:
         note_repeat(aircraft, message.body)
     repeating = is_repeating(aircraft, message.body) and nearest_s > SAME_S
     return not (repeating or (sure and message.corroborated))
@@ -48,12 +50,19 @@ def is_copy(
 
 @inner
 def is_repeating(aircraft: Record, body: int) -> bool:
-    return bool(aircraft.hovering or aircraft.repeated[cpr.is_odd(body)] == cpr.position_bits(body))
+    return bool(
+        aircraft.hovering or not cpr.position_bits(aircraft.repeated[cpr.is_odd(body)] ^ body)
+    )
+
+
+@inner
+def was_repeated(aircraft: Record, body: int) -> bool:
+    return bool(aircraft.repeated[cpr.is_odd(body)] == body)
 
 
 @inner
 def note_repeat(aircraft: Record, body: int) -> None:
-    aircraft.repeated[cpr.is_odd(body)] = cpr.position_bits(body)
+    aircraft.repeated[cpr.is_odd(body)] = body
 
 
 @inner
@@ -71,15 +80,17 @@ def _is_next_step(
     doubtful = aircraft.pages[chains.DOUBTFUL]
     if doubtful != NONE and now - pages[doubtful].written < _UNDISTURBED_S:
         return False
-    since_s = message.claim.time - tracks[message.fit].motion.time
-    return bool(0.0 < since_s < _LIVE_S and message.spread_s < UNKNOWN_AGE_S)
+    time = message.claim.time
+    fresh = aircraft.last_time < time < tracks[message.fit].motion.time + _LIVE_S
+    return bool(fresh and message.spread_s < UNKNOWN_AGE_S)
 
 
 @inner
-def _follows_own_copy(aircraft: Record, message: Record) -> bool:
+def _follows_own_copy(aircraft: Record, message: Record, copies: Array) -> bool:
     """Whether the connection that first brought these bytes has brought them again."""
-    odd = cpr.is_odd(message.body)
-    stamp, earlier = message.stamp, aircraft.last_stamps[odd]
-    same_feed = stamp.receiver == earlier.receiver and stamp.connection == earlier.connection
-    again = stamp.clock != earlier.clock or not stamp.clock
-    return bool(same_feed and again and aircraft.last_body[odd] == message.body)
+    odd, again = cpr.is_odd(message.body), False
+    earlier = aircraft.last_stamps[odd]
+    for copy in copies[message.copies : message.copies + message.count]:
+        if copy.receiver == earlier.receiver and copy.connection == earlier.connection:
+            again = copy.counter != earlier.clock & 0xFFFF_FFFF or not earlier.clock
+    return bool(again and aircraft.last_body[odd] == message.body)

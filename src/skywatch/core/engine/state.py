@@ -33,6 +33,14 @@ SAME_S: Final = 0.2
 """Half the least interval between two messages."""
 
 
+class Repeat(IntEnum):
+    """Why a message is not a copy of an open one with the same bytes."""
+
+    NONE = 0  # there was none
+    TIMED = 1
+    SHOWN = 2  # one receiver reported both, and both may be copies of closed ones
+
+
 class Role(IntEnum):
     """What an open message is waiting for. `triage` explains the middle four."""
 
@@ -52,6 +60,17 @@ STAMP = np.dtype([("receiver", "i4"), ("connection", "i4"), ("clock", "i8")], al
 
 VOTE = np.dtype([("callsign", "i8"), ("time", "f8"), ("receiver", "i4")], align=True)
 
+LATE_CASE = np.dtype(
+    [
+        *((name, "f8") for name in ("since", "until", "shared_at")),
+        ("total_llr", "f4"),
+        ("messages", "u4"),
+        ("seq", "u4"),  # of the numbered message after them
+    ],
+    align=True,
+)
+"""Late messages of one gap that were far from the aircraft's path."""
+
 MESSAGE = whole_lines(
     [
         ("body", "i8"),
@@ -69,7 +88,7 @@ MESSAGE = whole_lines(
         ("corroborated", "?"),  # it has a second witness
         ("judged", "?"),  # it has a seq in its own right
         ("clocked", "?"),  # a steady counter dates it
-        ("repeats", "?"),  # an open message had the same bytes, and this is not a copy of that
+        ("repeat", "u1"),
         ("claim", CLAIM),  # all but the time is NaN until it is decoded
         ("witness", "i4"),  # the first and the second
         ("second", "i4"),
@@ -90,7 +109,7 @@ MESSAGE = whole_lines(
         ("blur_s", "f4"),
         ("miss", "f4"),
         ("fit", "i1"),
-        ("unique", "?"),  # its bytes are not in the history
+        ("unique", "?"),  # it is known to be no copy of a closed message
         ("count_sorted", "u2"),  # how many copies it had when its role was last decided
         ("overtaken", "?"),  # a message that arrived after it has a seq
         ("dissents", "?"),  # it does not simply continue the crowd's track
@@ -106,7 +125,7 @@ AIRCRAFT = whole_lines(
         ("open_bits", "i8"),  # `bit_of` each open message, to spare a search of them
         ("hovering", "?"),
         ("moving", "?"),  # neither, until a track shows which
-        ("repeated", "i8", 2),  # by parity: the last position that it was seen to send twice
+        ("repeated", "i8", 2),  # by parity: the last body that it was seen to send twice
         ("last_time", "f8"),  # of the last message that took a seq in its own right
         ("last_dated", "f8"),  # the same, leaving out those of unknown age
         ("last_spread_s", "f8"),
@@ -122,10 +141,12 @@ AIRCRAFT = whole_lines(
         ("crowd_at", "f8"),  # the engine's time when the crowd last heard it
         ("strayed_at", "f8"),  # when the crowd last heard a message that fitted no track
         ("doubted_at", "f8"),
-        ("doubted", "i8"),  # `bit_of` each receiver that was lately outvoted about its place
+        ("doubted", "i4", 2),  # the receivers that were last outvoted about it
+        ("offences", "u4"),  # how often that has happened lately
         ("main_generation", "u4"),  # of the track that the crowd last heard
         ("late_verdicts", "u4"),
         ("callsign", "i8"),
+        ("last_strong", "?"),  # its last message had three witnesses
         ("corroborated", "?"),  # some message of it had two witnesses
         ("loose_body", "i8", 2),  # the last message of each parity that joined no track
         ("loose_time", "f8", 2),
@@ -135,12 +156,14 @@ AIRCRAFT = whole_lines(
         ("generations", "u4"),
         ("lost", "?"),
         ("route", ROUTE),
+        ("outvoted_route", "f4", 2),  # where its last outvoted verdict went
         ("still", STILL),
         ("sharing", SHARING),
         ("incident", INCIDENT),
         ("pages", "i4", 3),  # the newest of each chain of its history
         ("cursors", CURSOR, 3),
         ("votes", VOTE, 6),
+        ("late_case", LATE_CASE),
     ]
 )
 

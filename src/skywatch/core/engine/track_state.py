@@ -16,7 +16,6 @@ CROWD = np.dtype(
         ("times", "f8", 3),  # at which its three latest hearers last heard it
         ("beat", "f8"),  # when a transponder would have got through the messages that it has had
         ("receivers", "i4", 3),
-        ("strong", "?"),  # three of them heard its last message
     ],
     align=True,
 )

@@ -14,10 +14,11 @@ import math
 from typing import Final
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import outvoting, precedence, repeats
+from skywatch.core.engine import ordering, outvoting, precedence, repeats
 from skywatch.core.engine.context import Work
+from skywatch.core.engine.history import hindsight
 from skywatch.core.engine.position import tracks as tracking
-from skywatch.core.engine.state import NONE, SETTLE_S, Role, Sky
+from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Role, Sky
 
 WINDOW: Final = 64
 """How many waiting messages are compared at once. It bounds the cost of a backlog."""
@@ -40,14 +41,19 @@ def line_up(aircraft: Record, messages: Array, line: Array) -> None:
 
 
 @inner
-def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[int, int]:
-    """Put the messages in line into `work.open`. Returns their count, and how many are waiting."""
+def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[int, int, float]:
+    """Put the first messages in line into `work.open`.
+
+    Returns their count, how many of them are waiting, and when the first of all will be overdue.
+    """
     count = waiting = 0
-    horizon = math.inf
+    horizon = overdue_at = math.inf
     for place, index in enumerate(line):
         message = sky.messages[index]
         if message.role < Role.ANSWERED.value and not message.placed:
             if waiting == WINDOW or message.claim.time > horizon:
+                if message.role <= Role.IN_LINE.value:
+                    overdue_at = min(overdue_at, ordering.overdue_at(message))
                 continue
             aside = message.role > Role.IN_LINE.value and message.count == message.count_sorted
             if not aside or len(line) <= WINDOW:
@@ -58,16 +64,17 @@ def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[
             count += 1
             if not message.judged:
                 waiting, horizon = waiting + 1, min(horizon, message.claim.time + _AHEAD_S)
-    return count, waiting
+                overdue_at = min(overdue_at, ordering.overdue_at(message))
+    return count, waiting, overdue_at
 
 
 @inner
 def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) -> int:
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[line[place]]
     tracking.fit(tracks, message)
-    if repeats.is_copy(sky.pages, aircraft, tracks, message, now, work):
+    if repeats.is_copy(sky, slot, message, now, work):
         return Role.COPY.value
-    if message.overtaken or precedence.is_passed(aircraft, message):
+    if _is_passed(sky, aircraft, message, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
             aircraft.crowd_at, aircraft.main_generation = now, 0  # prompt feeders passed the crowd
         return Role.PASSED.value
@@ -76,3 +83,18 @@ def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) 
     if message.backed:
         aircraft.crowd_at = max(aircraft.crowd_at, message.arrived)
     return Role.IN_LINE.value
+
+
+@inner
+def _is_passed(sky: Sky, aircraft: Record, message: Record, work: Work) -> bool:
+    """With no counter to date it, a message off the track may be from before a turn or a jump."""
+    if message.overtaken or precedence.is_passed(aircraft, message):
+        return True
+    if message.clocked or not math.isnan(message.lead_s):
+        return False
+    undated = message.spread_s >= UNKNOWN_AGE_S
+    if undated and not tracking.is_reachable(aircraft, message):
+        return True
+    heard = message.claim.time - aircraft.last_time < SETTLE_S
+    doubtful = undated or (heard and message.fit == NONE and not message.corroborated)
+    return doubtful and hindsight.find_gap(sky.pages, aircraft, message, work).on_path

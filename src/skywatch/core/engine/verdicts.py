@@ -8,6 +8,7 @@ from skywatch.core.engine import incidents
 from skywatch.core.engine.context import Output
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr
+from skywatch.core.engine.position.tracks import is_reachable
 from skywatch.core.engine.state import NONE
 from skywatch.core.intake.records import HEARSAY
 
@@ -51,13 +52,20 @@ def route(aircraft: Record, message: Record, verdict: Record, copies: Array, sit
     to.lat, to.lon = verdict.lat, verdict.lon
     if math.isnan(to.lat) and verdict.time - aircraft.last_time < _ROUTE_LASTS_S:
         to.lat, to.lon = aircraft.route.lat, aircraft.route.lon
+    if aircraft.incident.began and not message.corroborated and not is_reachable(aircraft, message):
+        to.lat, to.lon = aircraft.route.lat, aircraft.route.lon  # or one feeder could reroute it
     _complete(message, verdict, copies, sites)
     aircraft.route = to
 
 
 @inner
-def route_alone(message: Record, verdict: Record, copies: Array, sites: Array) -> None:
-    """Address a late or outvoted verdict, which says nothing of where its aircraft is now."""
+def finish_aside(
+    aircraft: Record, message: Record, verdict: Record, copies: Array, sites: Array
+) -> None:
+    """A late or outvoted verdict goes by its own claim, and leaves its aircraft's route alone."""
+    verdict.callsign, verdict.incident = aircraft.callsign, 0
+    if not verdict.late and not message.dissents:  # it goes where the crowd's verdicts do
+        verdict.incident = aircraft.incident.began
     message.route.lat, message.route.lon = verdict.lat, verdict.lon
     _complete(message, verdict, copies, sites)
     _address(verdict, message.route)

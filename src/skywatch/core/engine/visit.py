@@ -39,7 +39,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     """Returns when the aircraft is next due."""
     messages, line = sky.messages, work.line[: sky.aircraft[slot].open]
     triage.line_up(sky.aircraft[slot], messages, line)
-    count, waiting = triage.sort_out(sky, slot, line, tick.now, work)
+    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick.now, work)
     while True:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
         open_ = work.open[:count]
@@ -50,13 +50,15 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
         if index != NONE:
             message = messages[index]
             at_once = message.placed or waiting == triage.WINDOW
-            judge_at = 0.0 if at_once else ordering.ready_at(sky, slot, message, open_)
+            judge_at = (
+                0.0 if at_once else min(ordering.ready_at(sky, slot, message, open_), overdue_at)
+            )
         if judge_at <= tick.now and not _settles_first(messages, open_, place, index):
             judge_at = _take_turn(sky, slot, line, index, count, tick, work, out)
             if judge_at <= tick.now:
                 waiting -= 1
                 if count < len(line) or waiting or not messages[index].judged:
-                    count, waiting = triage.sort_out(sky, slot, line, tick.now, work)
+                    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick.now, work)
                 continue
         elif judge_at <= tick.now:
             settle_at = tick.now
@@ -105,7 +107,8 @@ def _note_last(aircraft: Record, message: Record, issued: float) -> None:
     aircraft.last_heard = max(aircraft.last_heard, message.first_seen)
     aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
     aircraft.last_body[odd], aircraft.last_stamps[odd] = message.body, message.stamp
-    aircraft.last_stamp, aircraft.lost = message.stamp, False
+    aircraft.last_stamp, aircraft.last_strong = message.stamp, message.third != NONE
+    aircraft.lost = False
 
 
 @inner

@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from skywatch.base.geo import Point, distance_m, dot, minus, moved, to_point
+from skywatch.base.geo import Point, distance_m, dot, minus, moved, to_lat_lon, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Work
 from skywatch.core.engine.history import chains
@@ -18,7 +18,8 @@ _WIDTH_M, _SLIP_M, _OVERSHOOT_M = 200.0, 400.0, 15.0
 _TURN_M_S2, _FASTEST_M_S = 5.0, 450.0
 _STANDING_LASTS_S = 10.0
 _REACHABLE_S = 120.0
-_CLIMB_M = 300.0
+_CLIMB_M, _CLIMB_M_S = 300.0, 20.0
+_LONGEST_PATH_M = 150_000.0
 
 
 class Gap(NamedTuple):
@@ -56,13 +57,12 @@ def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap
 
 
 @inner
-def after_seq(gap: Gap, next_seq: int) -> int:
+def after_seq(gap: Gap) -> int:
     """Outvoted messages may have taken seqs in the gap, and their times prove nothing."""
-    if gap.after == NONE:
+    if gap.after == NONE or gap.after == len(gap.entries):
         return UNTOLD
     earlier = gap.entries[gap.after - 1].seq if gap.after else 0
-    later = gap.entries[gap.after].seq if gap.after < len(gap.entries) else next_seq
-    return int(earlier) if later == earlier + 1 else UNTOLD
+    return int(earlier) if gap.entries[gap.after].seq == earlier + 1 else UNTOLD
 
 
 @inner
@@ -84,6 +84,23 @@ def verdict_then(gap: Gap, message: Record) -> tuple[int, float]:
 
 
 @inner
+def stood_still(gap: Gap) -> bool:
+    if not gap.on_path:
+        return False
+    earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
+    return distance_m(_point(earlier, earlier.key), _point(later, later.key)) < 2.0 * _OVERSHOOT_M
+
+
+@inner
+def is_placed(gap: Gap) -> bool:
+    """Whether failing to `decode` a message speaks against its time."""
+    placed = False
+    for entry in gap.entries[max(gap.after - 1, 0) : gap.after + 1]:
+        placed |= entry.standing != chains.UNDECODED or abs(gap.time - entry.time) > _REACHABLE_S
+    return placed
+
+
+@inner
 def decode(gap: Gap, body: int) -> tuple[float, float]:
     """The position, if the aircraft could have flown there from the message before or after."""
     if gap.after != NONE:
@@ -97,11 +114,21 @@ def decode(gap: Gap, body: int) -> tuple[float, float]:
 
 
 @inner
-def path_at(gap: Gap) -> Point:
-    """Where the aircraft then claimed to be, on the ground. The gap must have both its ends."""
-    earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
-    start, share = _point(earlier, earlier.key), gap.time - earlier.time
-    return moved(start, minus(_point(later, later.key), start), share / (later.time - earlier.time))
+def clean_path_at(gap: Gap, alt_m: float) -> tuple[float, float, float]:
+    """Where the aircraft was and within what radius, if it was clean before and after, near this
+    height. Otherwise NaN."""
+    if 0 < gap.after < len(gap.entries):
+        earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
+        apart_s = later.time - earlier.time
+        share = (gap.time - earlier.time) / apart_s
+        start, end = _point(earlier, earlier.key), _point(later, later.key)
+        flown = distance_m(start, end) < _SLIP_M + _FASTEST_M_S * apart_s < _LONGEST_PATH_M
+        climb_m = abs(cpr.altitude_m(chains.body_of(earlier.key)) - alt_m)
+        level = climb_m < _CLIMB_M + _CLIMB_M_S * share * apart_s
+        if flown and level and min(earlier.standing, later.standing) >= chains.CLEAN:
+            lat, lon = to_lat_lon(moved(start, minus(end, start), share))
+            return lat, lon, _SLIP_M + _width_m(share, apart_s)
+    return math.nan, math.nan, math.nan
 
 
 @inner
@@ -145,10 +172,16 @@ def _along(earlier: Record, later: Record, body: int) -> tuple[float, float]:
     length_m = math.sqrt(dot(way, way)) + 1e-3
     share = dot(step, way) / (length_m * length_m)
     aside = moved(step, way, -share)
-    width_m = _WIDTH_M + 0.5 * _TURN_M_S2 * max(share * (1.0 - share), 0.0) * apart_s * apart_s
+    width_m = _width_m(share, apart_s)
     decoded = min(earlier.standing, later.standing) != chains.UNDECODED
     flown = decoded and length_m < _SLIP_M + _FASTEST_M_S * apart_s
     return (share if flown and dot(aside, aside) < width_m * width_m else math.nan), length_m
+
+
+@inner
+def _width_m(share: float, apart_s: float) -> float:
+    """How far a turn could take an aircraft from the line between two of its positions."""
+    return _WIDTH_M + 0.5 * _TURN_M_S2 * max(share * (1.0 - share), 0.0) * apart_s * apart_s
 
 
 @inner

@@ -6,7 +6,7 @@ message is a stray. Two strays of opposite parity start a track, so a pair never
 
 import math
 
-from skywatch.base.geo import Point, dot, minus, to_point
+from skywatch.base.geo import Point, distance_m, dot, minus, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Tick, Work
 from skywatch.core.engine.fingerprint import evidence as fingerprint
@@ -76,7 +76,7 @@ def place(
         _inherit(tracks[which], work.old_track[0])
     else:
         message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
-        message.hurried &= message.third == NONE or tracks[which].crowd.strong
+        message.hurried &= message.third == NONE or aircraft.last_strong
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
@@ -84,7 +84,6 @@ def place(
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
     aircraft.moving = track.messages > 4 and not aircraft.hovering
-    track.crowd.strong = message.third != NONE
     credit = -2 if message.hurried and not message.backed else int(message.corroborated)
     track.corroborated = min(max(track.corroborated + credit, 0), _FULL_CREDIT)
     claim.lat, claim.lon, claim.alt_m = lat, lon, track.alt_m
@@ -123,6 +122,19 @@ def fit(tracks: Array, message: Record) -> None:
     if (flown_s2 - along_s * along_s) * speed2 < width_m * width_m and flown_s2 < _PATH_S**2:
         message.lead_s = math.copysign(math.sqrt(flown_s2), along_s)
         message.blur_s = _PLACE_NOISE_M / math.sqrt(speed2)
+
+
+@inner
+def is_reachable(aircraft: Record, message: Record) -> bool:
+    """From the aircraft's last claim. One that has none may be anywhere."""
+    last = aircraft.route
+    if math.isnan(last.lat):
+        return True
+    lat, lon = cpr.decode_near(message.body, last.lat, last.lon)
+    if math.isnan(lat):
+        return False
+    away_m = distance_m(to_point(lat, lon, 0.0), to_point(last.lat, last.lon, 0.0))
+    return bool(away_m < 1000.0 + _FASTEST_M_S * (message.claim.time - aircraft.last_time))
 
 
 @inner

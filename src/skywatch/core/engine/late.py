@@ -1,0 +1,46 @@
+"""The verdict on a message whose place in the order has been passed."""
+
+import math
+
+from skywatch.base.jit import Record, inner
+from skywatch.core.engine import incidents, late_jumps, verdicts
+from skywatch.core.engine.context import Output, Reason, Tick, Work
+from skywatch.core.engine.history import chains, hindsight
+from skywatch.core.engine.outcome import UNTOLD, Verdict
+from skywatch.core.engine.state import Role, Sky
+
+
+@inner
+def issue_late(
+    sky: Sky, aircraft: Record, message: Record, tick: Tick, work: Work, out: Output
+) -> None:
+    """Judge it by its own copies, and the track as it then stood."""
+    claim, outvoted = message.claim, message.role == Role.CONTESTED.value
+    gap = hindsight.find_gap(sky.pages, aircraft, message, work)
+    lat, lon = hindsight.decode(gap, message.body)
+    misdated = math.isnan(lat) and not message.corroborated and hindsight.is_placed(gap)
+    if gap.on_path or math.isnan(claim.lat):
+        claim.lat, claim.lon = lat, lon
+    kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan
+    chain, found = chains.DOUBTFUL, late_jumps.NOT_CONVICTED
+    if gap.on_path and not outvoted:
+        chain, claim.time = chains.LATE, gap.time
+        kind, resolution_km = hindsight.verdict_then(gap, message)
+    elif message.corroborated and not outvoted:
+        chain = chains.LATE
+        found = late_jumps.weigh(aircraft.late_case, message, gap, sky.copies, tick, work)
+    convicted = not math.isnan(found[0])
+    kind = Verdict.SUSPECT.value if convicted else kind
+
+    verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)
+    aircraft.late_verdicts += 1
+    verdict.late, verdict.late_number, verdict.outvoted = True, aircraft.late_verdicts, outvoted
+    verdict.seq = UNTOLD if misdated else hindsight.after_seq(gap)
+    verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
+    verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
+    if convicted:
+        aircraft.incident.onset = aircraft.late_case.since
+        incidents.follow(aircraft.incident, verdict, offset_km, Reason.JUMP.value, tick.issued, out)
+    elif kind == Verdict.SUSPECT.value:  # its neighbours' verdicts had their incident
+        verdict.incident = aircraft.incident.began
+    chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])

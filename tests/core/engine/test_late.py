@@ -1,0 +1,111 @@
+"""Messages and copies that come after their place in the order has been passed."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.outcome import id_of
+from skywatch.core.intake.records import BACKLOG, joined
+from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late
+
+ASIDE = partial(cruise, north_km=20)
+
+
+def frozen(t):
+    return cruise(min(t, 10))
+
+
+def hold(stage, start_s, end_s, until_s, claim=cruise, truth=cruise, by=range(3), **how):
+    """These messages are heard only through a node that comes back later."""
+    for t in np.arange(start_s, end_s, 0.5):
+        stage.send(t, claim(t), truth(t), by, late_s=until_s - t, flags=BACKLOG, **how)
+    return stage
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("late_s", [6, 90, 590])
+def test_a_late_message_is_placed_and_judged_as_its_track_then_stood(late_s, clocked):
+    stage = hold(Stage().fly(0, 10), 10, 10.5, 10 + late_s, clocked=clocked).fly(10.5, 15 + late_s)
+    verdicts = stage.run()
+    (verdict,) = late(verdicts)
+    assert bodies(verdicts) == stage.frames[:20] + stage.frames[21:]
+    assert (verdict["frame"][8:22], verdict["after_seq"]) == (stage.frames[20], 20)
+    assert (verdict["time"] - T0, verdict["lat"], verdict["lon"]) == pytest.approx(
+        (10, *cruise(10)), abs=0.07
+    )
+    assert verdict["verdict"] == "clean" and len(verdict["receptions"]) == 3
+    assert first(verdicts)[20]["resolution_km"] <= verdict["resolution_km"] < 3
+    assert verdict["id"] == f"4ca123-late1-0-{int(verdict['issued'])}"
+
+
+def test_a_message_from_before_the_first_is_after_seq_0():
+    (verdict,) = late(hold(Stage().fly(5, 30), 2, 2.5, 20).run())
+    assert (verdict["after_seq"], verdict["verdict"]) == (0, "insufficient_coverage")
+
+
+@pytest.mark.parametrize("how", [{"by": [0]}, {"claim": ASIDE}, {"alt_m": 3000}, {"type_code": 17}])
+def test_a_late_message_does_not_borrow_a_clean_that_it_has_no_right_to(how):
+    (verdict,) = late(hold(Stage().fly(0, 10), 10, 10.5, 20, **how).fly(10.5, 30).run())
+    assert (verdict["after_seq"], verdict["verdict"]) == (20, "insufficient_coverage")
+
+
+def test_a_late_message_of_a_closed_incident_is_suspect_and_opens_no_other():
+    stage = Stage().fly(0, 10).fly(10, 20, ASIDE).fly(20.5, 30, ASIDE).fly(30, 120)
+    (verdict,) = late(hold(stage, 20, 20.5, 110, ASIDE).run())
+    assert (verdict["verdict"], verdict["incident"]) == ("suspect", None)
+    assert [c.state for c in stage.incidents if c.state != "updated"] == ["opened", "closed"]
+
+
+def test_a_jump_that_only_a_failed_node_heard_opens_an_incident_late():
+    stage = hold(Stage().fly(0, 10).fly(16, 100), 10, 16, 50, ASIDE)
+    verdicts = stage.run()
+    assert [v["verdict"] for v in late(verdicts)] == ["insufficient_coverage"] * 3 + ["suspect"] * 9
+    opened, *_, closed = stage.incidents
+    assert (opened.state, opened.verdict_id) == ("opened", late(verdicts)[3]["id"])
+    assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(11.5), abs=0.01)
+    assert closed.state == "closed" and kinds(verdicts, 5) == {"clean"}
+    rows = [(row, o.issued) for o in stage.outcomes for row in o.verdicts]
+    assert [id_of(*each) for each in rows] == [verdict["id"] for verdict in verdicts]
+
+
+@pytest.mark.parametrize(("end_s", "by"), [(11, range(3)), (16, range(2))], ids=["glitch", "pair"])
+def test_neither_a_glitch_nor_two_feeders_open_an_incident_late(end_s, by):
+    stage = hold(Stage().fly(0, 10).fly(end_s, 60), 10, end_s, 50, ASIDE, by=by)
+    assert {v["verdict"] for v in late(stage.run())} == {"insufficient_coverage"}
+    assert not stage.incidents
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("path", [cruise, frozen])
+@pytest.mark.parametrize("end_s", [30, 600], ids=["gone", "still heard"])
+def test_copies_up_to_ten_minutes_late_get_no_verdict_of_their_own(end_s, path, clocked):
+    stage = Stage().fly(0, end_s, path, path, by=range(3, 8))
+    sent = list(stage.frames)
+    verdicts = hold(stage, 0, 30, 595, path, path, clocked=clocked).run()
+    assert bodies(verdicts) == sent and not late(verdicts)
+
+
+def test_a_frozen_positions_late_repeats_are_not_taken_for_copies():
+    stage = Stage().fly(0, 30, frozen, frozen).fly(35, 60, frozen, frozen)
+    verdicts = hold(stage, 20, 40, 50, frozen, frozen).run()
+    assert [round(v["time"] - T0, 1) for v in late(verdicts)] == np.arange(30, 35, 0.5).tolist()
+
+
+def test_a_backlog_that_comes_a_little_each_tick_holds_no_live_message_up():
+    stage = Stage().fly(0, 5).fly(100, 130)
+    for t in np.arange(5, 100, 0.5):
+        stage.send(t, cruise(t), cruise(t), range(3), late_s=100 + t / 5 - t, flags=BACKLOG)
+    verdicts = stage.run()
+    assert max(v["issued"] - v["time"] for v in first(verdicts, 100)) < 2.1
+    assert len(first(verdicts)) + len(late(verdicts)) == len(stage.frames)
+
+
+def test_an_hour_of_one_aircraft_at_once_is_all_judged_in_order():
+    stage, engine = Stage().fly(0, 3600, by=[0]), Engine()
+    batch = joined(batch for _, batch in stage.batches())
+    outcomes = [engine.tick(batch, stage.model, T0 + 3600, T0 + 3600)[0]]
+    outcomes.append(engine.tick(joined([]), stage.model, T0 + 3603, T0 + 3603)[0])
+    judged = np.concatenate([outcome.verdicts["body"] for outcome in outcomes])
+    assert [f"{body:014x}" for body in judged] == stage.frames

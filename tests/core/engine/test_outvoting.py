@@ -1,0 +1,71 @@
+"""One aircraft against one or two feeders. `test_no_veto.py` does the same to whole worlds."""
+
+from functools import partial
+
+import pytest
+
+from skywatch.core.model.radios import RadioState
+from tests.core.engine.stage import T0, Stage, cruise, first, kinds
+
+CROWD, LIARS = range(6), [6, 7]
+SPOOF, LIE = partial(cruise, north_km=20), partial(cruise, north_km=-150)
+
+
+def standing(verdicts, *span):
+    return [v for v in first(verdicts, *span) if not v["outvoted"]]
+
+
+@pytest.mark.parametrize("liars", [LIARS[:1], LIARS])
+def test_lies_get_verdicts_of_their_own_that_name_no_incident(liars):
+    stage = Stage().fly(0, 10, by=CROWD).fly(10, 30, SPOOF, by=CROWD).fly(5.2, 29, LIE, by=liars)
+    verdicts = stage.run()
+    lies = [v for v in verdicts if v["outvoted"]]
+    assert [v["frame"][8:22] for v in lies] == stage.frames[60:]
+    assert {(v["verdict"], v["incident"]) for v in lies} == {("insufficient_coverage", None)}
+    assert {v["verdict"] for v in standing(verdicts, 13)} == {"suspect"}
+    last_of_tick = {v["issued"]: v for v in first(verdicts)}
+    assert not any(v["outvoted"] for v in last_of_tick.values())
+
+
+def test_a_liar_neither_keeps_a_departed_suspect_alive_nor_takes_over_its_incident():
+    stage = Stage().fly(0, 10, by=CROWD).fly(10, 30, SPOOF, by=CROWD).fly(20.2, 120, LIE, by=LIARS)
+    assert not standing(stage.run(), 30)
+    assert [round(o.issued - T0) for o in stage.outcomes for _ in o.lost] == [40]
+    assert all(change.lat is None or change.lat > 50 for change in stage.incidents)
+
+
+def test_feeders_that_had_the_address_first_give_way_to_the_crowd():
+    stage = Stage().fly(0.2, 40, LIE, LIE, by=LIARS).fly(20, 40, by=CROWD, late_s=0.6)
+    verdicts = standing(stage.run(), 25)
+    assert [v["frame"][8:22] for v in verdicts] == stage.frames[90:]
+    assert {v["verdict"] for v in verdicts} == {"clean"}
+
+
+def test_a_jump_that_only_two_of_the_crowd_still_hear_is_not_outvoted():
+    stage = Stage().fly(0, 20).fly(20, 30, SPOOF, by=[0, 4])
+    assert not any(v["outvoted"] for v in stage.run())
+    assert stage.incidents[0].issued - T0 < 22
+
+
+def test_a_receiver_that_is_set_aside_is_no_witness_but_its_messages_are_judged():
+    stage = Stage().fly(0, 20, by=[0, 1])
+    stage.model.radios["state"][1] = RadioState.UNCORROBORATED
+    verdicts = stage.run()
+    assert len(verdicts) == 40 and kinds(verdicts) == {"insufficient_coverage"}
+
+
+def test_verdicts_give_the_altitude_and_then_the_callsign():
+    verdicts = Stage().fly(0, 10).identify(4.2, "DLH4AB", [0]).run()
+    assert {v["altitude_ft"] for v in verdicts} == {32_800}
+    assert [v["callsign"] for v in verdicts] == [None] * 9 + ["DLH4AB"] * 11
+
+
+@pytest.mark.parametrize(
+    ("hearers", "voters", "name"),
+    [(CROWD, LIARS, "DLH4AB"), (CROWD, range(3), "EWG77"), ([0], [0], "EWG77")],
+)
+def test_it_takes_a_crowd_to_rename_an_aircraft_that_a_crowd_hears(hearers, voters, name):
+    stage = Stage().fly(0, 100, by=hearers).identify(1, "DLH4AB", [0])
+    for t in range(5, 100, 5):
+        stage.identify(t, "EWG77", voters)
+    assert stage.run()[-1]["callsign"] == name
