@@ -40,6 +40,12 @@ def test_a_late_message_is_placed_and_judged_as_its_track_then_stood(late_s, clo
     assert verdict["id"] == f"4ca123-late1-0-{int(verdict['issued'])}"
 
 
+def test_after_seq_is_not_told_wrongly_beside_a_misdated_message():
+    stage = Stage().fly(0, 10).fly(10, 10.5, by=[3], late_s=0.83, clocked=False)
+    (verdict,) = late(hold(stage, 10.5, 11, 20).fly(11, 30).run())
+    assert verdict["after_seq"] in (21, None)
+
+
 def test_a_message_from_before_the_first_is_after_seq_0():
     (verdict,) = late(hold(Stage().fly(5, 30), 2, 2.5, 20).run())
     assert (verdict["after_seq"], verdict["verdict"]) == (0, "insufficient_coverage")

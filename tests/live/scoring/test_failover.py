@@ -129,7 +129,7 @@ def test_random_faults_break_no_promise(seed, calm):
         await cluster.settle()
         check_promises(cluster)
         assert not cluster.warnings
-        assert set(first_verdicts(cluster)) == set(first_verdicts(calm))
+        assert first_verdicts(cluster) == first_verdicts(calm)
         await check_replay(cluster)
 
     simulate(scenario, seed)

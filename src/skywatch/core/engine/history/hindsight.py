@@ -45,6 +45,8 @@ def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap
             slip_m = (share - (time - earlier.time) / (later.time - earlier.time)) * length_m
             if abs(slip_m) < _SLIP_M and _is_between(share, length_m):
                 return Gap(entries, by_time, time, True)
+            if not math.isnan(share):  # on their line but elsewhere, so one of the times is wrong
+                by_time = NONE
     first = chains.read_numbered(pages, aircraft, -math.inf, work.cursor, work.entries)
     entries = work.entries[first:]
     after, share = _by_place(entries, message.body)
