@@ -40,8 +40,16 @@ def is_honest(traffic: Traffic) -> bool:
 
 
 def is_misscaled(traffic: Traffic) -> bool:
-    """Whether the misses grow with the ranges, as they do if no counter runs at 12 MHz."""
-    miss_m, range_m = traffic.differences.miss_m, twice(traffic.differences.range_m)
+    """Whether the misses grow with the ranges, as they do if no counter runs at 12 MHz.
+
+    The two busiest receivers have no say, or two feeders could have every clock withheld.
+    """
+    found = traffic.differences
+    busiest = np.argsort(-np.bincount(found.receivers.ravel()))[:2]
+    found = found.only(np.isin(found.receivers, busiest).sum(axis=1) == 0)
+    miss_m, range_m = found.miss_m, twice(found.range_m)
+    if len(miss_m) < _FEWEST_DIFFERENCES // 2:
+        return False
     error = (miss_m / range_m)[np.abs(range_m) >= np.median(np.abs(range_m))]
     left_m = np.abs(miss_m - np.median(error) * range_m)
     explained = np.median(left_m) < min(0.7 * np.median(np.abs(miss_m)), _TOLERANCE_M)
