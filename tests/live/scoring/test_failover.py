@@ -22,6 +22,7 @@ from skywatch.history.replay.running import replay
 from skywatch.live.scoring import checkpoints
 from skywatch.live.scoring import replica as replica_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
+from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.models import Models
 from skywatch.live.scoring.replica import Replica
 from skywatch.live.scoring.scorer import IDLE_TICK_S
@@ -355,6 +356,31 @@ def test_a_duty_that_is_handed_back_costs_no_pause_and_no_checkpoint(monkeypatch
     cluster = simulate(scenario, 3)
     check_promises(cluster)
     assert longest_pause_s(cluster.ticks(), 5) < 0.5
+
+
+def test_a_pause_of_both_scorers_moves_no_duty(monkeypatch):
+    step = Inputs.step
+
+    async def slow_to_resume(inputs, clock):
+        await asyncio.sleep(2 if 39 < now() < 41 else 0)
+        return await step(inputs, clock)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        pair = [cluster.nodes[f"scorer-0{each}"] for each in "ab"]
+        await asyncio.sleep(10)
+        for node in pair:
+            node.freeze()
+        await asyncio.sleep(30)
+        for node in pair:
+            node.revive()
+        for _ in range(10):
+            await asyncio.sleep(1)
+            assert cluster.active("scorer") == "scorer-0a"
+        assert not cluster.views["scorer-0a"].problems() + cluster.views["scorer-0b"].problems()
+
+    monkeypatch.setattr(Inputs, "step", slow_to_resume)
+    simulate(scenario, 3)
 
 
 def test_a_writer_that_falls_behind_is_relieved_and_does_not_come_back_at_once(monkeypatch):

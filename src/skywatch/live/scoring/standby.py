@@ -24,6 +24,8 @@ CAUGHT_UP_TICKS: Final = 5
 OUTPACING_S: Final = 0.8
 """With this much input that the writer has yet to decide, a standby could do better."""
 _GAIN_S: Final = 0.1  # in one tick
+_LOSING_TICKS: Final = 4
+_PAUSED_S: Final = 1.0
 _RETRY_S: Final = 2.0
 
 _DIVERGENCES = Counter("skywatch_divergences", "Times that committed ticks could not be run again")
@@ -48,7 +50,8 @@ class Standby:
         rank = node.group.index(node.spec)
         bus, warn = node.store.bus, partial(warn_writer, node.store.bus, shard)
         self.duty = Duty(bus, log, rank, self._is_caught_up, self._outpaces_writer, warn=warn)
-        self._writer_is_gaining = False
+        self._losing_ticks = 0  # in a row, in which the writer gained nothing on the clock
+        self._looked_at = 0.0
         self._loaded = Bookmark(0, 0)
 
     def hold(self, replica: Replica | None) -> None:
@@ -94,10 +97,13 @@ class Standby:
 
     def _outpaces_writer(self) -> bool:
         """Whether it is left idle by a writer that has a backlog, and is not gaining on it."""
-        if (replica := self.replica) is None:
+        looked_at, self._looked_at = self._looked_at, self._node.now()
+        if self._looked_at - looked_at > _PAUSED_S:
+            self._losing_ticks = 0  # the backlog is from a pause that both scorers may have shared
+        if (replica := self.replica) is None or self._losing_ticks < _LOSING_TICKS:
             return False
         idle = not replica.dirty and replica.number >= (self.duty.rival_last or 0)
-        return idle and replica.inputs.pacer.ready_s > OUTPACING_S and not self._writer_is_gaining
+        return idle and replica.inputs.pacer.ready_s > OUTPACING_S
 
     async def _verify_entries(self) -> None:
         """Returns when a checkpoint must be loaded, or is the quicker way to catch up."""
@@ -116,7 +122,7 @@ class Standby:
                 before, after = (
                     each.issued - each.now for each in (replica.progress, tick.progress)
                 )
-                self._writer_is_gaining = after < before - _GAIN_S
+                self._losing_ticks = 0 if after < before - _GAIN_S else self._losing_ticks + 1
                 await replica.verify(tick)
 
     async def _is_overtaken(self, replica: Replica) -> bool:
