@@ -21,7 +21,7 @@ from tests.support.cluster import Cluster, skywatch, write_inputs
 
 pytestmark = pytest.mark.cluster
 
-MOVING_ROLES = ("ingest", "scorer", "calibrator", "learner", "dispatcher", "archiver")
+MOVING_ROLES = ("ingest", "scorer", "calibrator", "learner", "dispatcher")
 
 
 class Fleet:

@@ -44,6 +44,7 @@ class Progress(msgspec.Struct, frozen=True):
     checkpoint: Bookmark  # the newest one saved
     successors: int = 0  # on a seal, which decides nothing: the next generation's shards
     partial: bool = False  # an ingest node is far behind, or has older input still to give
+    overdue: bool = False  # several are, so a message that more than one heard may be late too
 
     @property
     def complete_through(self) -> float:

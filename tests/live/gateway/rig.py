@@ -49,9 +49,12 @@ async def make_node(store, layout, now, machine=None):
     return Node(config, spec, store, registry, structlog.get_logger(), now)
 
 
-def make_tick(decided, successors=0, regions=REGIONS, partial=False):
+def make_tick(decided, successors=0, regions=REGIONS, partial=0):
+    """`partial` is how many ingest nodes are behind."""
     now = decided.issued - 0.2
-    progress = Progress(now, decided.issued, {}, 1, Bookmark(0, 0), successors, partial)
+    progress = Progress(
+        now, decided.issued, {}, 1, Bookmark(0, 0), successors, partial > 0, partial > 1
+    )
     return Tick(progress, decided, regions.route(decided))
 
 

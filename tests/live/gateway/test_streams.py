@@ -138,6 +138,15 @@ async def test_a_missing_ingest_node_is_partial_until_its_input_is_judged_and_no
     assert (await stream.next("status", partial=False)).data["time"] > back + LONGEST_HOLD_S
 
 
+async def test_two_missing_ingest_nodes_are_a_delay(rig):
+    stream = await Stream.open(await rig.gateway(), "verdicts")
+    await stream.next("status", delayed=False)
+    rig.shards[1].partial = 2
+    await stream.next("status", delayed=True, partial=True, stalled=False)
+    rig.shards[1].partial = 1
+    await stream.next("status", delayed=False, partial=True)
+
+
 async def test_an_idle_shard_that_commits_nothing_is_not_delayed(rig):
     gateway = await rig.gateway()
     verdicts, alerts = await Stream.open(gateway, "verdicts"), await Stream.open(gateway, "alerts")

@@ -73,7 +73,7 @@ def test_a_stalled_log_costs_one_grace_and_is_awaited_again_once_it_has_caught_u
     assert taken(ticks) == 200
     assert sum(clock - due.now > 0.02 for clock, due in ticks if clock < 15) <= 2
     assert all(is_whole(due) for clock, due in ticks if clock > 12)
-    partial = [due.now for _, due in ticks if due.partial]
+    partial = [due.now for _, due in ticks if due.lagging]
     assert (partial[0], partial[-1]) == pytest.approx((7.2, 11.8))
 
 
@@ -81,6 +81,7 @@ def test_time_goes_on_when_most_logs_stop():
     ticks = run(log(), log(last_s=5), log(last_s=5), until_s=20)
     assert longest_lag_s(ticks) < LONG_GRACE_S + 0.02
     assert longest_lag_s(ticks, since_s=7) < 0.02
+    assert ticks[-1][1].lagging == 2
 
 
 def test_a_backlog_is_spread_over_ticks_and_holds_up_no_live_input():
@@ -89,7 +90,29 @@ def test_a_backlog_is_spread_over_ticks_and_holds_up_no_live_input():
     assert longest_lag_s(ticks, since_s=6) < 0.02
     sizes = [5000 * len(due.slices) for _, due in ticks]
     assert max(sizes) <= BACKLOG_RECEPTIONS + 5000 * 13
-    assert not any(due.partial for clock, due in ticks if clock > 40)
+    assert not any(due.lagging for clock, due in ticks if clock > 40)
+
+
+@pytest.mark.parametrize("old_per_s", [30_000, 150_000])
+def test_a_backlog_mixed_into_live_entries_gives_way_to_a_slow_engine(old_per_s):
+    """The engine does 120,000 receptions a second, and 60,000 live ones come."""
+    pacer, clock, offered, lags_s = (
+        Pacer(0.0, dict.fromkeys(range(3), Consumed())),
+        0.0,
+        [0] * 3,
+        [],
+    )
+    while clock < 200:
+        for ingest in range(3):
+            while (through := (offered[ingest] + 1) / 5) <= clock and pacer.has_room(ingest):
+                offered[ingest] += 1
+                backlog = ingest == 0 and 10 < through < 20
+                batch = empty_batch()._replace(receptions=np.zeros(4000 + backlog * old_per_s // 5))
+                pacer.offer(ingest, Slice(offered[ingest], through, through, batch, backlog), clock)
+        due = pacer.step(clock, clock)
+        clock += sum(len(each.batch.receptions) for each in due.slices) / 120_000 if due else 0.01
+        lags_s.append(clock - pacer.now)
+    assert max(lags_s) < 2 and not pacer.lagging
 
 
 def test_a_log_that_is_behind_goes_on_when_the_others_have_stopped():

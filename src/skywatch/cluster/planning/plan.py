@@ -54,10 +54,9 @@ def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int])
         placer.add_next(Role.INGEST, machines[index % count].name)
     for index in range(min(ingests, count)):
         placer.add_next(Role.GATEWAY, machines[-1 - index].name)
-    for shard in range(shard_counts[-1]):
-        placer.add_pair(Role.SCORER, shard)
+    placer.add_scorers(shard_counts[-1])
     for role in _PAIRED:
-        placer.add_pair(role, 0)
+        placer.add_pair(role)
     placer.add_archivers()
     return Layout(secrets.token_hex(8), 1, shard_counts, list(machines), placer.nodes)
 
@@ -121,8 +120,7 @@ def with_shards(layout: Layout, shards: int) -> Layout:
     """Begin a new generation of shards, spread over all the machines."""
     others = [node for node in layout.nodes if node.role is not Role.SCORER]
     placer = _Placer(layout.machines, others)
-    for shard in range(shards):
-        placer.add_pair(Role.SCORER, shard)
+    placer.add_scorers(shards)
     counts = [*layout.shard_counts, shards]
     return replace(layout, version=layout.version + 1, shard_counts=counts, nodes=placer.nodes)
 
@@ -154,33 +152,29 @@ class _Placer:
     def __init__(self, machines: Sequence[Machine], nodes: Sequence[NodeSpec]) -> None:
         self.nodes = list(nodes)
         self._machines = {machine.name: machine for machine in machines}
-        self._pairs: list[tuple[Role, str, str]] = []  # the active machine, then the standby
 
     def add_next(self, role: Role, machine: str) -> None:
         index = 1 + max((node.index for node in self.nodes if node.role is role), default=-1)
         self._add(f"{role}-{index}", role, index, machine)
 
-    def add_pair(self, role: Role, index: int) -> None:
-        """Spread the active nodes evenly, and each machine's standbys over the others.
+    def add_scorers(self, shards: int) -> None:
+        """Writers go round the machines in order, as the replicas of their logs do.
 
-        Shards go round the machines in order, as the replicas of their logs do.
+        Standbys get machines of their own if there are enough, and else the next. A second round
+        goes one further, so that a dead machine's shards are taken over by different ones.
         """
         names = list(self._machines)
-        first = names[index % len(names)]
-        if role is not Role.SCORER:
-            first = min(names, key=lambda name: self._load(role, name))
-        at = names.index(first)
-        second = min(
-            names[at + 1 :] + names[:at],
-            key=lambda name: (
-                self._pairs.count((role, first, name)),
-                role is not Role.SCORER and self._load(role, name),
-            ),
-        )
-        self._pairs.append((role, first, second))
-        stem = f"{role}-{index}" if role is Role.SCORER else f"{role}-"
-        self._add(stem + "a", role, index, first)
-        self._add(stem + "b", role, index, second)
+        for shard in range(shards):
+            rounds, first = divmod(shard, len(names))
+            step = shards if 2 * shards <= len(names) else 1 + rounds % (len(names) - 1)
+            for letter, at in (("a", first), ("b", (first + step) % len(names))):
+                self._add(f"{Role.SCORER}-{shard}{letter}", Role.SCORER, shard, names[at])
+
+    def add_pair(self, role: Role) -> None:
+        """On the two emptiest machines."""
+        emptiest = sorted(self._machines, key=lambda name: self._load(role, name))
+        for letter, machine in zip("ab", emptiest, strict=False):
+            self._add(f"{role}-{letter}", role, 0, machine)
 
     def add_archivers(self) -> None:
         """One on every machine."""

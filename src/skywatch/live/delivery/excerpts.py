@@ -34,6 +34,7 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
     issued: float
     partial: bool
     successors: int
+    overdue: bool = False
 
     @classmethod
     def of(cls, progress: Progress) -> Self:
@@ -42,6 +43,7 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
             progress.issued,
             progress.partial,
             progress.successors,
+            progress.overdue,
         )
 
 

@@ -41,7 +41,7 @@ class Ring:
         self.last = last
         self.now = self.issued = 0.0
         self.successors = 0
-        self.partial_until = -math.inf  # on the scale of `now`
+        self.partial_until = self.overdue_until = -math.inf  # on the scale of `now`
 
     def add(self, page: Page) -> None:
         self.pages.append(page)
@@ -49,6 +49,8 @@ class Ring:
         self.successors = page.watermark.successors
         if page.watermark.partial:  # what comes in as that ends may still be held
             self.partial_until = self.now + LONGEST_HOLD_S + LONGEST_ROUND_S
+            if page.watermark.overdue:
+                self.overdue_until = self.partial_until
         while self.pages[0].watermark.issued < self.issued - KEEP_S:
             self.pages.popleft()
         for each in self.pages:
@@ -148,7 +150,8 @@ class Feed:
         return self.now() - min((ring.now for ring in self.rings if ring.now), default=self.now())
 
     def delayed(self) -> bool:
-        return abs(self.lag_s()) > DELAYED_S or self.stalled()
+        overdue = any(ring.now < ring.overdue_until for ring in self.rings)
+        return abs(self.lag_s()) > DELAYED_S or self.stalled() or overdue
 
     def partial(self) -> bool:
         return any(ring.now < ring.partial_until for ring in self.rings)

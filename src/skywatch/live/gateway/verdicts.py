@@ -159,7 +159,8 @@ class VerdictStream:
         feed, now = self._feed, self._feed.now()
         through = min(cursor.now for cursor in self._cursors)
         lag_s, stalled = now - (through or self._opened), leaving or feed.stalled()
-        self._delayed = not through or abs(lag_s) > DELAYED_S or stalled
+        overdue = any(through < ring.overdue_until for ring in feed.rings)
+        self._delayed = not through or abs(lag_s) > DELAYED_S or stalled or overdue
         self._status_due, self._since_status = now + _STATUS_S, 0
         status = {
             "delayed": self._delayed,

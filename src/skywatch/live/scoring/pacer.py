@@ -26,6 +26,8 @@ STRIDE_S: Final = 1.0
 READ_AHEAD_S: Final = 8.0
 BACKLOG_RECEPTIONS: Final = 40_000
 """A tick takes no more of the logs' backlogs than about this, so live input is not held up."""
+PROMPT_S: Final = 0.9
+"""A shard whose last tick is further behind the clock takes a backlog only every `BEHIND_S`."""
 
 _MOST_WAITING: Final = 200  # entries of one log
 _ROUNDING_S: Final = 1e-3
@@ -45,7 +47,7 @@ class TickInput(NamedTuple):
     now: float
     consumed: dict[int, Consumed]
     slices: list[Slice]  # by ingest node, then by number
-    partial: bool
+    lagging: int  # how many logs are far behind, or say that they have a backlog
 
 
 @dataclass
@@ -64,6 +66,10 @@ class _Log:
     def waiting_s(self) -> float:
         heard = [each for each in self.waiting if len(each.batch.receptions)]
         return heard[-1].through - heard[0].begins if heard else 0.0
+
+    @property
+    def has_backlog(self) -> bool:
+        return self.waiting[0].backlog if self.waiting else self.backlog
 
     def reach(self, through: float, uptime_s: float) -> None:
         if through > self.reached:
@@ -88,6 +94,7 @@ class Pacer:
 
     def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         self.now = now
+        self._backlog_at = -math.inf  # the uptime at which a tick last took any
         self._logs = {each: _Log(read, reached=read.through) for each, read in consumed.items()}
 
     def add_log(self, ingest: int) -> None:
@@ -133,17 +140,23 @@ class Pacer:
         # If the others have stopped, a log that is behind them can only go on in ticks of its own.
         if now == self.now and not any(map(self._is_blocked, self._logs)):
             return None
-        slices, budget = [], BACKLOG_RECEPTIONS
+        slices, budget = [], self._budget(clock, uptime_s, now)
+        # If most logs have a backlog, there is no live input left to put first.
+        few = 2 * sum(log.has_backlog for log in self._logs.values()) <= len(self._logs)
         for _, log in sorted(self._logs.items()):
-            while log.waiting and log.waiting[0].begins <= now:
-                if log.waiting[0].through < self.now - BEHIND_S:
+            while log.waiting and (entry := log.waiting[0]).begins <= now:
+                if (entry.backlog and few) or entry.through < self.now - BEHIND_S:
                     if budget <= 0:
                         break
-                    budget -= len(log.waiting[0].batch.receptions)
+                    budget, self._backlog_at = budget - len(entry.batch.receptions), uptime_s
                 slices.append(log.take())
         self.advance(now, {})
-        partial = bool(self.lagging) or any(log.backlog for log in self._logs.values())
-        return TickInput(now, self.consumed, slices, partial)
+        behind = (log.backlog or log.is_behind(now - BEHIND_S) for log in self._logs.values())
+        return TickInput(now, self.consumed, slices, sum(behind))
+
+    def _budget(self, clock: float, uptime_s: float, now: float) -> int:
+        gives_way = now > self.now and clock - self.now > PROMPT_S
+        return 0 if gives_way and uptime_s < self._backlog_at + BEHIND_S else BACKLOG_RECEPTIONS
 
     def retake(self, ingest: int, last: int, slices: list[Slice]) -> bool:
         """Add a log's entries up to `last` to `slices`. False if some are not here yet."""

@@ -81,7 +81,8 @@ class Replica:
 
     def progress_after(self, due: TickInput, clock: float) -> Progress:
         issued, calibration = max(clock, due.now, self.progress.issued), self.models.current[0]
-        return Progress(due.now, issued, due.consumed, calibration, self.bookmark, 0, due.partial)
+        doubts = {"partial": due.lagging > 0, "overdue": due.lagging > 1}
+        return Progress(due.now, issued, due.consumed, calibration, self.bookmark, 0, **doubts)
 
     async def decide(
         self, writer: Writer, due: TickInput, clock: float, regions: Regions

@@ -7,6 +7,7 @@ the other machines', since a cluster that is slow all over has nowhere better to
 
 import asyncio
 import os
+import random
 import statistics
 import time
 from collections import defaultdict, deque
@@ -27,6 +28,7 @@ SLOW_LOOKS: Final = 4  # of the last `_RECENT_LOOKS`
 WELL_LOOKS: Final = 30  # in a row, before it is trusted again
 
 _RECENT_LOOKS: Final = 5
+_NAPS: Final = 6  # in a look
 _FLOOR_LOOKS: Final = 1200  # a link's quickest round trip in this many is its length, not a queue
 _ONE_IN: Final = 8  # machines may be slow at once
 _SILENT_S: Final = 10.0
@@ -42,7 +44,7 @@ class Delays(msgspec.Struct, frozen=True, array_like=True):
     disk: float = 0.0
 
 
-SLOW: Final = Delays(processor=0.06, network=0.25, disk=0.15)
+SLOW: Final = Delays(processor=0.012, network=0.25, disk=0.15)
 """In being woken, in queues on the way to the best-connected peer, and in one sync."""
 
 
@@ -61,7 +63,7 @@ class Judge:
 
     def look(self, own: Delays, others: Collection[Delays]) -> None:
         def is_slow(part: str) -> bool:
-            usual_s = statistics.median_low(getattr(other, part) for other in others)
+            usual_s = statistics.median_high(getattr(other, part) for other in others)
             return bool(getattr(own, part) > max(getattr(SLOW, part), SLOWER_BY * usual_s))
 
         self._recent.append(next(filter(is_slow, own.__struct_fields__), None) if others else None)
@@ -74,7 +76,7 @@ class Judge:
 
 class Slowness:
     def __init__(self, store: Store, machine: str, folder: Path, busy: Callable[[], bool]) -> None:
-        """The disk is only tried while storage is `busy`, so that an idle machine writes little."""
+        """It looks closely only while storage is `busy`, so that an idle machine does little."""
         self.judge = Judge()
         self._store, self._machine, self._folder, self._busy = store, machine, folder, busy
         self._heard: dict[str, tuple[float, _News]] = {}
@@ -86,9 +88,9 @@ class Slowness:
         bus, clock = self._store.bus, asyncio.get_running_loop().time
         async with bus.subscribe(_SUBJECT) as inbox:
             while True:
-                due = clock() + LOOK_S
-                await asyncio.sleep(LOOK_S)
-                delays = Delays(clock() - due, self._queueing_s(), self._disk_s(clock()))
+                closely = self._busy() or bool(self.judge.cause)
+                woken_late_s = await _woken_late_s(_NAPS if closely else 1)
+                delays = Delays(woken_late_s, self._queueing_s(), self._disk_s(clock(), closely))
                 for message in inbox.drain():
                     news = msgspec.msgpack.decode(message.data, type=_News)
                     self._heard[news.machine] = clock(), news
@@ -117,11 +119,11 @@ class Slowness:
                 delays_s.append(statistics.median(trips_s) - min(self._trips_s[name]))
         return min(delays_s, default=0.0)
 
-    def _disk_s(self, now: float) -> float:
+    def _disk_s(self, now: float, try_again: bool) -> float:
         if self._syncing and not self._syncing.done():
             return now - self._sync_began
         taken_s, self._sync_s = self._sync_s, 0.0
-        if self._busy() or self.judge.cause:
+        if try_again:
             self._syncing, self._sync_began = (
                 asyncio.create_task(asyncio.to_thread(self._sync)),
                 now,
@@ -138,3 +140,17 @@ class Slowness:
                 self._sync_s = time.monotonic() - began
             finally:
                 os.close(file)
+
+
+async def _woken_late_s(naps: int) -> float:
+    """The mean over one look, less this process's own work. Naps are uneven, to miss no rhythm."""
+    clock, late_s = asyncio.get_running_loop().time, 0.0
+    for _ in range(naps):
+        nap_s, began, worked = (
+            LOOK_S / naps * random.uniform(0.5, 1.5),
+            clock(),
+            time.process_time(),
+        )
+        await asyncio.sleep(nap_s)
+        late_s += max(clock() - began - nap_s - (time.process_time() - worked), 0.0)
+    return late_s / naps
