@@ -8,10 +8,9 @@ import asyncio
 import contextlib
 from collections import deque
 from itertools import islice
-from typing import Final, Self
+from typing import Final
 
 import msgspec
-import zstandard
 from prometheus_client import Counter
 
 from skywatch.base.packing import pack, unpack
@@ -37,13 +36,6 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     machine: str  # the writer's
     excerpt: Excerpt | None
     only_in_log: int = 0  # with no excerpt: read the log, up to this entry
-
-    def encode(self) -> bytes:
-        return zstandard.compress(pack(FORMAT, self), -1)
-
-    @classmethod
-    def decode(cls, data: bytes) -> Self:
-        return unpack(FORMAT, zstandard.decompress(data), cls)
 
 
 def subject(log: str) -> str:
@@ -90,7 +82,7 @@ class Publisher:
                     await self._moved.wait()
         self._fill(excerpt, query)  # a tick may have come just as the hold ended
         if query.after <= self._last and (answer := self._answer(excerpt)):
-            data = answer.encode()
+            data = pack(FORMAT, answer)
             _BYTES.labels("dispatcher" if query.incidents else "gateway").inc(len(data))
             await self._bus.publish(message.reply, data)
 

@@ -7,7 +7,7 @@ from typing import Any, Final
 
 import msgspec
 
-from skywatch.base.packing import pack
+from skywatch.base.packing import pack, unpack
 from skywatch.formats.tick import decode_tick
 from skywatch.live.delivery.excerpts import Excerpt, Query
 from skywatch.live.delivery.publisher import FORMAT, HOLD_S, Answer, subject
@@ -61,7 +61,7 @@ class ShardReader:
     async def _ask(self, query: Query) -> Answer | None:
         with contextlib.suppress(TimeoutError):
             request = subject(self._log), pack(FORMAT, query), _ANSWER_S
-            return Answer.decode(await self._store.bus.request(*request, self._machine))
+            return unpack(FORMAT, await self._store.bus.request(*request, self._machine), Answer)
         return None
 
     async def _probe(self, after: int) -> Answer | None:
