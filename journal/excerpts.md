@@ -31,9 +31,10 @@ The stored tick did not change, so old event ids still work. The same code cuts 
 A timeout cannot tell. A short one asks a choked link for the same megabyte again and again, and a long one adds seconds to a
 takeover. So the query stays open, and after 0.35 s the reader sends tiny probes. A probe's answer queues behind the real one. If it
 arrives first, the query was lost, or another writer has taken over, and only then is it repeated. The log is read after 2 s of
-total silence, or for entries that the writer says it lacks.
+total silence, or for entries that the writer says it lacks. Our first version ran out of probes after 3.5 s and then waited for them all to
+time out, so a writer that came back after an election could go unasked for 3 s. Now the whole attempt has one limit, and starts again.
 
-With a shard's writer killed, in four runs of a small cluster, the streams' lag peaked at 1.4 to 1.7 s and none said `delayed`. In a
+With a shard's writer killed, in three runs of a small cluster, the streams' lag peaked at 1.4 to 1.7 s and none said `delayed`. In a
 run at growth on twelve machines that collapsed for other reasons, gateways still read 5.0 bytes a reception from writers, and under 1 from logs.
 
 ## What it costs
@@ -48,7 +49,7 @@ watch on the storage nodes:
 | peak, with no client | 0 | 0.04, 0.05 | 0.02 | 0.02, 0.03 | 0.015 |
 
 The JSON is 1.9 microseconds a verdict, or 0.075 cores at peak, and that is the floor while a library writes it. In a profile at peak it
-was a third of a gateway, and sockets and waking up were nearly half. Raising malloc's thresholds, to spare the page faults of a
+was a third of a gateway, and sockets and waking up were a little more. Raising malloc's thresholds, to spare the page faults of a
 fresh buffer each round, gained nothing.
 
 A gateway works in rounds, so that one call encodes all shards and one write serves each client. Each length ran twice, with ticks of 0.2 s:

@@ -41,7 +41,7 @@ Each one bisected the alert log for itself, which took up to 11.6 s, and said `:
 | the same, with an empty folder | 2.6 to 3.1 s |
 
 Over TLS, on a gateway that had just been killed and started, with a short log, the slowest of 80 took 0.3 to 0.5 s. With the host at
-twice its cores it took 1.2 to 1.5 s; we did not see how much of that was handshakes.
+nearly twice its cores it took 1.2 to 1.5 s; we did not see how much of that was handshakes.
 
 Using the index alone was a mistake: a gateway whose disk is full never builds one. The log is still searched when the index
 is slow, but for only two streams at a time.

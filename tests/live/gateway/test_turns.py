@@ -13,6 +13,7 @@ from skywatch.live.gateway import backlog, pages
 from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
 from tests.live.gateway.rig import Stream, make_tick, until
+from tests.storage.log.fake import now, simulate
 
 TICKS, TICK_VERDICTS = 12, 500
 
@@ -88,6 +89,22 @@ async def test_a_slow_writer_is_asked_once_and_its_log_is_left_alone(rig, monkey
     after = await shard.say([verdict(1, WEST)]) - 1
     excerpt = await ShardReader(rig.store, shard.writer.name, "a").read(Query(after, {"west": 0}))
     assert (len(excerpt.parts), len(queries), log_reads) == (1, 1, [])
+
+
+@pytest.mark.parametrize("away_s", [0.5, 2.2, 3.7, 4.5, 6.0, 9.0, 30.0])
+def test_a_writer_is_found_at_once_however_long_it_was_away(away_s):
+    async def scenario(world):
+        store = world.store("a")
+        reading = asyncio.create_task(ShardReader(store, "shard-0-0", "a").read(Query(0)))
+        await asyncio.sleep(away_s)
+        writer = Publisher(store.bus, "shard-0-0", 0, "b")
+        writer.idle(make_tick(outcome()).progress)
+        publishing, back = asyncio.create_task(writer.run()), now()
+        await reading
+        publishing.cancel()
+        return now() - back
+
+    assert simulate(scenario, seed=0) < 0.5
 
 
 async def test_a_tick_too_large_for_the_bus_comes_from_the_log(rig, monkeypatch, log_reads):

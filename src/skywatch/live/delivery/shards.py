@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Coroutine, Iterator
 from typing import Any, Final
 
@@ -18,8 +19,8 @@ READ_TICKS: Final = 128
 READ_BYTES, OPERATOR_BYTES = 4 << 20, 1 << 20
 """Of one excerpt from the log, and of each operator's part of it, which a slow client holds."""
 _PROBE_S: Final = HOLD_S + 0.1
-_PROBES: Final = 5  # before the log is tried; a standby takes over sooner
-_ANSWER_S: Final = 3.0
+_LOG_AFTER_PROBES: Final = 5  # a standby takes over sooner
+_ANSWER_S: Final = 4.0  # then all that is outstanding is given up, and asked again
 
 
 class Position(msgspec.Struct, array_like=True):
@@ -42,7 +43,10 @@ class ShardReader:
     async def read(self, query: Query) -> Excerpt:
         """What there is now, up to a limit. Raises `Trimmed` if the next entry is gone."""
         while query.after >= self._only_in_log:
-            if answer := await first_answer(self._attempts(query), _PROBE_S):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_ANSWER_S):
+                    answer = await first_answer(self._attempts(query), _PROBE_S)
+                assert answer
                 self._machine = answer.machine
                 self._only_in_log = max(self._only_in_log, answer.only_in_log)
                 if answer.excerpt:
@@ -55,25 +59,20 @@ class ShardReader:
         A probe's answer is tiny and queues behind it. So if that comes first, the query was lost.
         """
         yield self._ask(query)
-        for count in range(2 * _PROBES):
-            yield self._look_in_log(query.after) if count == _PROBES else self._probe(query.after)
+        for count in itertools.count():
+            due = count == _LOG_AFTER_PROBES
+            yield self._look_in_log(query.after) if due else self._probe(query.after)
 
-    async def _ask(self, query: Query) -> Answer | None:
-        with contextlib.suppress(TimeoutError):
-            request = subject(self._log), pack(FORMAT, query), _ANSWER_S
-            return unpack(FORMAT, await self._store.bus.request(*request, self._machine), Answer)
-        return None
+    async def _ask(self, query: Query) -> Answer:
+        request = subject(self._log), pack(FORMAT, query), _ANSWER_S
+        return unpack(FORMAT, await self._store.bus.request(*request, self._machine), Answer)
 
-    async def _probe(self, after: int) -> Answer | None:
-        answer = await self._ask(Query(after))
-        return Answer(answer.machine, None) if answer else None
+    async def _probe(self, after: int) -> Answer:
+        return Answer((await self._ask(Query(after))).machine, None)
 
     async def _look_in_log(self, after: int) -> Answer | None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_ANSWER_S):
-                last = await (await self._store.log(self._log)).last_hint()
-                return Answer(self._machine, None, last) if last > after else None
-        return None
+        last = await (await self._store.log(self._log)).last_hint()
+        return Answer(self._machine, None, last) if last > after else None
 
     async def _read_log(self, query: Query) -> Excerpt:
         log, last = await self._store.log(self._log), self._only_in_log
