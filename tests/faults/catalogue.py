@@ -199,6 +199,7 @@ def freeze_after_a_restart(n):
     bounce(lambda _: [restarted], n)
     n.settle()
     time.sleep(20)
+    n.fault.sick.clear()
     freeze(lambda _: [other], n)
 
 

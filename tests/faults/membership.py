@@ -49,6 +49,7 @@ def _remove(n, leaving):
     with _begin(n, "machines", "remove", leaving) as removing:
         assert removing.wait() == 0, removing.stderr.read()
     n.settle()
+    n.fault.several = True  # feeders were given no address of m4, so both of theirs may be gone
     empty_disks(machine, n)
 
 
