@@ -138,7 +138,8 @@ def inputs(out, world):
 @seed_option
 @click.option("--seconds", default=600)
 @click.option("--webhook-port", default=0, help="The cluster posts alerts to it. By default, any.")
-def load(out, cluster, world, feeders, route, seed, seconds, webhook_port):
+@click.option("--listen-only", is_flag=True, help="`feed` runs on other machines.")
+def load(out, cluster, world, feeders, route, seed, seconds, webhook_port, listen_only):
     """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl.
 
     SIGTERM ends the run early, with a whole record.
@@ -147,9 +148,26 @@ def load(out, cluster, world, feeders, route, seed, seconds, webhook_port):
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     scenario = replace(rig.WORLDS[world], seed=seed)
     rig.write_inputs(out, scenario)
-    with rig.load(out, scenario, Cluster(cluster), Crowd(feeders, route), webhook_port):
+    crowd = None if listen_only else Crowd(feeders, route)
+    with rig.load(out, scenario, Cluster(cluster), crowd, webhook_port):
         click.echo(f"feeding from {time.time():.0f}")
         stopped.wait(seconds)
+
+
+@main.command()
+@out_option
+@cluster_option
+@world_option("peak")
+@feeders_option
+@route_option
+@seed_option
+@click.option("--seconds", default=600)
+@click.option("--start", type=float, required=True, help="Unix seconds, the same for all parts.")
+@click.option("--part", type=(int, int), required=True, help="I N: every Nth receiver from I.")
+def feed(out, cluster, world, feeders, route, seed, seconds, start, part):
+    """Feed beside `load --listen-only`. Afterwards, copy the files in OUT to its record."""
+    scenario = replace(rig.WORLDS[world], seed=seed)
+    rig.feed(out, scenario, Cluster(cluster), Crowd(feeders, route), part, start, seconds)
 
 
 @main.command()

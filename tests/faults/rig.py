@@ -15,6 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import psutil
@@ -161,14 +162,15 @@ def _cluster_for(faults, *paths):
 
 @contextlib.contextmanager
 def load(folder, scenario, cluster, crowd, webhook_port=0):
-    """The sky runs from the start of the block to its end."""
+    """The sky runs from the start of the block to its end. With no `crowd`, `feed` supplies it."""
     status, authority = cluster.status(), authority_of(cluster.folder)
     listeners = _listeners(scenario, cluster)
     (folder / "tokens.json").write_text(
         json.dumps({each.operator: each.token for each in listeners})
     )
     parts, spawn = math.ceil(scenario.receivers / _RECEIVERS_PER_PROCESS), _spawning()
-    together = spawn.Barrier(2 * parts + 1, timeout=600)
+    feeding = parts if crowd else 0
+    together = spawn.Barrier(parts + feeding + 1, timeout=600)
     began, stop, finish = (spawn.Value("d") for _ in range(3))
     sending = folder, scenario, crowd, status["feed"], together, began, stop
     listening = folder, status["api"], authority, together, finish
@@ -178,14 +180,22 @@ def load(folder, scenario, cluster, crowd, webhook_port=0):
         for i in range(parts):
             stack.enter_context(_process(run_operators, listeners[i::parts], *listening))
         stack.callback(lambda: setattr(finish, "value", time.time() + 3))
-        for i in range(parts):
+        for i in range(feeding):
             stack.enter_context(_process(run_feeders, (i, parts), *sending))
         stack.callback(lambda: setattr(stop, "value", time.time() + 2))
         together.wait()
-        began.value = math.ceil(time.time()) + 2 + 2 * parts
+        began.value = math.ceil(time.time()) + 2 + 2 * feeding
         together.wait()
         time.sleep(max(began.value - time.time(), 0))
         yield
+
+
+def feed(folder, scenario, cluster, crowd, part, start, seconds):
+    """One part of the crowd, for when one machine's network cannot carry it all."""
+    times = (SimpleNamespace(value=each) for each in (start, start + seconds))
+    folder.mkdir(parents=True, exist_ok=True)
+    addresses = cluster.status()["feed"]
+    run_feeders(part, folder, scenario, crowd, addresses, threading.Barrier(1), *times)
 
 
 def _spawning():
