@@ -106,12 +106,16 @@ little, and the sum is the same: 11.6 without models and checkpoints, on 59 mill
 
 ## Processor time and the network
 
-Encoding 30 s of peak takes about 5.5 s on a busy machine, a third of it in Parquet's writer.
+Encoding 30 s of peak first took 6 s on a busy machine, and now takes about 3.4 s, a third of it in Parquet's writer. In a
+live archiver a quarter of the time went to the kernel, for fresh pages.
 
 | change | for one shard's part |
 | --- | --- |
 | find named ids among the runs of ids, not among the ids | 230 ms to 30 |
 | columns with no nulls declared so; zstd 1 and no dictionary where they gain nothing | 350 ms to 230, and 0.03 bytes more |
+| frames looked up by a compiled hash table in place of Arrow's `index_in`; fields taken apart in blocks; the receptions joined into huge pages. Measured only together, side by side with the old code, six times under a load of 100 | median 1,700 ms to 1,130 for the whole part |
+
+Arrow's own allocator made no clear difference to the time, and kept memory that was freed.
 
 On twelve real machines at a million receptions a second, archivers read 17.9 bytes of reception logs for each 11.9
 written. By the code, reading one entry by number fetches about five large records, and planning read 48 of them for each segment, while

@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 
 from skywatch.base.jit import Array
-from skywatch.base.records import join
 from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.alerts import alert_table, event_table
 from skywatch.formats.receptions import decode_shard, decode_uptimes
@@ -60,7 +59,10 @@ def traffic(heard: list[Row], ticks: list[Row], shard: int, shards: int) -> Cont
     heard = sorted(heard, key=lambda row: int(row.log.rpartition("-")[2]))  # so that ids rise
     batches = [decode_shard(row.data, shard, shards) for row in heard]
     squitters = entry_table(heard, [batch.squitters for batch in batches], "head")
-    receptions = join([batch.receptions for batch in batches])
+    # Unlike `join`, NumPy asks for huge pages, which here saves most of the time.
+    receptions = np.concatenate([each.receptions.view(np.uint8) for each in batches]).view(
+        RECEPTION
+    )
     return Contents((), receptions, verdicts, {"squitters": squitters})
 
 

@@ -6,13 +6,14 @@ receptions with its `message` that are marked `used`, in the order of their ids.
 fit that is spelled out, so nothing depends on what the engine did.
 """
 
-from typing import Final
+import secrets
+from typing import Final, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.records import runs
 from skywatch.core.intake.records import RECEPTION
 from skywatch.history.archive.tables.frames import Aircraft, among, frame_column, heads_and_bodies
@@ -20,7 +21,8 @@ from skywatch.history.archive.tables.records import by_receiver, columns_of, rec
 from skywatch.history.archive.tables.verdicts import replaced
 
 _BAND_DEGREES: Final = 5
-_MIXER: Final = np.uint64(0x9E3779B97F4A7C15)
+_HashTable: TypeAlias = tuple[Array, Array, Array, np.uint64]
+"""Heads, bodies, slots that each hold a row of those or -1, and the hash's multiplier."""
 
 
 def link(receptions: Array, verdicts: pa.Table, first_message: int) -> tuple[pa.Table, pa.Table]:
@@ -30,16 +32,19 @@ def link(receptions: Array, verdicts: pa.Table, first_message: int) -> tuple[pa.
     used, implied = _implied_lists(receptions["id"].copy(), owners, verdicts["receptions"])
     order, messages = _arranged(verdicts, heads & 0xFFFFFF)
     messages += first_message
-    pointed_at = np.bincount(owners + 1, minlength=len(verdicts) + 1)[1:] > 0
+    pointed_at = np.zeros(len(verdicts) + 1, bool)  # the last takes those with no owner
+    pointed_at[owners] = True
     lists = verdicts["receptions"].take(pa.array(np.arange(len(verdicts)), mask=implied))
     verdicts = replaced(verdicts, "receptions", lists)
-    verdicts = verdicts.append_column("message", pa.array(messages, mask=~pointed_at)).take(order)
+    verdicts = verdicts.append_column("message", pa.array(messages, mask=~pointed_at[:-1])).take(
+        order
+    )
 
     order = by_receiver(receptions)
-    owners = owners[order]
+    owners = owners.take(order)
     columns = columns_of(receptions, order, without=("head", "body")) | {
-        "message": pa.array(np.append(messages, 0)[owners], mask=owners < 0),
-        "used": used[order],
+        "message": pa.array(np.append(messages, 0).take(owners), mask=owners < 0),
+        "used": used.take(order),
         "own_frame": _own_frames(receptions.take(order[owners < 0]), owners < 0),
     }
     return pa.table(columns), verdicts
@@ -72,13 +77,33 @@ def unlink(table: pa.Table, verdicts: pa.Table, aircraft: Aircraft) -> tuple[Arr
 
 def _owners(receptions: Array, heads: Array, bodies: Array) -> Array:
     """For each reception, the row of the last verdict on the same frame, or -1."""
-    if not len(heads):
-        return np.full(len(receptions), -1)
-    keys = receptions["head"] * _MIXER ^ receptions["body"]
-    found = pc.index_in(keys, pa.array((heads * _MIXER ^ bodies)[::-1].copy()))
-    rows: Array = len(heads) - 1 - found.fill_null(len(heads)).to_numpy()
-    rows[(heads[rows] != receptions["head"]) | (bodies[rows] != receptions["body"])] = -1
-    return rows
+    if not len(heads) or not len(receptions):
+        return np.full(len(receptions), -1, np.int32)
+    slots = np.full(2 << len(heads).bit_length(), -1, np.int32)
+    owners = np.empty(len(receptions), np.int32)
+    mixer = np.uint64(secrets.randbits(64) | 1)  # so that no feeder can choose frames that collide
+    _look_up(receptions, (heads, bodies, slots, mixer), owners)
+    return owners
+
+
+@kernel
+def _look_up(receptions: Array, table: _HashTable, owners: Array) -> None:
+    heads, bodies, slots, _ = table
+    for row in range(len(heads)):
+        slots[_slot(heads[row], bodies[row], table)] = row
+    for place in range(len(receptions)):
+        owners[place] = slots[_slot(receptions[place].head, receptions[place].body, table)]
+
+
+@inner
+def _slot(head: np.uint32, body: np.uint64, table: _HashTable) -> int:
+    """Where this frame's row is, or would go."""
+    heads, bodies, slots, mixer = table
+    last = len(slots) - 1
+    slot = int(np.int64((np.uint64(head) * mixer ^ body) * mixer >> np.uint64(36))) & last
+    while slots[slot] >= 0 and (heads[slots[slot]] != head or bodies[slots[slot]] != body):
+        slot = (slot + 1) & last
+    return slot
 
 
 def _implied_lists(ids: Array, owners: Array, lists: pa.ChunkedArray) -> tuple[Array, Array]:

@@ -1,6 +1,7 @@
 """Arrays of records as tables, with a column for each field."""
 
 from collections.abc import Collection, Sequence
+from typing import Final
 
 import numpy as np
 import pyarrow as pa
@@ -9,11 +10,18 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.history.archive.tables.entries import Row
 
+_BLOCK_ROWS: Final = 8192  # few enough to stay in the cache while their fields are taken apart
+
 
 def columns_of(records: Array, order: Array, without: Collection[str] = ()) -> dict[str, Array]:
     """In this order of rows. The field `receiver` is the column `receiver_row`."""
     names = [name for name in records.dtype.names or () if name not in without]
-    return {_column_name(name): records[name].take(order) for name in names}
+    columns = {_column_name(name): np.empty(len(order), records.dtype[name]) for name in names}
+    for start in range(0, len(order), _BLOCK_ROWS):
+        block = records.take(order[start : start + _BLOCK_ROWS])
+        for name, column in zip(names, columns.values(), strict=True):
+            column[start : start + _BLOCK_ROWS] = block[name]
+    return columns
 
 
 def records_of(table: pa.Table, dtype: np.dtype[np.void]) -> Array:
