@@ -60,3 +60,42 @@ Using the newest model is wrong when one shard is behind and the rest are not. I
 receptions, and a clock that jumped in that minute would be applied, with full confidence, to readings from before the
 jump. So each version carries the time of the traffic that it was made from, and a shard adopts it only when its own
 watermark has reached that time.
+
+## The rule now: wait for nobody
+
+Everything above about debts, gathering and thaws served one aim: a message that came after a later one had been judged
+got no verdict, so a shard had to guess which logs were worth waiting for. With late verdicts a wrong guess costs a `seq`
+and not a verdict, so all of it went: seven timers and eight fields for each log, the pulses, `stalled_at` and `rules`.
+
+The rule is by arrival. Each log remembers when it reached each time, and a time is due once all logs have reached it,
+0.3 s after half have, or 1.5 s after any has. Three other forms were worked through first:
+
+| form | the case that breaks it |
+| --- | --- |
+| 0.3 s counted from when the shard began to wait for this tick | A log at half speed makes each tick wait 0.2 s, is never passed over, and the lag grows without limit. |
+| only "half have" | Two dead ingest processes of three stop time, though storage is well. |
+| the same grace while catching up | Logs are then read at different speeds, so one is passed over by chance, and under the backlog's budget it never catches up. A shard over 2 s behind therefore waits 1.5 s for all. Reading 8 s ahead keeps that from limiting its speed. |
+
+On the virtual clock a frozen ingest node now costs one pause of under 0.6 s, where it cost up to 1.3 s. The tests could
+then be made exact: after stalls, takeovers, reshards and random faults, the judged messages must equal the calm run's.
+That at once found a loss in the engine, where a frozen aircraft's repeat that came late was taken for a copy.
+
+### The budget covered the wrong thing
+
+The first budget applied to entries far behind the shard. But ingest sends live traffic first, and mixes its backlog into
+entries that are not behind at all. On three 4-core machines at peak with two connections, healing a cut put every shard
+10 s behind. Entries that are flagged as carrying a backlog now count too, and a shard over 0.9 s late takes them only
+every 2 s. A budget in proportion to the tick's length was rejected on paper: a slow tick would earn a larger budget, and
+so be followed by a slower one.
+
+### Two lagging logs are a delay
+
+`partial` promises that only messages heard by one node alone are late. After an outage of storage every node has a
+backlog, and 23,776 deliveries were up to 22 s late under `partial` alone. A tick now says when two logs are behind.
+
+### Idle shards
+
+Ticks with no input are skipped, and the watermarks of idle logs travel on the bus. That is safe because a wrong watermark,
+even from a deposed ingest node, can only make a verdict late. The first version made the two scorers of an idle shard
+take the duty from each other every few seconds: the standby saw time pass with no tick, and took the writer for slow. It
+now counts only receptions that are waiting.

@@ -43,3 +43,28 @@ to 11.8 MB. Most of both is floating-point noise. They are compressed as they ar
 Model versions are different, since most of one is the same as the one before. XORed with it and laid out in planes, a
 version for 4,000 receivers takes about 170 kB in place of 450 kB, and an unchanged part takes nothing. That is under
 5% of the archive at peak.
+
+## Checkpoints: seldom replicated, often local
+
+A checkpoint went through Raft every 10 s, so each byte was written six times. At peak that was about 3.6 MB a second,
+nearly as much as the receptions themselves. At one a minute, `bench` counts 3.1 bytes a reception at peak and 1.4 at half
+of growth, before replication.
+
+A minute alone would have made two things slow, and each got its own cure:
+
+- A restarted standby would run up to a minute of ticks again. It asks the writer for a checkpoint instead. A standby that
+  is only behind may not ask, or being behind would make work for others.
+- After a power cut there is no writer to ask. Running 10 s again had taken up to 5 s on 4 cores, so a minute would have
+  broken the promise of 20 s. We missed this at first, and found it on reading [the earlier cuts](restarting-at-peak.md).
+  The writer now also saves to its own disk every 15 s. That file is trusted only if the log holds its very tick.
+
+## Salvage without loss
+
+Starting from the ledger dropped the messages that the old engine had taken in but not yet judged, and never sent `lost` for
+an aircraft that was not heard again. The old checkpoint holds those messages, but in a layout that a new engine cannot
+read. The logs can always be read. So the new engine is told the last minute's verdicts, and is given the last 8 s of input
+again, as input that its first tick is owed. Replay needs no special case, since that is in the checkpoint.
+
+We first meant to filter that input by the frames already judged. That would have swallowed a frozen aircraft's repeats, so
+the engine does it, with the rule that it uses for any late copy. In the tests the judged messages now equal those of a run
+with no upgrade, wherever it falls.
