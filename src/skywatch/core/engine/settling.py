@@ -55,7 +55,8 @@ def _weigh_fingerprint(
 ) -> None:
     """Arrival times that confirm the claim overrule the fingerprint, which is far coarser.
 
-    So does a clean twin track: this one is then more likely an echo of it than a spoof.
+    Two clocks are enough for that, as a place 100 km away would hardly suit them as well. A clean
+    twin track overrules it too: this one is then more likely an echo of it than a spoof.
     """
     time, finding = message.claim.time, track.fingerprint.finding
     by_timing_km = standing.timing_resolution_km(track, time)
@@ -66,7 +67,7 @@ def _weigh_fingerprint(
     ):
         against = finding.suspect or (finding.doubt and standing.is_crawling(track))
         echo = other.clean_since and other.motion.time > time
-        if against and by_timing_km == math.inf and not echo:
+        if against and by_timing_km == math.inf and not echo and not steady.is_backed(track, time):
             standing.convict(track, Reason.FINGERPRINT.value, time, track.fingerprint.tally.start)
         elif not warned:
             sampling.send_tally(message, track, out)

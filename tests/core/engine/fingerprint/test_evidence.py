@@ -279,6 +279,13 @@ def test_what_the_clocks_have_just_verified_is_not_convicted_by_one_odd_tally():
     assert "suspect" not in kinds(crowd.run())
 
 
+@pytest.mark.parametrize(("seconds", "alerted"), [(0, True), (10, False)])
+def test_two_clocks_that_agree_with_the_claim_overrule_the_fingerprint(seconds, alerted):
+    crowd = timed(2, seconds).fly(10, 25, truth=north(450))
+    crowd.run()
+    assert bool(crowd.incidents) == alerted
+
+
 def test_a_gap_does_not_settle_what_arrival_times_disputed():
     crowd = timed(2, 5, error_s=1e-4)
     crowd.model.clocks["vouched"] = T0

@@ -47,7 +47,8 @@ _INNER_MARGIN: Final = 2.5
 _OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
 _CONVICTS, _CONVICTS_PER_WEIGHT = 7.5, 0.6
-_SECONDS, _SECONDS_PER_WEIGHT, _OVERWHELMING = 2.0, 0.3, 12.0
+_SECONDS, _SECONDS_PER_WEIGHT = 2.0, 0.3
+_OVERWHELMS, _OVERWHELMS_PER_WEIGHT = 11.0, 3.0
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
 _JUMP_ACQUITS: Final = 8.0
@@ -160,16 +161,16 @@ def acquit(rivals: Record) -> None:
 
 
 @inner
-def convicts(rivals: Record, strongest: float) -> bool:
+def convicts(rivals: Record, strongest: float, hearers: int) -> bool:
     """The bar rises as tallies add up, since what the model lacks adds up too.
 
     It is far lower for the track that the claim jumped from: one of the two is certainly false.
     And among few hearers, leaving one out loses most of the evidence. So a rival also convicts if
-    it leads by far with all of them, and the rest second that.
+    it leads by far with all of them, and at least two others second that.
     """
-    for index in range(CLAIM + 1, _BEFORE_JUMP):
+    for index in range(CLAIM + 1, _BEFORE_JUMP if hearers >= 3 else 0):
         seconded = rivals.case[index] > _SECONDS + _SECONDS_PER_WEIGHT * rivals.weight
-        if seconded and rivals.ratio[index] > _OVERWHELMING + rivals.weight:
+        if seconded and rivals.ratio[index] > _OVERWHELMS + _OVERWHELMS_PER_WEIGHT * rivals.weight:
             return True
     needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > LONG_JUMP_KM else _JUMP_CONVICTS
     stayed = rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0

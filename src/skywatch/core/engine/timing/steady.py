@@ -9,6 +9,7 @@ from skywatch.core.engine.timing import ranges as rg
 from skywatch.core.engine.timing.misfit import Grounds
 
 _DISPUTE_S = 30.0
+_BACKED_S = 60.0
 _WAVERING = 0.6  # a case that sinks only this far is kept, as thin coverage makes it waver
 _SURE_M, _FAIRLY_SURE_M = 450.0, 900.0
 _BEYOND_SEAM = 2.0
@@ -27,6 +28,14 @@ def is_wanted(track: Record, time: float) -> bool:
 @inner
 def is_disputed(track: Record, time: float) -> bool:
     return bool(time - track.disputed < _DISPUTE_S)
+
+
+@inner
+def is_backed(track: Record, time: float) -> bool:
+    """Whether all the clocks that have lately timed it agree with the claim, however few."""
+    backers, others = window.sides(track.window)
+    recent = time - track.window.time < _BACKED_S and not is_disputed(track, time)
+    return bool(recent and backers >= 2 and not others and not track.misfit.since)
 
 
 @inner
