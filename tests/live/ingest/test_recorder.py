@@ -170,3 +170,21 @@ async def test_ticks_that_share_an_entry_are_not_behind_until_it_is_due(tmp_path
         recorder.add(batch_of([tick]), tick * 0.2, False)
         behind.append(recorder.ticks_behind)
     assert behind == [0, 0, 1, 2, 3]
+
+
+async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(tmp_path):
+    log = Log()
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        recorder.in_order = True
+        for second in range(1, 6):
+            recorder.add(batch_of([second], time=second), second, False)
+        for second in (6, 7, 8, 9, 10):
+            await log.tick(recorder, batch_of([second], time=second), second)
+    assert log.serials() == [[1, 2], [3, 4], [5, 6], [7, 8], [9, 10]]
+    assert [(header.through, header.backlog) for header, _ in log.entries] == [
+        (second, False) for second in (2, 4, 6, 8, 10)
+    ]
+    assert all(
+        np.all(batch.uptimes["through"] - batch.uptimes["since"] == 16) for _, batch in log.entries
+    )

@@ -40,6 +40,8 @@ TICK_S: Final = 0.2
 since a frozen node cannot blame its log for the time that it lost."""
 SLOW_TICKS: Final = 3
 STALLED_TICKS: Final = 10
+HOPELESS_TICKS: Final = 25
+"""Moving a feeder can lose frames, and keeping it only makes them late. So it takes this long."""
 RESTING_TICKS: Final = 150
 """After it has been slow or refused feeders, before it asks the other nodes for some back."""
 STOP_TICKS: Final = 15
@@ -117,8 +119,6 @@ class _Ingest:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
         if behind > SLOW_TICKS and not self._node.store.bus.connected:
             return "cannot record: it is cut off from the other machines"
-        if behind > SLOW_TICKS and self._node.store.bus.slow:
-            return "cannot record in time: its machine is much slower than the others"
         if behind > STALLED_TICKS:
             return "cannot record: no majority of storage nodes takes its writes in time"
         return "cannot record as fast as feeders send" if self._recorder.is_full else None
@@ -154,21 +154,36 @@ class _Ingest:
                 self._unacknowledged.add(connection)
 
     def _open_or_close(self) -> None:
-        problem = self._problem() if self._should_refuse() else None
-        if self._recorder.ticks_behind > SLOW_TICKS:
+        """Having closed, it stays so until it has kept up for a while, unless it is needed."""
+        others_keep_up = self._gossip.peers.most_keep_up
+        self._recorder.in_order = not others_keep_up
+        if self._recorder.ticks_behind > SLOW_TICKS or self._recorder.is_held_back:
             self._lagged = self._ticks
-        if self._ports.are_open and problem:
-            self._node.log.error("refusing feeders", reason=problem)
-            self._rested = self._ticks + RESTING_TICKS
-            self._ports.close()
-        elif not (self._ports.are_open or problem or self._stopping) and self._ports.are_shut:
+        if self._should_refuse(others_keep_up):
+            if self._ports.are_open:
+                self._node.log.error("refusing feeders", reason=self._problem())
+                self._rested = self._ticks + RESTING_TICKS
+                self._ports.close()
+        elif (
+            self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
+        ):
             self._ports.open(self._group)
             self._node.log.info("taking feeders")
 
-    def _should_refuse(self) -> bool:
-        """In trouble, it keeps its feeders unless they have somewhere better to go."""
-        bus, peers = self._node.store.bus, self._gossip.peers
-        return self._recorder.is_full or not bus.connected or bus.slow or peers.most_keep_up
+    @property
+    def _is_prompt(self) -> bool:
+        return self._ticks - self._lagged >= _STEADY_TICKS
+
+    def _should_refuse(self, others_keep_up: bool) -> bool:
+        """A node that is merely behind keeps its feeders, and holds what they send on its disk."""
+        bus, behind = self._node.store.bus, self._recorder.ticks_behind
+        is_ahead = self._recorder.through - self._node.now() > 1.0
+        return (
+            self._recorder.is_full
+            or (behind > SLOW_TICKS and not bus.connected)
+            or (behind > STALLED_TICKS and bus.slow)
+            or (others_keep_up and (behind > HOPELESS_TICKS or is_ahead))
+        )
 
     async def _stop(self) -> None:
         self._stopping, calm = True, 0
@@ -191,8 +206,8 @@ class _Ingest:
 
     async def _report(self, reports: Inbox) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
-        prompt = self._ticks - self._lagged > _STEADY_TICKS
-        if slow := self._node.store.bus.slow:
+        prompt = self._is_prompt
+        if slow := self._node.store.bus.slow and not prompt:
             self._rested = self._ticks + RESTING_TICKS
         has_room = self._ports.are_open and prompt and self._ticks >= self._rested
         report = self._gossip.exchange(heard, self._node.now(), Health(prompt, has_room, slow))

@@ -27,7 +27,7 @@ class Ports:
 
     @property
     def are_shut(self) -> bool:
-        """Closing takes a moment."""
+        """Not open, and done closing, which takes a moment."""
         return all(task.done() for task in self._serving)
 
     @property

@@ -3,6 +3,9 @@
 What a tick has read waits as numbered *parcels*: one, or several if much of it is a backlog. An
 entry takes every fresh parcel, and a limited amount of the others, oldest first. It names those
 that are still waiting, so after a crash the log says which of the held ones it lacks.
+
+If no other node has got ahead, nothing has been judged without the waiting parcels. Entries then
+go through them in order, and each message keeps its place.
 """
 
 import asyncio
@@ -21,7 +24,7 @@ from skywatch.live.ingest.holding import Holding
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
-OLD_RECEPTIONS: Final = 75_000
+OLD_RECEPTIONS: Final = 30_000
 """In one entry. More would delay the live verdicts that scorers make from the next."""
 HOLD_AFTER_S: Final = 0.3
 MOST_IN_MEMORY: Final = 2_000_000
@@ -52,6 +55,12 @@ class _Parcel:
         receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"]))
         return cls(time, len(batch.receptions), receivers, batch, backlog)
 
+    def is_fresh(self, through: float) -> bool:
+        return not self.backlog and self.time > through - FRESH_S
+
+    def is_due(self, through: float) -> bool:
+        return self.backlog or self.time <= through
+
 
 class Outlet(NamedTuple):
     commit: Callable[[Header, Batch], Awaitable[None]]
@@ -68,6 +77,8 @@ class Recorder:
         """
         self.through = last.through  # the last tick
         self.ticks_behind = 0  # since the oldest entry that is not yet committed was due
+        self.in_order = False  # whether to hold the log's time back, rather than put live first
+        self.is_held_back = False
         self._outlet, self._last, self._holding = outlet, last, holding
         self._thawing, self._every_s = False, every_s
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
@@ -165,21 +176,21 @@ class Recorder:
 
     def _free_memory(self) -> None:
         for parcel in self._waiting.values():
-            if parcel.held and not self._is_fresh(parcel):
+            if parcel.held and not parcel.is_fresh(self.through):
                 parcel.batch = None
 
     def _period_of(self, through: float) -> float:
         return (through + 0.01) // self._every_s
 
-    def _is_fresh(self, parcel: _Parcel) -> bool:
-        return not parcel.backlog and parcel.time > self.through - FRESH_S
-
     async def _commit(self) -> None:
-        waiting, next_number, through = dict(self._waiting), self._next, self.through
-        taken = await self._choose(waiting)
-        left = {number: parcel for number, parcel in waiting.items() if number not in taken}
-        parcels, backlog = [next_number, *_ranges(list(left))], bool(left) or self._thawing
-        batch = _listening_only_after(joined(taken.values()), list(left.values()))
+        waiting, next_number, through = dict(self._waiting), self._next, self._next_through()
+        self.is_held_back = through < self.through
+        due = {number: parcel for number, parcel in waiting.items() if parcel.is_due(through)}
+        taken = await self._choose(due, through)
+        passed = [parcel for number, parcel in due.items() if number not in taken]
+        parcels = [next_number, *_ranges([number for number in waiting if number not in taken])]
+        backlog = bool(passed) or self._thawing
+        batch = _listening_only_after(joined(taken.values()), passed)
         first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
         header = Header(self._last.through, through, first_id, count, parcels, backlog)
         await self._outlet.commit(header, batch)
@@ -188,9 +199,17 @@ class Recorder:
             del self._waiting[number]
         RECORDED.inc(count)
 
-    async def _choose(self, waiting: dict[int, _Parcel]) -> dict[int, Batch]:
+    def _next_through(self) -> float:
+        """In order, an entry goes no further than keeps all of its parcels fresh."""
+        times = [each.time for each in self._waiting.values() if not each.backlog]
+        ahead = [time for time in times if time > self._last.through]
+        if not self.in_order or not ahead:
+            return self.through
+        return max(time for time in (*ahead, self.through) if time - FRESH_S < ahead[0])
+
+    async def _choose(self, waiting: dict[int, _Parcel], through: float) -> dict[int, Batch]:
         """A log that is slow gets only one old parcel at a time."""
-        fresh = {number for number, parcel in waiting.items() if self._is_fresh(parcel)}
+        fresh = {number for number, parcel in waiting.items() if parcel.is_fresh(through)}
         room = OLD_RECEPTIONS if self.ticks_behind <= _PROMPT_TICKS else 1
         taken: dict[int, Batch] = {}
         for number, parcel in waiting.items():
