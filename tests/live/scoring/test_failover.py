@@ -13,6 +13,7 @@ import pytest
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.registry import Change
+from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.engine import engine as engine_module
 from skywatch.core.engine.engine import Engine
 from skywatch.core.model import model as model_module
@@ -356,6 +357,29 @@ def test_a_duty_that_is_handed_back_costs_no_pause_and_no_checkpoint(monkeypatch
     cluster = simulate(scenario, 3)
     check_promises(cluster)
     assert longest_pause_s(cluster.ticks(), 5) < 0.5
+
+
+def test_a_standby_gives_way_only_while_it_is_far_behind_a_living_writer(monkeypatch):
+    monkeypatch.setattr(RightOfWay, "is_claimed", lambda _: now() > 5)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(5)
+        for _ in range(10):
+            await asyncio.sleep(0.5)
+            assert not cluster.views["scorer-0b"].problems()
+        cluster.nodes["scorer-0b"].freeze()
+        await asyncio.sleep(8)
+        cluster.nodes["scorer-0b"].revive()
+        await asyncio.sleep(3)
+        assert "ticks behind" in cluster.views["scorer-0b"].problems()[0]
+        cluster.nodes["scorer-0a"].kill()
+        await asyncio.sleep(4)
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    assert cluster.ticks()[-1].progress.now > START + 24
+    assert longest_pause_s(cluster.ticks(), 5) < 1.5
 
 
 def test_a_pause_of_both_scorers_moves_no_duty(monkeypatch):

@@ -26,6 +26,7 @@ OUTPACING_S: Final = 0.8
 _GAIN_S: Final = 0.1  # in one tick
 _LOSING_TICKS: Final = 4
 _PAUSED_S: Final = 1.0
+_PATIENCE_S: Final = 5.0
 _RETRY_S: Final = 2.0
 
 _DIVERGENCES = Counter("skywatch_divergences", "Times that committed ticks could not be run again")
@@ -95,6 +96,11 @@ class Standby:
         last = self.duty.rival_last or 0
         return self.replica is not None and self.replica.number >= last - CAUGHT_UP_TICKS
 
+    def _could_take_over(self) -> bool:
+        """Soon, or at need. One that could not lets a late writer on its machine go first."""
+        last = self.duty.rival_last
+        return not (self.replica and last and self.replica.number < last - FEWEST_TICKS)
+
     def _outpaces_writer(self) -> bool:
         """Whether it is left idle by a writer that has a backlog, and is not gaining on it."""
         looked_at, self._looked_at = self._looked_at, self._node.now()
@@ -123,6 +129,7 @@ class Standby:
                     each.issued - each.now for each in (replica.progress, tick.progress)
                 )
                 self._losing_ticks = 0 if after < before - _GAIN_S else self._losing_ticks + 1
+                await self._node.way.give(_PATIENCE_S, unless=self._could_take_over)
                 await replica.verify(tick)
 
     async def _is_overtaken(self, replica: Replica) -> bool:
