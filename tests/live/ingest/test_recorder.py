@@ -70,7 +70,7 @@ async def test_live_traffic_goes_first_and_no_uptime_covers_what_waits(tmp_path,
 
 @pytest.mark.parametrize("entries", [0, 1, 2, 3])
 async def test_a_crash_in_mid_backlog_loses_and_repeats_nothing(tmp_path, monkeypatch, entries):
-    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 3)
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 1)
     monkeypatch.setattr(Holding, "release", lambda *_: None)  # as on an old copy of the disk
     log, nothing = Log(), batch_of([])
     async with log.recorder(tmp_path) as recorder:

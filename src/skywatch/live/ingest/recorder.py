@@ -24,8 +24,8 @@ from skywatch.live.ingest.holding import Holding
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
-OLD_RECEPTIONS: Final = 30_000
-"""In one entry. More would delay the live verdicts that scorers make from the next."""
+OLD_RECEPTIONS: Final = 7_000
+"""For each shard, in one entry. Scorers spend ten times as long on them as on live ones."""
 HOLD_AFTER_S: Final = 0.3
 MOST_IN_MEMORY: Final = 2_000_000
 """Receptions (96 MB). It is reached only if the disk refuses them too."""
@@ -79,6 +79,8 @@ class Recorder:
         self.ticks_behind = 0  # since the oldest entry that is not yet committed was due
         self.in_order = False  # whether to hold the log's time back, rather than put live first
         self.is_held_back = False
+        self.shards = 1
+        self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._outlet, self._last, self._holding = outlet, last, holding
         self._thawing, self._every_s = False, every_s
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
@@ -208,29 +210,32 @@ class Recorder:
         return max(time for time in (*ahead, self.through) if time - FRESH_S < ahead[0])
 
     async def _choose(self, waiting: dict[int, _Parcel], through: float) -> dict[int, Batch]:
-        """A log that is slow gets only one old parcel at a time."""
+        """A log that is slow gets a quarter as many old receptions."""
         fresh = {number for number, parcel in waiting.items() if parcel.is_fresh(through)}
-        room = OLD_RECEPTIONS if self.ticks_behind <= _PROMPT_TICKS else 1
+        earned = OLD_RECEPTIONS * self.shards
+        self._room = min(self._room, 0) + (
+            earned if self.ticks_behind <= _PROMPT_TICKS else earned // 4
+        )
         taken: dict[int, Batch] = {}
         for number, parcel in waiting.items():
-            if number in fresh or room > 0:
+            if number in fresh or self._room > 0:
                 try:
                     batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)
                 except OSError as error:
                     _log.warning("cannot read held receptions just now", error=str(error))
-                    room = 0
+                    self._room = 0
                 else:
                     taken[number] = batch
-                    room -= 0 if number in fresh else parcel.count
+                    self._room -= 0 if number in fresh else parcel.count
         return taken
 
 
 def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
     """The batch in parts, and whether each is a backlog or a flood. A small one stays."""
     old = batch.receptions["flags"] & (BACKLOG | EXCESS) > 0
-    if np.count_nonzero(old) < OLD_RECEPTIONS // 4:
+    if np.count_nonzero(old) < OLD_RECEPTIONS:
         return [(batch, False)] if any(map(len, batch)) else []
-    backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS // 3
+    backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS
     parts = [backlog[start : start + size].copy() for start in range(0, len(backlog), size)]
     live = batch._replace(receptions=batch.receptions.compress(~old))
     return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]
