@@ -91,6 +91,14 @@ def test_a_flood_is_recorded_as_excess_and_its_feeder_quarantined(addresses, rea
     assert intake.conditions(0, START + 60)[0] == Reason.NONE
 
 
+def test_a_flood_of_many_addresses_cannot_spend_the_savings_of_each():
+    heard = heard_times(20, rate=10_000)
+    frames = frames_of(flushed(heard), counter(heard), addresses=np.arange(len(heard)) % 256)
+    admitted = np.count_nonzero(take_all(frames).receptions["flags"] & EXCESS == 0)
+    expected = floods.FIRST_CREDIT + 256 * (floods.FREE_COPIES + 20 * floods.COPIES_PER_S)
+    assert admitted == pytest.approx(expected, rel=0.01)
+
+
 @pytest.mark.parametrize("clocked", [True, False])
 def test_ten_minutes_backlog_of_the_busiest_receiver_is_no_flood_though_its_decoder_repeats(
     clocked,

@@ -71,3 +71,9 @@ def test_the_last_connection_of_a_receiver_that_feeds_twice_is_never_moved():
     network.run(10)
     del network.places[300:]  # they still wait for a machine that has lost power and is back
     assert network.run(20) == [300, 0]
+
+
+def test_two_connections_that_stay_on_one_node_are_asked_again():
+    network = Network([(7, 0), (7, 0)], stubborn=True)
+    network.run(30)
+    assert sum(map(len, network.moves)) == 3

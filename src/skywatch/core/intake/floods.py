@@ -16,14 +16,21 @@ NEW_ADDRESSES_PER_S: Final = 10.0
 COPIES_PER_S: Final = 10.0
 """Of one address. An aircraft sends two positions a second, and some decoders repeat each twice."""
 SAVED: Final = 4000
+FREE_COPIES: Final = 40
+"""Of an address's savings. The rest are for backlogs, and also cost the feed's `credit`."""
+CREDIT_PER_S: Final = 2000.0
+"""Earned while a feed is silent, since only a silence is followed by a backlog."""
+FIRST_CREDIT, MOST_CREDIT = 30_000.0, 600 * CREDIT_PER_S
 MOST_ADDRESSES: Final = 10_000
 """In one feed's view at once."""
 IN_VIEW_S: Final = 120.0
 
+_SILENCE_S = 1.0
 _SMALLEST_TABLE = 1 << 10
 
 SIGHTING = np.dtype(
-    [("key", "i8"), ("time", "f8"), ("spent", "f8"), ("reading_s", "f8")], align=True
+    [("key", "i8"), ("time", "f8"), ("spent", "f8"), ("free_spent", "f8"), ("reading_s", "f8")],
+    align=True,
 )
 """The last that one feed heard of one address. A row of a hash table, empty if `key` is 0."""
 
@@ -31,6 +38,8 @@ VIEW = np.dtype(
     [
         ("spent", "f8"),  # of the allowance of new addresses
         ("time", "f8"),  # of its last position
+        ("credit", "f8"),
+        ("metered", "f8"),  # the time of its last position or identification
         ("address", "i4"),  # in that position
         ("addresses", "i4"),
     ],
@@ -74,7 +83,7 @@ def find(table: Array, key: int) -> Record:
 
 @inner
 def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool:
-    spent = _spent(view.spent, NEW_ADDRESSES_PER_S, time)
+    spent = _spent(view.spent, NEW_ADDRESSES_PER_S, SAVED, time)
     if spent > time or view.addresses >= MOST_ADDRESSES:
         return False
     view.spent, view.addresses = spent, view.addresses + 1
@@ -83,16 +92,27 @@ def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool
 
 
 @inner
-def admit_copy(sighting: Record, time: float) -> bool:
-    spent, sighting.time = _spent(sighting.spent, COPIES_PER_S, time), time
-    if spent <= time:
-        sighting.spent = spent
-    return bool(spent <= time)
+def admit_copy(view: Record, sighting: Record, time: float) -> bool:
+    if not view.metered:
+        view.credit = FIRST_CREDIT
+    elif time - view.metered > _SILENCE_S:
+        view.credit = min(view.credit + CREDIT_PER_S * (time - view.metered), MOST_CREDIT)
+    view.metered, sighting.time = max(view.metered, time), time
+    spent = _spent(sighting.spent, COPIES_PER_S, SAVED, time)
+    free_spent = _spent(sighting.free_spent, COPIES_PER_S, FREE_COPIES, time)
+    if spent > time or (free_spent > time and view.credit < 1.0):
+        return False
+    sighting.spent = spent
+    if free_spent > time:
+        view.credit -= 1.0
+    else:
+        sighting.free_spent = free_spent
+    return True
 
 
 @inner
-def _spent(spent: float, per_s: float, time: float) -> float:
-    return max(spent, time - SAVED / per_s) + 1.0 / per_s
+def _spent(spent: float, per_s: float, saved: int, time: float) -> float:
+    return max(spent, time - saved / per_s) + 1.0 / per_s
 
 
 @kernel
@@ -114,5 +134,5 @@ def _move(old: Array, new: Array) -> None:
     for sighting in old:
         if sighting.key:
             row = find(new, sighting.key)
-            row.key, row.time = sighting.key, sighting.time
+            row.key, row.time, row.free_spent = sighting.key, sighting.time, sighting.free_spent
             row.spent, row.reading_s = sighting.spent, sighting.reading_s

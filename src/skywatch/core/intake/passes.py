@@ -139,7 +139,7 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
     if reading_s != -1.0:
         rate.note_step(feed.rate, reading_s - sighting.reading_s)
         sighting.reading_s, feed.seen.time, feed.seen.address = reading_s, time, key & 0xFFFFFF
-    if floods.admit_copy(sighting, time):
+    if floods.admit_copy(feed.seen, sighting, time):
         return 0
     impose(feed.quarantine, Reason.COPY_FLOOD, time)
     return EXCESS

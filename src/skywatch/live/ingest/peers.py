@@ -23,6 +23,7 @@ SETTLED_REPORTS: Final = 4
 _FORMAT = "ingest-report/1"
 _GONE_REPORTS = 3
 _TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
+_PARTING_REPORTS = 10  # between requests to a receiver whose connections stay on one node
 _FEWEST_MOVES = 20  # at a time; of a large excess, a third
 
 _C = TypeVar("_C")
@@ -89,7 +90,8 @@ class Peers:
     def to_send_on(self, connections: list[tuple[int, _C]], *, slow: bool) -> list[_C]:
         """Of this node's connections, given oldest first with their receivers.
 
-        Each receiver is asked once, since it may know no other address. A `slow` node has no share.
+        A receiver with one is asked once, since it may know no other address.
+        A `slow` node has no share.
         """
         self._note_twice(np.array([row for row, _ in connections], np.int64))
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
@@ -97,7 +99,8 @@ class Peers:
         newest = dict(connections)
         # Two connections to one node would fail together, and moving one of them loses nothing.
         chosen = {row: each for row, each in connections if newest[row] is not each}
-        chosen = {row: each for row, each in chosen.items() if row not in self._asked}
+        if (self._count - self._changed - SETTLED_REPORTS) % _PARTING_REPORTS:
+            chosen = {row: each for row, each in chosen.items() if row not in self._asked}
         share = (len(connections) + sum(self._feeders.values())) // (len(self._feeders) + 1)
         share = 0 if slow else share
         excess = len(connections) - len(chosen) - share
