@@ -54,17 +54,42 @@ def test_one_radio_under_two_ids_counts_once_for_as_long_as_it_lasts(clocks, reb
     assert set_aside(run) == {}
 
 
+def move(frames, chosen):
+    """By 42 km, north or south."""
+    data = frames["data"][chosen]
+    head, body = data[:, :4].copy().view(">u4")[:, 0], data[:, 3:11].copy().view(">u8")[:, 0]
+    frames["data"][chosen] = frame_bytes(head, body ^ 1 << 30)
+
+
 def test_a_feeder_that_moves_real_aircraft_is_set_aside_and_teaches_no_zone():
     liar = busiest(1)[0]
 
     def tamper(time, frames):
         own = (frames["receiver"] == liar) & (frames["data"][:, 0] == 0x8D) & (time >= 20)
-        data = frames["data"][own]
-        head, body = data[:, :4].copy().view(">u4")[:, 0], data[:, 3:11].copy().view(">u8")[:, 0]
-        frames["data"][own] = frame_bytes(head, body ^ 1 << 30)  # 42 km north or south
+        move(frames, own)
         return frames
 
     run = score(tamper, **SHORT)
     assert set_aside(run, 19) == {}
     assert set_aside(run, 25) == set_aside(run) == {liar: RadioState.UNCORROBORATED}
     assert not run.alerted and not len(run.model.zones)
+
+
+def test_two_feeders_that_agree_on_wrong_places_are_both_set_aside():
+    source, *liars = busiest(3)
+
+    def tamper(time, frames):
+        if time < 20:
+            return frames
+        lies = frames[(frames["receiver"] == source) & (frames["data"][:, 0] == 0x8D)]
+        move(lies, slice(None))
+        frames = frames[~np.isin(frames["receiver"], liars)]
+        for liar in liars:
+            lies["receiver"] = liar
+            lies["signal"] = np.random.default_rng([time, liar]).integers(10, 90, len(lies))
+            frames = with_more(frames, lies)
+        return frames
+
+    run = score(tamper, **SHORT)
+    assert set_aside(run, 27) == set_aside(run) == dict.fromkeys(liars, RadioState.UNCORROBORATED)
+    assert not len(run.model.zones)
