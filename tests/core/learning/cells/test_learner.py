@@ -49,7 +49,7 @@ def test_a_saved_model_serves_other_traffic_with_receivers_added_and_gone(tmp_pa
     assert np.isinf(model.radios["delay_spread_s"]).all()
     warm = score(model=model, seed=1, duration_s=40)
     assert not warm.alerted
-    assert warm.clean_share(10, 40) > max(0.83, 0.15 + honest().clean_share(10, 40))
+    assert warm.clean_share(10, 40) > max(0.9, honest().clean_share(10, 40))
     kept = warm.model.cells.coverage["sight"][6:].astype(int) - saved.cells.coverage["sight"][6:]
     assert np.abs(kept).mean() < 0.4
 

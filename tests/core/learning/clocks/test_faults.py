@@ -123,7 +123,7 @@ def test_a_moving_site_is_excluded(world):
     for _ in world.seconds(120):
         world.site_m[SICK] += 15
         usable.append(world.usable[SICK].any())
-    assert not any(usable[90:])
+    assert not any(usable[70:])
     assert states(world) == {ClockState.MOVING}
 
 
