@@ -10,6 +10,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake.frames import hash_of
+from skywatch.core.intake.records import BACKLOG, EXCESS
 
 NEW_ADDRESSES_PER_S: Final = 10.0
 """The busiest receivers meet about one new aircraft in two seconds."""
@@ -20,7 +21,7 @@ FREE_COPIES: Final = 40
 """Of an address's savings. The rest are for backlogs, and also cost the feed's `credit`."""
 CREDIT_PER_S: Final = 2000.0
 """Earned while a feed is silent, since only a silence is followed by a backlog."""
-FIRST_CREDIT, MOST_CREDIT = 30_000.0, 600 * CREDIT_PER_S
+FIRST_CREDIT, MOST_CREDIT = 20_000.0, 600 * CREDIT_PER_S
 MOST_ADDRESSES: Final = 10_000
 """In one feed's view at once."""
 IN_VIEW_S: Final = 120.0
@@ -92,7 +93,8 @@ def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool
 
 
 @inner
-def admit_copy(view: Record, sighting: Record, time: float) -> bool:
+def admit_copy(view: Record, sighting: Record, time: float) -> int:
+    """0 if it is free, BACKLOG if it costs credit, or EXCESS."""
     if not view.metered:
         view.credit = FIRST_CREDIT
     elif time - view.metered > _SILENCE_S:
@@ -101,13 +103,13 @@ def admit_copy(view: Record, sighting: Record, time: float) -> bool:
     spent = _spent(sighting.spent, COPIES_PER_S, SAVED, time)
     free_spent = _spent(sighting.free_spent, COPIES_PER_S, FREE_COPIES, time)
     if spent > time or (free_spent > time and view.credit < 1.0):
-        return False
+        return EXCESS
     sighting.spent = spent
     if free_spent > time:
         view.credit -= 1.0
-    else:
-        sighting.free_spent = free_spent
-    return True
+        return BACKLOG
+    sighting.free_spent = free_spent
+    return 0
 
 
 @inner

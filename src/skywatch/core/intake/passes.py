@@ -129,7 +129,7 @@ def _doubt(feed: Record) -> None:
 
 @inner
 def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
-    """EXCESS if the frame is beyond its feed's limits. `reading_s` is -1 if it is no position."""
+    """The flags that its feed's limits give a frame. `reading_s` is -1 if it is no position."""
     key, time = _key_of(frame), frame.server_time
     sighting = floods.find(table, key)
     if not sighting.key and not floods.admit_address(feed.seen, sighting, key, time):
@@ -139,10 +139,10 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
     if reading_s != -1.0:
         rate.note_step(feed.rate, reading_s - sighting.reading_s)
         sighting.reading_s, feed.seen.time, feed.seen.address = reading_s, time, key & 0xFFFFFF
-    if floods.admit_copy(feed.seen, sighting, time):
-        return 0
-    impose(feed.quarantine, Reason.COPY_FLOOD, time)
-    return EXCESS
+    flags = floods.admit_copy(feed.seen, sighting, time)
+    if flags == EXCESS:
+        impose(feed.quarantine, Reason.COPY_FLOOD, time)
+    return flags
 
 
 @kernel
@@ -169,7 +169,10 @@ def pick(
                 spans.extend_span(feed.pace, frame.server_time - lag_s)
         if note.kind == _POSITION:
             young = YOUNG if feed.connected and frame.server_time < feed.connected + _YOUNG_S else 0
-            _copy(frame, lag_s, flags | note.flags | young, receptions[picked])
+            flags |= (
+                note.flags & EXCESS if flags & CLOCKED else note.flags
+            )  # a counter knows better
+            _copy(frame, lag_s, flags | young, receptions[picked])
             picked += 1
         elif note.kind == _IDENTIFICATION and not flags & HEARSAY:
             named += _identify(frame, told, squitters[named])
