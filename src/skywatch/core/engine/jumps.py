@@ -44,6 +44,7 @@ _FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
 NOT_AGAINST = -2.0
 
 PLAIN_LEAP_M = 1300.0
+_BEHIND = 4  # more messages, in which a backlog would give itself away
 _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
 
@@ -105,7 +106,7 @@ def test(
     reason = Reason.NONE.value
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         reason = Reason.JUMP_TIMING.value
-    elif compared and total_chi2 > -_MESSAGE_CHI2:
+    elif compared and total_chi2 > -_MESSAGE_CHI2 and kinematics.is_steady(old, OUTLAST_GLITCH):
         if far and compared >= 2 and total_llr > _CONVINCING * compared:
             reason = Reason.JUMP_FINGERPRINT.value
         elif _is_one_flight(sky.aircraft[slot], old, near, newest):
@@ -178,7 +179,8 @@ def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record) 
     gap_s = new.began - old.motion.time
     if new.leap_m < PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
         return False
-    if not kinematics.is_steady(new, 1 if message.clocked else OUTLAST_GLITCH):
+    paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * kinematics.is_behind(old, new)
+    if not kinematics.is_steady(new, paced):
         return False
     level = abs(new.alt_m - old.alt_m) < _CLIMB_M + _CLIMB_M_S * (new.motion.time - old.motion.time)
     doubted = aircraft.incident.began or old.leap_m or standing.is_questioned(old, old.motion.time)

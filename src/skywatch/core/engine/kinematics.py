@@ -14,9 +14,7 @@ from skywatch.core.engine.position.tracks import is_confirmed, is_established
 from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S
 from skywatch.core.engine.timing import height, honest, misfit, window
 
-LONGEST_GAP_S = 150.0
-"""A claim is compared with the track before it across a silence of up to this long."""
-
+_LONGEST_GAP_S = 150.0  # of silence, across which a claim is compared with the track before it
 _DECLARED_S = 8.0  # type codes flicker, and a navigator takes a moment to recover
 _STEP_M = 1000.0  # a change of navigation source
 _TURN_M_S2 = 6.0
@@ -24,6 +22,7 @@ _FASTEST_M_S = 400.0
 _SLIP_S = 4.0  # how wrong a time can be when nothing shows that its feed has stalled
 _LONGEST_STALL_S = 20.0
 _STEADY_MESSAGES = 6
+_BEHIND = 0.8  # a cosine
 _GROSS_JUMP_M = 30_000.0
 
 _SHARED_RETURNS, _RETURNS_FADE_S = 2.5, 20.0
@@ -72,6 +71,14 @@ def is_steady(track: Record, messages: int) -> bool:
 
 
 @inner
+def is_behind(old: Record, new: Record) -> bool:
+    """Whether the new track is about where the old one came from, as its backlog would be."""
+    speed = motion.velocity(old.motion)
+    step = new.motion.x - old.motion.x, new.motion.y - old.motion.y, new.motion.z - old.motion.z
+    return bool(dot(step, speed) < -_BEHIND * math.sqrt(dot(step, step) * dot(speed, speed)))
+
+
+@inner
 def _note_returns(sharing: Record, tracks: Array, message: Record) -> None:
     """After a glitch the claims return to their track once. Two aircraft take turns."""
     time, generation = message.claim.time, message.generation * (message.track != NONE)
@@ -99,7 +106,12 @@ def _note_declared(track: Record, declared_m: float, time: float) -> None:
 def _note_jump(track: Record, old: Record, message: Record, warned: bool) -> None:
     claim = message.claim
     point, gap_s = (claim.x, claim.y, claim.z), claim.time - old.motion.time
-    if not is_established(old) or gap_s > LONGEST_GAP_S:
+    if gap_s > _LONGEST_GAP_S:
+        return
+    brief = not is_established(old)
+    if track.jumped and old.corroborated:
+        track.fingerprint.rivals.unexplained |= brief or old.fingerprint.rivals.unexplained
+    if brief:
         return
     if is_confirmed(old) and is_steady(old, _STEADY_MESSAGES) and is_steady(track, 1):
         excused_m = _STEP_M + old.allowed_m + track.allowed_m

@@ -258,6 +258,13 @@ def test_a_gap_ends_clean_until_there_is_a_new_tally():
     assert kinds(verdicts, 90) == {"clean"}
 
 
+def test_a_track_that_follows_a_brief_one_takes_more_to_be_clean():
+    def cleans(crowd):
+        return sum(v["verdict"] == "clean" for v in first(crowd.fly(10, 240).run(), 10))
+
+    assert cleans(Crowd()) > cleans(Crowd().fly(8, 9.5, claim=north(110)))
+
+
 def test_a_jump_just_after_a_gap_is_alerted():
     crowd = Crowd().fly(0, 30).fly(50, 51).fly(51, 70, claim=north(110))
     assert "clean" not in kinds(crowd.run(), 51)

@@ -34,6 +34,9 @@ _WELL_HEARD_COPIES: Final = 4.0
 _MARGIN_PER_COPY: Final = 2.0
 """With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
 
+_MARGIN_IF_UNEXPLAINED: Final = 6.0
+"""A backlog can hide a jump among brief tracks, and a track after one is far more often false."""
+
 _DOUBT: Final = 4.0
 _MOST_ABSENT: Final = 1.0
 
@@ -161,7 +164,8 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
         finding.true_lat, finding.true_lon = to_lat_lon(true)
     elif not finding.doubt and hearers >= 3 and not _is_outnumbered(panel[:size], hearers):
         lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
-        if tally.margin > crowd.margin + _MARGIN_PER_COPY * lacking:
+        needed = crowd.margin + _MARGIN_PER_COPY * lacking
+        if tally.margin > needed + _MARGIN_IF_UNEXPLAINED * state.rivals.unexplained:
             finding.resolution_km = rivals.ruled_out_km(state.rivals)
 
 

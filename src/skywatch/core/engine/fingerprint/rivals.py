@@ -60,6 +60,7 @@ RIVALS = np.dtype(
     [
         ("jump_east_km", "f4"),  # from the claim to the track that it jumped from; 0 if none
         ("jump_north_km", "f4"),
+        ("unexplained", "?"),  # it followed a track that was too brief to compare it with
         ("weight", "f4"),  # of the tallies behind these sums
         ("support", "f4"),  # for the claim over the middle ring, without its best hearer
         ("ratio", "f4", _BEFORE_JUMP + 1),  # of each rival over the claim
