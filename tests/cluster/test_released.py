@@ -107,6 +107,15 @@ def test_its_alerts_are_exported(old, tmp_path):
     rows = exported(old.cluster, "alerts", tmp_path).to_pylist()[: len(old.alerts)]
     assert same_in_their_fields([row | {"seq": n} for n, row in enumerate(rows, 1)], old.alerts)
     assert all(row["operators"] == ["world"] for row in rows)
+    old.cluster.run("export", "area-events", "--out", tmp_path / "events.csv")
+    assert (tmp_path / "events.csv").read_text().startswith('"area_event","state","issued"')
+
+
+def test_its_alerts_are_archived_too(old):
+    pattern = "data/archiver-a/segments/*/*/alerts-*.parquet"
+    files = wait_until(lambda: sorted(old.cluster.folder.glob(pattern)))
+    rows = [row for path in files for row in pq.read_table(path).to_pylist()][: len(old.alerts)]
+    assert same_in_their_fields([row | {"seq": n} for n, row in enumerate(rows, 1)], old.alerts)
 
 
 def test_its_verdicts_replay_through_its_own_engine(old, old_python):
@@ -182,6 +191,15 @@ async def test_its_verdict_stream_goes_on_from_an_old_event_id(tmp_path):
                 event = await anext(stream)
                 found += event.data if event.kind == "verdicts" else []
     assert same_in_their_fields(found[: len(due)], due)
+
+
+def test_its_saved_model_and_its_export_are_scored(tmp_path):
+    unpack(LAST_RELEASE, tmp_path)
+    inputs = "--receivers", tmp_path / "receivers.csv", "--model", tmp_path / "model"
+    skywatch("score", tmp_path / "cluster.parquet", *inputs, "--out", tmp_path / "out")
+    then = json.loads((tmp_path / "received.json").read_text())["alerts"]
+    now = pq.read_table(tmp_path / "out/alerts.parquet")["aircraft"].to_pylist()
+    assert set(now) == {alert["aircraft"] for alert in then}
 
 
 def keep_nothing(cluster):
