@@ -104,6 +104,10 @@ Standbys still compare every bit.
 At growth a receiver has only 33 rows in a file, so `id` costs 2.5 bytes. But a message has 31 copies, so verdicts cost
 little, and the sum is the same: 11.6 without models and checkpoints, on 59 million simulated receptions.
 
+A live peak cluster then measured 11.0 without checkpoints, of which smaller model versions gave 0.7. We feared that
+two connections would double the receptions' share. They add 29%: a receiver's rows from its second log follow those
+from its first, and zstd finds the repeated `clock`, `signal` and pointer.
+
 ## Processor time and the network
 
 Encoding 30 s of peak first took 6 s on a busy machine, and now takes about 3.4 s, a third of it in Parquet's writer. In a
@@ -114,6 +118,10 @@ live archiver a quarter of the time went to the kernel, for fresh pages.
 | find named ids among the runs of ids, not among the ids | 230 ms to 30 |
 | columns with no nulls declared so; zstd 1 and no dictionary where they gain nothing | 350 ms to 230, and 0.03 bytes more |
 | frames looked up by a compiled hash table in place of Arrow's `index_in`; fields taken apart in blocks; the receptions joined into huge pages. Measured only together, side by side with the old code, six times under a load of 100 | median 1,700 ms to 1,130 for the whole part |
+
+The archivers of a live peak cluster took 0.30 and 0.32 cores before the last of these, and 0.27 after, each on a loaded
+machine. The aim was 0.2. What is left has no peak. The next steps would be to order the verdicts before their table is
+made (a tenth), and to have scorers hand over their decoded slices.
 
 Arrow's own allocator made no clear difference to the time, and kept memory that was freed.
 
