@@ -18,6 +18,9 @@ and the supervisor adopts it, so the tree of processes is as before. A lone rest
 | an idle cluster, proportional set size | 1,369 MiB | 558 MiB |
 | a keeper; a scorer; a gateway | 39; 99; 87 MiB | 14; 27; 24 MiB |
 
+At peak the whole cluster then took 2.7 GiB, with the engine's own savings. A fixed threshold for `mmap` took another 20 MiB
+from each scorer. We left that, as a growth shard's arrays would then be mapped afresh at every tick.
+
 The collector is off while loading, and the heap is frozen before each fork, or collections would copy the shared pages.
 The order of loading replaced the turns, which were deleted. The price is that forked nodes share their arguments, so each
 sets its name for `ps`.

@@ -1,4 +1,4 @@
-"""What Linux offers for tying processes to their parent."""
+"""What Linux offers for looking after child processes."""
 
 import ctypes
 import os
@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Final
 
 _PR_SET_PDEATHSIG: Final = 1
+_PR_SET_NAME: Final = 15
 _PR_SET_TIMERSLACK: Final = 29
 _PR_SET_CHILD_SUBREAPER: Final = 36
 _TIMER_SLACK_NS: Final = 1_000_000
@@ -29,6 +30,11 @@ def dying_with_parent() -> Callable[[], None]:
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends."""
     _LIBC.prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def name_process(name: str) -> None:
+    """As `ps -o comm` and `top` show it."""
+    _LIBC.prctl(_PR_SET_NAME, name.encode())
 
 
 def allow_timer_slack() -> None:

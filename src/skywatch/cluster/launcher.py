@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
-from skywatch.base.children import allow_timer_slack, die_with
+from skywatch.base.children import allow_timer_slack, die_with, name_process
 from skywatch.cluster.config import load_config
 from skywatch.cluster.roles import NICENESS, load_role
 
@@ -36,7 +36,7 @@ def main(folder: str, supervisor: str, *nodes: str) -> NoReturn:
         os.close(output)
     spec = config.layout.node(name)
     os.nice(NICENESS.get(spec.role, 0))
-    Path("/proc/self/comm").write_text(name)  # for `ps` and `top`, since the arguments are shared
+    name_process(name)  # since the arguments are shared
     gc.enable()
     # Tearing down compiled code takes a second, and saves nothing.
     os._exit(runtime.main(config, spec))

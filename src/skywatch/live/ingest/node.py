@@ -147,6 +147,7 @@ class _Ingest:
     def _record(self, sweep: Sweep, now: float, through: float) -> None:
         batch = self._cutter.cut(sweep, now)
         self._recorder.shards = self._node.newest_layout.shards
+        self._recorder.every_s = self._node.newest_layout.tick_s  # all logs must change together
         parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
         self._feeders.close(each for each in self._cutter.garbled if not each.closed)
         for connection in sweep.changed:

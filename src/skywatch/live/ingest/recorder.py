@@ -82,7 +82,7 @@ class Recorder:
         self.shards = 1
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._outlet, self._last, self._holding = outlet, last, holding
-        self._thawing, self._every_s = False, every_s
+        self._thawing, self.every_s = False, every_s
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
         self._next, *ends = last.parcels if isinstance(last.parcels, list) else [0]
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
@@ -107,7 +107,7 @@ class Recorder:
             self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
             self._next += 1
         stuck = through <= before  # its clock is behind its log
-        if stuck or not self._every_s or self._period_of(through) > self._period_of(before):
+        if stuck or not self.every_s or self._period_of(through) > self._period_of(before):
             self._ticked.set()
         if self.ticks_behind or self._ticked.is_set():
             self.ticks_behind += 1
@@ -156,7 +156,7 @@ class Recorder:
 
     async def _hold(self) -> bool:
         """Returns whether it wrote anything."""
-        since = self.through - max(HOLD_AFTER_S, self._every_s - 0.01)
+        since = self.through - max(HOLD_AFTER_S, self.every_s - 0.01)
         due = [
             (number, parcel)
             for number, parcel in self._waiting.items()
@@ -182,7 +182,7 @@ class Recorder:
                 parcel.batch = None
 
     def _period_of(self, through: float) -> float:
-        return (through + 0.01) // self._every_s
+        return (through + 0.01) // self.every_s
 
     async def _commit(self) -> None:
         waiting, next_number, through = dict(self._waiting), self._next, self._next_through()
