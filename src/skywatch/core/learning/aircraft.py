@@ -17,6 +17,12 @@ def new_table(row: np.dtype[Any], receivers: int) -> Array:
     return np.zeros(min(1 << (16 * max(receivers, 128)).bit_length(), 1 << 16), row)
 
 
+def grown(table: Array, receivers: int) -> Array:
+    """An empty table, if this one has become too small. Seconds of traffic fill it again."""
+    larger = new_table(table.dtype, receivers)
+    return larger if len(larger) > len(table) else table
+
+
 @inner
 def row_of(table: Array, aircraft: int, time: float) -> int:
     """The aircraft's row, or a stale one that it may take, or NO_ROW. A flood evicts nobody."""

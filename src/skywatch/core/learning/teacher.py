@@ -33,6 +33,7 @@ class Calibrator:
     def add_sites(self, sites: Sites) -> None:
         self._clocks.add_sites(sites)
         self._radios.add_sites(sites)
+        self._zones.add_sites(sites)
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
         """Writes its doubts into `training`."""

@@ -7,7 +7,7 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.samples import Samples
-from skywatch.core.learning.aircraft import new_table
+from skywatch.core.learning.aircraft import grown, new_table
 from skywatch.core.learning.zones import areas, sightings, spots
 from skywatch.core.learning.zones.circles import Circle, as_zones
 from skywatch.core.model.sites import Sites
@@ -22,6 +22,9 @@ class ZoneFinder:
         self._sightings = new_table(sightings.SIGHTING, len(sites.ids))
         self._spots: list[Circle] = []
         self._areas: list[Circle] = []
+
+    def add_sites(self, sites: Sites) -> None:
+        self._sightings = grown(self._sightings, len(sites.ids))
 
     def observe(self, samples: Samples, sites: Sites) -> None:
         sightings.note(self._sightings, *samples, sites.places)

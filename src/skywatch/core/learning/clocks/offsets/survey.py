@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.core.learning.aircraft import new_table
+from skywatch.core.learning.aircraft import grown, new_table
 from skywatch.core.learning.clocks.offsets import corrections, fit
 from skywatch.core.learning.clocks.offsets.differences import SPAN_S, Traffic, observed
 from skywatch.core.learning.clocks.tracks import FRESH_S, VOUCHERS
@@ -45,6 +45,7 @@ class Surveyor:
 
     def add_sites(self, places: Array) -> None:
         """A district is the receivers round one of them, that no earlier district has taken."""
+        self._corrections = grown(self._corrections, len(places))
         points = np.column_stack([places[axis] for axis in "xyz"])
         self._home = home = np.append(self._home, np.full(len(places) - len(self._home), -1))
         seeds = [district.receivers[0] for district in self._districts]
