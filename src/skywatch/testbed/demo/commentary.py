@@ -8,6 +8,10 @@ from rich.console import Console
 from rich.padding import Padding
 
 from skywatch.testbed.simulator.attacks import Episode
+from skywatch.testbed.simulator.scenario import Attack, Spoof
+
+GRACE_S = 30.0  # an alert this soon after an attack has ended is still due to it
+_ENDINGS = {"cleared": "its positions check out again", "unheard": "it is no longer confirmed"}
 
 
 class Commentary:
@@ -22,23 +26,31 @@ class Commentary:
         for episode in self._episodes()[self._told :]:
             self._told += 1
             aircraft = f"{episode.aircraft:06x}"
-            self._line(episode.onset, "injected", aircraft, episode.attack.label, "yellow")
+            self._line(episode.onset, "injected", aircraft, _described(episode.attack), "yellow")
 
-    def tell_alert(self, alert: dict[str, Any]) -> None:
-        aircraft, now = alert["aircraft"], time.time()
+    def tell_alert(self, alert: dict[str, Any], now: float) -> None:
+        name = f"{alert['aircraft']} {alert['callsign'] or ''}"
         if alert["state"] == "closed":
-            self._line(now, "closed", aircraft, "its positions check out again", "green")
-        if alert["state"] != "opened":
-            return
-        causes = [each for each in self._episodes() if f"{each.aircraft:06x}" == aircraft]
-        cause = (
-            f"{now - causes[-1].onset:.1f} s after the injected {causes[-1].attack.label}"
-            if causes
-            else "a false alarm: nothing was injected"
-        )
-        self._line(now, "ALERT", aircraft, cause, "bold red")
-        self._console.print(Padding(alert["evidence"], (0, 0, 0, 28), expand=False))
+            self._line(now, "closed", name, _ENDINGS[alert["ending"]], "green")
+        elif alert["state"] == "opened":
+            self._line(now, "ALERT", name, self._cause(alert["aircraft"], now), "bold red")
+            self._console.print(Padding(alert["evidence"], (0, 0, 0, 20), expand=False))
+
+    def _cause(self, aircraft: str, now: float) -> str:
+        for each in reversed(self._episodes()):
+            if f"{each.aircraft:06x}" == aircraft and each.onset <= now <= each.end + GRACE_S:
+                return f"{now - each.onset:.1f} s after the injection"
+        return "a false alarm: nothing was injected"
 
     def _line(self, when: float, what: str, aircraft: str, text: str, style: str) -> None:
         clock = time.strftime("%H:%M:%S", time.localtime(when))
-        self._console.print(f"{clock}  {what:8}  {aircraft}  {text}", style=style)
+        self._console.print(f"{clock}  {what:8}  {aircraft:15}  {text}", style=style)
+
+
+def _described(attack: Attack) -> str:
+    return {
+        Spoof.JUMP: f"a jump of {attack.size:g} km",
+        Spoof.AIRPORT: "circling a far airport",
+        Spoof.FROZEN: "a frozen position",
+        Spoof.DRAG: f"a drag-off at {attack.size:g} m/s",
+    }.get(attack.kind, attack.label)

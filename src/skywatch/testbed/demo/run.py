@@ -99,4 +99,4 @@ def _introduce(
 
 async def _listen(client: Client, commentary: Commentary) -> None:
     async for alert in client.alerts(after=0):
-        commentary.tell_alert(alert)
+        commentary.tell_alert(alert, time.time())
