@@ -89,6 +89,20 @@ def test_a_wide_box_is_the_same_whichever_way_it_winds(read, bounds, inside, out
     assert [lon for lon in inside + outside if sent_to(regions, lon, 0)] == inside
 
 
+def test_a_long_edge_that_is_read_the_short_way_is_reported_with_its_cure(read, caplog):
+    def with_middle(lon):
+        return [[-120, -60], [lon, -60], [120, -60], [120, 60], [lon, 60], [-120, 60]]
+
+    for sure, inside in (with_middle(0), 0), (with_middle(180), 180), (ring(170, 0, -170, 9), 180):
+        regions = read(feature("sure", [sure]))
+        assert [lon for lon in (0, 180) if sent_to(regions, lon, 5)] == [inside]
+    assert not caplog.messages
+    assert sent_to(read(feature("wide", [ring(-120, -60, 120, 60)])), 180, 0) == ["wide"]
+    (warning,) = caplog.messages
+    assert "operator wide: the edge between longitudes -120 and 120 is read as crossing" in warning
+    assert "at 0 if it should not cross, or at 180" in warning
+
+
 def test_a_detailed_region_stays_small_in_the_registry():
     circle = shapely.Point(10, 50).buffer(5, quad_segs=12_500).__geo_interface__
     entry = pack(FORMAT, {"operators": [{"id": "a", "region": circle}]})

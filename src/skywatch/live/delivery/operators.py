@@ -1,6 +1,7 @@
 """The operators' file: a GeoJSON FeatureCollection with one region for each operator."""
 
 import json
+import logging
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ MAX_VERTICES = 1_000_000
 _CONTINENT_DEGREES = 90.0
 _PACIFIC_WEST, _PACIFIC_EAST = 100.0, -65.0
 _WORLD = shapely.box(-180, -90, 180, 90)
+_log = logging.getLogger(__name__)
 
 
 def read_operators(path: Path) -> list[Operator]:
@@ -33,7 +35,7 @@ def read_operators(path: Path) -> list[Operator]:
     for number, feature in enumerate(document["features"], 1):
         try:
             name, limit_km = _properties(feature)
-            shapes.setdefault(name, []).append(_shape(feature.get("geometry")))
+            shapes.setdefault(name, []).append(_shape(feature.get("geometry"), name))
             limits[name] = min(limit_km, limits.get(name, limit_km))
         except InputError as error:
             raise InputError(f"{path}: feature {number}: {error}") from error
@@ -63,15 +65,14 @@ def _properties(feature: Any) -> tuple[str, float]:
     return name, float(limit_km)
 
 
-def _shape(geometry: Any) -> BaseGeometry:
+def _shape(geometry: Any, operator: str) -> BaseGeometry:
     kind = geometry.get("type") if isinstance(geometry, dict) else None
     if kind not in ("Polygon", "MultiPolygon"):
         raise InputError(f"the geometry must be a Polygon or a MultiPolygon, not {kind}")
     try:
         polygons = [geometry["coordinates"]] if kind == "Polygon" else geometry["coordinates"]
-        shape = _polygons(
-            [_inside(outer) - _polygons([*map(_inside, holes)]) for outer, *holes in polygons]
-        )
+        areas = [[_inside(ring, operator) for ring in rings] for rings in polygons]
+        shape = _polygons([outer - _polygons(holes) for outer, *holes in areas])
     except (KeyError, TypeError, ValueError, IndexError) as error:
         raise InputError(f"a {kind} needs rings of 3 or more [lon, lat] positions") from error
     if shape.is_empty:
@@ -79,12 +80,13 @@ def _shape(geometry: Any) -> BaseGeometry:
     return shape
 
 
-def _inside(ring: list[list[float]]) -> BaseGeometry:
+def _inside(ring: list[list[float]], operator: str) -> BaseGeometry:
     """What one ring encloses, within longitudes -180 to 180."""
     lon, lat = np.array([position[:2] for position in [*ring, ring[0]]], float).T
     if not ((np.abs(lat) <= 90) & (np.abs(lon) <= 360)).all():
         raise InputError("a position is off the globe; the order is [lon, lat], in degrees")
     if _crosses_antimeridian(lon, lat):
+        _warn_if_doubtful(lon, operator)
         lon = np.unwrap(lon, period=360)
         if abs(lon[-1] - lon[0]) > 180:  # the ring goes round a pole
             lon, lat = np.r_[lon, lon[-1], lon[0]], np.r_[lat, [np.copysign(90, lat.mean())] * 2]
@@ -110,6 +112,18 @@ def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
         return False
     pacific = (np.abs(lon) <= 180) & ((lon >= _PACIFIC_WEST) | (lon <= _PACIFIC_EAST))
     return bool(longest <= _CONTINENT_DEGREES or pacific.all())
+
+
+def _warn_if_doubtful(lon: np.ndarray, operator: str) -> None:
+    """A box from -120 to 120 has the same corners as the Pacific, so say which was understood."""
+    for west, east in np.sort(np.c_[lon[:-1], lon[1:]]):
+        if 180 < east - west < 360 - _CONTINENT_DEGREES:
+            _log.warning(
+                f"Warning: operator {operator}: the edge between longitudes {west:g} and {east:g} "
+                "is read as crossing the antimeridian. To leave no doubt, give each such edge a "
+                f"vertex in its middle: at {(west + east) / 2:g} if it should not cross, or at 180."
+            )
+            return
 
 
 def _polygons(shapes: list[BaseGeometry]) -> BaseGeometry:
