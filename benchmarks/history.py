@@ -19,10 +19,10 @@ import uvloop
 
 from skywatch.cluster.logs import ALERTS
 from skywatch.formats.alerts import Alert, Delivery
+from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.saved import SavedAlerts
-from skywatch.live.delivery.shards import Position
-from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step
+from skywatch.live.delivery.steps import CHECKPOINT_STEPS
 from skywatch.live.gateway.history import FILE, AlertTables, Search
 from skywatch.live.gateway.index import Index
 from skywatch.storage.log import Log, Store

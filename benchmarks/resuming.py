@@ -20,12 +20,12 @@ import uvloop
 from benchmarks.delivery import LOADS, make_operators, make_ticks
 from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
+from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.formats.tick import encode_tick
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.saved import SavedAlerts
-from skywatch.live.delivery.shards import Position
-from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
+from skywatch.live.delivery.steps import CHECKPOINT_STEPS, recover
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.feed import Feed, Ring
 from skywatch.live.gateway.index import Index

@@ -6,11 +6,11 @@ import click
 
 from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_table
+from skywatch.cli._inputs import receivers_in
 from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, connect
 from skywatch.cluster.config import Config
-from skywatch.cluster.inputs import receivers_in
 from skywatch.cluster.registry import Change, Registry
 from skywatch.live.ingest.enquiry import HubState, ask_nodes
 from skywatch.offline.files.receivers import read_receivers

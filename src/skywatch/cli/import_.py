@@ -9,8 +9,8 @@ from skywatch.core.model.sites import make_sites
 from skywatch.offline.files.receivers import Receivers, write_receivers
 from skywatch.offline.files.writer import recording_writer
 from skywatch.offline.importers.captures import read_capture
-from skywatch.offline.importers.locards import read_sensors, read_sets
 from skywatch.offline.importers.merging import merge_captures
+from skywatch.testbed.locards import read_sensors, read_sets
 
 _out_option = click.option(
     "--out",

@@ -4,10 +4,10 @@ import click
 from msgspec.structs import replace
 
 from skywatch.cli._cluster import MachineType, model_option
+from skywatch.cli._inputs import receivers_in
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cluster import edits
 from skywatch.cluster.config import Machine
-from skywatch.cluster.inputs import receivers_in
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.registry import Registry
 from skywatch.core.model.model import Model

@@ -5,11 +5,11 @@ import click
 
 from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_table
+from skywatch.cli._inputs import receivers_in
 from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, connect, majority_answers
 from skywatch.cluster.config import Config
-from skywatch.cluster.inputs import receivers_in
 from skywatch.live.gateway.volunteers import Calibration, describe_all
 
 

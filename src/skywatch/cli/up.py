@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from skywatch.base.log_format import configure_logging
 from skywatch.cli._cluster import folder_option, model_option, restart_option
+from skywatch.cli._inputs import receivers_in
 from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
-from skywatch.cluster.inputs import receivers_in
 from skywatch.cluster.planning import folders
 from skywatch.cluster.registry import Change, Registry
 from skywatch.cluster.supervision.host import claim, run_host

@@ -16,6 +16,7 @@ from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, SQUITTER
 from skywatch.formats.receptions import Header, decode_batch, encode_entry, first_id_of
+from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.formats.tick import Bookmark, Consumed, Progress, Tick, decode_tick, encode_tick
 from skywatch.history.archive import node as archiver
 from skywatch.history.archive.catalogue import Catalogue, decode_segment
@@ -23,8 +24,6 @@ from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.verdicts import ticks_table
 from skywatch.live.delivery.regions import Regions
-from skywatch.live.delivery.shards import Position
-from skywatch.live.delivery.steps import Step, encode_step
 from skywatch.live.scoring.versions import NO_VERSION, next_version
 from skywatch.storage.log.log import Readable
 from tests.core.intake.streams import START

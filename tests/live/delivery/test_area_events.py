@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
 from skywatch.formats.alerts import event_table
+from skywatch.formats.steps import Position, Step
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.shards import Position
-from skywatch.live.delivery.steps import Step, advance
+from skywatch.live.delivery.steps import advance
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict
 from tests.live.delivery.test_dispatch import REGIONS
 

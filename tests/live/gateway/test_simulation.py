@@ -18,11 +18,11 @@ from aiohttp import web
 from skywatch.client.events import read_events
 from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
+from skywatch.formats.steps import decode_step
 from skywatch.formats.tick import decode_tick
 from skywatch.live.delivery import area_events, excerpts, publisher, saved, steps, turn
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.delivery import shards as shard_reader
-from skywatch.live.delivery.steps import decode_step
 from skywatch.live.gateway import feed, pages, streams, verdicts
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.index import INDEX

@@ -10,13 +10,13 @@ from skywatch.cluster import logs
 from skywatch.cluster.config import Layout, Role
 from skywatch.formats.alerts import Delivery, Notice
 from skywatch.formats.receptions import decode_header, first_id_of
+from skywatch.formats.steps import decode_step
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.opening import Query
 from skywatch.history.archive.past import History
 from skywatch.history.archive.recording import ALWAYS, Period
 from skywatch.history.archive.tables.contents import Contents
 from skywatch.history.archive.trimming import shards_of
-from skywatch.live.delivery.steps import decode_step
 from skywatch.storage.log import Store
 
 

@@ -6,9 +6,9 @@ from typing import Final
 from skywatch.cluster import logs
 from skywatch.cluster.config import Layout
 from skywatch.cluster.logs import Shard
+from skywatch.formats.steps import decode_step
 from skywatch.formats.tick import Progress, decode_progress
 from skywatch.history.archive.catalogue import Catalogue, Segment
-from skywatch.live.delivery.steps import decode_step
 from skywatch.live.scoring.versions import decode_stamp
 from skywatch.storage.log import Ledger, Log, Store
 

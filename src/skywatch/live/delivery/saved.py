@@ -8,8 +8,9 @@ from itertools import islice
 from typing import Self
 
 from skywatch.formats.alerts import Delivery, Notice
+from skywatch.formats.steps import decode_step
 from skywatch.live.delivery.dispatch import REMEMBER_CLOSED_S, Dispatcher, Incident
-from skywatch.live.delivery.steps import Step, advance, decode_step, recover
+from skywatch.live.delivery.steps import DispatcherStep, advance, recover
 from skywatch.storage.log import Log
 from skywatch.storage.log.search import bisect_log
 
@@ -112,5 +113,5 @@ class SavedAlerts:
         notices = decode_step((await self.log.get(number)).data).notices
         return [notice for notice in notices if notice.seqs.get(operator, 0) > seq]
 
-    async def _first_step(self, reached: Callable[[Step], bool]) -> int:
+    async def _first_step(self, reached: Callable[[DispatcherStep], bool]) -> int:
         return await bisect_log(self.log.get, 1, self.number, lambda d: reached(decode_step(d)))

@@ -6,8 +6,6 @@ import itertools
 from collections.abc import Coroutine, Iterator
 from typing import Any, Final
 
-import msgspec
-
 from skywatch.base.packing import pack, unpack
 from skywatch.formats.tick import decode_tick
 from skywatch.live.delivery.excerpts import Excerpt, Query
@@ -21,16 +19,6 @@ READ_BYTES, OPERATOR_BYTES = 4 << 20, 1 << 20
 _PROBE_S: Final = HOLD_S + 0.1
 _LOG_AFTER_PROBES: Final = 5  # a standby takes over sooner
 _ANSWER_S: Final = 4.0  # then all that is outstanding is given up, and asked again
-
-
-class Position(msgspec.Struct, array_like=True):
-    """The last entry taken from each shard's log. It stops short of a seal, to meet it again."""
-
-    generation: int
-    numbers: list[int]
-
-    def successor(self, shards: int) -> "Position":
-        return Position(self.generation + 1, [0] * shards)
 
 
 class ShardReader:

@@ -8,10 +8,11 @@ from prometheus_client import Counter
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
 from skywatch.formats.alerts import Delivery, Notice
+from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.delivery import heartbeat
 from skywatch.live.delivery.excerpts import Excerpt, Query
-from skywatch.live.delivery.shards import Position, ShardReader
-from skywatch.live.delivery.steps import CHECKPOINT_STEPS, Step, encode_step, recover
+from skywatch.live.delivery.shards import ShardReader
+from skywatch.live.delivery.steps import CHECKPOINT_STEPS, recover
 from skywatch.storage.log import Log, Writer
 
 POSITION_STEP_S = 15.0

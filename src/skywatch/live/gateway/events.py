@@ -4,7 +4,7 @@ import re
 from typing import Final
 
 from skywatch.cluster.config import Layout
-from skywatch.live.delivery.shards import Position
+from skywatch.formats.steps import Position
 
 KINDS: Final = (b"verdicts", b"late", b"lost")
 """The events that one tick can make, in the order in which they are sent."""

@@ -15,8 +15,9 @@ from skywatch.cluster.node import Node
 from skywatch.core.engine.ordering import JUDGED_BY_S, LONGEST_HOLD_S
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.intake.records import TICK_S
+from skywatch.formats.steps import Position
 from skywatch.live.delivery.excerpts import Part, Query
-from skywatch.live.delivery.shards import Position, ShardReader
+from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.pages import Page, encode
 

@@ -9,7 +9,7 @@ from typing import Annotated, Final, Literal, NamedTuple
 import msgspec
 
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
-from skywatch.live.delivery.steps import decode_step
+from skywatch.formats.steps import decode_step
 from skywatch.live.delivery.stories import Story
 from skywatch.storage.log import Entry
 

@@ -10,11 +10,11 @@ from skywatch.base.jit import Array
 from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.alerts import alert_table, event_table
 from skywatch.formats.receptions import decode_shard, decode_uptimes
+from skywatch.formats.steps import decode_step
 from skywatch.formats.tick import decode_tick
 from skywatch.history.archive.tables.entries import Row, span_row
 from skywatch.history.archive.tables.records import entry_table
 from skywatch.history.archive.tables.verdicts import ticks_table
-from skywatch.live.delivery.steps import decode_step
 
 
 class Contents(NamedTuple):

@@ -1,6 +1,6 @@
 """LocaRDS (Schäfer, Strohmeier, Leonardi and Lenders, Sensors 21(16):5516, 2021).
 
-It lists decoded positions and not frames, so each is encoded again.
+It lists decoded positions and not frames, so the simulator's encoder makes a frame of each.
 """
 
 import math

@@ -1,0 +1,45 @@
+"""The alert log. Committing a step saves its alerts and the place in the shard logs together."""
+
+from typing import Any, Final, Generic, TypeVar
+
+import msgspec
+
+from skywatch.base.packing import pack, unpack
+from skywatch.formats.alerts import Delivery, Notice
+
+FORMAT: Final = "alerts/2"
+_FIRST_FORMAT: Final = "alerts/1"  # the same, without the fields that have defaults
+_State = TypeVar("_State")
+
+
+class Position(msgspec.Struct, array_like=True):
+    """The last entry taken from each shard's log.
+
+    It never passes the entry that seals a log, so that whoever resumes finds the next generation.
+    """
+
+    generation: int
+    numbers: list[int]
+
+    def successor(self, shards: int) -> "Position":
+        return Position(self.generation + 1, [0] * shards)
+
+
+class Step(msgspec.Struct, Generic[_State], frozen=True):
+    time: float  # cluster time; it never goes back
+    position: Position
+    deliveries: list[Delivery]
+    seqs: dict[str, int]  # every operator's last after this step, so that readers can bisect
+    state: _State  # the dispatcher's after this step, in the few steps that are checkpoints
+    notices: list[Notice] = []
+    notice_seqs: dict[str, int] = {}  # as `seqs`
+
+
+def encode_step(step: Step[Any]) -> bytes:
+    return pack(FORMAT, step)
+
+
+def decode_step(data: bytes, kind: type[Step[Any]] = Step[msgspec.Raw]) -> Step[Any]:
+    """The state is left undecoded, unless `kind` gives its type."""
+    first = data.startswith(f"{_FIRST_FORMAT}\n".encode())
+    return unpack(_FIRST_FORMAT if first else FORMAT, data, kind)
