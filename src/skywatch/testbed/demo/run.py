@@ -87,7 +87,8 @@ def _introduce(
     scenario, url = simulation.scenario, f"{status.api[0]}/#token={token}"
     _console.print(
         f"\n{len(status.nodes)} nodes are up. {scenario.receivers} simulated receivers now feed "
-        f"them {scenario.aircraft} aircraft; spoofing begins in {scenario.quiet_s:g} s.\n\n"
+        f"them {scenario.aircraft} aircraft; spoofing begins in {scenario.quiet_s:g} s.\n"
+        "An attack on an aircraft that few receivers hear may raise no alert.\n\n"
         f"  Console  {url}\n"
         f"  Nodes    {sys.argv[0]} status --dir {folder}   (try killing one)\n\n"
         "Ctrl-C stops everything, and deletes the demo's data.\n",
