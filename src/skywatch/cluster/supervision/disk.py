@@ -7,6 +7,8 @@ from typing import Final
 
 SAMPLE_EVERY_S: Final = 10.0
 WINDOW_S: Final = 6 * 3600.0
+LEAST_S: Final = 15 * 60.0
+"""Over less than this, an install or a compile would pass for a disk that is filling fast."""
 ALARM_DAYS: Final = 7.0
 
 
@@ -23,8 +25,8 @@ class DiskWatch:
             self._samples.append((now, self.free_bytes()))
 
     def days_until_full(self) -> float | None:
-        """None unless the disk is filling, and for the first minute."""
-        if len(self._samples) * SAMPLE_EVERY_S <= 60:
+        """None unless the disk is filling, and has been watched for `LEAST_S`."""
+        if len(self._samples) * SAMPLE_EVERY_S <= LEAST_S:
             return None
         (began, was_free), (ended, free) = self._samples[0], self._samples[-1]
         return free / (was_free - free) * (ended - began) / 86_400 if free < was_free else None
