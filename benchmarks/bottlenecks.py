@@ -46,8 +46,8 @@ from skywatch.formats.tick import Bookmark, Consumed, Progress, Tick, encode_tic
 from skywatch.history.archive import building
 from skywatch.history.archive import node as archiving
 from skywatch.history.archive.catalogue import Catalogue
+from skywatch.history.models.versions import NO_VERSION, next_version
 from skywatch.live.delivery.regions import Regions
-from skywatch.live.scoring.versions import NO_VERSION, next_version
 from skywatch.storage.log import Access, Store
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import Simulation

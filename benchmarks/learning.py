@@ -21,8 +21,8 @@ from skywatch.core.intake.intake import Intake
 from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
+from skywatch.history.models.versions import NO_VERSION, decode_version, next_version
 from skywatch.live.scoring.learner import next_cells
-from skywatch.live.scoring.versions import NO_VERSION, decode_version, next_version
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import Simulation
 

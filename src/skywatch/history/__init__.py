@@ -1,1 +1,1 @@
-"""The past: the archive behind the logs, replaying from both, and backing them up."""
+"""The past: stored models, the archive behind the logs, replays and backups."""

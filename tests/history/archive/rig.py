@@ -23,8 +23,8 @@ from skywatch.history.archive.catalogue import Catalogue, decode_segment
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.verdicts import ticks_table
+from skywatch.history.models.versions import NO_VERSION, next_version
 from skywatch.live.delivery.regions import Regions
-from skywatch.live.scoring.versions import NO_VERSION, next_version
 from skywatch.storage.log.log import Readable
 from tests.core.intake.streams import START
 from tests.live.ingest.made_up import AIRCRAFT, RECEIVERS, random_batch

@@ -19,10 +19,10 @@ from skywatch.history.archive.recording import Period
 from skywatch.history.archive.sources import Sources
 from skywatch.history.archive.tables.contents import sent
 from skywatch.history.archive.tables.frames import among
+from skywatch.history.models.versions import decode_stamp
 from skywatch.history.replay import tape
 from skywatch.history.replay.choosing import sample
 from skywatch.live.gateway.evidence import AFTER_S, read_evidence
-from skywatch.live.scoring.versions import decode_stamp
 from skywatch.storage.log import Trimmed
 from tests.core.intake.streams import START
 from tests.history.archive.rig import RECEPTION_LOGS, STEP_S, batch_meaning, by_aircraft

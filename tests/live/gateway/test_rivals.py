@@ -31,7 +31,7 @@ def gateway_among(monkeypatch, lags_s):
         return MachineStatus(name="", nodes=[NodeStatus([], facts, role=Role.GATEWAY, **where)])
 
     peers = contextlib.nullcontext(SimpleNamespace(ask_machine=ask_machine))
-    monkeypatch.setattr(rivals.Peers, "open", lambda _config: peers)
+    monkeypatch.setattr(rivals.Supervisors, "open", lambda _config: peers)
     config, log = SimpleNamespace(tls=True), structlog.get_logger()
     return SimpleNamespace(config=config, log=log, newest_layout=LAYOUT, machine="a", facts={})
 

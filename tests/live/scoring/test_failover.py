@@ -18,13 +18,13 @@ from skywatch.core.engine import engine as engine_module
 from skywatch.core.engine.engine import Engine
 from skywatch.core.model import model as model_module
 from skywatch.history.archive.past import History
+from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import sample
 from skywatch.history.replay.running import replay
 from skywatch.live.scoring import checkpoints
 from skywatch.live.scoring import replica as replica_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
 from skywatch.live.scoring.inputs import Inputs
-from skywatch.live.scoring.models import Models
 from skywatch.live.scoring.replica import Replica
 from skywatch.live.scoring.scorer import IDLE_TICK_S
 from skywatch.testbed.simulator.simulation import START

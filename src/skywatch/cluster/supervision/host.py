@@ -22,7 +22,7 @@ from skywatch.cluster.supervision.compiling import compile_roles
 from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.endpoint import endpoint
 from skywatch.cluster.supervision.layouts import ask_for_layout, follow_layouts
-from skywatch.cluster.supervision.peers import Peers
+from skywatch.cluster.supervision.peers import Supervisors
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey, alarms_of
 from skywatch.cluster.supervision.timekeeper import Timekeeper
@@ -76,7 +76,7 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
     _log.info("starting", folder=str(config.folder))
     supervisor, data = Supervisor(config, restart=restart), config.folder / config.data
     data.mkdir(mode=0o700, parents=True, exist_ok=True)
-    async with Peers.open(config) as peers:
+    async with Supervisors.open(config) as peers:
         timekeeper = Timekeeper(lambda: supervisor.config, peers)
         survey = Survey(supervisor, peers, timekeeper, DiskWatch(data))
         await ask_for_layout(survey)

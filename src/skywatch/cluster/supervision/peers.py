@@ -16,7 +16,7 @@ MACHINE_TIMEOUT_S: Final = 2.0
 _T = TypeVar("_T")
 
 
-class Peers:
+class Supervisors:
     def __init__(self, session: aiohttp.ClientSession) -> None:
         self._session = session
 

@@ -20,7 +20,7 @@ from skywatch.cluster.health import (
 )
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.disk import ALARM_DAYS, DiskWatch
-from skywatch.cluster.supervision.peers import Peers, ask_node
+from skywatch.cluster.supervision.peers import Supervisors, ask_node
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.timekeeper import Timekeeper
 from skywatch.storage.log import Store
@@ -31,7 +31,7 @@ HASTE_S: Final = 0.75
 @dataclass
 class Survey:
     supervisor: Supervisor
-    peers: Peers
+    peers: Supervisors
     timekeeper: Timekeeper
     disk: DiskWatch
     store: Store | None = None  # None until connected

@@ -9,7 +9,7 @@ from typing import Final
 from skywatch.cluster.clock import SKEW_ALARM_S, Clock, uptime
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks
-from skywatch.cluster.supervision.peers import Peers
+from skywatch.cluster.supervision.peers import Supervisors
 
 EVERY_S: Final = 1.0
 STEERS_PER_READING: Final = 10  # a reading asks every machine, and clocks drift slowly
@@ -20,7 +20,7 @@ LONGEST_ROUND_TRIP_S: Final = 0.5
 
 
 class Timekeeper:
-    def __init__(self, config: Callable[[], Config], peers: Peers) -> None:
+    def __init__(self, config: Callable[[], Config], peers: Supervisors) -> None:
         self._config = config
         self._peers = peers
         self._clock = Clock(config().folder)

@@ -13,7 +13,7 @@ from skywatch.formats.receptions import decode_header
 from skywatch.formats.tick import Progress, decode_progress
 from skywatch.history.archive.catalogue import Segment, name_for
 from skywatch.history.archive.trimming import entry_of, needed_by, shards_of
-from skywatch.live.scoring.versions import decode_stamp
+from skywatch.history.models.versions import decode_stamp
 from skywatch.storage.log import Store
 
 MOST_RECEPTIONS: Final = 20_000_000

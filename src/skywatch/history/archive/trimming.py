@@ -9,7 +9,7 @@ from skywatch.cluster.logs import Shard
 from skywatch.formats.steps import decode_step
 from skywatch.formats.tick import Progress, decode_progress
 from skywatch.history.archive.catalogue import Catalogue, Segment
-from skywatch.live.scoring.versions import decode_stamp
+from skywatch.history.models.versions import decode_stamp
 from skywatch.storage.log import Ledger, Log, Store
 
 VERDICTS_KEPT_S: Final = 3600.0 + 120.0

@@ -8,7 +8,7 @@ from skywatch.cluster.logs import reception_log
 from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import Model
 from skywatch.history.archive.past import History, Past
-from skywatch.live.scoring.models import Models
+from skywatch.history.models.parts import Models
 
 # Shards that are further apart than this, as one with a backlog is, only cost a second reading.
 _RECENT_ENTRIES: Final = 100

@@ -14,7 +14,7 @@ from typing import Final
 from skywatch.cluster.config import Role
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.node import Node
-from skywatch.cluster.supervision.peers import Peers
+from skywatch.cluster.supervision.peers import Supervisors
 
 BEHIND_S: Final = 3.0
 LOOK_S: Final = 0.5
@@ -46,7 +46,7 @@ async def least_lag_s(node: Node) -> float:
         return math.inf
     layout = node.newest_layout
     others = {each.machine for each in layout.with_role(Role.GATEWAY)} - {node.machine}
-    async with Peers.open(node.config) as peers:
+    async with Supervisors.open(node.config) as peers:
         asked = (peers.ask_machine(layout.machine(m), "/machine", MachineStatus) for m in others)
         statuses = [each for m in await asyncio.gather(*asked) if m for each in m.nodes]
     lags_s = (each.facts.get("lag_s", math.inf) for each in statuses if each.role == Role.GATEWAY)

@@ -14,10 +14,10 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Registry
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.radios import ADVICE, RadioState
+from skywatch.history.models.parts import read_calibration
+from skywatch.history.models.versions import Versions
 from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, unauthorized
 from skywatch.live.ingest.enquiry import ReceiverState, ask_about, ask_about_all
-from skywatch.live.scoring.models import read_calibration
-from skywatch.live.scoring.versions import Versions
 from skywatch.storage.log import Bus, Store, Trimmed
 
 SILENT_S = 60.0

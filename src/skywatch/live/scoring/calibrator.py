@@ -15,10 +15,10 @@ from skywatch.core.engine.samples import Training
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import describe_set_aside
+from skywatch.history.models.parts import Models, Saved, read_cells
+from skywatch.history.models.versions import Version, Versions, next_version
 from skywatch.live.scoring import learner
-from skywatch.live.scoring.models import Models, Saved, read_cells
 from skywatch.live.scoring.training import FOR_CALIBRATOR, Receiver
-from skywatch.live.scoring.versions import Version, Versions, next_version
 from skywatch.storage.log import Duty, Trimmed, Writer
 
 WHOLE_EVERY: Final = 60

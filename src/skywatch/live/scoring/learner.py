@@ -15,9 +15,9 @@ from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.cells import Cells
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import Sites, make_sites
-from skywatch.live.scoring.models import Models, cell_arrays, read_cells
+from skywatch.history.models.parts import Models, cell_arrays, read_cells
+from skywatch.history.models.versions import Version, Versions, is_whole_next, next_version
 from skywatch.live.scoring.training import FOR_LEARNER, Receiver
-from skywatch.live.scoring.versions import Version, Versions, is_whole_next, next_version
 from skywatch.storage.log import Duty, Trimmed, Writer
 
 WHOLE_EVERY: Final = 10

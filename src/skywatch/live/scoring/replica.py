@@ -19,10 +19,10 @@ from skywatch.core.intake.records import empty_batch, joined
 from skywatch.core.model.model import Model
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
+from skywatch.history.models.parts import Models
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.agreement import agree, everyone
 from skywatch.live.scoring.inputs import Inputs
-from skywatch.live.scoring.models import Models
 from skywatch.live.scoring.pacer import Slice, TickInput
 from skywatch.storage.log import Store, Writer
 

@@ -16,7 +16,7 @@ import zstandard
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.live.scoring.history import History
+from skywatch.history.models.source import Source
 from skywatch.storage.log import Trimmed
 
 FORMAT: Final = "version/2"
@@ -55,14 +55,14 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
 class Versions:
     """Reads any version of one log. It is quickest when asked for the one after the last."""
 
-    def __init__(self, history: History, name: str) -> None:
-        self._history, self._name = history, name
+    def __init__(self, source: Source, name: str) -> None:
+        self._source, self._name = source, name
         self._last = NO_VERSION
         self._ahead: dict[int, bytes] = {}
 
     async def read_ahead(self, after: int, last: int) -> None:
         """Fetch entries that `at` is about to need in turn. Each read costs several round trips."""
-        log = await self._history.log(self._name)
+        log = await self._source.log(self._name)
         with suppress(Trimmed):
             entries = log.read(after + 1, min(last, after + _MOST_AHEAD))
             self._ahead = {entry.number: entry.data async for entry in entries}
@@ -74,7 +74,7 @@ class Versions:
             self._last = version
         if number in (0, version.number):
             return version if number else NO_VERSION
-        log = await self._history.log(self._name)
+        log = await self._source.log(self._name)
         if number != version.number + 1:
             whole = decode_stamp((await log.get(number)).data).whole
             if not whole <= version.number < number:
@@ -87,7 +87,7 @@ class Versions:
     async def follow(self, first: int) -> AsyncIterator[Version]:
         version = await self.at(first)
         yield version
-        async for entry in (await self._history.log(self._name)).follow(first + 1):
+        async for entry in (await self._source.log(self._name)).follow(first + 1):
             version = await asyncio.to_thread(decode_version, version, entry.number, entry.data)
             self._last = version
             yield version

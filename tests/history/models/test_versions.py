@@ -8,8 +8,8 @@ from skywatch.cluster.backups.folder import SavedLogs
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.clocks import CLOCK, unknown_clocks
 from skywatch.core.model.model import Model
-from skywatch.live.scoring.models import read_calibration, read_cells
-from skywatch.live.scoring.versions import NO_VERSION, Versions, decode_version, next_version
+from skywatch.history.models.parts import read_calibration, read_cells
+from skywatch.history.models.versions import NO_VERSION, Versions, decode_version, next_version
 from tests.cluster.released.samples import unpack
 from tests.storage.log.fake import World
 

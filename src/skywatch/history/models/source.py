@@ -14,5 +14,5 @@ class Readable(Protocol):
     async def get(self, number: int) -> Entry: ...
 
 
-class History(Protocol):
+class Source(Protocol):
     async def log(self, name: str) -> Readable: ...

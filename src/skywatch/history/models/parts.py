@@ -19,8 +19,8 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, unknown_radios
 from skywatch.core.model.sites import Sites
 from skywatch.core.model.zones import ZONE, no_zones
-from skywatch.live.scoring.history import History
-from skywatch.live.scoring.versions import Version, Versions
+from skywatch.history.models.source import Source
+from skywatch.history.models.versions import Version, Versions
 
 _DUE_POLL_S: Final = 0.1
 
@@ -34,9 +34,9 @@ class Saved(NamedTuple):
 class Models:
     current: Saved  # once `at` has returned
 
-    def __init__(self, history: History) -> None:
-        self._calibrations = Versions(history, CALIBRATION)
-        self._cells = Versions(history, CELLS)
+    def __init__(self, source: Source) -> None:
+        self._calibrations = Versions(source, CALIBRATION)
+        self._cells = Versions(source, CELLS)
         self._last: Saved | None = None
 
     async def read_ahead(self, after: int, last: int) -> None:

@@ -1,0 +1,38 @@
+"""Imports run one way between the folders, as docs/architecture.md lists them."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+import skywatch
+
+# In each package, from the top down. Each may import only those after it.
+LAYERS = {
+    "skywatch": "cli testbed client offline live history formats cluster storage core base",
+    "skywatch.core": "learning engine intake model",
+    "skywatch.live": "gateway scoring delivery ingest",
+    "skywatch.history": "replay archive models",
+}
+
+
+def imports(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            prefix = f"{node.module}." if isinstance(node, ast.ImportFrom) else ""
+            yield from (f"{prefix}{alias.name}." for alias in node.names)
+
+
+@pytest.mark.parametrize("package", LAYERS)
+def test_no_folder_imports_one_above_it(package):
+    root, layers = Path(skywatch.__file__).parents[1], LAYERS[package].split()
+    root = root.joinpath(*package.split("."))
+    assert {path.parent.name for path in root.glob("*/__init__.py")} == set(layers)
+    upward = [
+        f"{path.relative_to(root)} imports {name}"
+        for depth, layer in enumerate(layers)
+        for path in (root / layer).rglob("*.py")
+        for name in imports(path)
+        if name.startswith(tuple(f"{package}.{above}." for above in layers[:depth]))
+    ]
+    assert not upward
