@@ -9,7 +9,6 @@ from skywatch.core.engine.history import chains
 from skywatch.core.engine.late import issue_late
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr, pairs
-from skywatch.core.engine.position.tracks import decode_on
 from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S, Role, Sky
 
 _NEIGHBOURS = 8
@@ -105,11 +104,10 @@ def _answer(
 ) -> None:
     aircraft, message = sky.aircraft[slot], sky.messages[line[place]]
     claim = message.claim
-    claim.lat, claim.lon = _decode_by_pair(sky.messages, line, place)
     if message.role == Role.CONTESTED.value and message.fit != NONE:
-        track = sky.tracks[slot, message.fit]
-        claim.lat, claim.lon, _ = decode_on(track, message.body)
-        outvoting.count_beat(track.crowd, claim.time)
+        outvoting.count_beat(sky.tracks[slot, message.fit].crowd, claim.time)
+    else:
+        claim.lat, claim.lon = _decode_by_pair(sky.messages, line, place)
     if late:
         issue_late(sky, aircraft, message, tick, work, out)
     else:

@@ -36,6 +36,7 @@ from skywatch.core.intake.clock import COUNTS_PER_S, clock_seconds, is_marker
 from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
 from skywatch.core.model.clocks import arrival_m
 
+_SLIGHT_S = 0.05  # a message in line with three witnesses needs no visit for less
 _FLIGHT_S = 0.01  # longer than any signal takes
 _AGREED_S = 0.25
 _VOTERS = 4
@@ -66,16 +67,19 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, cur
         if repeat:
             message.repeat = max(message.repeat, repeat)
             note_repeat(aircraft, message.body)
+        wanted = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < MAX_COPIES:
             _join(message, sky, reception, flags)
             message.share = max(message.share, share)
         if not message.judged and message.role != Role.ANSWERED.value:
-            sky.due[slots[row]] = 0.0
+            time = message.claim.time
             message.first_seen = min(message.first_seen, reception.server_time)
             if held:
                 message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:
                 dating.date(message, reception, flags, sent, spread_s)
+            if wanted or abs(message.claim.time - time) > _SLIGHT_S:
+                sky.due[slots[row]] = 0.0
     return len(receptions)
 
 

@@ -163,7 +163,9 @@ def _is_superseded(aircraft: Record, tracks: Array, message: Record) -> bool:
     heard_at = _all_heard_at(tracks[message.fit].crowd)
     if heard_at < aircraft.strayed_at < time < aircraft.strayed_at + SILENT_S:
         return True
-    return bool(heard_at < other.began < time and is_crowded(other.crowd, time))
+    return bool(
+        other.generation and heard_at < other.began < time and is_crowded(other.crowd, time)
+    )
 
 
 @inner

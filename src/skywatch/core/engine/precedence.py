@@ -4,7 +4,9 @@ Messages keep their order of arrival unless the copies prove another. There are 
 
 - counters: of one receiver that heard both, or of two calibrated ones
 - places along the track, since an aircraft moves 100 m between messages and CPR resolves 5 m
-- times of sending, which one jumped clock can falsify, and so are no proof for a lone copy
+- times of sending
+
+A clock can jump and a spoofed track can run backwards, so lone copies need two signs that agree.
 
 A message from a backlog that no clock dates has only a latest possible time.
 """
@@ -67,15 +69,19 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
     if by_place and by_place == by_time:
         return by_place
     by_counter = _by_one_receiver(message, other, copies, apart_s, slack_s)
-    if not by_counter and not _may_have_jumped(message if apart_s > 0.0 else other, copies):
-        counted_s = _by_calibrated_clocks(message, other, copies, clocks)
-        by_counter = _sign(counted_s, 2.0 * _CLEAR_S) if abs(counted_s - apart_s) < noise_s else 0
     if by_counter:
         return 0 if by_counter == -by_place and by_counter != by_time else by_counter
-    if by_place:
-        return 0 if by_time or abs(placed_s) < _FAR_S else by_place
-    both_agreed = message.corroborated and other.corroborated and message.clocked and other.clocked
-    return by_time if both_agreed else 0
+    by_clocks = 0
+    if not _may_have_jumped(message if apart_s > 0.0 else other, copies):
+        counted_s = _by_calibrated_clocks(message, other, copies, clocks)
+        by_clocks = _sign(counted_s, 2.0 * _CLEAR_S) if abs(counted_s - apart_s) < noise_s else 0
+    signs = by_place + by_time + by_clocks
+    if abs(signs) < abs(by_place) + abs(by_time) + abs(by_clocks):  # they disagree
+        return 0
+    borne_out = message.corroborated and other.corroborated
+    far = abs(placed_s) > (_FAR_S if borne_out or spread_s >= UNKNOWN_AGE_S else _LATENCY_S)
+    timed = borne_out and (by_clocks or (message.clocked and other.clocked and by_time))
+    return _sign(signs, 0.0) if abs(signs) > 1 or (by_place and far) or timed else 0
 
 
 @inner

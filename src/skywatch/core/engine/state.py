@@ -89,15 +89,11 @@ MESSAGE = whole_lines(
         ("judged", "?"),  # it has a seq in its own right
         ("clocked", "?"),  # a steady counter dates it
         ("repeat", "u1"),
-        ("claim", CLAIM),  # all but the time is NaN until it is decoded
+        ("claim", CLAIM),  # all but the time is NaN until it fits a track or is decoded
         ("witness", "i4"),  # the first and the second
         ("second", "i4"),
-        ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
-        ("earliest", "f8"),  # time of sending that any copy has suggested
-        ("first_seen", "f8"),  # the least `server_time` of its copies
         ("arrived", "f8"),  # the engine's time at its first copy
         ("kept_until", "f8"),  # it is not settled before this
-        ("stamp", STAMP),
         ("track", "i1"),
         ("verdict", "u1"),
         ("count_judged", "u2"),
@@ -114,9 +110,16 @@ MESSAGE = whole_lines(
         ("overtaken", "?"),  # a message that arrived after it has a seq
         ("dissents", "?"),  # it does not simply continue the crowd's track
         ("backed", "?"),  # the crowd is behind it
+        ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
+        ("earliest", "f8"),  # time of sending that any copy has suggested
+        ("first_seen", "f8"),  # the least `server_time` of its copies
+        ("stamp", STAMP),
     ]
 )
-"""A search of the open messages needs only the first line, which ends with `claim.time`."""
+"""A search of the open messages needs only the first line, which ends with `claim.time`.
+
+The last line, from `rank` on, is not needed once the message is judged.
+"""
 
 AIRCRAFT = whole_lines(
     [
@@ -141,27 +144,28 @@ AIRCRAFT = whole_lines(
         ("crowd_at", "f8"),  # the engine's time when the crowd last heard it
         ("strayed_at", "f8"),  # when the crowd last heard a message that fitted no track
         ("doubted_at", "f8"),
-        ("doubted", "i4", 2),  # the receivers that were last outvoted about it
         ("offences", "u4"),  # how often that has happened lately
+        ("next_seq", "u4"),
         ("main_generation", "u4"),  # of the track that the crowd last heard
-        ("late_verdicts", "u4"),
         ("callsign", "i8"),
         ("last_strong", "?"),  # its last message had three witnesses
         ("corroborated", "?"),  # some message of it had two witnesses
-        ("loose_body", "i8", 2),  # the last message of each parity that joined no track
-        ("loose_time", "f8", 2),
-        ("loose_clock", "i8", 2),
-        ("loose_corroborated", "u1", 2),
-        ("next_seq", "u4"),
-        ("generations", "u4"),
         ("lost", "?"),
         ("route", ROUTE),
-        ("outvoted_route", "f4", 2),  # where its last outvoted verdict went
         ("still", STILL),
         ("sharing", SHARING),
         ("incident", INCIDENT),
         ("pages", "i4", 3),  # the newest of each chain of its history
         ("cursors", CURSOR, 3),
+        # An ordinary message needs nothing after the first cursor.
+        ("loose_body", "i8", 2),  # the last message of each parity that joined no track
+        ("loose_time", "f8", 2),
+        ("loose_clock", "i8", 2),
+        ("loose_corroborated", "u1", 2),
+        ("doubted", "i4", 2),  # the receivers that were last outvoted about it
+        ("generations", "u4"),
+        ("late_verdicts", "u4"),
+        ("outvoted_route", "f4", 2),  # where its last outvoted verdict went
         ("votes", VOTE, 6),
         ("late_case", LATE_CASE),
     ]

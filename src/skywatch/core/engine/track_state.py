@@ -27,6 +27,7 @@ TRACK = whole_lines(
         ("motion", MOTION),
         ("crowd", CROWD),
         *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
+        *((name, "f4") for name in "xyz"),  # of its latest claim, like `lat` and `lon`
         ("corroborated", "i4"),  # credit for messages with two witnesses
         ("jumped", "?"),
         ("parities", "u1"),  # a bit for each parity that has borne its decoding out

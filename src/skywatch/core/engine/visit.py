@@ -27,7 +27,7 @@ def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> int:
     """Returns how many aircraft have gone."""
     gone = 0
     for first in range(0, len(slots), BLOCK):
-        warm_visits(sky, slots[first : first + BLOCK], work.cursors)
+        warm_visits(sky, slots[first : first + BLOCK], work.cursors, tick.now)
         for slot in slots[first : first + BLOCK]:
             sky.due[slot] = _visit(sky, slot, tick, work, out)
             gone += sky.due[slot] == GONE
@@ -85,7 +85,10 @@ def _take_turn(
             return 0.0
         if count < len(line):
             aside.outvote_before(sky, slot, line, message, open_, tick, work, out)
+        time = message.claim.time
         ordering.fix_time(sky, aircraft, message, open_, tick)
+        if message.claim.time != time:
+            tracking.fit(tracks, message)
         tracking.place(aircraft, tracks, sky.messages, index, open_, tick, work)
     message.seq, row = aircraft.next_seq, out.counts[0].verdicts
     wait_until = judge(sky, slot, index, count, tick, work, out)
@@ -141,6 +144,8 @@ def _close(sky: Sky, aircraft: Record, line: Array) -> None:
         if message.role == Role.CLOSED.value:
             pools.give_message(sky, index)
         else:
-            message.older, newest = newest, index
+            if message.older != newest:  # a line that is only read need not be written back
+                message.older = newest
+            newest = index
             count, bits = count + 1, bits | bit_of(message.body)
     aircraft.newest, aircraft.open, aircraft.open_bits = newest, count, bits

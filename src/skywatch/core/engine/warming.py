@@ -15,7 +15,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.fingerprint.evidence import FINGERPRINT
 from skywatch.core.engine.history.pages import PAGE
-from skywatch.core.engine.state import AIRCRAFT, MESSAGE, NONE, Sky, bit_of
+from skywatch.core.engine.state import AIRCRAFT, MESSAGE, NONE, SETTLE_S, Sky, bit_of
 from skywatch.core.engine.timing import steady
 from skywatch.core.engine.track_state import TRACK
 
@@ -25,7 +25,9 @@ _WINDOW_AT, _FINGERPRINT_AT = offset_of(TRACK, "window"), offset_of(TRACK, "fing
 _TALLY_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "tally")
 _RIVALS_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "rivals")
 _DATA_AT = offset_of(PAGE, "data")
+_JUDGED_BYTES = offset_of(MESSAGE, "rank")
 _DEPTH = 8
+_OFTEN = 0.3
 
 
 @inner
@@ -52,12 +54,13 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, cursors: Array) -
             prefetch(sky.messages[max(cursors[row], 0)], 0, 1)
     for row in range(len(slots)):
         message = sky.messages[max(cursors[row], 0)]
-        prefetch(message, LINE, 3 * LINE)
+        prefetch(message, LINE, LINE + 1)
+        prefetch(message, _JUDGED_BYTES, _JUDGED_BYTES + 1)
         prefetch(sky.copies[message.copies + message.count - 1], _COPY_BYTES, _COPY_BYTES + 1)
 
 
 @inner
-def warm_visits(sky: Sky, slots: Array, cursors: Array) -> None:
+def warm_visits(sky: Sky, slots: Array, cursors: Array, now: float) -> None:
     """What it takes to judge each aircraft's newest message, and to settle its oldest."""
     for slot in slots:
         prefetch(sky.aircraft[slot], 0, _CURSORS_AT + LINE)
@@ -67,7 +70,7 @@ def warm_visits(sky: Sky, slots: Array, cursors: Array) -> None:
     for place, slot in enumerate(slots):
         aircraft = sky.aircraft[slot]
         cursors[place] = aircraft.newest
-        prefetch(sky.messages[max(aircraft.newest, 0)], 0, _MESSAGE_BYTES)
+        prefetch(sky.messages[max(aircraft.newest, 0)], 0, 1)
         prefetch(sky.pages[max(aircraft.pages[0], 0)], 0, 1)
     for slot in slots:
         page = sky.pages[max(sky.aircraft[slot].pages[0], 0)]
@@ -78,22 +81,30 @@ def warm_visits(sky: Sky, slots: Array, cursors: Array) -> None:
                 message = sky.messages[cursors[place]]
                 cursors[place] = message.older
                 prefetch(sky.messages[max(message.older, 0)], 0, 1)
-                if message.older == NONE:
+                if not message.judged:
+                    prefetch(message, LINE, _MESSAGE_BYTES)
+                    _warm_copies(message, sky.copies)
+                elif message.claim.time + SETTLE_S <= now:
                     _warm_settling(message, sky.tracks[slot, 0], sky.copies)
-                elif depth < 2:
-                    _warm_message(message, sky.copies)
+                elif depth == 1:  # it may be sampled
+                    prefetch(message, LINE, _JUDGED_BYTES)
+                    if message.share > _OFTEN:
+                        _warm_copies(message, sky.copies)
 
 
 @inner
 def _warm_settling(message: Record, track: Record, copies: Array) -> None:
-    _warm_message(message, copies)
-    if steady.is_wanted(track, message.claim.time):
+    prefetch(message, LINE, _JUDGED_BYTES)
+    timed = steady.is_wanted(track, message.claim.time)
+    tallied = message.claim.time >= track.fingerprint.rest_until
+    if timed or tallied:
+        _warm_copies(message, copies)
+    if timed:
         prefetch(track, _WINDOW_AT + LINE, _FINGERPRINT_AT)
-    if message.claim.time >= track.fingerprint.rest_until:
+    if tallied:
         prefetch(track, _TALLY_AT + LINE, _RIVALS_AT + LINE)
 
 
 @inner
-def _warm_message(message: Record, copies: Array) -> None:
-    prefetch(message, LINE, _MESSAGE_BYTES)
+def _warm_copies(message: Record, copies: Array) -> None:
     prefetch(copies[message.copies], 0, message.count * _COPY_BYTES)

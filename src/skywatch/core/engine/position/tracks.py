@@ -40,17 +40,17 @@ def place(
     tick: Tick,
     work: Work,
 ) -> None:
-    """Decode a message and set its track. Messages must come in order."""
+    """Decode a message and set its track. Messages must come in order, each with a fresh `fit`."""
     message = messages[index]
     claim = message.claim
     message.placed = True
     if not cpr.has_position(message.body):
         return
-    which, lat, lon, point, _ = _continued(tracks, message)
-    unproven = which != NONE and not tracks[which].clean_since
-    if unproven and pairs.is_ghost(messages, open_, message, lat, lon, tick.sites):
-        tracks[which] = work.blank_track[0]
-        which, lat, lon, point, _ = _continued(tracks, message)
+    unproven = message.fit != NONE and not tracks[message.fit].clean_since
+    if unproven and pairs.is_ghost(messages, open_, message, claim.lat, claim.lon, tick.sites):
+        tracks[message.fit] = work.blank_track[0]
+        fit(tracks, message)
+    which, lat, lon, point = int(message.fit), claim.lat, claim.lon, (claim.x, claim.y, claim.z)
     odd = cpr.is_odd(message.body)
     parities = 1 << odd | (0 if which == NONE else tracks[which].parities)
     if which == NONE:
@@ -80,6 +80,7 @@ def place(
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
+    track.x, track.y, track.z = point
     track.messages, track.parities = track.messages + 1, parities
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
@@ -103,11 +104,14 @@ def decode_on(track: Record, body: int) -> tuple[float, float, Point]:
 def fit(tracks: Array, message: Record) -> None:
     """Note how a message that is still waiting would go on the tracks as they stand.
 
-    `fit` is the track that it continues, and `miss` says how narrowly. `lead_s` is how long after
-    the latest claim it was sent, to judge by its position alone, give or take `blur_s`. That is NaN
-    if the track is too slow or its heading unsure, or if the message is off its path.
+    `fit` is the track that it continues, `claim` its position there, and `miss` says how narrowly.
+    `lead_s` is how long after the latest claim it was sent, to judge by its position alone, give
+    or take `blur_s`. That is NaN if the track is too slow or its heading unsure, or if the message
+    is off its path.
     """
-    which, _, _, point, message.miss = _continued(tracks, message)
+    claim = message.claim
+    which, claim.lat, claim.lon, point, message.miss = _continued(tracks, message)
+    claim.x, claim.y, claim.z = point
     latest = 0 if tracks[0].motion.time > tracks[1].motion.time else 1
     track, message.fit, message.lead_s = tracks[latest], which, math.nan
     speed = motion.velocity(track.motion)
@@ -116,7 +120,7 @@ def fit(tracks: Array, message: Record) -> None:
         return
     if which == NONE:
         point = decode_on(track, message.body)[2]
-    step = minus(point, to_point(track.lat, track.lon, track.alt_m))
+    step = minus(point, (float(track.x), float(track.y), float(track.z)))
     along_s, flown_s2 = dot(step, speed) / speed2, dot(step, step) / speed2
     width_m = 300.0 + _TURN_M_S2 * flown_s2 / 2.0
     if (flown_s2 - along_s * along_s) * speed2 < width_m * width_m and flown_s2 < _PATH_S**2:
@@ -162,7 +166,7 @@ def track_of(tracks: Array, message: Record) -> int:
 def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point, float]:
     """The track, the position on it, and its miss as a share of the most that is no jump."""
     time = message.claim.time
-    best, least = (NONE, math.nan, math.nan, (0.0, 0.0, 0.0), math.inf), math.inf
+    best, least = (NONE, math.nan, math.nan, (math.nan, math.nan, math.nan), math.inf), math.inf
     for which in range(2):
         track = tracks[which]
         if _is_live(track, time):
