@@ -6,7 +6,8 @@ Messages keep their order of arrival unless the copies prove another. There are 
 - places along the track, since an aircraft moves 100 m between messages and CPR resolves 5 m
 - times of sending
 
-A clock can jump and a spoofed track can run backwards, so lone copies need two signs that agree.
+A clock can jump, and a slow or young track can seem to run backwards. So lone copies need two signs
+that agree, unless one receiver heard both or their track is steady.
 
 A message from a backlog that no clock dates has only a latest possible time.
 """
@@ -79,7 +80,8 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
     if abs(signs) < abs(by_place) + abs(by_time) + abs(by_clocks):  # they disagree
         return 0
     borne_out = message.corroborated and other.corroborated
-    far = abs(placed_s) > (_FAR_S if borne_out or spread_s >= UNKNOWN_AGE_S else _LATENCY_S)
+    telling = borne_out or (message.steady and other.steady) or spread_s >= UNKNOWN_AGE_S
+    far = abs(placed_s) > (_FAR_S if telling else _LATENCY_S)
     timed = borne_out and (by_clocks or (message.clocked and other.clocked and by_time))
     return _sign(signs, 0.0) if abs(signs) > 1 or (by_place and far) or timed else 0
 

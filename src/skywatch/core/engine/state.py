@@ -105,6 +105,7 @@ MESSAGE = whole_lines(
         ("blur_s", "f4"),
         ("miss", "f4"),
         ("fit", "i1"),
+        ("steady", "?"),  # it continues a track whose heading leaves no doubt
         ("unique", "?"),  # it is known to be no copy of a closed message
         ("count_sorted", "u2"),  # how many copies it had when its role was last decided
         ("overtaken", "?"),  # a message that arrived after it has a seq

@@ -26,6 +26,7 @@ _FASTEST_M_S = 450.0
 _PATH_S = 150.0  # further than this much flight is a jump
 _TURN_M_S2 = 5.0
 _HOVERING_M_S = 15.0
+_STEADY, _BRISK_M_S = 8, 60.0
 _PLACE_NOISE_M = 12.0  # the two parities round to different grids
 _USUAL_HEIGHT_M = 6000.0
 
@@ -114,7 +115,7 @@ def fit(tracks: Array, message: Record) -> None:
     claim.x, claim.y, claim.z = point
     latest = 0 if tracks[0].motion.time > tracks[1].motion.time else 1
     track, message.fit, message.lead_s = tracks[latest], which, math.nan
-    speed = motion.velocity(track.motion)
+    message.steady, speed = False, motion.velocity(track.motion)
     speed2 = dot(speed, speed)
     if which == 1 - latest or speed2 < max(_HOVERING_M_S**2, 4.0 * track.motion.speed_m2_s2):
         return
@@ -126,6 +127,7 @@ def fit(tracks: Array, message: Record) -> None:
     if (flown_s2 - along_s * along_s) * speed2 < width_m * width_m and flown_s2 < _PATH_S**2:
         message.lead_s = math.copysign(math.sqrt(flown_s2), along_s)
         message.blur_s = _PLACE_NOISE_M / math.sqrt(speed2)
+        message.steady = which == latest and track.messages >= _STEADY and speed2 > _BRISK_M_S**2
 
 
 @inner
