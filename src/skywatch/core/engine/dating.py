@@ -46,5 +46,5 @@ def date(message: Record, reception: Record, flags: int, sent: float, spread_s: 
         sent = min(sent, message.claim.time)
     if rank < message.rank:
         message.rank, message.claim.time, message.spread_s = rank, sent, spread_s
-        message.clocked = flags & CLOCKED != 0
+        message.clocked, message.fitted = flags & CLOCKED != 0, 0
     message.earliest = min(message.earliest, sent)

@@ -73,6 +73,12 @@ def is_crowded(crowd: Record, time: float) -> bool:
 
 @inner
 def note_hearers(crowd: Record, message: Record) -> None:
+    time, times = message.claim.time, crowd.times
+    if message.third != NONE and time >= max(times[0], times[1], times[2]):
+        times[0] = times[1] = times[2] = time
+        crowd.receivers[0], crowd.receivers[1] = message.witness, message.second
+        crowd.receivers[2] = message.third
+        return
     for receiver in (message.witness, message.second, message.third):
         if receiver != NONE:
             seat = 0
@@ -80,10 +86,10 @@ def note_hearers(crowd: Record, message: Record) -> None:
                 if crowd.receivers[other] == receiver:
                     seat = other
                     break
-                if crowd.times[other] < crowd.times[seat]:
+                if times[other] < times[seat]:
                     seat = other
-            if message.claim.time > crowd.times[seat]:
-                crowd.receivers[seat], crowd.times[seat] = receiver, message.claim.time
+            if time > times[seat]:
+                crowd.receivers[seat], times[seat] = receiver, time
 
 
 @inner
@@ -92,8 +98,10 @@ def note_numbered(aircraft: Record, tracks: Array, message: Record, now: float) 
     if message.backed or (message.track != NONE and not has_authority(aircraft, now)):
         aircraft.main_generation = message.generation
     if message.track != NONE:
-        note_hearers(tracks[message.track].crowd, message)
-        count_beat(tracks[message.track].crowd, message.claim.time)
+        track = tracks[message.track]
+        if track.messages == 1:
+            note_hearers(track.crowd, message)
+        count_beat(track.crowd, message.claim.time)
 
 
 @inner

@@ -8,6 +8,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Work
 from skywatch.core.engine.history import chains, hindsight
 from skywatch.core.engine.position import cpr
+from skywatch.core.engine.position.tracks import GAP_S
 from skywatch.core.engine.state import NONE, SAME_S, SETTLE_S, SURE_S, UNKNOWN_AGE_S, Repeat, Sky
 
 _LIVE_S = 2.0
@@ -21,7 +22,7 @@ def is_copy(sky: Sky, slot: int, message: Record, now: float, work: Work) -> boo
     if message.unique or _is_next_step(pages, aircraft, tracks, message, now):
         message.unique = True
         return False
-    equal, nearest_s = chains.look_up(pages, aircraft, message, now, work.cursor, work.entries)
+    equal, nearest_s = chains.look_up(pages, aircraft, message, now, work.cursor, work.opened)
     again = _follows_own_copy(aircraft, message, sky.copies)
     shown = again or message.repeat == Repeat.SHOWN.value
     message.unique = not equal or (equal == 1 and shown)
@@ -75,13 +76,14 @@ def _is_next_step(
     pages: Array, aircraft: Record, tracks: Array, message: Record, now: float
 ) -> bool:
     """A fresh message just ahead of a live track is new, which spares nearly every search."""
-    if message.fit == NONE or not SAME_S < message.lead_s < _LIVE_S:
+    if message.fit == NONE or not SAME_S < message.lead_s < GAP_S:
         return False
     doubtful = aircraft.pages[chains.DOUBTFUL]
     if doubtful != NONE and now - pages[doubtful].written < _UNDISTURBED_S:
         return False
     time = message.claim.time
-    fresh = aircraft.last_time < time < tracks[message.fit].motion.time + _LIVE_S
+    by_place = tracks[message.fit].motion.time + message.lead_s
+    fresh = time > aircraft.last_time and abs(time - by_place) < _LIVE_S
     return bool(fresh and message.spread_s < UNKNOWN_AGE_S)
 
 

@@ -39,7 +39,8 @@ def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
     if tracks[0].generation or tracks[1].generation:
         if now < aircraft.last_heard + _TRACKS_KEPT_S:
             return float(aircraft.last_heard + _TRACKS_KEPT_S)
-        tracks[0] = tracks[1] = work.blank_track[0]
+        if not aircraft.open:  # an outvoted message may still refer to them
+            tracks[0] = tracks[1] = work.blank_track[0]
     if aircraft.incident.began:
         if now < aircraft.last_heard + incidents.UNHEARD_S:
             return float(aircraft.last_heard + incidents.UNHEARD_S)

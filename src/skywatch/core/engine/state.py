@@ -115,6 +115,7 @@ MESSAGE = whole_lines(
         ("earliest", "f8"),  # time of sending that any copy has suggested
         ("first_seen", "f8"),  # the least `server_time` of its copies
         ("stamp", STAMP),
+        ("fitted", "u4"),  # 1 more than its aircraft's `last_seq` at its last `fit`; 0 if redated
     ]
 )
 """A search of the open messages needs only the first line, which ends with `claim.time`.

@@ -55,8 +55,7 @@ def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[
                 if message.role <= Role.IN_LINE.value:
                     overdue_at = min(overdue_at, ordering.overdue_at(message))
                 continue
-            aside = message.role > Role.IN_LINE.value and message.count == message.count_sorted
-            if not aside or len(line) <= WINDOW:
+            if _may_change(sky.aircraft[slot], message, len(line)):
                 message.role = _role(sky, slot, line, place, now, work)
                 message.count_sorted = message.count
         if message.role == Role.IN_LINE.value:
@@ -69,9 +68,19 @@ def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[
 
 
 @inner
+def _may_change(aircraft: Record, message: Record, open_count: int) -> bool:
+    """Backlogs and floods are sorted only once for each copy."""
+    if message.role <= Role.IN_LINE.value or message.count != message.count_sorted:
+        return True
+    return bool(open_count <= WINDOW and message.claim.time > aircraft.last_time - SETTLE_S)
+
+
+@inner
 def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) -> int:
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[line[place]]
-    tracking.fit(tracks, message)
+    if message.fitted != aircraft.last_seq + 1:
+        tracking.fit(tracks, message)
+        message.fitted = aircraft.last_seq + 1
     if repeats.is_copy(sky, slot, message, now, work):
         return Role.COPY.value
     if _is_passed(sky, aircraft, message, work):

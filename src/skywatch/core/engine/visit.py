@@ -38,8 +38,10 @@ def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> int:
 def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     """Returns when the aircraft is next due."""
     messages, line = sky.messages, work.line[: sky.aircraft[slot].open]
+    chains.close_pages(work.opened)
     triage.line_up(sky.aircraft[slot], messages, line)
     count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick.now, work)
+    all_in_line = count == len(line)
     while True:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
         open_ = work.open[:count]
@@ -59,6 +61,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
                 waiting -= 1
                 if count < len(line) or waiting or not messages[index].judged:
                     count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick.now, work)
+                    all_in_line = False
                 continue
         elif judge_at <= tick.now:
             settle_at = tick.now
@@ -67,7 +70,8 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
         _settle(sky, slot, open_, place, tick, work, out)
         count -= 1
     due = min(judge_at, settle_at + _LINGER_S)
-    due = min(due, aside.answer_overdue(sky, slot, line, tick, work, out))
+    if not all_in_line:
+        due = min(due, aside.answer_overdue(sky, slot, line, tick, work, out))
     _close(sky, sky.aircraft[slot], line)
     return due if count else min(due, silence.mind(sky, slot, tick.now, work, out))
 
@@ -127,7 +131,7 @@ def _settle(
 ) -> None:
     message = sky.messages[open_[place]]
     which = tracking.track_of(sky.tracks[slot], message)
-    if which != NONE and message.count > message.count_judged:
+    if which != NONE and message.count_judged < min(message.count, outvoting.CROWD):
         outvoting.note_hearers(sky.tracks[slot, which].crowd, message)
     settle(sky, slot, open_[place], tick, work, out)
     message.role = Role.CLOSED.value

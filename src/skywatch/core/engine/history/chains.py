@@ -27,6 +27,10 @@ _MOST_PAGES: Final = 256  # room for several aircraft on one address
 _MOST_DOUBTFUL_PAGES: Final = 24  # one aircraft's ten minutes, twice over
 MOST_ENTRIES: Final = _MOST_PAGES * paging.MOST_ENTRIES
 
+OPENED = np.dtype(
+    [("page", "i4"), ("count", "i4"), ("entries", paging.ENTRY, paging.MOST_ENTRIES)], align=True
+)
+
 # An entry's `standing`. Each one from CLEAN up stands for one of these resolutions.
 UNDECODED, DECODED, SUSPECT, CLEAN = range(4)
 RESOLUTIONS_KM: Final = np.append(np.round(0.5 * 2.0 ** (np.arange(16) / 2), 2), 100.0)
@@ -78,22 +82,35 @@ def forget(sky: Sky, aircraft: Record) -> None:
 
 @inner
 def look_up(
-    pages: Array, aircraft: Record, message: Record, now: float, cursors: Array, entries: Array
+    pages: Array, aircraft: Record, message: Record, now: float, cursors: Array, opened: Array
 ) -> tuple[int, float]:
-    """How many judged messages had these bytes, and how near in time the nearest was."""
-    key, equal, nearest_s = key_of(message.head, message.body), 0, math.inf
+    """How many judged messages had these bytes, and how near in time the nearest was.
+
+    `opened` keeps the pages last read, since a backlog asks about many messages of each.
+    """
+    key, equal, nearest_s, hits = key_of(message.head, message.body), 0, math.inf, 0
     for newest in aircraft.pages:
         index = newest
         while index != NONE and pages[index].written >= now - KEPT_S:
             page = pages[index]
             if page.cells & paging.cell_bit(key):
-                paging.read(page, cursors, entries)
-                for entry in entries[: page.count]:
+                held, hits = opened[hits % len(opened)], hits + 1
+                if held.page != index or held.count != page.count:
+                    paging.read(page, cursors, held.entries)
+                    held.page, held.count = index, page.count
+                for entry in held.entries[: page.count]:
                     if entry.key == key:
                         equal += 1
                         nearest_s = min(nearest_s, abs(entry.time - message.claim.time))
             index = page.older
     return equal, nearest_s
+
+
+@inner
+def close_pages(opened: Array) -> None:
+    """Before another aircraft's turn, by when their rows may hold other pages."""
+    for held in opened:
+        held.page = NONE
 
 
 @inner
