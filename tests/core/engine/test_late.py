@@ -11,6 +11,7 @@ from skywatch.core.intake.records import BACKLOG, joined
 from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late
 
 ASIDE = partial(cruise, north_km=20)
+FAR = partial(cruise, north_km=900)
 
 
 def frozen(t):
@@ -65,7 +66,7 @@ def test_a_late_message_of_a_closed_incident_is_suspect_and_opens_no_other():
 
 
 def test_a_jump_that_only_a_failed_node_heard_opens_an_incident_late():
-    stage = hold(Stage().fly(0, 10).fly(16, 100), 10, 16, 50, ASIDE)
+    stage = hold(Stage().fly(0, 10).fly(16, 100), 10, 16, 50, FAR, by=range(8))
     verdicts = stage.run()
     assert [v["verdict"] for v in late(verdicts)] == ["insufficient_coverage"] * 3 + ["suspect"] * 9
     opened, *_, closed = stage.incidents
@@ -76,9 +77,13 @@ def test_a_jump_that_only_a_failed_node_heard_opens_an_incident_late():
     assert [id_of(*each) for each in rows] == [verdict["id"] for verdict in verdicts]
 
 
-@pytest.mark.parametrize(("end_s", "by"), [(11, range(3)), (16, range(2))], ids=["glitch", "pair"])
-def test_neither_a_glitch_nor_two_feeders_open_an_incident_late(end_s, by):
-    stage = hold(Stage().fly(0, 10).fly(end_s, 60), 10, end_s, 50, ASIDE, by=by)
+@pytest.mark.parametrize(
+    ("end_s", "claim", "hearers"),
+    [(11, FAR, 8), (16, FAR, 2), (16, lambda t: cruise(t + 60), 8)],
+    ids=["a glitch", "two feeders", "a misdated backlog"],
+)
+def test_what_is_no_proof_of_a_jump_opens_no_incident_late(end_s, claim, hearers):
+    stage = hold(Stage().fly(0, 10).fly(end_s, 60), 10, end_s, 50, claim, by=range(hearers))
     assert {v["verdict"] for v in late(stage.run())} == {"insufficient_coverage"}
     assert not stage.incidents
 

@@ -106,6 +106,9 @@ class Baseline:
         frames["id"] = len(self.world.frames) + np.arange(len(frames))
         db = duckdb.connect(config={"threads": 1})
         db.register("sent_rows", table(sent))
+        db.register(
+            "lies", pa.table({"bytes": [row[:11].tobytes().hex() for row in frames["data"]]})
+        )
         for name, outcomes in (
             ("fair", self.outcomes),
             ("foul", self.run(self.world.take_in(frames, 1))),
@@ -135,9 +138,7 @@ create table both_runs as
     select a as fair, b as foul from fair a left join foul b on a.bytes = b.bytes and b.revision = 0
     where a.revision = 0 and a.bytes in (
         select bytes from sent group by all having count(*) = 1 and min(copies) >= 5
-    ) and a.bytes not in (  -- a lie can happen to have the same bytes
-        select bytes from foul where revision = 0 group by all having count(*) > 1
-    );
+    ) and a.bytes not in (from lies);  -- one can happen to have a true message's bytes
 create table openings as
     select aircraft, a.issued as fair, b.issued as foul
     from (from fair_alerts where state = 'opened') a

@@ -39,11 +39,11 @@ _MESSAGE_CHI2 = 6.0
 _TOTAL_CHI2 = 24.0
 
 # Means over the messages, in nats. They share their hearers, so a sum would overstate.
-_CONVINCING = 2.0
+CONVINCING = 2.0
 _FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
-NOT_AGAINST = -2.0
+_NOT_AGAINST = -2.0
 
-PLAIN_LEAP_M = 1300.0
+_PLAIN_LEAP_M = 1300.0
 _BEHIND = 4  # more messages, in which a backlog would give itself away
 _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
@@ -83,7 +83,7 @@ def test(
     if not _has_lasted(sky, old, near, newest, shared, work.open[:count], tick.zones):
         return Reason.NONE.value, False
     far = motion.miss_m(old.motion, anchor, newest.claim.time) > 1e3 * LONG_JUMP_KM
-    comparable = decoded and is_confirmed(near) and (far or near.leap_m > PLAIN_LEAP_M)
+    comparable = decoded and is_confirmed(near) and (far or near.leap_m > _PLAIN_LEAP_M)
     timed = compared = 0
     total_chi2 = total_llr = 0.0
     rivals.begin(work.debts)
@@ -107,11 +107,11 @@ def test(
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         reason = Reason.JUMP_TIMING.value
     elif compared and total_chi2 > -_MESSAGE_CHI2 and kinematics.is_steady(old, OUTLAST_GLITCH):
-        if far and compared >= 2 and total_llr > _CONVINCING * compared:
+        if far and compared >= 2 and total_llr > CONVINCING * compared:
             reason = Reason.JUMP_FINGERPRINT.value
         elif _is_one_flight(sky.aircraft[slot], old, near, newest):
             unbroken = near.began - old.motion.time < _TESTED_S or standing.is_crawling(near)
-            if total_llr > (NOT_AGAINST if unbroken else _FAVOURED) * compared:
+            if total_llr > (_NOT_AGAINST if unbroken else _FAVOURED) * compared:
                 reason = Reason.JUMP.value
     return reason, True
 
@@ -177,7 +177,7 @@ def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record) 
     Otherwise it may be another aircraft with the address, or a spoof that has just ended.
     """
     gap_s = new.began - old.motion.time
-    if new.leap_m < PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
+    if new.leap_m < _PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
         return False
     paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * kinematics.is_behind(old, new)
     if not kinematics.is_steady(new, paced):

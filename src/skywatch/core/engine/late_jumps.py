@@ -2,8 +2,8 @@
 
 The numbered messages either side say where it was meanwhile. Late messages that claim somewhere it
 could not have gone are tested against that place, as a live jump is against its old track. The
-clocks have moved on by then, so the hearers decide. Anyone can make up a backlog, so each message
-needs three of them.
+clocks have moved on by then, so the hearers must decide, which takes a long jump. A short one
+cannot be told from a misdated backlog. Anyone can make one up, so each message needs three hearers.
 """
 
 import math
@@ -13,13 +13,13 @@ from skywatch.base.geo import distance_m, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Tick, Work
 from skywatch.core.engine.fingerprint.jump import compare
+from skywatch.core.engine.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.grouping import gather
 from skywatch.core.engine.history import hindsight
 from skywatch.core.engine.history.hindsight import Gap
-from skywatch.core.engine.jumps import GLITCH_S, NOT_AGAINST, OUTLAST_GLITCH, PLAIN_LEAP_M
+from skywatch.core.engine.jumps import CONVINCING, GLITCH_S, OUTLAST_GLITCH
 from skywatch.core.engine.position import cpr
 from skywatch.core.engine.state import NONE, SURE_S
-from skywatch.core.engine.timing import honest
 
 NOT_CONVICTED: Final = (math.nan, math.nan, math.nan, math.nan)
 
@@ -44,7 +44,7 @@ def weigh(
         return NOT_CONVICTED
     here, there = to_point(claim.lat, claim.lon, alt_m), to_point(lat, lon, alt_m)
     offset_m = distance_m(here, there) - radius_m
-    if offset_m < max(PLAIN_LEAP_M, honest.least_error_m(cpr.declared_error_m(message.body))):
+    if offset_m < 1e3 * LONG_JUMP_KM:
         return NOT_CONVICTED
     if case.seq != gap.entries[gap.after].seq:
         case.seq, case.since, case.until = gap.entries[gap.after].seq, claim.time, claim.time
@@ -54,6 +54,6 @@ def weigh(
     case.since, case.until = min(case.since, claim.time), max(case.until, claim.time)
     case.messages += 1
     lasted = case.messages >= OUTLAST_GLITCH and case.until - case.since > GLITCH_S
-    if not lasted or case.total_llr <= NOT_AGAINST * case.messages:
+    if not lasted or case.total_llr <= CONVINCING * case.messages:
         return NOT_CONVICTED
     return lat, lon, 1e-3 * radius_m, 1e-3 * offset_m

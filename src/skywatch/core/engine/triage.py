@@ -11,7 +11,6 @@ A role holds only until the verdict, since the next copy may date or bear out a 
 """
 
 import math
-from typing import Final
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import ordering, outvoting, precedence, repeats
@@ -20,9 +19,8 @@ from skywatch.core.engine.history import hindsight
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Role, Sky
 
-WINDOW: Final = 64
-"""How many waiting messages are compared at once. It bounds the cost of a backlog."""
-
+# How many waiting messages are compared at once, which bounds the cost of a flood or a backlog.
+_WINDOW, _UNDATED_WINDOW = 16, 64
 _AHEAD_S = 2.5  # or each new message could go first, and keep the others waiting for ever
 
 
@@ -51,9 +49,10 @@ def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[
     for place, index in enumerate(line):
         message = sky.messages[index]
         if message.role < Role.ANSWERED.value and not message.placed:
-            if waiting == WINDOW or message.claim.time > horizon:
+            full = waiting >= (_WINDOW if message.spread_s < UNKNOWN_AGE_S else _UNDATED_WINDOW)
+            if full or message.claim.time > horizon:
                 if message.role <= Role.IN_LINE.value:
-                    overdue_at = min(overdue_at, ordering.overdue_at(message))
+                    overdue_at = min(overdue_at, 0.0 if full else ordering.overdue_at(message))
                 continue
             if _may_change(sky.aircraft[slot], message, len(line)):
                 message.role = _role(sky, slot, line, place, now, work)
@@ -72,7 +71,9 @@ def _may_change(aircraft: Record, message: Record, open_count: int) -> bool:
     """Backlogs and floods are sorted only once for each copy."""
     if message.role <= Role.IN_LINE.value or message.count != message.count_sorted:
         return True
-    return bool(open_count <= WINDOW and message.claim.time > aircraft.last_time - SETTLE_S)
+    return bool(
+        open_count <= _UNDATED_WINDOW and message.claim.time > aircraft.last_time - SETTLE_S
+    )
 
 
 @inner

@@ -51,10 +51,8 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
         judge_at = math.inf
         if index != NONE:
             message = messages[index]
-            at_once = message.placed or waiting == triage.WINDOW
-            judge_at = (
-                0.0 if at_once else min(ordering.ready_at(sky, slot, message, open_), overdue_at)
-            )
+            judge_at = 0.0 if message.placed else ordering.ready_at(sky, slot, message, open_)
+            judge_at = min(judge_at, overdue_at)
         if judge_at <= tick.now and not _settles_first(messages, open_, place, index):
             judge_at = _take_turn(sky, slot, line, index, count, tick, work, out)
             if judge_at <= tick.now:
