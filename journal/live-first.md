@@ -15,7 +15,7 @@ little scorers wait. The options:
 | Leave the backlog in the sockets, and pace it | That was thaw pacing. A connection's live frames are behind its old ones, and readsb drops a server that does not read. |
 | **One log, out of order** | The log must say what it lacks. |
 
-Only the last was built. Each tick's batch is a numbered parcel. An entry takes the fresh ones and 75,000
+Only the last was built. Each tick's batch is a numbered parcel. An entry takes the fresh ones and some
 old receptions, and lists the numbers still waiting as ranges. After a crash, a file on disk is
 recorded only if the last entry lists it or predates it, so an old copy of the disk repeats nothing.
 
@@ -24,7 +24,32 @@ all in, and a fresh one reaches back 16 s, over copies that still wait. The engi
 for silence. We first cut every uptime short while anything waited. Then one feeder with a large
 backlog could have cost all others their evidence, so only the receivers in waiting parcels are cut.
 
-FAULTS
+## How fast to drain
+
+We first took 75,000 old receptions an entry, reckoning that a scorer takes a million a second. It does,
+of live ones. Offline, an old one cost the engine 6 to 14 µs, even as a duplicate of a judged one. `bench peak`
+with one of three ingest nodes frozen, one run each on a busy machine, with the waits of messages that another node heard:
+
+| old receptions an entry | connections, freeze | worst period's p50 and p99 | over 5 s |
+| --- | --- | --- | --- |
+| 75,000 | one, 60 s | 9.8 and 13.5 s | 43,000 |
+| 75,000 | two, 30 s | 9.6 and 14.7 s | 65,000 |
+| 30,000, and scorers put live input first | one, 60 s | 3.7 and 7.1 s | 16,000 |
+| **7,000 for each of the three shards** | one, 60 s | 0.6 and 2.1 s | 4 |
+
+The third run was also short of processor time, and the engine changed between them, so the rate's own
+share is not known. In the last, every message got one verdict, and the four late ones came during the freeze.
+The price is that the backlog of a minute takes 40 s, with `partial` shown.
+
+With 400 receivers and one of two nodes frozen for 20 s, the p99 afterwards was 2.2 s with one connection, 1.9 s with
+two and 2.0 s through the relay, and no message was missed or judged twice.
+
+## Unless everybody is behind
+
+The fault check stopped all storage for 20 s. Every node then put its live traffic first, and 9 to 17% of that
+stretch came out late and unchecked, though nothing had overtaken it. A node that hears few prompt peers
+now goes through its parcels in order, and holds its log's time back. It needs no memory of the outage: the same
+reports decide it at each commit.
 
 ## When to send feeders away
 
@@ -33,8 +58,17 @@ under overload, some node always looked well for a second. Nodes refused feeders
 all frames were dropped while feeders moved. Two nodes ran out of files under the herd, and then took
 a parcel that they could not open for a damaged one. That was a real loss.
 
-Now a node keeps its feeders, and reads to its disk, unless its own machine is cut off or slow, or most
-others have kept up for 5 s. It keeps 256 files spare, and only a missing or corrupt file counts as damaged.
+We then asked that most others had kept up for 5 s. On a merely busy cluster that still flapped 76 times, often
+for under a second, and each time put 4,000 feeders on the next address. Moving a feeder loses frames and
+keeping it only makes them late, so the rule is now lopsided: 5 s behind, unless the machine is cut off or known
+to be slow, and then shut until it has kept up for 5 s. A node keeps 256 files spare, and only a missing or corrupt
+file counts as damaged.
+
+## Size
+
+The aim was fewer lines. Pulses, thaw pacing, resets and cursors went, and one tick now drives everything but
+a handshake's timeout and the closing of a port. But hubs, the comparison of stations, compiled reads and
+parcels came, and the folder grew from 1,400 lines to about 2,000.
 
 ## No resets
 
