@@ -204,7 +204,7 @@ The rig changed too:
 
 Those runs kept the archive on a second disk, since the one that loses power holds 8 GB and half an hour needs 11. On 9de4030 the
 archivers wrote to it, and a script moved their files off after two minutes, leaving links. The schedule was the same
-([figures](../docs/guarantees.md#at-peak-on-separate-machines)).
+([figures](#at-peak-on-separate-machines)).
 
 | 4 cores / 8 cores | fa32c3e | 9de4030 |
 | --- | --- | --- |
@@ -229,7 +229,7 @@ looked for, because "archived by all" asks only at the end. The archive can stan
 - When the disks filled, ingest nodes could not hold their last 3 s on disk. One was stopped by the schedule 13 s later, logged that
   its receptions were held on disk, and lost them. The other two lost none.
 
-The loss is cured by [a reserve](../docs/guarantees.md#the-ingest-nodes-reserve) on the disk. The stall is not. We do not know whether fa32c3e stalled too: it had more room, and its segments were not timed. A disk sized as
+The loss is cured by [a reserve](#the-ingest-nodes-reserve) on the disk. The stall is not. We do not know whether fa32c3e stalled too: it had more room, and its segments were not timed. A disk sized as
 [performance.md](../docs/performance.md) says would not have filled in 8 minutes.
 
 ### A long freeze, old and new
@@ -260,3 +260,123 @@ events in the long run on 8 cores.
 - A silence that ended with the end of its stream was not counted as a pause. It matters now that gateways end streams.
 - The list of clients was taken from the verdicts delivered, so one that was sent nothing was owed nothing. That hid the
   latecomer of the stopped cluster. The list now comes from the record's files. The long runs were checked before this was mended.
+
+## The figures before late verdicts
+
+Every run of commit 9de4030 is counted here, but for a [comparison with the last release](#a-long-freeze-old-and-new).
+"Late until" is when the last verdict came that had waited over 5 s, in seconds from the repair; 0 means before it.
+"Silent" counts the messages that broke "no silence".
+
+### At peak, on separate machines
+
+4,000 feeders, 18,000 aircraft with jamming and other spoofs, and 40 operators (`load --seed 23001`), against
+three AMD EPYC virtual machines over TLS and tunnelled networking. Two clusters went through the same 24 faults
+side by side, in one unbroken run of 33 minutes each. Power cuts dropped the unsynced writes of every node,
+archivers included. The data disk had only 8 GB, so archived files were moved off it, behind links, when two minutes old.
+
+**The cluster of 4 cores stopped in minute 30, with all three disks full.** Its archive had listed nothing for
+8 minutes. The last five faults therefore tested little there. It was given larger disks after its clients had
+left, and `status` passed 42 s later. On 8 cores the archive stood still for 4 minutes, and recovered.
+
+| | 4 cores a machine | 8 cores |
+| --- | --- | --- |
+| share of the cores in use, before any fault | 69 to 84% | 31 to 56% |
+| receptions sent | 346 million | 395 million |
+| excused: written at a power cut, or given up by the feeder | 1.6 million | 1.9 million |
+| verdicts; incidents | 56 million; 1,473 | 63 million; 1,631 |
+| verdicts replayed exactly, on a fourth machine | 406 | 441 |
+| messages with two `seq`s; out of order (within the allowance) | 238; 87 | 598; 306 |
+| promises held, of 27 ("bounded memory" is checked only on one machine) | 21 | 23 |
+
+Neither had a false clean, a false incident, a gap, a fork, or an alert lost or repeated. On 4 cores that leaves out the
+client that first asks after all the faults, which the stopped cluster could not serve. Every archiver's ids had the
+export's counts and checksums. In the tables, each pair is for 4 cores / 8 cores.
+
+| fault | lasted | late until | silent | `status` passed after |
+| --- | --- | --- | --- | --- |
+| none, at the start | | | 25 / 22 | |
+| a machine cut from its peers but not its clients | 20 s | 12 / 3 | 36 / 33 | 18 / 15 s |
+| one that cannot send | 20 s | 11 / 2 | 191 / 74 | 17 / 14 s |
+| one that cannot hear | 20 s | 7 / 3 | 402 / 492 | 18 / 18 s |
+| one cut from everyone | 20 s | **46 / 45** | 251 / 14 | **over 69** / 11 s |
+| a flapping link | 13 s | 2 / 1 | 1,454 / 21 | 16 / 7 s |
+| all three apart | 20 s | 20 / 5 | 6 / 7 | 26 / 11 s |
+| one held to 50 Mbit/s | 60 s | 4 / 0 | 327 / 50 | 25 / 19 s |
+| one frozen | 15 s | 11 / 4 | 8 / 0 | 26 / 11 s |
+| and for longer | 75 s | **78 / 22** | 2,175 / 12 | 72 / 30 s |
+| one frozen, and power loss on another | 17 s | stopped / **26** | stopped / 191 | stopped / 34 s |
+| power loss on one | 15 s | 0 / 0 | 1 / 1 | 29 / 14 s |
+| and back with an empty disk | 10 s | **29** / 0 | 1 / 2 | 67 / 37 s |
+| and back with a disk 7 minutes old | 15 s | 0 / 0 | 0 / 1 | 56 / 26 s |
+| power loss on all, three times 75 s apart | 10 s | 12 to **24** / 14 to 18 | 8 / 113 | 30 to 36 / 18 to 24 s |
+| each machine restarted in turn | 4 to 6 s | stopped / none late | stopped / 3 | stopped / 17 s |
+| a disk held to 50 operations a second | 25 s | 7 / none late | 1 / 1 | 7 / 4 s |
+| one full disk | 30 s | **21** / none late | 1 / 1 | 31 / 16 s |
+| two full disks | 26 s | **61** / 9 | 91 / 4 | 30 / 15 s |
+| a clock stepped 5 minutes ahead | 15 s | none late | 1 / 0 | **over 38** / 1 s |
+| and behind | 15 s | stopped / none late | stopped / 1 | stopped / 3 s |
+
+| promise missed | when | size |
+| --- | --- | --- |
+| **recorded once** | As the disks filled, one ingest node could not save what it held. It was restarted 13 s later. The [reserve](#the-ingest-nodes-reserve) is for this. | 275,617 / 0 receptions |
+| **no silence** | As in the table. On 4 cores, 126,064 more were recorded as the disks filled, and not judged while clients listened. | 4,979 / 1,043 messages |
+| **on time** | The bold figures, and the stop. | waits of up to 107 / 93 s |
+| **on time** | `delayed` came and went outside the excused time: on 4 cores before the first fault and after nearly every one, and on 8 after the clock was stepped ahead. | up to 104 / 36 s after a repair |
+| **delay is shown** | The cut from everyone. Feeders' kernels resent what they held long after the heal, which is also that row's lateness. One more at 50 Mbit/s, on 8 cores. | 6,193 / 6,301 verdicts |
+| **streams stay alive** | 50 Mbit/s; and on 4 cores, the long freeze and the slow disk. | 218 / 116 pauses of up to 6 s; 16 / 0 of up to 1.2 s |
+| **status is true** | On 4 cores, it had not passed when the next fault came. | twice, and the five faults of the stop |
+
+These machines' speed varies from run to run, so [earlier runs](#half-an-hour-at-peak) compare only roughly.
+
+### On one machine
+
+31 clusters, up to eight at a time, each with its load on 3 cores of an AMD EPYC: 125 faults and 88 million
+receptions. None lost a reception or an alert, or had a false clean or a false incident. Sixteen kept all 28
+promises. `bugs` caught 29 of 30 planted bugs, and the last once its run was long enough for an incident to close.
+
+| `local` | seeds | clusters that kept all | missed |
+| --- | --- | --- | --- |
+| all 69 faults | from 23000 | 12 of 14 | A 75 s freeze, in which feeders began sending to the frozen node (23002). **No silence**: 328 messages. **In message order**: 390. **Streams stay alive**: 10 pauses. **On time**: `delayed` at lags of about 1 s in the flood (23008). |
+| 12 of them again | 22003, 22007 | 1 of 2 | **No silence**: 22, of which 16 as a machine froze (22003). |
+| 7 partitions | 23100 | 1 of 1 | |
+| `choke-machine`, `crowded` | 15100, 15200, 22400, 23400 | 0 of 4 | **No silence**: 197, 151, 101 and 100. **One seq a message**: 89, and **in message order**: 62 (15100). |
+| `choke-link`, `crowded` | 22410, 23410 | 0 of 2 | **Streams stay alive**: 14 and 22 pauses. **No silence**: 155 (22410). **One seq a message**: 145, and **in message order**: 133 (23410). |
+| `choke-link crash-two-replicas`, `small`, `mixed` | 20001 | 0 of 1 | **No silence**: 36. **Streams stay alive**: 3 pauses. **Status is true**: it passed as the choke began. |
+| a cut, two crashed replicas and a rolling restart, `mixed` | 15300 | 0 of 1 | **No silence**: 26, of which 19 in the cut. |
+| 6 faults, `crowded`, `mixed` | 22200 | 0 of 1 | **No silence**: 105. **One seq a message**: 1,361. **In message order**: 3,718. Starting nodes left the load no CPU, and it wrote every frame up to 4.5 s late. |
+| the same on 6 cores | 22200 | 0 of 1 | **No silence**: 56, of which 52 in the cut. |
+| an upgrade from e0cc51e, one machine at a time with faults between, compiled beforehand | 23300 | 0 of 1 | **On time**: `delayed` until 21 and 24 s after two restarts. |
+| the same from e740dd0 | 22300 | 0 of 1 | **On time**: `delayed` until 20.2 s after two restarts. **Streams stay alive**: 7 pauses. |
+| `upgrade-up`, from each | 23310, 22310 | 2 of 2 | |
+
+In the 69 faults, the three inferred promises erred on 979 of 5.8 million messages, 899 of them in that freeze. With any
+one node or machine crashed, the longest wait was under 4 s.
+
+### The ingest node's reserve
+
+Commit 378deaf differs from 9de4030 only by that reserve, and has not run at peak. On one machine, each ingest node's
+folder was a full 100 MiB tmpfs. Two storage nodes were killed, and 10 s later the ingest nodes were stopped and started again.
+
+| commit | stopped by | seed | receptions lost |
+| --- | --- | --- | --- |
+| 9de4030 | SIGTERM | 23700 | 22,018 |
+| 378deaf | SIGTERM, in two such outages | 23700 | 0 |
+| 378deaf | SIGKILL | 23701 | 0 |
+
+Those two clusters of 378deaf kept all 28 promises. So did six more (23800 to 23805), through 17 faults of ingest nodes,
+majorities, disks and links, and `upgrade-up`.
+
+### On a fake clock
+
+`python -m tests.faults rehearse --seed 23500`, and the same with `--clocks useless`. The counts are of
+messages with no verdict / with two / out of order, in about 100,000 (207,000 for the 90 s cases).
+
+| mishap | with clocks | with useless clocks |
+| --- | --- | --- |
+| none | 0 / 0 / 1 | 2 / 3 / 6 |
+| one ingest node frozen for 15 s | 0 / 0 / 1 | 3 / 3 / 6 |
+| all frozen for 15 s | 0 / 0 / 1 | 3 / 17 / 17 |
+| one frozen for 90 s | 1 / 0 / 1 | 53 / 16 / 48 |
+| a quarter of the feeders stalled for 90 s | 1 / 0 / 1 | 8 / 10 / 35 |
+| one cut off for 15 s | 3 / 0 / 1 | 5 / 2 / 5 |
+| the most in any of the other eight | 4 / 0 / 6 | 6 / 5 / 15 |
