@@ -51,8 +51,8 @@ BUGS = {
         "first time kept",
         "freeze-ingest",
         "history/archive/recording.py",
-        "min(first_time, rows[row].server_time)",
-        "max(first_time, rows[row].server_time)",
+        "rows[row].server_time < rows[first].server_time",
+        "rows[row].server_time > rows[first].server_time",
         Route.TWICE,
     ),
     "segments have two copies": Bug(
@@ -73,8 +73,8 @@ BUGS = {
         "no silence",
         "crash-every-scorer",
         "live/scoring/pacer.py",
-        "return TickInput(now, self.consumed, slices, partial)",
-        "return TickInput(now, self.consumed, slices if clock - now < 5 else [], partial)",
+        "TickInput(now, self.consumed, slices,",
+        "TickInput(now, self.consumed, slices if clock - now < 5 else [],",
     ),
     "revisions are not numbered": Bug(
         "one verdict a message",
@@ -187,8 +187,8 @@ BUGS = {
         "partial is shown",
         "crash-ingest",
         "live/scoring/pacer.py",
-        "partial = bool(self.lagging) or",
-        "partial = False and",
+        "sum(behind))",
+        "0)",
     ),
     "partial counts as delayed": Bug(
         "an ingest node delays nobody (speed)",
