@@ -54,6 +54,7 @@ the offsets in turn failed with 40 radios, which also take turns. They are now r
 | --- | --- |
 | Record the excess, with a flag | Dropping would be simpler, and cheaper. But a limit that is ever wrong would then lose data, and a connection's bytes are bounded anyway. |
 | Savings of 4,000 copies, paid for by silence | We first gave every address its savings outright, thinking that a new feeder must have them anyway. The fault rig's flood of 256 addresses then had a million copies, 70 s of its connection's rate, before any limit. Now it has 30,000. With 40,000 the engine still spent 4.8 s on them; flagged as the backlog that they claim to be, they cost a fraction. |
+| A limit on all addresses together | Found by reading, once backlogs were paced: two feeders within the other limits could have sent old copies faster than the log drains them, until the node was full. |
 | A table with keys, which takes only admitted addresses | A table by hash alone needs no upkeep, but a flooder could evict honest addresses and make them look new. |
 | A spool is taken at the time that the relay got it | Its age is then charged against the limits, and its counter keeps its floor. This replaced a second `Intake` for spools. |
 

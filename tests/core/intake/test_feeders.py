@@ -99,6 +99,14 @@ def test_a_flood_of_many_addresses_cannot_spend_the_savings_of_each():
     assert admitted == pytest.approx(expected, rel=0.01)
 
 
+def test_a_flood_within_each_addresss_limit_is_held_to_the_limit_on_all():
+    heard = heard_times(20, rate=12_000)
+    frames = frames_of(flushed(heard), counter(heard), addresses=np.arange(len(heard)) % 3000)
+    admitted = np.count_nonzero(take_all(frames).receptions["flags"] & EXCESS == 0)
+    expected = floods.FIRST_CREDIT + floods.ALL_FREE_COPIES + 20 * floods.ALL_COPIES_PER_S
+    assert admitted == pytest.approx(expected, rel=0.01)
+
+
 @pytest.mark.parametrize("clocked", [True, False])
 def test_ten_minutes_backlog_of_the_busiest_receiver_is_no_flood_though_its_decoder_repeats(
     clocked,

@@ -9,7 +9,7 @@ import pytest
 import zstandard
 
 from skywatch.base.packing import pack
-from skywatch.core.intake.records import BACKLOG, RECEPTION, UPTIME, Batch
+from skywatch.core.intake.records import BACKLOG, EXCESS, RECEPTION, UPTIME, Batch
 from skywatch.formats.receptions import Header
 from skywatch.live.ingest import recorder as recording
 from skywatch.live.ingest.holding import RESERVE_BYTES, Holding
@@ -188,3 +188,12 @@ async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(t
     assert all(
         np.all(batch.uptimes["through"] - batch.uptimes["since"] == 16) for _, batch in log.entries
     )
+
+
+async def test_a_steady_flood_builds_up_no_backlog(tmp_path):
+    log = Log()
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        for second in (1, 2, 3):
+            await log.tick(recorder, batch_of(range(25_000), EXCESS, second), second)
+    assert [(header.count, header.backlog) for header, _ in log.entries] == [(25_000, False)] * 3

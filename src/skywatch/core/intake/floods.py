@@ -19,6 +19,8 @@ COPIES_PER_S: Final = 10.0
 SAVED: Final = 4000
 FREE_COPIES: Final = 40
 """Of an address's savings. The rest are for backlogs, and also cost the feed's `credit`."""
+ALL_COPIES_PER_S, ALL_FREE_COPIES = 4000.0, 10_000
+"""Of all addresses together. More than this also costs credit."""
 CREDIT_PER_S: Final = 2000.0
 """Earned while a feed is silent, since only a silence is followed by a backlog."""
 FIRST_CREDIT, MOST_CREDIT = 20_000.0, 600 * CREDIT_PER_S
@@ -39,6 +41,7 @@ VIEW = np.dtype(
     [
         ("spent", "f8"),  # of the allowance of new addresses
         ("time", "f8"),  # of its last position
+        ("free_spent", "f8"),  # of the allowance of all copies
         ("credit", "f8"),
         ("metered", "f8"),  # the time of its last position or identification
         ("address", "i4"),  # in that position
@@ -102,13 +105,15 @@ def admit_copy(view: Record, sighting: Record, time: float) -> int:
     view.metered, sighting.time = max(view.metered, time), time
     spent = _spent(sighting.spent, COPIES_PER_S, SAVED, time)
     free_spent = _spent(sighting.free_spent, COPIES_PER_S, FREE_COPIES, time)
-    if spent > time or (free_spent > time and view.credit < 1.0):
+    all_spent = _spent(view.free_spent, ALL_COPIES_PER_S, ALL_FREE_COPIES, time)
+    is_free = max(free_spent, all_spent) <= time
+    if spent > time or (not is_free and view.credit < 1.0):
         return EXCESS
     sighting.spent = spent
-    if free_spent > time:
+    if not is_free:
         view.credit -= 1.0
         return BACKLOG
-    sighting.free_spent = free_spent
+    sighting.free_spent, view.free_spent = free_spent, all_spent
     return 0
 
 

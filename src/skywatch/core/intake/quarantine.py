@@ -23,7 +23,7 @@ ADVICE: Final = {
     Reason.MERGED: "Its stream merges several radios. Give each its own UUID and connection.",
     Reason.TWO_STATIONS: "Two different stations use its UUID. Give each its own.",
     Reason.ADDRESS_FLOOD: "It reports more new aircraft than a radio can hear.",
-    Reason.COPY_FLOOD: "It reports one aircraft far more often than aircraft transmit.",
+    Reason.COPY_FLOOD: "It reports far more positions than aircraft transmit.",
 }
 
 QUARANTINE = np.dtype([("until", "f8"), ("reason", "i8")], align=True)

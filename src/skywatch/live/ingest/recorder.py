@@ -33,6 +33,7 @@ MOST_WAITING: Final = 80_000_000
 """Receptions (1 GB of disk)."""
 
 _PROMPT_TICKS = 2
+_EXCESS_SAVES = 0.95
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
@@ -45,6 +46,7 @@ _log = structlog.get_logger()
 class _Parcel:
     time: float  # of its tick
     count: int
+    cost: int  # to scorers, in old receptions. They skip the excess of a flood.
     receivers: Array  # those whose receptions it has
     batch: Batch | None  # None while it is only on the disk
     backlog: bool = False
@@ -53,7 +55,8 @@ class _Parcel:
     @classmethod
     def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
         receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"]))
-        return cls(time, len(batch.receptions), receivers, batch, backlog)
+        count, excess = len(batch.receptions), np.count_nonzero(batch.receptions["flags"] & EXCESS)
+        return cls(time, count, count - int(excess * _EXCESS_SAVES), receivers, batch, backlog)
 
     def is_fresh(self, through: float) -> bool:
         return not self.backlog and self.time > through - FRESH_S
@@ -226,7 +229,7 @@ class Recorder:
                     self._room = 0
                 else:
                     taken[number] = batch
-                    self._room -= 0 if number in fresh else parcel.count
+                    self._room -= 0 if number in fresh else parcel.cost
         return taken
 
 
