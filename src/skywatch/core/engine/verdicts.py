@@ -8,7 +8,6 @@ from skywatch.core.engine import incidents
 from skywatch.core.engine.context import Output
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr
-from skywatch.core.engine.position.tracks import is_reachable
 from skywatch.core.engine.state import NONE
 from skywatch.core.intake.records import HEARSAY
 
@@ -52,8 +51,6 @@ def route(aircraft: Record, message: Record, verdict: Record, copies: Array, sit
     to.lat, to.lon = verdict.lat, verdict.lon
     if math.isnan(to.lat) and verdict.time - aircraft.last_time < _ROUTE_LASTS_S:
         to.lat, to.lon = aircraft.route.lat, aircraft.route.lon
-    if aircraft.incident.began and not message.corroborated and not is_reachable(aircraft, message):
-        to.lat, to.lon = aircraft.route.lat, aircraft.route.lon  # or one feeder could reroute it
     _complete(message, verdict, copies, sites)
     aircraft.route = to
 
