@@ -4,21 +4,29 @@ import asyncio
 import re
 from contextlib import aclosing
 from functools import partial
+from io import BytesIO
 from pathlib import Path
 
 import duckdb
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import asdict
 
 from skywatch.cluster.registry import Change, Settings
 from skywatch.core.intake.frames import frame_bytes
+from skywatch.formats.alerts import AreaEvent, Notice
 from skywatch.formats.receptions import decode_batch
+from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.formats.tick import decode_progress
 from skywatch.history.archive import export, planning
+from skywatch.history.archive.manifest import Part
 from skywatch.history.archive.recording import Period
 from skywatch.history.archive.sources import Sources
-from skywatch.history.archive.tables.contents import sent
+from skywatch.history.archive.tables.contents import alerts, sent
+from skywatch.history.archive.tables.entries import Row
 from skywatch.history.archive.tables.frames import among
+from skywatch.history.archive.tables.parts import encode_part
 from skywatch.history.models.versions import decode_stamp
 from skywatch.history.replay import tape
 from skywatch.history.replay.choosing import sample
@@ -91,6 +99,17 @@ def test_export_reads_each_row_once_from_the_archive_and_the_logs(run, monkeypat
         assert set(rows["id"][period.has(sent(rows))]) < set(part["id"]) < set(rows["id"])
 
     run(story, shards=2)
+
+
+def test_an_area_event_is_stored_once_however_many_operators_it_reaches():
+    place = {"struck_lat": 60.0, "struck_lon": 25.0, "struck_radius_km": 80.0}
+    times = {"issued": 9.0, "spoofed_from": 1.0, "spoofed_until": 8.0}
+    event = AreaEvent(area_event="e1", state="opened", incident_count=3, **place, **times)
+    notices = [Notice(event, {"north": 1}), Notice(event, {"south": 1}, repeat=True)]
+    step = encode_step(Step(9.0, Position(0, [1]), [], {}, None, notices))
+    _, files = encode_part(Part("alerts", {}), (1, 0), alerts([Row("alerts", 1, step)]), [])
+    assert list(files) == ["area_events-0.parquet"]
+    assert pq.read_table(BytesIO(*files.values())).to_pylist() == [asdict(event)]
 
 
 def test_logs_keep_what_scorers_the_dispatcher_and_operators_may_read(run):
