@@ -129,6 +129,14 @@ def test_two_clocks_convict_only_if_others_vouch_for_them_after_the_misfit_began
     assert bool(stage.incidents) == alerted
 
 
+@pytest.mark.parametrize(("km", "alerted"), [(4, False), (40, True)])
+def test_a_rough_clock_may_be_a_misplaced_site_so_its_pair_needs_a_far_wider_gap(km, alerted):
+    stage = Stage()
+    stage.model.clocks["noise_m"][PAIR[0]] = 400
+    stage.fly(0, 20, claim=partial(cruise, east_km=km), by=PAIR).run()
+    assert bool(stage.incidents) == alerted
+
+
 def test_one_of_two_receivers_that_mistimes_many_frames_convicts_nobody():
     stage, rng = Stage(), np.random.default_rng(0)
     for t in np.arange(0, 900, 0.5):

@@ -64,7 +64,7 @@ def _suspect(
         incident.spoofed_until, incident.largest_offset_km = time, offset_km
         change = Change.OPENED.value
     elif verdict.late and time < incident.spoofed_until:
-        return _NO_CHANGE  # old news
+        return _NO_CHANGE  # a later message has already been told of
     else:
         sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
         due = sharper or time > incident.told + _RETELL_S

@@ -145,9 +145,9 @@ def _has_lasted(
     span_s = latest - earliest
     if span_s > GLITCH_S + 2.0 * newest.spread_s or (strays >= OUTLAST_GLITCH and span_s > 0.8):
         return True
-    missed_a_beat = strays >= 2 and latest - old.motion.time > 3.0 * LEAST_INTERVAL_S
+    old_is_overdue = strays >= 2 and latest - old.motion.time > 3.0 * LEAST_INTERVAL_S
     there = motion.predict(old.motion, latest)
-    return missed_a_beat and zone_at(zones, ZoneKind.AREA.value, there, latest) != NO_ZONE
+    return old_is_overdue and zone_at(zones, ZoneKind.AREA.value, there, latest) != NO_ZONE
 
 
 @inner

@@ -22,7 +22,7 @@ _FASTEST_M_S = 400.0
 _SLIP_S = 4.0  # how wrong a time can be when nothing shows that its feed has stalled
 _LONGEST_STALL_S = 20.0
 _STEADY_MESSAGES = 6
-_BEHIND = 0.8  # a cosine
+_BEHIND = 0.8  # the cosine of the widest angle from straight behind that counts
 _GROSS_JUMP_M = 30_000.0
 
 _SHARED_RETURNS, _RETURNS_FADE_S = 2.5, 20.0

@@ -24,7 +24,7 @@ _CONVICTION_S = 30.0
 _TIMING_LASTS_S = 10.0
 _COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what it can see
 _UNSEEN_DRAG_KM_S = 0.04
-_STRAIN_GAIN = 4.0  # a track that bends hard could be a freeze, this many times its misses out
+_STRAIN_GAIN = 4.0  # a freeze first looks like a turn, and is up to this many `strain_m` out
 _TRUTH_LASTS_S = 60.0
 _CRAWL_M_S, _CRUISE_HEIGHT_M = 45.0, 6000.0
 

@@ -39,6 +39,7 @@ _CAUSES = {
     Reason.SPOT: "The aircraft broadcasts a position that several others falsely broadcast too.",
     Reason.HEIGHT: "The signal's arrival times do not fit the broadcast altitude.",
 }
+_ROUNDED_KM = 1.5  # a smaller offset may only be the floor that an incident is cleared against
 _DEGRADED_TYPE_CODES = {13, 14, 15, 16, 17, 18, 22}  # containment worse than 370 m, or unknown
 
 
@@ -83,7 +84,8 @@ def _evidence(row: Record) -> str:
     verdict, reason = row["verdict"], Reason(row["reason"])
     sentences = [_CAUSES[reason]]
     if reason not in (Reason.FINGERPRINT, Reason.SPOT):
-        sentences.append(f"It is out by about {row['offset_km']:,.0f} km or more.")
+        least = f"{row['offset_km']:,.0f} km" if row["offset_km"] >= _ROUNDED_KM else "700 m"
+        sentences.append(f"It is out by about {least} or more.")
     if verdict["unexpected"]:
         sentences.append(
             f"Out of reach of the broadcast position: {verdict['unexpected']} of the "

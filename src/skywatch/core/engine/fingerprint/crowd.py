@@ -17,7 +17,8 @@ RADIO_EARTH_KM: Final = 8495.0
 _SQUARE_DEG: Final = 2
 _COLUMNS: Final = 360 // _SQUARE_DEG
 _ROWS: Final = 180 // _SQUARE_DEG
-_LISTED_KM: Final = 740.0  # from a square's middle: its corner, a rival, and that rival's horizon
+# Receivers this near a square's middle may hear a rival of any claim in the square.
+_LISTED_KM: Final = 740.0
 MOST_LISTED: Final = 256
 
 MAST = np.dtype(

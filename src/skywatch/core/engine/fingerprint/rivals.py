@@ -33,7 +33,7 @@ _AMONG_HEARERS: Final = len(_OFFSETS_KM)
 _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 
 _MEMORY_S: Final = 240.0
-_BLOCKED: Final = 3  # the highest grade of sight that means so
+_BLOCKED: Final = 3  # a cell with this grade of sight or less is hidden by terrain
 _BEHIND_HILLS_KM: Final = 300.0
 
 # The rest are log-likelihood ratios, in nats.

@@ -25,7 +25,7 @@ LEAST_ERROR_M = 680.0
 FREE_M2 = 3e4**2
 """A prior that leaves the offset free."""
 
-_MIDDLE_S, _EITHER_WAY_S = 0.9, 0.9  # of latency
+_MIDDLE_S, _EITHER_WAY_S = 0.9, 0.9  # the honest range of latency, 0 to 1.8 s
 _NAVIGATION_M = 150.0
 _BEYOND_DECLARED_M = 400.0
 _NEWTON_STEPS = 5

@@ -56,6 +56,7 @@ class Grounds(IntEnum):
 GROSS_M = 3000.0
 
 _ECHO_M = 500.0  # the most that a lasting reflection is taken to delay a signal
+_ROUGH_M, _MISPLACED_SIGMAS = 170.0, 30.0
 _ALIKE_M, _ALIKE, _REPEATS = 200.0, 0.1, 3
 _STEP_M, _GROWTH_M_S = 700.0, 300.0
 _PEAK_FADES_S = 20.0
@@ -75,7 +76,8 @@ def contradicts(sums: rg.Sums, honest_chi2: float) -> bool:
 def gap(ranges: Array, count: int, east_m: float, north_m: float) -> tuple[float, bool]:
     """How far apart the ranges are at this offset, and whether that is *wide*.
 
-    A wide gap is more than an echo can explain, but not more than another place can.
+    A wide gap is more than an echo can explain, but not more than another place can. A site that
+    is kilometres out passes for a rough clock, and is far worse for some aircraft than for most.
     """
     top_m, bottom_m, top, bottom = -math.inf, math.inf, ranges[0], ranges[0]
     for entry in ranges[:count]:
@@ -85,9 +87,11 @@ def gap(ranges: Array, count: int, east_m: float, north_m: float) -> tuple[float
         if residual_m < bottom_m:
             bottom_m, bottom = residual_m, entry
     echo_m = _ECHO_M + 3.0 * math.sqrt(1.0 / top.weight + 1.0 / bottom.weight)
+    roughest_m = math.sqrt(max(top.variance_m2, bottom.variance_m2))
+    least_m = echo_m + _MISPLACED_SIGMAS * roughest_m * (roughest_m > _ROUGH_M)
     baseline_m = distance_m((top.x, top.y, top.z), (bottom.x, bottom.y, bottom.z))
     possible = abs(top.range_m - bottom.range_m) < baseline_m + echo_m
-    return top_m - bottom_m, possible and top_m - bottom_m > echo_m
+    return top_m - bottom_m, possible and top_m - bottom_m > least_m
 
 
 @inner

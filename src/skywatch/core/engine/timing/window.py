@@ -40,7 +40,7 @@ def absorb(window: Record, ranges: Array, count: int, time: float, honest_chi2: 
     sums, centre = rg.total(ranges, count)
     step_s, fits = max(time - window.time, 0.0), honest_chi2 < 8.0 + 3.0 * sums[6]
     fade = 1.0 / (1.0 + step_s / (2.0 * MEMORY_S))
-    fade *= fade if fits else 0.7 * fade  # let news through sooner
+    fade *= fade if fits else 0.7 * fade  # so that a misfit soon outweighs the past
     window.time = max(window.time, time)
     for row in range(1 + _LINKS):
         window.backs_s[row] -= step_s
