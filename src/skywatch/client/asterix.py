@@ -24,11 +24,11 @@ _DRIFT_S = 1e-4  # of two clocks between statuses, at most
 
 
 async def live_blocks(events: AsyncIterable[Event], sac: int, sic: int) -> AsyncIterator[bytes]:
-    """Of a verdict stream. What it brings after an outage is left out, as too old.
+    """Data blocks for a verdict stream, without verdicts that an outage has made too old.
 
     Age is by the cluster's clock, since this machine's may be wrong.
     """
-    ahead_s = -math.inf  # the cluster's clock, of ours; a status that was held up understates it
+    ahead_s = -math.inf  # the cluster's clock minus ours; a delayed status understates it
     waiting: list[dict[str, Any]] = []
     async for event in events:
         if event.kind == "status":

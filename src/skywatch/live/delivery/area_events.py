@@ -23,7 +23,7 @@ SETTLE_S = 5.0
 class Event(msgspec.Struct):
     """An area event. Once it has `ended` it takes no more incidents."""
 
-    founder: Alert  # the first to name it
+    founder: Alert  # the first alert that named this event
     spoofed_from: float
     incident_count: int = 0
     open: dict[str, float] = {}  # when each of its open incidents was last suspect
@@ -77,7 +77,7 @@ class AreaEvents(msgspec.Struct):
         if event.ended:
             return event.ended
         members = [each for each in stories if each.latest.area_event in (name, heir)]
-        # While a backlog is dispatched, they can all be forgotten before the event is reviewed.
+        # In a backlog every member can close and be forgotten first, leaving only the founder.
         return replace(
             summarise(name, members or [Story(event.founder, event.founder)], now),
             spoofed_from=event.spoofed_from,
@@ -116,7 +116,7 @@ class AreaEvents(msgspec.Struct):
         if summary.state == "opened":
             event.told = [*(event.told or []), *notice.seqs]
             return
-        # Only the summary is kept, so it does not matter what `enrol` has added meanwhile.
+        # An ended event keeps only its summary, so members added since then can be dropped.
         self.events[summary.area_event] = Event(event.founder, summary.spoofed_from, ended=summary)
         self.events = {
             name: each

@@ -117,7 +117,7 @@ class Dispatcher(msgspec.Struct):
     def _forget(self, before: float) -> None:
         while self.closed and (oldest := next(iter(self.closed.values()))).latest.issued < before:
             if (event := self.areas.going_on(oldest.latest.area_event)) and not event.open:
-                return  # `review` has yet to sum the event up
+                return  # `review` still needs this incident to describe its event
             del self.closed[oldest.latest.incident]
 
 

@@ -16,10 +16,10 @@ _NOBODY = Recipients([], [0], np.zeros(0, "u4"))
 
 
 class Query(msgspec.Struct, frozen=True, array_like=True):
-    """For the ticks after entry `after`. One that wants nothing skips to the newest."""
+    """Asks for the ticks after entry `after`. If it wants no rows, it learns the newest entry."""
 
     after: int
-    operators: dict[str, int] = {}  # each one's verdicts and losses, after an entry of its own
+    operators: dict[str, int] = {}  # whose rows are wanted, each after its own entry number
     incidents: bool = False  # instead: changes to incidents, and the verdicts that name one
 
     @property
@@ -48,7 +48,7 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Part(msgspec.Struct, frozen=True, array_like=True):
-    """What is left of one tick. Cut for operators, it has one's rows and then the next one's."""
+    """The wanted rows of one tick. If they are for operators, they are grouped by operator."""
 
     number: int
     outcome: Outcome
@@ -56,11 +56,11 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Excerpt(msgspec.Struct, array_like=True):
-    """All that a query asks for, up to entry `last`. It stops short of a seal."""
+    """All that a query asks for, up to entry `last`, which is never the one that seals the log."""
 
     last: int
-    watermark: Watermark = Watermark(0.0, 0.0, False, 0)  # there, or the seal's
-    parts: list[Part] = []  # ticks with nothing left have none
+    watermark: Watermark = Watermark(0.0, 0.0, False, 0)  # at `last`, or at a seal after it
+    parts: list[Part] = []  # a tick with no wanted rows has none
     size: int = 0  # bytes of rows
     more: bool = False  # it was full before the log ended
 
@@ -91,7 +91,7 @@ def _shares(tick: Tick, operators: set[str]) -> tuple[Outcome, Routes] | None:
 
 
 def _in_turn(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipients]:
-    """Those operators' rows, one's after another's, and the recipients of such a table."""
+    """Those operators' rows, grouped by operator, and who is sent each row of the result."""
     own = {name: recipients.rows[span] for name, span in recipients.spans() if name in operators}
     if not own:
         return _NOBODY.rows, _NOBODY

@@ -25,8 +25,8 @@ KEEP_BYTES: Final = 48 << 20
 ANSWER_BYTES: Final = 512 << 10
 """An answer ends with the tick that takes it past this."""
 HOLD_S: Final = 0.25
-"""For an answer with no rows, if the reader wants the next incident as soon as it is committed.
-A writer that has stopped moving holds every such answer, so that its successor's comes first."""
+"""How long an empty answer is held back, so that a new incident can go out in it at once.
+A stalled writer holds back every empty answer, so that the reader hears its successor first."""
 _STOPPED_S: Final = 1.0
 
 _BYTES = Counter("skywatch_excerpt_bytes", "Bytes of ticks sent to their readers", ["reader"])
@@ -87,7 +87,7 @@ class Publisher:
             await self._bus.publish(message.reply, data)
 
     def _fill(self, excerpt: Excerpt, query: Query) -> bool:
-        """Whether there is still nothing to say."""
+        """Add the ticks that the excerpt lacks. Returns whether it is up to date, yet empty."""
         if (skip := len(self._ticks) - (self._last - excerpt.last)) < 0:
             return False
         for tick in islice(self._ticks, skip, None):

@@ -50,7 +50,7 @@ class Regions:
         return Recipients(names, [*starts.tolist(), len(rows)], rows.astype("u4"))
 
     def _containing(self, lat: Array, lon: Array) -> tuple[Array, Array]:
-        """Pairs of operator and point. Trying every box beats building points for a tree."""
+        """Pairs of operator and point. Trying every box is quicker than building a tree."""
         lon = np.where(lon > 180, lon - 360, lon)
         west, south, east, north = self._bounds
         boxed = np.flatnonzero((lon >= west) & (lon <= east) & (lat >= south) & (lat <= north))

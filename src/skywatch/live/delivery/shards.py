@@ -15,9 +15,9 @@ from skywatch.storage.log.hedging import first_answer
 
 READ_TICKS: Final = 128
 READ_BYTES, OPERATOR_BYTES = 4 << 20, 1 << 20
-"""Of one excerpt from the log, and of each operator's part of it, which a slow client holds."""
+"""The most in one excerpt from the log, and for each operator in it: a slow client holds it."""
 _PROBE_S: Final = HOLD_S + 0.1
-_LOG_AFTER_PROBES: Final = 5  # a standby takes over sooner
+_LOG_AFTER_PROBES: Final = 5  # by then a standby would have taken over and answered
 _ANSWER_S: Final = 4.0  # then all that is outstanding is given up, and asked again
 
 

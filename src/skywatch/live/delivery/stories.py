@@ -36,7 +36,7 @@ class Story(msgspec.Struct):
             self.worse = alert
 
     def told(self) -> dict[str, Any]:
-        """The latest alert's fields, and what they no longer say."""
+        """The latest alert's fields, with why it opened and how bad it got."""
         latest, worst = self.latest, self.worst
         offsets = (latest.largest_offset_km, _offset_km(worst))
         return msgspec.structs.asdict(latest) | {
@@ -108,7 +108,7 @@ def shifts(claims: Array, truths: Array) -> Array:
 
 def _shared_spot(claims: Array, truths: Array) -> dict[str, Any]:
     spot, away = _consensus(claims)
-    # Aircraft that really are near one another also claim to be.
+    # Honest neighbours claim nearly one place too, so the offset must dwarf the spread.
     if not _most((away <= SPOT_KM) & (length(claims - truths) > 2 * SPOT_KM), away):
         return {}
     lat, lon = _place(spot)

@@ -16,8 +16,8 @@ from skywatch.live.delivery.steps import CHECKPOINT_STEPS, recover
 from skywatch.storage.log import Log, Writer
 
 POSITION_STEP_S = 15.0
-"""With no alert to save, a position that has moved is saved this often. A successor reads as much
-again, which the shards' writers still hold."""
+"""With no alert to save, a position that has moved is saved this often. So a successor rereads at
+most this much, which the shards' writers still have in memory."""
 MAX_UNSAVED = 2000
 """Reading pauses while this many deliveries wait for the log."""
 
@@ -35,7 +35,7 @@ class Turn:
 
     @property
     def issued(self) -> float:
-        """Of the newest tick read."""
+        """When the newest tick that has been read was issued."""
         return max(self._reached)
 
     async def run(self, log: Log, writer: Writer) -> None:

@@ -12,7 +12,7 @@ from skywatch.live.gateway.gateway import Gateway
 
 OK, STALLED = b": ok\n\n", b": stalled\n\n"
 HEARTBEAT_S: Final = 0.25
-"""A second is promised. The rest is for lost packets, which TCP takes 0.2 s each to resend."""
+"""A sign of life is promised each second. The slack covers TCP's 0.2 s to resend a packet."""
 FETCH_S: Final = 0.6
 """A stream that is owed saved alerts for longer than this says that it has stalled."""
 

@@ -26,7 +26,7 @@ class Backlog:
         self._serving: asyncio.Task[None] | None = None
 
     def page(self, operator: str, after: int) -> asyncio.Future[Page]:
-        """One that covers what follows that entry, or `Trimmed`. Cancel it to leave the queue."""
+        """A page of what follows that entry, or `Trimmed`. Cancel it to leave the queue."""
         wanted: asyncio.Future[Page] = asyncio.get_running_loop().create_future()
         self._waiting[wanted] = operator, after
         wanted.add_done_callback(self._leave)

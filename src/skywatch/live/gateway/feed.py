@@ -22,7 +22,7 @@ from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.pages import Page, encode
 
 LONGEST_ROUND_S: Final = 0.4
-"""A round lasts as long as a tick, up to this: each ends with a status, and one a second is due."""
+"""A round lasts as long as a tick, up to this. Each sends a status, which is due every second."""
 STALL_S: Final = 2.0
 DELAYED_S: Final = 5.0 - JUDGED_BY_S
 """With more lag than this, a verdict may be missing 5 s after its message."""
@@ -48,7 +48,7 @@ class Ring:
         self.pages.append(page)
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
         self.successors = page.watermark.successors
-        if page.watermark.partial:  # what comes in as that ends may still be held
+        if page.watermark.partial:  # messages that arrive as it ends may be held a while longer
             self.partial_until = self.now + LONGEST_HOLD_S + LONGEST_ROUND_S
             if page.watermark.overdue:
                 self.overdue_until = self.partial_until
@@ -147,7 +147,7 @@ class Feed:
         return self.silent_s() > STALL_S
 
     def lag_s(self) -> float:
-        """Of the slowest shard that has begun."""
+        """How far behind the slowest shard is, among those that have ticked."""
         return self.now() - min((ring.now for ring in self.rings if ring.now), default=self.now())
 
     def delayed(self) -> bool:

@@ -46,7 +46,7 @@ class Gateway:
         return self.node.now() - self.heartbeats.through() > _ALERTS_STALL_S
 
     def cut_off(self) -> bool:
-        """From every majority of the servers. A busy process can miss probes, but not ticks too."""
+        """Whether storage is out of reach. Ticks must have stopped too, or it may just be busy."""
         return not self.node.store.bus.connected and self.feed.silent_s() > _CUT_OFF_S
 
     @contextlib.asynccontextmanager

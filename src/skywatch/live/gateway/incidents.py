@@ -1,4 +1,4 @@
-"""`/v1/incidents`: those that stand, those that are past, and what people made of them."""
+"""`/v1/incidents`: current and past incidents, and people's marks on them."""
 
 from typing import Any
 

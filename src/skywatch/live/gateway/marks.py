@@ -34,7 +34,7 @@ class Marks:
         self._number = 0
         self._whole_bytes = self._change_bytes = 0
         self._grown = asyncio.Condition()
-        self._putting = asyncio.Lock()  # or a flood of marks would keep compaction out
+        self._putting = asyncio.Lock()  # so that a flood of marks cannot starve compaction
 
     def get(self, operator: str, incident: str) -> Mark:
         return self._marks.get(operator, {}).get(incident)

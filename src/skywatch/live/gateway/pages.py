@@ -19,7 +19,7 @@ After a stall, seconds of work come at once, and every stream must still give si
 
 
 class Share(NamedTuple):
-    """One operator's part of one tick. Each kind is the inside of a JSON array."""
+    """One operator's part of one tick. Each kind is a JSON array without its brackets."""
 
     number: int
     issued: float

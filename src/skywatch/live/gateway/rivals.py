@@ -1,8 +1,8 @@
 """A gateway that cannot keep up with the logs, while another can, ends its streams.
 
-It is slow but alive, so its clients would stay, and all their backlogs would fall due at once on
-its recovery. One that comes straight back loses nothing. Where no gateway is ahead, or none can be
-reached, streams stay open, since moving them would only add work.
+It still sends signs of life, so its clients would otherwise stay, and it would owe them all a
+backlog at once when it recovered. A client that reconnects to it loses nothing. Where no gateway
+is ahead, or none can be reached, streams stay open, since moving them would only add work.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from skywatch.cluster.supervision.peers import Supervisors
 BEHIND_S: Final = 3.0
 LOOK_S: Final = 0.5
 PATIENCE_LOOKS: Final = 10
-"""Not counted by a clock, so that a gateway that thaws has its chance to catch up."""
+"""Counted in looks, not seconds, so that a gateway that was frozen gets time to catch up."""
 
 
 class Rivals:

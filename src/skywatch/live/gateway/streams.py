@@ -107,11 +107,12 @@ async def verdicts(request: web.Request) -> web.StreamResponse:
     if event_id := request.headers.get("Last-Event-ID"):
         place, since = await _place(gateway, event_id), 0.0
         await _check_kept(gateway, place)
-    else:  # the feed's end is long past on a gateway that was frozen or cut off
+    else:  # after a freeze the feed's end is old, so skip ticks from before the request
         place, since = Place(gateway.node.newest_layout, gateway.feed.end()), arrived - _SKEW_S
     async with _sending(request, operator) as sender:
         stream = VerdictStream(gateway.feed, operator.id, place, since)
-        with contextlib.closing(stream), contextlib.suppress(Trimmed):  # its return gets a 410
+        # If the log is trimmed under the stream, it ends, and the client's resume gets a 410.
+        with contextlib.closing(stream), contextlib.suppress(Trimmed):
             while sender.allowed():
                 if sender.should_move():
                     await sender.send(stream.status(leaving=True))

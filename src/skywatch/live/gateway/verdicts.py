@@ -13,12 +13,12 @@ from skywatch.live.gateway.events import KINDS, Place, event
 from skywatch.live.gateway.feed import DELAYED_S, Feed
 from skywatch.live.gateway.pages import Page, Share
 
-_STATUS_S = 0.05  # apart at the least, while a backlog is sent
+_STATUS_S = 0.05  # the least time between statuses, while a backlog is sent
 _STATUS_BYTES = 32 << 10
 _EVENT_BYTES = 64 << 10
 """An event ends with the tick that takes it past this."""
 _TURN_BYTES = 256 << 10
-"""And so does a shard's turn in one poll."""
+"""A shard's turn in one poll ends with the tick that takes it past this."""
 
 
 class _Reached(NamedTuple):
