@@ -273,8 +273,9 @@ components:
               features: { type: array, items: { type: object } }
     Error:
       description: >
-        400 a bad request, 401 a bad token, 404 not this operator's, 408 a slow body, 410 an event
-        id that is too old, 429 too many streams or replays, 503 try another gateway.
+        400 a bad request, 401 a bad token, 404 not this operator's, 408 a slow body, 409 a replay
+        that needs an earlier release, 410 an event id that is too old,
+        429 too many streams or replays, 503 try another gateway.
       content: { text/plain: { schema: { type: string } } }
   schemas:
     Maybe: { type: [number, "null"] }

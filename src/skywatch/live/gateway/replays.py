@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 
 import msgspec
+import structlog
 from aiohttp import web
 
 from skywatch.live.gateway.gateway import json_response, read_body
@@ -66,10 +67,16 @@ async def run_replay(folder: str, verdict_id: str) -> tuple[bool, bytes]:
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-m", "skywatch", "replay", "--dir", folder, verdict_id),
         stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.PIPE,
     )
     try:
-        output, _ = await process.communicate()
+        output, errors = await process.communicate()
     finally:
         if process.returncode is None:
             process.kill()
+    if errors:
+        structlog.get_logger().warning("replay", errors=errors.decode(errors="replace"))
+    if not output and b"--old-python" in errors:
+        reason = "an earlier release made this verdict; ask the administrator to replay it"
+        raise web.HTTPConflict(text=reason)
     return process.returncode == 0, output
