@@ -10,7 +10,7 @@ from skywatch.base.errors import FormatError
 from skywatch.storage.log import Conflict, Fenced, Inbox, Message, Trimmed
 from skywatch.storage.log.bus import INBOX_MESSAGES
 from skywatch.storage.log.records import Record, decode
-from tests.storage.log.fake import World, now, simulate
+from tests.storage.log.fake import FakeLane, World, now, simulate
 
 COUNTS = st.integers(0, 2**64 - 1)
 PARTS = st.integers(0, 2**16 - 1)
@@ -104,3 +104,23 @@ def test_a_full_inbox_drops_the_oldest():
     for number in range(INBOX_MESSAGES + 2):
         inbox.put(Message(str(number), b""))
     assert [int(message.subject) for message in inbox.drain()] == [*range(2, INBOX_MESSAGES + 2)]
+
+
+def test_reading_entries_one_by_one_downloads_each_once(monkeypatch):
+    fetch, downloads = FakeLane.fetch, []
+
+    async def counting(lane, *request):
+        found = await fetch(lane, *request)
+        downloads.extend(raw for _, raw in found or [] if b"entry" in raw)
+        return found
+
+    async def scenario(world):
+        writer = await (await world.store("a").log("x")).take_over()
+        log = await world.store("b").log("x")
+        for number in range(1, 51):
+            await writer.append(b"entry %d" % number)
+            assert (await log.get(number)).data == b"entry %d" % number
+
+    monkeypatch.setattr(FakeLane, "fetch", counting)
+    simulate(scenario, 0)
+    assert len(downloads) < 60

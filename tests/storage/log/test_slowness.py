@@ -1,4 +1,5 @@
 import asyncio
+from itertools import groupby
 
 import pytest
 
@@ -22,6 +23,15 @@ def test_a_machine_is_slow_after_a_few_looks_and_well_only_after_many():
 def test_a_machine_that_is_slow_now_and_then_does_not_flap():
     assert set(causes([SLOW, QUICK, QUICK] * 30)) == {None}
     assert set(causes([SLOW] * 5 + [SLOW, *[QUICK] * 9] * 10)[5:]) == {"disk"}
+
+
+def test_a_link_that_is_slow_only_under_load_is_tried_ever_more_seldom():
+    judge, found = Judge(), []
+    for _ in range(1000):
+        judge.look(QUICK if judge.cause else Delays(network=2.0), (QUICK, QUICK))
+        found.append(judge.cause)
+    spells = [len(list(looks)) // WELL_LOOKS for cause, looks in groupby(found) if cause]
+    assert spells[:4] == [2, 4, 8, 8]
 
 
 @pytest.mark.parametrize("others", [(), (SLOW, SLOW)])

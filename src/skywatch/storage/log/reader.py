@@ -16,6 +16,7 @@ from skywatch.storage.log.lane import READ_STAGGER_S, Lane, Placed, backoff
 from skywatch.storage.log.records import Record
 
 _BATCH_RECORDS: Final = 256  # the lane also limits a batch's bytes
+_NEAR_ENTRIES: Final = 2
 _RANGE_BATCH_BYTES: Final = 1 << 20
 _RANGE_BYTES_PER_S: Final = 1e6  # a replica is not passed over while it may be this fast
 _BACKLOG_RECORDS, _BACKLOG_STAGGER_S = 20, 1.0
@@ -102,7 +103,7 @@ class Reader:
 
     async def _pump(self, lane: Lane) -> None:
         """Keep one lane's batch filled."""
-        position, limit, stagger_s = await self._seek(lane), 1, READ_STAGGER_S
+        position, limit, stagger_s = await self._start(lane), 1, READ_STAGGER_S
         idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
         waited_s, polls = 0.0, itertools.count()
         while True:
@@ -113,6 +114,7 @@ class Reader:
                 replicas = [replicas[next(polls) % len(replicas)]]  # an idle lane's, in turn
             if run := await self._fetch(lane, replicas, position, limit, patience_s):
                 position, latest = run[-1]
+                lane.read_to = latest.number, position
                 limit, stagger_s = self._next_batch(min(4 * limit, _BATCH_RECORDS), latest)
                 idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
                 await self._hand_over(lane, run)
@@ -136,6 +138,16 @@ class Reader:
         left = (self._last - latest.number + 1) * latest.parts - latest.part - 1
         limit = max(min(limit, left, _RANGE_BATCH_BYTES // size), 1)
         return limit, max(READ_STAGGER_S, limit * size / _RANGE_BYTES_PER_S)
+
+    async def _start(self, lane: Lane) -> int:
+        """Seeking downloads several entries, so a read that follows the last one starts there."""
+        before = self._number - 1
+        if lane.read_to[1] and before - _NEAR_ENTRIES <= lane.read_to[0] <= before:
+            position = lane.read_to[1]
+        else:
+            position = await self._seek(lane)
+        lane.read_to = self._number - 1, position  # the other lane may have moved that on
+        return position
 
     async def _seek(self, lane: Lane) -> int:
         tail = await lane.tail()

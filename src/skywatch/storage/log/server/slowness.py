@@ -28,6 +28,8 @@ SLOW_LOOKS: Final = 4  # of the last `_RECENT_LOOKS`
 WELL_LOOKS: Final = 30  # in a row, before it is trusted again
 
 _RECENT_LOOKS: Final = 5
+_RELAPSE_LOOKS: Final = 120
+_MOST_PATIENCE: Final = 8 * WELL_LOOKS
 _NAPS: Final = 6  # in a look
 _FLOOR_LOOKS: Final = 1200  # a link's quickest round trip in this many is its length, not a queue
 _ONE_IN: Final = 8  # machines may be slow at once
@@ -60,6 +62,7 @@ class Judge:
     def __init__(self) -> None:
         self.cause: str | None = None  # a field of `Delays`, while the machine is slow
         self._recent = deque[str | None](maxlen=WELL_LOOKS)
+        self._patience = self._probation = self._well_looks = 0
 
     def look(self, own: Delays, others: Collection[Delays]) -> None:
         def is_slow(part: str) -> bool:
@@ -69,9 +72,19 @@ class Judge:
         self._recent.append(next(filter(is_slow, own.__struct_fields__), None) if others else None)
         causes = list(filter(None, list(self._recent)[-_RECENT_LOOKS:]))
         if len(causes) >= SLOW_LOOKS:
-            self.cause = statistics.mode(causes)
+            self._convict(statistics.mode(causes))
+        elif self._probation:
+            self._probation -= 1
         elif sum(map(bool, self._recent)) <= 1:  # one stray look does not keep it out
-            self.cause = None
+            self.cause, self._well_looks = None, self._well_looks + 1
+
+    def _convict(self, cause: str) -> None:
+        """A narrow link's queue goes with its load. So after each relapse it is tried later."""
+        if cause == "network" and not self.cause:
+            relapse = self._patience and self._well_looks < _RELAPSE_LOOKS
+            self._patience = min(2 * self._patience, _MOST_PATIENCE) if relapse else 2 * WELL_LOOKS
+        self.cause, self._well_looks = cause, 0
+        self._probation = self._patience if cause == "network" else 0
 
 
 class Slowness:
