@@ -37,7 +37,11 @@ The unit tests passed before each of those faults was found. Only the whole pipe
   still dated its frames. It did, and the calibrator then fitted all clocks with one common error of 1.7%,
   which it cannot see. That is 3 km at 200 km. `drift.py` drops such a counter, but cannot be quick: a
   feeder's flushes beat against the node's sweeps, and that alone moves the envelope by up to 0.2 s. At 1.7%
-  it takes 27 s, and the four false incidents were not traced further. Only many receivers together can show it sooner.
+  it takes 27 s, and the four false incidents were not traced further. Only many receivers together can show it
+  sooner, and the calibrator now does. On a fresh seed, 11.8 MHz, 1 MHz, 20 MHz and nanoseconds then gave no false
+  incident, and 85.8 to 86.3% of honest messages clean, against 85.8% with no clocks.
+- The test for small errors costs about one honest feed in 200 its clock for half a minute or more, once, in the
+  simulator with reads every 0.2 s.
 - For the same reason `skywatch feed` now sends every 0.23 s, not every 0.2.
 
 ## Merged radios

@@ -43,7 +43,7 @@ STALLED_TICKS: Final = 10
 HOPELESS_TICKS: Final = 25
 """Moving a feeder can lose frames, and keeping it only makes them late. So it takes this long."""
 RESTING_TICKS: Final = 150
-"""After it has been slow or refused feeders, before it asks the other nodes for some back."""
+"""From when it refused feeders, until it asks the other nodes for some back."""
 STOP_TICKS: Final = 15
 """A stopping node waits this long for feeders to hang up, not counting a backlog."""
 LAST_COMMIT_TICKS: Final = 25
@@ -208,11 +208,10 @@ class _Ingest:
 
     async def _report(self, reports: Inbox) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
-        prompt = self._is_prompt
-        if slow := self._node.store.bus.slow and not prompt:
-            self._rested = self._ticks + RESTING_TICKS
-        has_room = self._ports.are_open and prompt and self._ticks >= self._rested
-        report = self._gossip.exchange(heard, self._node.now(), Health(prompt, has_room, slow))
+        prompt, slow = self._is_prompt, self._node.store.bus.slow
+        has_room = self._ports.are_open and prompt and not slow and self._ticks >= self._rested
+        health = Health(prompt, has_room, slow and not prompt)
+        report = self._gossip.exchange(heard, self._node.now(), health)
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
     async def _commit(self, header: Header, batch: Batch) -> None:
