@@ -109,8 +109,8 @@ class _TwoShards:
 
 def _interrupt(pipeline: Pipeline, power_cut: bool) -> None:
     """Only the engine's state and the model outlast a power cut."""
-    pipeline._intake.interrupted()
+    pipeline.intake.interrupted()
     if power_cut:
-        pipeline._intake = Intake()
+        pipeline.intake = Intake()
         pipeline._calibrator = Calibrator(pipeline.model)
         pipeline._learner = Learner(pipeline.model)

@@ -47,6 +47,7 @@ _INNER_MARGIN: Final = 2.5
 _OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
 _CONVICTS, _CONVICTS_PER_WEIGHT = 7.5, 0.6
+_FEW_HEARERS: Final = (3, 6)
 _SECONDS, _SECONDS_PER_WEIGHT = 2.0, 0.3
 _OVERWHELMS, _OVERWHELMS_PER_WEIGHT = 11.0, 3.0
 _JUMP_CONVICTS: Final = 3.0
@@ -169,7 +170,8 @@ def convicts(rivals: Record, strongest: float, hearers: int) -> bool:
     And among few hearers, leaving one out loses most of the evidence. So a rival also convicts if
     it leads by far with all of them, and at least two others second that.
     """
-    for index in range(CLAIM + 1, _BEFORE_JUMP if hearers >= 3 else 0):
+    few = _FEW_HEARERS[0] <= hearers <= _FEW_HEARERS[1]
+    for index in range(CLAIM + 1, _BEFORE_JUMP if few else 0):
         seconded = rivals.case[index] > _SECONDS + _SECONDS_PER_WEIGHT * rivals.weight
         if seconded and rivals.ratio[index] > _OVERWHELMS + _OVERWHELMS_PER_WEIGHT * rivals.weight:
             return True
