@@ -3,7 +3,6 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from numpy.lib.recfunctions import repack_fields
 
 from skywatch.base.errors import FormatError
 from skywatch.base.packing import pack, unpack
@@ -13,7 +12,9 @@ from skywatch.core.intake.records import RECEPTION
 
 
 def packed_fields(array):
-    return repack_fields(array, recurse=True).tobytes()
+    """Every field's bytes, without the padding inside any array of records."""
+    names = array.dtype.names
+    return b"".join(packed_fields(array[name]) for name in names) if names else array.tobytes()
 
 
 @settings(derandomize=True, deadline=None)
