@@ -142,7 +142,10 @@ class Client:
     ) -> AsyncGenerator[Event, None]:
         stream = response.headers.get("Skywatch-Stream")
         if cursor.stream not in (None, stream):
-            raise RefusedError(f"the cursor is for {cursor.stream}, but this token reads {stream}")
+            raise RefusedError(
+                f"the cursor is for {cursor.stream}, but this token reads {stream}. If the cluster "
+                "was restored from a backup, delete the cursor file"
+            )
         cursor.stream = stream
         async for event in read_events(response.content.iter_any()):
             cursor.last = event.id or cursor.last
