@@ -130,6 +130,14 @@ def test_a_receiver_that_reports_a_message_three_times_is_one_witness():
     assert kinds(verdicts) == {"insufficient_coverage"}
 
 
+def test_a_frozen_aircraft_that_is_seldom_heard_keeps_its_repeats_beside_a_twin():
+    stage, twin = Stage(), passing_by(40, 40)
+    for t in 0.25, 1.25, 20.25, 40.25:
+        stage.send(t, cruise(0), cruise(0), by=[0], odd=0)
+    verdicts = stage.fly(0, 45, twin, twin, by=[1, 2]).run()
+    assert sum(v["frame"][8:22] == stage.frames[0] for v in verdicts) == 4
+
+
 def test_one_radio_under_two_ids_is_one_witness():
     stage = Stage().fly(0, 20, by=[2])
     for _, time, clock, body, *_ in list(stage._rows):

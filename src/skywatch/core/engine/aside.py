@@ -77,7 +77,8 @@ def _waits_until(message: Record) -> float:
         return ordering.settles_at(message)  # it may yet lend its witnesses, or pair with another
     if message.role == Role.CONTESTED.value:
         return ordering.overdue_at(message)
-    return float(message.arrived + ordering.GATHERING_S)  # they may show that it is not late
+    # Its other copies may date it better, and put it back in line.
+    return float(message.arrived + ordering.GATHERING_S)
 
 
 @inner
@@ -105,7 +106,7 @@ def _answer(
     aircraft, message = sky.aircraft[slot], sky.messages[line[place]]
     claim = message.claim
     if message.role == Role.CONTESTED.value and message.fit != NONE:
-        outvoting.count_beat(sky.tracks[slot, message.fit].crowd, claim.time)
+        outvoting.count_message(sky.tracks[slot, message.fit].crowd, claim.time)
     else:
         claim.lat, claim.lon = _decode_by_pair(sky.messages, line, place)
     if late:

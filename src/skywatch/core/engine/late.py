@@ -41,6 +41,6 @@ def issue_late(
     if convicted:
         aircraft.incident.onset = aircraft.late_case.since
         incidents.follow(aircraft.incident, verdict, offset_km, Reason.JUMP.value, tick.issued, out)
-    elif kind == Verdict.SUSPECT.value:  # its neighbours' verdicts had their incident
+    elif kind == Verdict.SUSPECT.value:  # the suspects either side opened its incident
         verdict.incident = aircraft.incident.began
     chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])

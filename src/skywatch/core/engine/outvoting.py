@@ -29,7 +29,7 @@ _AUTHORITY_S = 7.5  # so that an address which is still heard is not `lost` mean
 _DOUBTED_S, _OUTLAST_GLITCH = 30.0, 4
 _LOOSE = 0.6  # of the miss that would be a jump. Nearer claims cannot drag a track off the crowd's.
 _LEAST_APART_S = 0.25
-_BEAT_S, _BURST_S = 0.35, 2.0  # a transponder averages 0.5 s, but its messages may come bunched
+_INTERVAL_S, _BURST_S = 0.35, 2.0  # a transponder averages 0.5 s, but its messages may come bunched
 _NEIGHBOURS = 24
 _FASTEST_M_S = 450.0
 
@@ -101,12 +101,12 @@ def note_numbered(aircraft: Record, tracks: Array, message: Record, now: float) 
         track = tracks[message.track]
         if track.messages == 1:
             note_hearers(track.crowd, message)
-        count_beat(track.crowd, message.claim.time)
+        count_message(track.crowd, message.claim.time)
 
 
 @inner
-def count_beat(crowd: Record, time: float) -> None:
-    crowd.beat = min(max(crowd.beat, time - _BURST_S) + _BEAT_S, time + _BURST_S)
+def count_message(crowd: Record, time: float) -> None:
+    crowd.busy_until = min(max(crowd.busy_until, time - _BURST_S) + _INTERVAL_S, time + _BURST_S)
 
 
 @inner
@@ -179,7 +179,7 @@ def _is_superseded(aircraft: Record, tracks: Array, message: Record) -> bool:
 @inner
 def _is_one_too_many(track: Record, messages: Array, line: Array, place: int) -> bool:
     message = messages[line[place]]
-    crowded_out = track.crowd.beat > message.claim.time + 0.5 * _BURST_S
+    crowded_out = track.crowd.busy_until > message.claim.time + 0.5 * _BURST_S
     for index in line[max(place - 2, 0) : place + 3]:
         crowded_out |= collides(message, messages[index])
     return bool(crowded_out)

@@ -112,7 +112,8 @@ def is_passed(aircraft: Record, message: Record) -> bool:
         return False
     outranks = message.third != NONE and not aircraft.last_strong
     if message.clocked and not rough and not outranks and apart_s < -spread_s:
-        # Another aircraft's. Its first copy may be in a stalled log, from before the last one's.
+        # Only another aircraft on this address sends so soon before the last message. A stalled
+        # log may hold a copy of it that arrived first, so a seq could break the rule on order.
         return bool(message.claim.time + TOGETHER_S < aircraft.latest_seen or apart_s < -_TWIN_S)
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return bool(apart_s < -max(_TWIN_S, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))

@@ -41,7 +41,8 @@ def is_copy(sky: Sky, slot: int, message: Record, now: float, work: Work) -> boo
         return not hindsight.stood_still(hindsight.find_gap(pages, aircraft, message, work))
     if (message.repeat and nearest_s < SETTLE_S) or (sure and message.third != NONE):
         return False
-    if not (aircraft.hovering or is_last_place(aircraft, message.body)):
+    stayed = sure and was_repeated(aircraft, message.body)  # though its address went elsewhere
+    if not (stayed or aircraft.hovering or is_last_place(aircraft, message.body)):
         return True
     if message.repeat or again:
         note_repeat(aircraft, message.body)

@@ -40,6 +40,7 @@ class Roster:
         self._index = np.full(1, NONE, _ENTRY)  # open addressing
         self._present = 0
         self.departed = Departed()
+        self.reserve(1, 1)  # prefetching names row 0 where a list is empty
 
     @property
     def open_messages(self) -> int:

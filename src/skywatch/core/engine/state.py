@@ -34,11 +34,11 @@ SAME_S: Final = 0.2
 
 
 class Repeat(IntEnum):
-    """Why a message is not a copy of an open one with the same bytes."""
+    """What showed a message to be a new transmission of an open message's bytes."""
 
-    NONE = 0  # there was none
-    TIMED = 1
-    SHOWN = 2  # one receiver reported both, and both may be copies of closed ones
+    NONE = 0  # no open message had its bytes
+    TIMED = 1  # it was sent too long after the other
+    SHOWN = 2  # one receiver reported both, so two verdicts are owed for these bytes
 
 
 class Role(IntEnum):

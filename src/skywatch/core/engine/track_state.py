@@ -14,7 +14,7 @@ from skywatch.core.engine.timing.window import WINDOW
 CROWD = np.dtype(
     [
         ("times", "f8", 3),  # at which its three latest hearers last heard it
-        ("beat", "f8"),  # when a transponder would have got through the messages that it has had
+        ("busy_until", "f8"),  # when one transponder could have sent all its messages so far
         ("receivers", "i4", 3),
     ],
     align=True,

@@ -21,7 +21,9 @@ from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Role, Sky
 
 # How many waiting messages are compared at once, which bounds the cost of a flood or a backlog.
 _WINDOW, _UNDATED_WINDOW = 16, 64
-_AHEAD_S = 2.5  # or each new message could go first, and keep the others waiting for ever
+# Messages sent this long after the first that is waiting are not compared with it. Otherwise each
+# new message could go first, and keep the others waiting for ever.
+_AHEAD_S = 2.5
 
 
 @inner

@@ -19,7 +19,7 @@ from skywatch.core.engine.settling import settle
 from skywatch.core.engine.state import GONE, NONE, SETTLE_S, Role, Sky, bit_of
 from skywatch.core.engine.warming import warm_visits
 
-_LINGER_S = 0.6  # so that settling shares the next message's visit
+_LINGER_S = 0.6  # settling may wait this long for the next message's visit, to save one of its own
 
 
 @kernel

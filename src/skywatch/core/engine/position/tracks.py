@@ -19,7 +19,7 @@ LEAST_INTERVAL_S = 0.2
 """Positions go out at least 0.4 s apart. A quicker run is a backlog that nothing gave away."""
 
 _FORGOTTEN_S = 40.0
-_BEAT_S = 0.8  # from one position to the next, with room for rough times
+_INTERVAL_S = 0.8  # from one position to the next, with room for rough times
 _FULL_CREDIT = 10
 _BOTH = 0b11
 _FASTEST_M_S = 450.0
@@ -188,8 +188,8 @@ def _decode_stray(
 ) -> tuple[float, float, bool]:
     """Pair with the nearest stray in time: the last one judged, or one that is still waiting.
 
-    Of those within a beat, the nearest in place is taken. The others may be from another aircraft
-    with this address, and would decode to a zone where neither is.
+    Of those within one interval, the nearest in place is taken. The others may be from another
+    aircraft with this address, and would decode to a zone where neither is.
     """
     other = 1 - cpr.is_odd(message.body)
     apart_s = pairs.seconds_apart(message, aircraft.loose_time[other], aircraft.loose_clock[other])
@@ -198,11 +198,11 @@ def _decode_stray(
     for index in open_[::-1]:
         waiting = messages[index]
         away_s = pairs.seconds_apart(message, waiting.claim.time, waiting.stamp.clock)
-        timely = away_s < min(max(apart_s, _BEAT_S), pairs.LONGEST_S)
+        timely = away_s < min(max(apart_s, _INTERVAL_S), pairs.LONGEST_S)
         useful = timely and not waiting.placed and cpr.is_odd(waiting.body) == other
         if useful and _continued(tracks, waiting)[0] == NONE:
             pair = pairs.decode(message, waiting.body, away_s)
-            if apart_s >= _BEAT_S or pair[2] < apart_m:
+            if apart_s >= _INTERVAL_S or pair[2] < apart_m:
                 (lat, lon, apart_m), apart_s, corroborated = pair, away_s, waiting.corroborated
     return lat, lon, corroborated
 
