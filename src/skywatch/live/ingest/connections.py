@@ -19,7 +19,7 @@ class Connection:
     source: int = 0  # the receiver id that a hub last gave
     feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
     feed: int = -1  # the one of those that is the sender's own
-    spent: float = 0.0  # the sweep up to which its earnings are used
+    spent: float = 0.0  # its token bucket of bytes, as the sweep at which that was or will be empty
     sent_away: bool = False
     closed: bool = False
 

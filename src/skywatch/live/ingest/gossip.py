@@ -18,7 +18,7 @@ SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another 
 class Health(NamedTuple):
     prompt: bool  # the node's log has kept up for the last few seconds
     has_room: bool  # it wants more feeders
-    slow: bool  # it has not, and its machine is much slower than the others
+    slow: bool  # its log lags, and its machine is much slower than the others
 
 
 class Gossip:

@@ -41,7 +41,8 @@ since a frozen node cannot blame its log for the time that it lost."""
 SLOW_TICKS: Final = 3
 STALLED_TICKS: Final = 10
 HOPELESS_TICKS: Final = 25
-"""Moving a feeder can lose frames, and keeping it only makes them late. So it takes this long."""
+"""How far behind a node on a healthy machine must be before it sends its feeders away. It is long,
+since moving a feeder can lose frames, and keeping it only makes them late."""
 RESTING_TICKS: Final = 150
 """From when it refused feeders, until it asks the other nodes for some back."""
 STOP_TICKS: Final = 15
@@ -124,7 +125,11 @@ class _Ingest:
         return "cannot record as fast as feeders send" if self._recorder.is_full else None
 
     async def _read(self, reports: Inbox) -> None:
-        """Sweep just early enough to end before the tick. The next sweep is well after it."""
+        """Once a tick, read every feeder and hand the batch to the recorder.
+
+        A sweep starts just early enough to end before the tick's time. The next is well after that
+        time, so the entry can say at once that it has everything up to it.
+        """
         now, sweep_s = self._node.now, 0.0
         while True:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S

@@ -57,7 +57,9 @@ class Peers:
         self._heard: dict[int, tuple[int, Report]] = {}
         self._feeders: dict[int, int] = {}  # of the others that take feeders
         self._asked: set[int] = set()
-        self._twice: Array = np.zeros(0, np.int64)  # by receiver: for how many reports, or for good
+        # By receiver: how many reports running have shown it with two connections. From
+        # _TWICE_REPORTS on, the count is never reset.
+        self._twice: Array = np.zeros(0, np.int64)
 
     def hear(self, reports: Iterable[Report]) -> None:
         """Take what has been said since this node's last report."""

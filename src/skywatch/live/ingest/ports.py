@@ -51,7 +51,7 @@ class Ports:
 
     def _admit(self, connection: Connection) -> None:
         self._feeders.add(connection)
-        if not self.are_open:  # closing would discard what it sends before it notices
+        if not self.are_open:  # it dialled as the ports closed, so read it to its end too
             self._feeders.send_away([connection])
 
     def _listen(self, port: Port) -> socket.socket:

@@ -20,9 +20,10 @@ from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.direct import DirectReader
 
 EARNED_BYTES: Final = 64 * 1024
-"""For each receiver and sweep: 320 KiB a second, five times what a radio can decode."""
+"""Each connection has a token bucket, which gains this in each sweep for each receiver on it. That
+is 320 KiB a second, five times what a radio can decode."""
 SAVED_SWEEPS: Final = 64
-"""How many sweeps' earnings a connection can save, so that a backlog is read at once."""
+"""The bucket holds this many sweeps' gains, so that a backlog is read at once."""
 SWEEP_BYTES: Final = 16 * 1024 * 1024
 """Shared out equally among those that have more than a first read takes."""
 CONNECTIONS_PER_SENDER: Final = 4
@@ -42,7 +43,7 @@ class Feeders:
         self._poller = select.epoll()  # of those that are not plain
         self._reader = DirectReader(_READ_BYTES)
         self._plain: tuple[Connection, ...] | None = None  # None after a change
-        self._files = np.zeros(0, np.int32)  # theirs
+        self._files = np.zeros(0, np.int32)  # the plain connections' file descriptors
         self._open: dict[int, Connection] = {}  # by file, oldest first
         self._by_sender: defaultdict[int | str, list[Connection]] = defaultdict(list)
         self._changed: dict[Connection, None] = {}
@@ -136,7 +137,10 @@ class Feeders:
         self.behind |= bool(connections)
 
     def _may_have_more(self, connection: Connection, data: bytes) -> bool:
-        """And can afford it. Over TLS, a read gives one record however many have come."""
+        """Whether to read it again in this sweep. If so, the read is charged to its bucket.
+
+        Over TLS, a read gives one record however many have come.
+        """
         size = len(data)
         if size < _READ_BYTES and not (size and isinstance(connection.socket, ssl.SSLSocket)):
             return False
