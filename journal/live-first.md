@@ -36,9 +36,10 @@ with one of three ingest nodes frozen, one run each on a busy machine, with the 
 | 75,000 | two, 30 s | 9.6 and 14.7 s | 65,000 |
 | 30,000, and scorers put live input first | one, 60 s | 3.7 and 7.1 s | 16,000 |
 | **7,000 for each of the three shards** | one, 60 s | 0.6 and 2.1 s | 4 |
+| the same, with a faster late path in the engine | two, 30 s | 0.5 and 2.0 s | 0 |
 
 The third run was also short of processor time, and the engine changed between them, so the rate's own
-share is not known. In the last, every message got one verdict, and the four late ones came during the freeze.
+share is not known. In the fourth, every message got one verdict, and the four late ones came during the freeze.
 The price is that the backlog of a minute takes 40 s, with `partial` shown.
 
 With 400 receivers and one of two nodes frozen for 20 s, the p99 afterwards was 2.2 s with one connection, 1.9 s with
