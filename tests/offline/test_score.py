@@ -1,7 +1,9 @@
 """`skywatch score` as a user runs it, learning everything from the traffic."""
 
 import json
+from collections import Counter
 
+import numpy as np
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
@@ -118,3 +120,26 @@ def test_the_really_spoofed_flight_opens_one_incident_across_its_gaps(tmp_path):
     alerts = score(world, tmp_path)[1].to_pylist()
     assert [alert["state"] for alert in alerts].count("opened") == 1
     assert evaluate(world, tmp_path)["attacks"]["recorded"]["alerted_share"] == 1
+
+
+def test_late_verdicts_have_a_file_of_their_own_and_every_kind_is_counted(world, tmp_path):
+    frames = pq.read_table(world / "recording.parquet")
+    times = frames["server_time"].to_numpy()
+    start = times[0] + 60
+    stalled = pc.ends_with(frames["receiver"].cast("string"), "3").to_numpy()
+    times = np.where(stalled & (times > start), np.maximum(times, start + 30), times)
+    frames = frames.drop_columns("server_time").append_column("server_time", [times])
+    recording = tmp_path / "stalled.parquet"
+    pq.write_table(frames.take(np.argsort(times, kind="stable")), recording)
+
+    said = skywatch("score", recording, "--receivers", world / "receivers.csv", "--out", tmp_path)
+
+    numbered, late = (pq.read_table(tmp_path / f"{name}.parquet") for name in ("verdicts", "late"))
+    assert numbered["seq"].null_count == 0 and late["seq"].null_count == len(late) > 10
+    first = numbered.filter(pc.field("revision") == 0)["verdict"].to_pylist()
+    kinds = Counter(first + late["verdict"].to_pylist())
+    for kind in "clean", "suspect", "insufficient_coverage":
+        assert f" {kinds[kind]:,} {kind}" in said
+    assert f" {len(late):,} were late" in said
+    assert numbered["callsign"].null_count < 0.5 * len(numbered)
+    assert numbered["altitude_ft"].null_count == 0
