@@ -47,6 +47,13 @@ def test_after_seq_is_not_told_wrongly_beside_a_misdated_message():
     assert verdict["after_seq"] in (21, None)
 
 
+def test_a_position_sent_again_is_not_put_before_its_first_sending():
+    stage = Stage().fly(0, 5).fly(10, 10.5).fly(11, 30)
+    stage.send(10.5, cruise(10), cruise(10.5), range(3), late_s=9.5, flags=BACKLOG, clocked=False)
+    (verdict,) = late(stage.run())
+    assert verdict["after_seq"] in (11, None)
+
+
 def test_a_message_from_before_the_first_is_after_seq_0():
     (verdict,) = late(hold(Stage().fly(5, 30), 2, 2.5, 20).run())
     assert (verdict["after_seq"], verdict["verdict"]) == (0, "insufficient_coverage")

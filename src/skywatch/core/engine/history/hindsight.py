@@ -143,7 +143,10 @@ def _by_time(entries: Array, time: float, margin_s: float) -> int:
 
 @inner
 def _by_place(entries: Array, body: int) -> tuple[int, float]:
-    """The only gap that the position lies in, and how far along it."""
+    """The only gap that the position lies in, and how far along it.
+
+    A position can be sent twice, so one at either end of a gap may as well lie outside it.
+    """
     nearest, least = 0, 1 << 17
     for index in range(len(entries)):
         key = entries[index].key
@@ -154,10 +157,10 @@ def _by_place(entries: Array, body: int) -> tuple[int, float]:
         earlier, later = entries[after - 1], entries[after]
         if later.time - earlier.time > 2.5 * _LEAST_APART_S:
             share, length_m = _along(earlier, later, body)
-            if length_m > 4.0 * _OVERSHOOT_M and _is_between(share, length_m):
+            if _OVERSHOOT_M < share * length_m < length_m - _OVERSHOOT_M:
                 if found != NONE:
                     return NONE, 0.0
-                found, found_share = after, min(max(share, 0.01), 0.99)
+                found, found_share = after, share
     return found, found_share
 
 
