@@ -42,7 +42,7 @@ from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
-from skywatch.formats.tick import Bookmark, Consumed, Progress, Tick, encode_tick
+from skywatch.formats.tick import Bookmark, Consumed, Progress, SavedTick, encode_tick
 from skywatch.history.archive import building
 from skywatch.history.archive import node as archiving
 from skywatch.history.archive.catalogue import Catalogue
@@ -89,7 +89,7 @@ def entries(simulation: Simulation, layout: Layout, calibrating_s: list[float]) 
         for shard in range(layout.shards):
             ours = shard_of(outcome.verdicts["head"], layout.shards) == shard
             share = with_verdicts(outcome, np.flatnonzero(ours))
-            tick = Tick(
+            tick = SavedTick(
                 Progress(now, now, consumed, 0, Bookmark(0, 0)), share, Regions([]).route(share)
             )
             yield now, logs.shard_log(0, shard), encode_tick(tick)

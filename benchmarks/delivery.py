@@ -29,7 +29,7 @@ from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
 from skywatch.cluster.planning.ports import is_free
 from skywatch.cluster.registry import Operator, pack_region
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome, Verdict
-from skywatch.formats.tick import Tick
+from skywatch.formats.tick import SavedTick
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.delivery.turn import Turn
@@ -90,7 +90,7 @@ def make_outcome(count: int, copies: int, rng: np.random.Generator) -> Outcome:
     return Outcome(now, "e2-0123456789abcdef", rows, receptions, np.zeros(0, LOST), [])
 
 
-def make_ticks(load: Load, operators: list[Operator], count: int) -> list[Tick]:
+def make_ticks(load: Load, operators: list[Operator], count: int) -> list[SavedTick]:
     rng, regions = np.random.default_rng(), Regions(operators)
     size = round(load.verdicts_per_s / load.shards * load.layout.tick_s)
     return [make_tick(make_outcome(size, load.copies, rng), regions=regions) for _ in range(count)]
@@ -109,7 +109,7 @@ async def write(access: Access, load: Load, operators: list[Operator]) -> None:
                 now = time.time()
                 progress = replace(tick.progress, now=now - 0.2, issued=now)
                 outcome = replace(tick.outcome, issued=now)
-                publisher.add(number, Tick(progress, outcome, tick.routes))
+                publisher.add(number, SavedTick(progress, outcome, tick.routes))
 
 
 async def dispatch(access: Access, load: Load) -> None:

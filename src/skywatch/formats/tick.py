@@ -52,7 +52,7 @@ class Progress(msgspec.Struct, frozen=True):
         return min([self.now, *(read.through for read in self.consumed.values())])
 
 
-class Tick(msgspec.Struct, frozen=True):
+class SavedTick(msgspec.Struct, frozen=True):
     progress: Progress
     outcome: Outcome
     routes: Routes
@@ -63,16 +63,16 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     decisions: memoryview
 
 
-def encode_tick(tick: Tick) -> bytes:
+def encode_tick(tick: SavedTick) -> bytes:
     decisions = zstandard.compress(pack(_DECISIONS_FORMAT, (tick.outcome, tick.routes)), 1)
     return pack(FORMAT, _Stored(tick.progress, memoryview(decisions)))
 
 
-def decode_tick(payload: bytes) -> Tick:
+def decode_tick(payload: bytes) -> SavedTick:
     stored = _stored(payload)
     decisions = zstandard.decompress(stored.decisions)
     outcome, routes = unpack(_DECISIONS_FORMAT, decisions, tuple[Outcome, Routes])
-    return Tick(stored.progress, upgraded(outcome), routes)
+    return SavedTick(stored.progress, upgraded(outcome), routes)
 
 
 def decode_progress(payload: bytes) -> Progress:

@@ -17,7 +17,7 @@ from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, SQUITTER
 from skywatch.formats.receptions import Header, decode_batch, encode_entry, first_id_of
 from skywatch.formats.steps import Position, Step, encode_step
-from skywatch.formats.tick import Bookmark, Consumed, Progress, Tick, decode_tick, encode_tick
+from skywatch.formats.tick import Bookmark, Consumed, Progress, SavedTick, decode_tick, encode_tick
 from skywatch.history.archive import node as archiver
 from skywatch.history.archive.catalogue import Catalogue, decode_segment
 from skywatch.history.archive.folder import Folder
@@ -232,4 +232,6 @@ class _Shard:
         if last - self._bookmark.tick == CHECKPOINT_TICKS:
             self._bookmark = Bookmark(last, await self._checkpoints.append(b"%d" % last))
         progress = Progress(now, now, consumed, calibration, self._bookmark, successors)
-        await self.writer.append(encode_tick(Tick(progress, outcome, Regions([]).route(outcome))))
+        await self.writer.append(
+            encode_tick(SavedTick(progress, outcome, Regions([]).route(outcome)))
+        )

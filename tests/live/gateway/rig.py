@@ -15,7 +15,7 @@ from skywatch.cluster.config import Config, Layout, Machine, NodeSpec, Role
 from skywatch.cluster.logs import REGISTRY, shard_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Token, token_digest
-from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
+from skywatch.formats.tick import Bookmark, Progress, SavedTick, encode_tick
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
@@ -55,7 +55,7 @@ def make_tick(decided, successors=0, regions=REGIONS, partial=0):
     progress = Progress(
         now, decided.issued, {}, 1, Bookmark(0, 0), successors, partial > 0, partial > 1
     )
-    return Tick(progress, decided, regions.route(decided))
+    return SavedTick(progress, decided, regions.route(decided))
 
 
 def tick_entry(decided, successors=0, regions=REGIONS):

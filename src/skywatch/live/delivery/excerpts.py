@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from skywatch.base.jit import Array
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.formats.routes import Recipients, Routes
-from skywatch.formats.tick import Progress, Tick
+from skywatch.formats.tick import Progress, SavedTick
 
 _NOBODY = Recipients([], [0], np.zeros(0, "u4"))
 
@@ -64,7 +64,7 @@ class Excerpt(msgspec.Struct, array_like=True):
     size: int = 0  # bytes of rows
     more: bool = False  # it was full before the log ended
 
-    def extend(self, query: Query, tick: Tick) -> None:
+    def extend(self, query: Query, tick: SavedTick) -> None:
         """Take in the next entry of the log."""
         self.watermark = Watermark.of(tick.progress)
         if tick.progress.successors:
@@ -80,7 +80,7 @@ def size_of(outcome: Outcome) -> int:
     return outcome.verdicts.nbytes + outcome.receptions.nbytes + outcome.lost.nbytes
 
 
-def _shares(tick: Tick, operators: set[str]) -> tuple[Outcome, Routes] | None:
+def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | None:
     rows, verdicts = _in_turn(tick.routes.verdicts, operators)
     gone, lost = _in_turn(tick.routes.lost, operators)
     if not len(rows) and not len(gone):
@@ -100,7 +100,7 @@ def _in_turn(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipi
     return rows, Recipients([*own], starts, np.arange(len(rows), dtype="u4"))
 
 
-def _incidents(tick: Tick) -> tuple[Outcome, Routes] | None:
+def _incidents(tick: SavedTick) -> tuple[Outcome, Routes] | None:
     outcome, recipients = tick.outcome, tick.routes.verdicts
     named = outcome.verdicts["incident"] != 0
     if not outcome.incidents and not named.any():

@@ -14,7 +14,7 @@ import msgspec
 from prometheus_client import Counter
 
 from skywatch.base.packing import pack, unpack
-from skywatch.formats.tick import Progress, Tick
+from skywatch.formats.tick import Progress, SavedTick
 from skywatch.live.delivery.excerpts import Excerpt, Query, Watermark, size_of
 from skywatch.storage.log import Bus, Message
 from skywatch.storage.log.bus import MESSAGE_BYTES
@@ -46,13 +46,13 @@ class Publisher:
     def __init__(self, bus: Bus, log: str, last: int, machine: str) -> None:
         """The first tick added will be the one after entry `last`."""
         self._bus, self._subject, self._machine = bus, subject(log), machine
-        self._ticks: deque[Tick] = deque()
+        self._ticks: deque[SavedTick] = deque()
         self._last, self._room = last, KEEP_BYTES
         self._watermark: Watermark | None = None
         self._moved_at = 0.0
         self._moved = asyncio.Event()
 
-    def add(self, number: int, tick: Tick) -> None:
+    def add(self, number: int, tick: SavedTick) -> None:
         """Call this for each tick once it is committed."""
         assert number == self._last + 1
         self._ticks.append(tick)

@@ -27,7 +27,7 @@ from skywatch.formats.tick import (
     Bookmark,
     Consumed,
     Progress,
-    Tick,
+    SavedTick,
     decode_progress,
     decode_tick,
     encode_tick,
@@ -127,7 +127,7 @@ def _seal_after(progress: Progress, successors: int) -> bytes:
     nothing = np.zeros(0, VERDICT), np.zeros(0, np.int64), np.zeros(0, LOST)
     outcome = Outcome(progress.issued, "", *nothing, [])
     sealed = msgspec.structs.replace(progress, successors=successors)
-    return encode_tick(Tick(sealed, outcome, Regions([]).route(outcome)))
+    return encode_tick(SavedTick(sealed, outcome, Regions([]).route(outcome)))
 
 
 async def _end_of(store: Store, shard: Shard, seal: int, keep: Keep) -> Checkpoint:

@@ -18,7 +18,7 @@ from skywatch.core.engine.snapshot import Keep
 from skywatch.core.intake.records import empty_batch, joined
 from skywatch.core.model.model import Model
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
-from skywatch.formats.tick import Bookmark, Progress, Tick, encode_tick
+from skywatch.formats.tick import Bookmark, Progress, SavedTick, encode_tick
 from skywatch.history.models.parts import Models
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.agreement import agree, everyone
@@ -74,7 +74,7 @@ class Replica:
         self._reach(progress)
         return outcome
 
-    async def verify(self, tick: Tick) -> None:
+    async def verify(self, tick: SavedTick) -> None:
         if not agree(tick.outcome, await self.rerun(tick.progress), self._keep):
             self.dirty = True
             raise Diverged(f"entry {self.number} of {self._shard.log} came out differently")
@@ -86,14 +86,14 @@ class Replica:
 
     async def decide(
         self, writer: Writer, due: TickInput, clock: float, regions: Regions
-    ) -> tuple[Tick, Training]:
+    ) -> tuple[SavedTick, Training]:
         """Run a new tick and commit it."""
         self.dirty = True
         progress, model = self.progress_after(due, clock), self.models.current.model
 
-        def work() -> tuple[Tick, Training, bytes]:
+        def work() -> tuple[SavedTick, Training, bytes]:
             outcome, training = self._run(due.slices, model, progress)
-            tick = Tick(progress, outcome, regions.route(outcome))
+            tick = SavedTick(progress, outcome, regions.route(outcome))
             return tick, training, encode_tick(tick)
 
         tick, training, entry = await asyncio.to_thread(work)
