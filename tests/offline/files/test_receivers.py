@@ -59,6 +59,7 @@ def test_uuids_are_needed_only_for_live_feeds(tmp_path):
         (CLEAN.replace("Zürich", "007"), "row 3: id '007' is also in row 2"),
         (CLEAN.replace("Zürich,", f"b,{UUID}"), "row 3: uuid is also in row 2"),
         (CLEAN.replace(UUID, UUID[:-1]), "row 2: uuid is not hex"),
+        (CLEAN.replace("007", "a\x1b"), "row 2: id .* has a control character"),
         (CLEAN.replace("alt_m", "height"), "has no column alt_m"),
         ("id,lat,lon,alt_m\n", "lists no receivers"),
     ],

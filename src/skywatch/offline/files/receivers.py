@@ -13,6 +13,7 @@ from skywatch.core.model.sites import Sites, make_sites
 from skywatch.offline.files.tables import Rows, read_csv
 
 _LIMITS = {"lat": (-90, 90), "lon": (-180, 180), "alt_m": (-20_000, 100_000)}
+_CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
 
@@ -32,6 +33,8 @@ def read_receivers(path: Path) -> Receivers:
         for index, name in enumerate(rows.columns["id"].to_pylist()):
             if not name or name in ids:
                 raise InputError(rows.describe(index, "id", f"is also in row {ids.get(name)}"))
+            if _CONTROL.search(name):
+                raise InputError(rows.describe(index, "id", "has a control character"))
             ids[name] = rows.numbering[index]
             uuids.append(_uuid(rows, index, uuid_rows))
     if not ids:
