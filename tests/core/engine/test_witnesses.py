@@ -137,6 +137,18 @@ def test_a_rough_clock_may_be_a_misplaced_site_so_its_pair_needs_a_far_wider_gap
     assert bool(stage.incidents) == alerted
 
 
+@pytest.mark.parametrize("error_s", [1e-4, 1.0])
+def test_a_clock_that_jumps_does_not_enlarge_the_offset_that_a_pair_has_shown(error_s):
+    spoofed = partial(cruise, east_km=5)
+    stage = Stage().fly(0, 20, claim=spoofed, by=PAIR)
+    stage.clock_errors_s[PAIR[0]] = error_s
+    stage.fly(20, 20.5, claim=spoofed, by=PAIR)
+    stage.clock_errors_s[PAIR[0]] = 0
+    stage.fly(20.5, 70, claim=spoofed, by=PAIR).run()
+    assert stage.incidents[-1].time - T0 > 60
+    assert 2 < stage.incidents[-1].largest_offset_km < 5.5
+
+
 def test_one_of_two_receivers_that_mistimes_many_frames_convicts_nobody():
     stage, rng = Stage(), np.random.default_rng(0)
     for t in np.arange(0, 900, 0.5):

@@ -134,7 +134,10 @@ def truth(track: Record, claim: Record) -> tuple[float, float, float, float]:
     if claim.time - found.time < _TRUTH_LASTS_S and not coarse_km < radius_km:
         lat, lon = to_lat_lon((claim.x + found.dx, claim.y + found.dy, claim.z + found.dz))
         offset_m = math.sqrt(found.dx * found.dx + found.dy * found.dy + found.dz * found.dz)
-        return lat, lon, radius_km, max(1e-3 * (offset_m - found.radius_m), 1e-3 * track.misfit_m)
+        misfit_m = track.misfit_m
+        if track.reason != Reason.HEIGHT.value:  # beyond the place found, it is a clock's fault
+            misfit_m = min(misfit_m, offset_m + found.radius_m)
+        return lat, lon, radius_km, 1e-3 * max(offset_m - found.radius_m, misfit_m)
     if math.isnan(coarse_km):
         coarse = track.reason == Reason.FINGERPRINT.value
         return math.nan, math.nan, math.nan, COARSEST_KM if coarse else 1e-3 * track.misfit_m

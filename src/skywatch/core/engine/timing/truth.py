@@ -25,8 +25,9 @@ def locate(
     point = (claim.x, claim.y, claim.z)
     guess = moved(point, (truth.dx, truth.dy, truth.dz), 1.0)
     least_m, shared_m = _least_errors_m(ranges, count)
-    if track.timing_against < 1.0:  # the case rests on every receiver
-        track.misfit_m = max(track.misfit_m, least_m)
+    if track.timing_against < 1.0:  # the case rests on every receiver, and one may be mistimed
+        repeated_m = min(track.misfit.wide_m[0], track.misfit.wide_m[1])
+        track.misfit_m = 0.5 * repeated_m if repeated_m else track.misfit_m
     elif count > 2:
         track.misfit_m = shared_m
     found, radius_m, agreeing = fix.locate(ranges, count, guess, claim.alt_m, height_m)
