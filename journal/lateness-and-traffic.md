@@ -44,7 +44,14 @@ the cost of messages: 12 logs times 24 scorers, and 12 shards times 12 gateways,
 | Busy machines were taken for [slow ones](slow-machines.md). | |
 | Each keeper probed eleven others ten times a second, and each supervisor asked them all for the time every second. | A quarter and a tenth as often. |
 
-These went in together, and were not measured one by one on twelve machines. Fewer shards would also have cut messages, but
+With these, and the calibrator's and ingest's own cures, twelve machines held 1.99 million a second for 300 s: a p99 of
+1.7 s on 19.3 cores, with no process over 0.42. Skywatch had four cores of each, and the tunnels others. They sent 176 bytes a
+reception, 22 of them to operators, and wrote 147. The cures went in together, and were not measured one by one.
+
+That run showed scorers reading 8 bytes a reception of a log that holds 0.1. Each read of one entry began with a search that
+downloaded several. A lane now remembers where the last read ended.
+
+Fewer shards would also have cut messages, but
 a writer would then take 0.6 cores, and could not make up a 30 s pause in 20 s.
 
 ## The roofline

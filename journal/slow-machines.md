@@ -22,16 +22,17 @@ pass there. A link's quickest round trip is subtracted, so distance is not slown
 ## Results
 
 `python -m benchmarks.machines --machines 4`, 46,000 receptions a second with one connection each, on a busy 32-core host.
-One run, each fault for 20 s on one machine.
+Two runs, with each fault for 20 s on one machine. The second came after the cures below, but for the last.
 
-| fault | called slow after | duty moved after | worst 15 s p99 | further moves while it lasted |
-| --- | --- | --- | --- | --- |
-| stopped for 0.2 s in every 0.3 | 2.6 s | 4.4 s | 2.2 s | 0 |
-| 0.3 s for each sync | 2.3 s | 3.4 s | 4.2 s | 0 |
-| 5 Mbit/s out | 2.4 s | 2.1 s, by being outpaced | 6.2 s | 0 |
+| fault | called slow after | duty moved after | worst 15 s p99 |
+| --- | --- | --- | --- |
+| stopped for 0.2 s in every 0.3 | 2.6 s, 4.3 s | 4.4 s, 6.8 s | 2.2 s, 2.3 s |
+| 0.3 s for each sync, under `strace` | 2.3 s, 2.9 s | 3.4 s, 4.3 s | 4.2 s, 6.6 s |
+| 5 Mbit/s out | 2.4 s, 2.4 s | 2.1 s, 5.6 s | 6.2 s, 5.9 s |
 
-No message went without a verdict. The 6.2 s were probably messages that only that machine's ingest node heard. It now
-sends its feeders away when it is both slow and behind.
+No message went without a verdict, and no duty moved twice while a fault lasted. A p99 of 5 s was missed in three of
+the six, and a move within 5 s in two. We did not trace them. On the choked link the writer's own heartbeat,
+which says that it is slow, waits in the queue; its standby could act on the keeper's word instead.
 
 ## What went wrong
 
@@ -45,3 +46,5 @@ sends its feeders away when it is both slow and behind.
   nothing, counted since its own last pause.
 - **A real-time hog was missed for 27 s.** It took two thirds of each tenth of a second, so no timer was 60 ms late. The
   keeper now takes the mean lateness of six naps of random length, less its own work, against 12 ms.
+- **A choked link seemed well again** 15 s after its load had left, so a longer fault would have flapped. A machine that was
+  slow by its network now waits 30 s, and twice as long after each relapse.

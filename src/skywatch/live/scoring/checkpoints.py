@@ -82,7 +82,7 @@ class Checkpointer:
         self._replicated_at = self._saved_at = replica.progress.now
         self._saved_tick = replica.number
         self._request: Message | None = None
-        self._wanted = 0  # the entry that it asks for
+        self._wanted = 0  # the request is for a checkpoint at this tick or later
         self._taken = asyncio.Queue[tuple[Checkpoint, bool]](1)  # and whether to replicate it
         self._saving = False
 

@@ -92,6 +92,6 @@ class Inputs:
 def read_slice(number: int, payload: bytes, shard: Shard) -> Slice:
     header = decode_header(payload)
     batch = decode_batch(payload, shard.index, shard.count)
-    # A backlog's old receptions ride in later entries, which must not be taken before their time.
+    # An entry may hold a backlog's old receptions beside its live ones. The live ones set its time.
     first = float(batch.receptions["server_time"].min(initial=header.through))
     return Slice(number, max(first, header.since + 1e-6), header.through, batch, header.backlog)

@@ -137,7 +137,8 @@ class Pacer:
     def step(self, clock: float, uptime_s: float) -> TickInput | None:
         """Take the next tick's input, unless none is due."""
         now = self._next_time(clock, uptime_s)
-        # If the others have stopped, a log that is behind them can only go on in ticks of its own.
+        # A tick may leave the time as it is, to make room for a log whose queue is full of old
+        # entries. Otherwise that log could never catch up while the others are stopped.
         if now == self.now and not any(map(self._is_blocked, self._logs)):
             return None
         slices, budget = [], self._budget(clock, uptime_s, now)

@@ -65,7 +65,7 @@ async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
     saved = await (await store.ledger(shard.checkpoints)).get(bookmark.number)
     snapshot = await asyncio.to_thread(_state_after, entries, saved.data, bookmark.tick)
     before, consumed = await first_tick_within(_UNJUDGED_S) - 1, dict[int, Consumed]()
-    if before or shard.generation:  # else it all came within that time
+    if before or shard.generation:  # otherwise the cluster is so new that all its input is owed
         consumed = decode_progress((await log.get(max(before, oldest))).data).consumed
     owed = await _input_between(store, shard, consumed, progress.consumed)
     return Checkpoint(last, progress, snapshot, owed)
@@ -94,7 +94,8 @@ async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint
     ends = [await _end_of(store, *each, keep) for each in zip(parents, seals, strict=True)]
     progress = _furthest([end.progress for end in ends])
     owed = []
-    for parent, end in zip(parents, ends, strict=True):  # with what only another had reached
+    # The old shards stopped at different entries. Each is owed its input up to the furthest's.
+    for parent, end in zip(parents, ends, strict=True):
         behind = end.progress.consumed
         owed += [end.owed, await _input_between(store, parent, behind, progress.consumed)]
     snapshot = Engine.restore([end.snapshot for end in ends], keep).snapshot()

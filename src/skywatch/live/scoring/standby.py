@@ -105,7 +105,8 @@ class Standby:
         """Whether it is left idle by a writer that has a backlog, and is not gaining on it."""
         looked_at, self._looked_at = self._looked_at, self._node.now()
         if self._looked_at - looked_at > _PAUSED_S:
-            self._losing_ticks = 0  # the backlog is from a pause that both scorers may have shared
+            # This process was paused. If the writer was too, its backlog does not show it slow.
+            self._losing_ticks = 0
         if (replica := self.replica) is None or self._losing_ticks < _LOSING_TICKS:
             return False
         idle = not replica.dirty and replica.number >= (self.duty.rival_last or 0)
