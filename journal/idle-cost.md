@@ -21,6 +21,10 @@ One run each, of 10 to 30 s, on a 32-core host with a load of 20 to 50. Its nois
 | ingest writes no empty entries | 0.65 | 0.35 | 0.25 |
 | two Go processors, and a millisecond of timer slack | 0.41 | 0.16 | |
 | teachers wait instead of polling, and beat more slowly; idle lanes are polled at one replica | 0.28 | 0.13 | 0.24 |
+| keepers probe half as often, and keep one connection; 90 s, with a load of about 20 | 0.22 | | 0.99 |
+
+The last run's writes are higher, probably since 90 s takes in the ticks and steps that come twice a minute or less.
+With the host's load at 120, that code took 0.28 cores.
 
 The third was a surprise. We had expected the cost to be in messages, but `perf` showed threads waking each other, and
 Go's monitor napping for 20 µs at a time whenever anything ran. The three servers of one cluster were given different

@@ -48,3 +48,6 @@ which says that it is slow, waits in the queue; its standby could act on the kee
   keeper now takes the mean lateness of six naps of random length, less its own work, against 12 ms.
 - **A choked link seemed well again** 15 s after its load had left, so a longer fault would have flapped. A machine that was
   slow by its network now waits 30 s, and twice as long after each relapse.
+- **A returning scorer left its shard with no writer for 45 s**, on overloaded machines. Probably it missed a second of the
+  busy writer's heartbeats, and fenced before it had loaded. A scorer now catches up first, and gives up if the writer is
+  heard again. That costs a real takeover nothing, since it could not have ticked sooner.

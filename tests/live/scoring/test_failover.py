@@ -382,6 +382,34 @@ def test_a_standby_gives_way_only_while_it_is_far_behind_a_living_writer(monkeyp
     assert longest_pause_s(cluster.ticks(), 5) < 1.5
 
 
+def test_a_scorer_that_is_still_loading_deposes_no_writer_that_only_paused(monkeypatch):
+    load = Replica.load
+
+    async def slowly(*arguments):
+        await asyncio.sleep(12)
+        return await load(*arguments)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(10)
+        cluster.nodes["scorer-0a"].kill()
+        await asyncio.sleep(5)
+        monkeypatch.setattr(Replica, "load", slowly)
+        cluster.nodes["scorer-0a"].revive()
+        await asyncio.sleep(2)
+        cluster.nodes["scorer-0b"].freeze()
+        await asyncio.sleep(1.5)
+        cluster.nodes["scorer-0b"].revive()
+        await asyncio.sleep(16)
+        assert cluster.active("scorer") == "scorer-0a"  # with no wait as for a slow one
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    assert longest_pause_s(cluster.ticks(), 5) < 1.8
+
+
 def test_a_pause_of_both_scorers_moves_no_duty(monkeypatch):
     step = Inputs.step
 

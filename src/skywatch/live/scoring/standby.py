@@ -5,7 +5,6 @@ One that cannot get the committed result has diverged, and starts again from a l
 
 import asyncio
 from contextlib import aclosing
-from functools import partial
 from typing import Final
 
 from prometheus_client import Counter
@@ -27,6 +26,7 @@ _GAIN_S: Final = 0.1  # in one tick
 _LOSING_TICKS: Final = 4
 _PAUSED_S: Final = 1.0
 _PATIENCE_S: Final = 5.0
+_POLL_S: Final = 0.02
 _RETRY_S: Final = 2.0
 
 _DIVERGENCES = Counter("skywatch_divergences", "Times that committed ticks could not be run again")
@@ -49,8 +49,14 @@ class Standby:
         self.replica: Replica | None = None
         self.diverged: Diverged | FormatError | None = None
         rank = node.group.index(node.spec)
-        bus, warn = node.store.bus, partial(warn_writer, node.store.bus, shard)
-        self.duty = Duty(bus, log, rank, self._is_caught_up, self._outpaces_writer, warn=warn)
+        self.duty = Duty(
+            node.store.bus,
+            log,
+            rank,
+            self._is_caught_up,
+            self._outpaces_writer,
+            prepare=self._prepare,
+        )
         self._losing_ticks = 0  # in a row, in which the writer gained nothing on the clock
         self._looked_at = 0.0
         self._loaded = Bookmark(0, 0)
@@ -92,8 +98,17 @@ class Standby:
                 while await self._checkpoint(since) == self._loaded:
                     await asyncio.sleep(_RETRY_S)
 
+    async def _prepare(self, last: int) -> None:
+        """Catch up before fencing. A writer that only seemed dead can go on meanwhile."""
+        while last and not (self.diverged or self._is_near(last)):
+            await asyncio.sleep(_POLL_S)
+        if self.duty.rival_last is not None:
+            await warn_writer(self._node.store.bus, self._shard)
+
     def _is_caught_up(self) -> bool:
-        last = self.duty.rival_last or 0
+        return self._is_near(self.duty.rival_last or 0)
+
+    def _is_near(self, last: int) -> bool:
         return self.replica is not None and self.replica.number >= last - CAUGHT_UP_TICKS
 
     def _could_take_over(self) -> bool:

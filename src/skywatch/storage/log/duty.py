@@ -47,7 +47,7 @@ class Duty:
     A standby that is `ready` also relieves a writer on a slow machine, or one that it `outpaces`.
     With `hands_back` false, whoever has the duty keeps it while it is well. A job that no verdict
     waits for can have a longer `beat_s`, which stretches every wait and costs an idle cluster less.
-    `warn` is awaited before a writer that is still heard is deposed.
+    `prepare` is given the log's last entry, and is awaited just before each takeover.
 
     while True:
         async with duty.turn() as writer:
@@ -63,11 +63,11 @@ class Duty:
         outpaces: Callable[[], bool] = lambda: False,
         hands_back: bool = True,
         beat_s: float = BEAT_S,
-        warn: Callable[[], Awaitable[None]] | None = None,
+        prepare: Callable[[int], Awaitable[None]] | None = None,
     ) -> None:
         self._bus = bus
         self._log = log
-        self._rank, self._beat_s, self._warn = rank, beat_s, warn
+        self._rank, self._beat_s, self._prepare = rank, beat_s, prepare
         self._ready, self._outpaces, self._hands_back = ready, outpaces, hands_back
         self._subject = f"duty.{log.name}"
         self._epoch = 0  # the highest heard of
@@ -91,7 +91,8 @@ class Duty:
             writer = await self._stand_by(inbox)
             self._epoch, writer.has_standby = max(self._epoch, writer.epoch), True
             # A machine that is known to be slow says itself when it is well again.
-            relieving = bool(self._rival and not self._rival.slow and self._is_outpacing())
+            well = self._rival and not self._rival.slow and self._silent < RANK_BEATS
+            relieving = bool(well) and self._is_outpacing()
             self._unheard_turns += 1
             self._short_turns += 1
             self._rival = None
@@ -125,13 +126,13 @@ class Duty:
 
     async def _take_over(self) -> Writer:
         # Fencing one lane while the other has no leader would leave the log with no writer at all.
-        await self._log.last()
+        last = await self._log.last()
         if self._rival and self._rival.stalled:
             await asyncio.sleep(RECOVERY_S)
         elif not self._epoch:  # an election may have used up the preferred node's head start
             await asyncio.sleep(HEAD_START_S * self._rank)
-        elif self._warn and self.rival_last is not None:
-            await self._warn()
+        if self._prepare:
+            await self._prepare(last)
         return await self._log.take_over()
 
     def _listen(self, inbox: Inbox) -> None:
