@@ -66,7 +66,7 @@ be used. A mask of 64 bits for each aircraft spares a first copy the search of i
 7.4 s against 4.7, with the samples on the prefetches themselves. Our reading is that each waits
 for its address to be translated, and that a loop full of unpredictable branches overlaps few of
 them. As short loops over 64 receptions, grouping takes 5.2-5.9 s. It is the largest single item,
-and no better than before this round.
+and no better than before.
 
 **The fingerprint's fit** worked out range, elevation and bearing for 31 places and some 70
 witnesses, with branches and table look-ups in between, and then all again for a second power. With

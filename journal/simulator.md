@@ -80,3 +80,29 @@ frame of impossible length. A bad number is an error, since it means that the fi
 LocaRDS messages are minutes apart, so none would decode without a made-up partner. We first marked the partner as an
 MLAT result, to keep it out of the evidence, but those are not decoded at all: 1,164 of 1,439 positions stayed null. A
 plain copy with one witness and no clock decodes them all.
+
+## The cases that real networks meet
+
+An independent world found wrong answers that ours could not show: it had no coast, no spoofer that stays on, and no
+honest aircraft with bad avionics. We added them apart from the detector's changes, and checked them by running cb68ade
+on them first. One seed each:
+
+| cb68ade alerts | the independent world | ours |
+| --- | --- | --- |
+| all episodes: in 5 s, in 30 s, ever | 64, 85, 93% | 72, 90, 91% (312 episodes) |
+| on a coast, with 2, 3 and 4 hearers, in 30 s | 10, 23, 40% | 7, 38, 50% (14, 13 and 14 episodes) |
+
+So ours is somewhat kinder, and a figure from it should be read as a few points high.
+
+- The truth holds each message's number of copies, not who heard it. So an episode's *hearers* are the most copies of
+  one message in its first 30 s, which undercounts receivers that hear by turns.
+- Velocity frames had been noise. They are now the velocity of the aircraft that the radio heard last, which needs no
+  second pass through the radio channel. Three spoofed aircraft in ten keep their true velocity, as one with inertial
+  navigation would. That share is a guess, made so that a detector cannot count on either.
+- In a siege each aircraft circles in its own phase. A real spoofer puts all at the same point, which is easier to see.
+
+## Merging captures
+
+A capture has no server times, and two of them neither start together nor tick alike. One offset for each would leave
+100 ppm of drift, which is 90 ms in 15 minutes, and would fail at a restart. So the offset is a running median over
+the frames that both hold once. In the test, copies of one message then lie within 10 ms of each other at p99.
