@@ -97,12 +97,13 @@ BUGS = {
         "return int(earlier) if",
         "return int(later) if",
     ),
-    "no message waits for an earlier one": Bug(
+    "one message in 100 counts as overtaken": Bug(
         "most get a seq (speed)",
         "stalled-clients",
         "core/engine/ordering.py",
-        "if gap_s > _NO_ROOM_S:",
-        "if False:",
+        "    since = message.first_seen + precedence.TOGETHER_S\n",
+        "    if message.body % 101 == 0: return True\n"
+        "    since = message.first_seen + precedence.TOGETHER_S\n",
     ),
     "a backlog is numbered as it comes": Bug(
         "in message order (inferred)",

@@ -103,11 +103,12 @@ def _connect(folder):
 
 def _add_deliveries(db, parsed):
     """Each verdict that each client got. The JSON is parsed only once."""
+    quoted = str(parsed).replace("'", "''")
     if not parsed.exists():
         options = "format parquet, compression zstd, partition_by slice, overwrite"
-        db.execute(f"copy ({_DELIVERIES}) to '{parsed}.part' ({options})")
+        db.execute(f"copy ({_DELIVERIES}) to '{quoted}.part' ({options})")
         Path(f"{parsed}.part").rename(parsed)
-    db.execute(f"create view deliveries as from '{parsed}/*/*.parquet'")
+    db.execute(f"create view deliveries as from '{quoted}/*/*.parquet'")
 
 
 def _add_faults(db, faults):
