@@ -105,13 +105,12 @@ BUGS = {
         "    if message.body % 101 == 0: return True\n"
         "    since = message.first_seen + precedence.TOGETHER_S\n",
     ),
-    "a backlog is numbered as it comes": Bug(
+    "one pair of seqs in 50 is swapped": Bug(
         "in message order (inferred)",
-        "freeze-everything",
-        "core/engine/ordering.py",
-        "if best == NONE or precedence.goes_before(message, "
-        "sky.messages[best], sky.copies, clocks):",
-        "if best == NONE or message.body < sky.messages[best].body:",
+        "crash-gateway",
+        "core/engine/tables.py",
+        'rows["seq"].astype(np.int64)',
+        'rows["seq"].astype(np.int64) ^ (rows["seq"] % 100 // 2 == 25)',
     ),
     "gateways reverse a burst": Bug(
         "in sequence",
