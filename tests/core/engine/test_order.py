@@ -114,6 +114,35 @@ def test_a_late_copy_is_a_repeat_only_if_its_counter_shows_it(counted_s, message
     assert sum(frame in each for each in first) == messages
 
 
+@pytest.mark.parametrize("clocked", [True, False], ids=["dated", "undated"])
+def test_a_late_twin_of_a_closed_messages_copy_does_not_join_its_repeat(clocked):
+    stage = Stage().fly(0, 10)
+    stage.send(10, cruise(10), cruise(10), [0, 1, 2], odd=0)
+    for _, time, clock, body, _, receiver, *_ in stage._rows[-2:]:
+        how = {"clocked": clocked, "flags": BACKLOG, "connection": 1}
+        stage.hear(time - 0.01, body, receiver, clock, late_s=2.65, **how)
+    stage.send(10.5, cruise(10), cruise(10.5), [0], odd=0)
+    verdicts = stage.fly(11, 15).run()
+    assert bodies(verdicts) == stage.frames and not late(verdicts)
+    assert [(v["seq"], len(v["receptions"])) for v in verdicts if v["seq"] in (21, 22)] == [
+        (21, 3),
+        (22, 1),
+    ]
+
+
+def test_late_copies_of_a_closed_message_do_not_make_three_of_it_and_its_repeat():
+    stage = Stage().fly(0, 10)
+    stage.send(10, cruise(10), cruise(10), [0, 1, 2], odd=0)
+    stage.send(10.6, cruise(10), cruise(10.6), [0], odd=0)  # it waits for a second witness
+    sent, (_, time, clock, body, *_) = list(stage.frames), stage._rows[-1]
+    stage.hear(time, body, 0, clock, late_s=1.75, connection=1)  # this visit closes the first
+    for t in (10, 10.6):
+        stage.send(t, cruise(10), cruise(t), [3, 4], odd=0, late_s=12.55 - t)
+    verdicts = stage.run()
+    assert bodies(verdicts) == sent and not late(verdicts)
+    assert [len(v["receptions"]) for v in verdicts[20:]] == [3, 3]
+
+
 def test_copies_from_an_ingest_node_that_was_passed_over_take_no_second_seq():
     stage = Stage().fly(0, 10, by=range(6))
     stage.run()

@@ -129,6 +129,10 @@ BREACHES = {
     "one reception named twice": """
         select v.id from (select id, unnest(receptions) as used from verdicts) v
         join copies c on c.id = used group by v.id, receiver having count(*) > 1""",
+    "one reception named for two messages": """
+        select receiver, clock from (select *, unnest(receptions) as used from verdicts) v
+        join copies c on c.id = used where clock > 0 group by receiver, clock, c.bytes
+        having count(distinct coalesce(seq::text, v.id)) > 1 and count(distinct used) > 1""",
     "held too long": f"from paired where issued > given + {LONGEST_HOLD_S}",
 }
 

@@ -8,7 +8,7 @@ import math
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine import dating, pools
 from skywatch.core.engine.context import BLOCK, Tick
-from skywatch.core.engine.matching import match
+from skywatch.core.engine.matching import SURPLUS, match
 from skywatch.core.engine.ordering import GATHERING_S
 from skywatch.core.engine.repeats import note_repeat
 from skywatch.core.engine.state import (
@@ -44,7 +44,9 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, cur
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
         sent, spread_s = dating.sent_at(reception, feeds)
         aircraft = sky.aircraft[slots[row]]
-        index, held, repeat = match(aircraft, sky, reception, sent, spread_s, tick.clocks)
+        index, held, repeat = match(aircraft, sky, reception, sent, spread_s, tick)
+        if index == SURPLUS:
+            continue
         if index == NONE:
             index = _open(aircraft, sky, reception, tick.now)
         message = sky.messages[index]

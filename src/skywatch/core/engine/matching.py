@@ -7,12 +7,13 @@ calibrated clocks show two transmissions. Time decides only for an aircraft that
 """
 
 import math
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import Tick
 from skywatch.core.engine.repeats import is_repeating, was_repeated
 from skywatch.core.engine.state import (
     NONE,
@@ -27,6 +28,9 @@ from skywatch.core.intake.clock import COUNTS_PER_S, clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
 from skywatch.core.model.clocks import arrival_m
 
+SURPLUS: Final = -2
+"""In place of a message: the copy seems to be of a closed one, and must join no other."""
+
 _FLIGHT_S = 0.01  # longer than any signal takes
 _AGREED_S = 0.25
 _VOTERS = 4
@@ -34,9 +38,9 @@ _VOTERS = 4
 
 @inner
 def match(
-    aircraft: Record, sky: Sky, reception: Record, sent: float, spread_s: float, clocks: Array
+    aircraft: Record, sky: Sky, reception: Record, sent: float, spread_s: float, tick: Tick
 ) -> tuple[int, bool, int]:
-    """The open message that this is a copy of, or NONE.
+    """The open message that this is a copy of, or NONE, or SURPLUS.
 
     Also whether that has this receiver's copy already, and what this shows of its `Repeat`.
     """
@@ -57,7 +61,7 @@ def match(
                 if earlier_s < SETTLE_S and (message.judged or not message.unique):
                     repeat = Repeat.SHOWN.value
             else:
-                counted_s = _by_calibrated_clocks_s(message, sky.copies, reception, clocks)
+                counted_s = _by_calibrated_clocks_s(message, sky.copies, reception, tick.clocks)
                 apart_s *= not abs(counted_s) < _FLIGHT_S
                 if apart_s < best_apart_s and not _is_later(message, sky.copies, counted_s, sent):
                     best, best_apart_s, best_held = index, apart_s, held
@@ -67,8 +71,28 @@ def match(
         dated = spread_s < UNKNOWN_AGE_S and not reception.flags & HEARSAY
         if dated and best_apart_s > SAME_S + 1.5 * spread_s:
             return NONE, False, repeat
-    joins = best != NONE and (noted or repeat != Repeat.SHOWN.value)
-    return best, best_held, Repeat.NONE.value if joins else repeat
+    if best == NONE or (repeat == Repeat.SHOWN.value and not noted):
+        return best, best_held, repeat
+    if best_apart_s and _is_of_closed(sky.messages[best], reception, sent, spread_s, tick.now):
+        return SURPLUS, False, Repeat.NONE.value
+    return best, best_held, Repeat.NONE.value
+
+
+@inner
+def _is_of_closed(
+    message: Record, reception: Record, sent: float, spread_s: float, now: float
+) -> bool:
+    """Whether a late copy may be of the closed message that this open one repeats.
+
+    That one's verdict may name the same reception, as it came over another connection. And if it
+    joined the repeat, its receiver's true copy of the repeat would seem to show a third message.
+    """
+    prompt = message.spread_s < UNKNOWN_AGE_S and message.arrived < message.claim.time + SETTLE_S
+    if not (message.repeat and prompt):  # a backlog's messages are all open together
+        return False
+    if spread_s >= UNKNOWN_AGE_S:
+        return bool(message.judged and reception.clock)
+    return bool(sent < min(message.claim.time - SAME_S, now - SETTLE_S + SAME_S))
 
 
 @inner
