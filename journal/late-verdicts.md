@@ -64,6 +64,58 @@ Those 322 were heard by disjoint receivers, and are one message by the interface
 are 14 in 855,000. Believing a lone first copy's clock up to a lag of 0.6 s, in place of 0.2 s,
 halved that, but took second `seq`s among sick clocks from 15 to 70. We kept 0.2 s.
 
+## Repeats across a stall
+
+The fault rig's last wrong answers were nearly all repeats, about one in each freeze. To see them in
+numbers, we gave 70% of aircraft a position that updates once a second, in place of 5%, and stalled
+one of two ingest nodes ten times in 150 s, for 2 to 15 s. Each figure below sums two worlds of 400
+aircraft, each run frozen and cut off: 900,000 messages and 80,000 repeats.
+
+**A closed message's copies joined its repeat.** The first of two equal messages closes half a second
+before the second. In between, its late copies found only the second, and joined it. Two verdicts
+then named one reception, or that receiver's true copy of the second seemed to show a third message.
+Such a copy is now left out. On fresh seeds:
+
+| | before | after |
+| --- | --- | --- |
+| two connections: receptions named for two messages | 66 | 0 |
+| the same, with 60 clock faults an hour in each receiver | 114 | 26 |
+| one connection: second `seq`s | 3 | 2 |
+| the same, with no clocks | 8 | 0 |
+| two connections, no clocks: second `seq`s | 9 | 9 |
+| one connection: repeats with no verdict | 48 | 48 |
+
+On the tuning seeds the last row rose from 79 to 81. It was 83 until we exempted repeats that came in
+a backlog themselves. The five cases that we read among the sick clocks each had a misdated message
+or copy, which looks like a third transmission between the two.
+
+**A stall parts one receiver's two copies.** The first is judged and closed before the second comes.
+The counters do show two messages, but history keeps neither who heard a message nor their counters,
+which would be 8 bytes a copy against 3.3 a message. We tried time in their place: a clocked copy
+0.32 to 1.1 s after its equal is new, if the aircraft has been seen to repeat itself. On the tuning
+seeds, against the engine before either change:
+
+| | no verdict | a verdict too many | named for two messages |
+| --- | --- | --- | --- |
+| sound clocks | 79 to 7 | 6 to 22 | 80 to 17, where leaving copies out gave 0 alone |
+| sick clocks | 103 to 16 | 69 to 221 | 99 to 82, where it gave 15 alone |
+
+A copy dated half a second wrong looks just like a repeat, so this trades one wrong answer for two
+others, and we left it out. The exact cure is in the ingest node, which sees both frames on one
+connection however long it stalls, and could flag the second. That is the next thing to try.
+
+**With no counters and 1.5 s of jitter on each copy**, 16 of 337,000 messages took a second `seq`,
+before and after. The nine that we read were all bytes that really were repeated. It appears that a
+receiver's slow copy of the first joins the second, and its next copy then shows a third. A real
+third transmission looks the same, except that one receiver may report all three. Asking for that
+would silence an aircraft that has just frozen, so we did not build it.
+
+**After a whole cluster's restart**, 50 messages in one second were out of their true order. In the
+seven that we read, a slow feed's lone copy arrived after the next message, and no receiver heard
+both. Every clock was a moment old, and no track had been heard for 8 s. So nothing that we take for
+proof was there, and they kept their order of arrival, as the exact rule allows. Trusting weaker
+signs is what broke that rule in the tables above.
+
 ## What we got wrong
 
 - **Convicting a late jump on kinematics**, as a live one is. A misdated backlog lies off the path by
