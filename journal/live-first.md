@@ -65,6 +65,32 @@ keeping it only makes them late, so the rule is now lopsided: 5 s behind, unless
 to be slow, and then shut until it has kept up for 5 s. A node keeps 256 files spare, and only a missing or corrupt
 file counts as damaged.
 
+## Closing a port on a full link
+
+With one connection a receiver and a machine held to 1 Mbit/s, one run lost 1,711 receptions. We expected a
+reset of a connection that had been sent away, but those are read to their end. The node had shed its feeders
+for being slow, so its link cleared, and 23 s into the fault it asked for feeders again. The 47 that came cut it off
+within 0.1 s. It closed its port 0.4 s later, with their handshakes still in a queue of 1.5 s. They had opened their
+own ends and written, and the kernel answered with resets.
+
+Two things were wrong. The rewrite had kept the rest after a refusal, and dropped the one after shedding. And
+0.4 s had always been a guess at a round trip.
+
+| option | why not |
+| --- | --- |
+| Only rest for 30 s after being slow. | A longer fault meets the same closing port. |
+| Always close for 2 s or more. | Another guess, and on a clear link it keeps every dialling feeder waiting. |
+| **Rest, and close when the kernel lists no half-open connection to the port** | It needs a limit, 10 s, since a port scanner never finishes. |
+
+A test holds a connection half open with `TCP_DEFER_ACCEPT`. It loses its ten frames on the old code, and none now. The
+fault itself does not tell the versions apart: `local --seed 31015 all-apart choke-machine choke-link` lost nothing
+with both changes, with the closing alone, or with neither, in one run each of about 2.7 million receptions.
+
+An earlier run lost 181 in `choke-machine`, all written 1.65 s in, on connections that were sent away. Its record was
+not kept. That fits a feeder's kernel [giving up a closed socket](stalled-ingest.md#a-reset-needs-a-clear-path), but is not proved:
+`TCPAbortOnTimeout` stayed at 0 in the three runs above, and they lost nothing. Keeping those feeders is no cure, since
+in its first seconds a choke looks like a cut.
+
 ## Size
 
 The aim was fewer lines. Pulses, thaw pacing, resets and cursors went, and one tick now drives everything but

@@ -13,7 +13,7 @@ from skywatch.cluster import edits
 from skywatch.cluster.registry import Change, Receiver
 from skywatch.core.intake.records import YOUNG
 from skywatch.formats.receptions import decode_batch
-from skywatch.live.ingest import door, peers, sweep
+from skywatch.live.ingest import door, peers, ports, sweep
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.enquiry import HubState, ask_about, ask_about_all, ask_nodes
@@ -274,6 +274,61 @@ async def test_a_closing_port_makes_no_connection_that_it_will_not_read(monkeypa
         with pytest.raises(ConnectionRefusedError):
             await rig.connect("r1")
         await stopping
+
+
+@pytest.fixture
+def half_open(monkeypatch):
+    """The node's end of a connection opens only when data comes, as if the last ACK were late."""
+    listen = ports.Ports._listen
+
+    def deferring(*arguments):
+        listener = listen(*arguments)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
+        return listener
+
+    monkeypatch.setattr(ports.Ports, "_listen", deferring)
+
+
+async def test_a_closing_port_waits_for_a_connection_that_only_the_feeder_has_opened(half_open):
+    async with Rig() as rig:
+        reader, _writer = await rig.connect("r0")
+        _, late = await rig.connect()
+        await cut_off(rig, reader)
+        await asyncio.sleep(door.CLOSING_S + 1)
+        late.write(hello(uuid_of("r1")) + messages(range(10)))
+        late.close()
+        rig.world.cuts.clear()
+        await until(lambda: rig.serials(1) == list(range(10)), timeout_s=20)
+
+
+async def test_a_connection_that_stays_half_open_does_not_keep_a_port_shut(half_open, monkeypatch):
+    monkeypatch.setattr(door, "LONGEST_CLOSING_S", 1.0)
+    async with Rig() as rig:
+        reader, _writer = await rig.connect("r0")
+        _, _scanner = await rig.connect()
+        await cut_off(rig, reader)
+        rig.world.cuts.clear()
+        with structlog.testing.capture_logs() as logs:
+            await until(lambda: any(each["event"] == "taking feeders" for each in logs), 20)
+        _, writer = await rig.connect("r1")
+        writer.write(messages([1]))
+        await until(lambda: rig.serials(1) == [1], timeout_s=20)
+
+
+async def test_a_machine_that_was_slow_rests_before_it_asks_for_feeders(monkeypatch):
+    monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
+    monkeypatch.setattr(ingest, "RESTING_TICKS", 5)
+    async with Rig() as rig:
+        bus = rig.nodes[0].store.bus
+        async with bus.subscribe(peers.SUBJECT) as reports:
+            monkeypatch.setattr(type(bus), "slow", property(lambda _: is_slow))
+            is_slow, wants = False, []
+            async for message in reports:
+                wants.append(peers.decode_report(message.data).feeders is not None)
+                is_slow = all(wants)
+                if wants[-1] and not is_slow:
+                    break
+    assert wants.count(False) >= 5
 
 
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):

@@ -10,6 +10,7 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable
+from pathlib import Path
 from typing import Final
 
 from prometheus_client import Counter
@@ -27,10 +28,13 @@ SPARE_FILES: Final = 256
 """Of the process's limit, kept for its disk and its log. Further feeders wait to be accepted."""
 
 CLOSING_S: Final = 0.4
-"""A round trip, in which connections that were begun are made and no others are."""
+"""A closing port begins no connections, and looks this often for those that it had begun."""
+LONGEST_CLOSING_S: Final = 10.0
+"""Meanwhile the port cannot open again, and a port scanner never finishes what it begins."""
 
 _TLS_RECORD_BYTES = 16 * 1024
 _LOG_EVERY_S = 10.0
+_SYN_RECV = "03"
 _SO_ATTACH_FILTER = 26
 _DROP_SYN = (  # in classic BPF: load the TCP flags, and drop the packet if SYN is among them
     (0x30, 0, 0, 13),
@@ -77,11 +81,24 @@ class Door:
                     await asyncio.sleep(0.1)
         finally:
             loop.remove_reader(listener.fileno())
-            with listener:  # closing discards what any connection not yet accepted has sent
-                with contextlib.suppress(OSError):  # a kernel may forbid it
-                    ignore_new_connections(listener)
-                await asyncio.sleep(CLOSING_S)
-                self._accept_waiting(listener, MOST_HANDSHAKES)
+            with listener:
+                await self._accept_last(listener)
+
+    async def _accept_last(self, listener: socket.socket) -> None:
+        """Closing the listener would discard what the connections not yet accepted have sent.
+
+        A feeder writes as soon as its own end is open, which on a full link is seconds before ours.
+        """
+        with contextlib.suppress(OSError):  # a kernel may forbid it
+            ignore_new_connections(listener)
+        for _ in range(round(LONGEST_CLOSING_S / CLOSING_S)):
+            await asyncio.sleep(CLOSING_S)
+            more = await asyncio.to_thread(
+                _has_half_open, listener.family, listener.getsockname()[1]
+            )
+            self._accept_waiting(listener, MOST_HANDSHAKES)
+            if not more:
+                return
 
     def _accept_waiting(self, listener: socket.socket, most: int) -> bool:
         for _ in range(most):
@@ -142,6 +159,17 @@ def _require_spare_files(listener: socket.socket) -> None:
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
     if lowest >= limit - min(SPARE_FILES, limit // 4):
         raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+
+def _has_half_open(family: socket.AddressFamily, port: int) -> bool:
+    """Whether the kernel has answered a SYN to this port, and has yet to hear back."""
+    table = Path("/proc/self/net", "tcp6" if family == socket.AF_INET6 else "tcp")
+    try:
+        rows = (line.split(maxsplit=4) for line in table.read_text().splitlines())
+    except OSError:  # most likely out of file descriptors, so none could be accepted either
+        return False
+    suffix = f":{port:04X}"
+    return any(state == _SYN_RECV and local.endswith(suffix) for _, local, _, state, _ in rows)
 
 
 def ignore_new_connections(listener: socket.socket) -> None:

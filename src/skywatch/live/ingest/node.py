@@ -44,7 +44,8 @@ HOPELESS_TICKS: Final = 25
 """How far behind a node on a healthy machine must be before it sends its feeders away. It is long,
 since moving a feeder can lose frames, and keeping it only makes them late."""
 RESTING_TICKS: Final = 150
-"""From when it refused feeders, until it asks the other nodes for some back."""
+"""From when it refused feeders or its machine was slow, until it asks the other nodes for some.
+A slow machine often looks well as soon as its feeders have left."""
 STOP_TICKS: Final = 15
 """A stopping node waits this long for feeders to hang up, not counting a backlog."""
 LAST_COMMIT_TICKS: Final = 25
@@ -214,7 +215,9 @@ class _Ingest:
     async def _report(self, reports: Inbox) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
         prompt, slow = self._is_prompt, self._node.store.bus.slow
-        has_room = self._ports.are_open and prompt and not slow and self._ticks >= self._rested
+        if slow:
+            self._rested = self._ticks + RESTING_TICKS
+        has_room = self._ports.are_open and prompt and self._ticks >= self._rested
         health = Health(prompt, has_room, slow and not prompt)
         report = self._gossip.exchange(heard, self._node.now(), health)
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
