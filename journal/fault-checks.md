@@ -380,3 +380,78 @@ messages with no verdict / with two / out of order, in about 100,000 (207,000 fo
 | a quarter of the feeders stalled for 90 s | 1 / 0 / 1 | 8 / 10 / 35 |
 | one cut off for 15 s | 3 / 0 / 1 | 5 / 2 / 5 |
 | the most in any of the other eight | 4 / 0 / 6 | 6 / 5 / 15 |
+
+## Late verdicts and two connections
+
+The interface now has a place for every message, so the checks could become exact. "No silence" and "one verdict a message"
+lost their allowance and the excuse for overtaken messages. Ten promises are new, and 28 became 38.
+
+### What is one message
+
+Equal bytes had been left out of "no silence", since they cannot be told apart from outside. But the interface says when they
+are two: a counter or a repeat on one connection shows it. So the rig now takes the most copies that any one receiver has as
+a lower bound on the verdicts, and the simulator's count as the upper. Receivers that ever had more copies than there were
+messages (echoes, merged radios) prove nothing. Nearly every silence and second verdict found since has been of this kind, and
+the old check would have seen none of the silences.
+
+### Who is to blame for a wait
+
+`partial` excuses a message that only the sick node heard. The rig knows which addresses each copy was written to, and which
+nodes it harmed, so it needs nothing from inside. With two connections it also records frames that neither connection took.
+That found the one loss in which the server dropped nothing: it had closed a receiver's only working connection.
+
+The rig's clients stay 3 s on a silent gateway, though the interface would let them leave after one. Changing that would have
+changed the workload, so "one failure delays nothing" takes the extra time off the wait instead. The tables show waits whole.
+
+### What it found
+
+| seen | cause | afterwards |
+| --- | --- | --- |
+| Two connections: 9 and 18 receptions lost after a silent power loss. | The dead connection lingered in TCP's backoff, and the live one was moved to spread load. | 0 on the same seeds |
+| Two connections: 6,336 unsent in a rolling restart, and 25,465 waits over 5 s in a freeze. | Both connections had ended up on one node, which asked each receiver to move only once. | It asks every 10 s. The freeze's longest wait is 2.8 s. |
+| One message in 100,000 silent with no fault, and 13 receptions in 2 million exported twice. | Equal bytes half a second apart were matched by time before a receiver's counter was weighed. | Rare with no fault; still seen in freezes |
+| `lost` for aircraft that were being heard, and `incident: null` in an open incident, in nearly every run. | A thinly heard aircraft was outvoted by its own past. | Rare |
+| 10 to 130 verdicts a run sent to the wrong operator. | The cure above routed a lone message by the previous claim. | 0 |
+| 23,776 verdicts up to 22 s late under `partial` alone. | After an outage every log had a backlog, and each went live first. | Two lagging logs are `delayed`, and go oldest first. |
+| A wrong `after_seq` in 7 of 26 runs. | Time and place disagreed, or two messages had one place. | Mostly null now |
+| Two false incidents, 4 and 32 km out in altitude. | A first version of the altitude test had no patience and no bound. | None since |
+| An alert that said 303,103 km, and was then cleared by verdicts of 100 km. | A jumped clock counted as distance. | Capped |
+| A flood held verdicts for minutes, and 190,000 were not delivered in the run. | Each of its addresses had 4,000 copies saved up. | p99 1.9 s |
+| `delayed` at a reconnection, with no lag. | The first status went out before the stream had a watermark. | 0 |
+| Existing webhooks were posted area events, with their own `seq`. | | Opt-in |
+| One connection: 1,711 receptions lost on a link of 1 Mbit/s. | The choked node looked well once it had shed its feeders, was sent 47 back, and closed its port while their handshakes were queued. | The port now waits for handshakes. The loss did not recur with or without that. |
+
+### The rig's own mistakes
+
+- The first two-connection trial at peak had waits of 74 s. The load's machine had dropped 13% of its packets, as its tunnel
+  has one core. Feeders now run on four machines, which dropped under 0.02%.
+- After `machines remove`, both addresses that feeders knew could be gone. That is two machines' failure, not one's.
+- Two planted bugs in ordering were missed. Taking away the hold after a gap left under 0.1% late, and sorting by bytes only
+  made messages late, because the engine's own guard on the exact rule caught it. Both were replaced by surer ones.
+- "Most get a seq" is a share, and a run with one fault has only 20 s without one. Seed 0 breaks it with no bug planted: 19 of
+  15,371, mostly before any clock is learned. The check is left as it is.
+
+### The runs
+
+One machine means `local` on the medium world, three clusters at a time on an 8-core virtual machine or on a busy 32-core one.
+
+| commit | what | result |
+| --- | --- | --- |
+| main as of d98f8e0 | every fault but upgrades, with one connection and with two: 54 clusters, seeds 31001 to 31054 | Nearly all failed, as in the table above. |
+| the same | a trial of 6 minutes at peak | One connection: 447 silent, 6 doubled. Two: spoiled by the load's machine. |
+| 951b6f1 | the same 54 | All but one failed, most only on the wrong routing. One host died with about ten, some unread. |
+| dc0583f | both upgrades from cb68ade, compiled beforehand | Verdicts were late for 6 and 12 s, and none was lost. 73 and 50 swaps in one second broke "in message order". |
+| ece9feb | planted bugs | 37 of 39 caught. The two replacements and the fortieth were caught on f672e58 and 358f466. |
+| 358f466 | 33 of the 54 | [Guarantees](../docs/guarantees.md#on-one-machine). Membership and most network faults were not reached. |
+| 951b6f1 | 30 minutes at peak, 22 faults, seed 35000, both ways side by side | below |
+| ece9feb | 10 minutes at peak, two connections, 5 faults, seed 36000 | below |
+
+On three machines of 4 cores, of which the tunnel takes one, a single connection used 40 to 50% with no fault, and two used 60%.
+With two, 951b6f1 fell behind 25 s after a machine that had been unplugged came back, and stayed up to 160 s behind for 20 minutes.
+Its scorers paid the late path's price for copies that they had already judged. The three archives still ended with the same 83
+segments and 728 million rows.
+
+ece9feb paces a backlog, and judges it three times as fast. On slower machines (60 to 90% with no fault) it stayed within 2.7 s
+after the same unplugging, and after a silent power loss. But after a cut from its peers, each node in turn reached its limit of
+receptions in memory and refused all its feeders, five times in a minute. With both their connections on the refusing node,
+receivers could not send 22,857 of 125 million receptions. After a freeze of 60 s, shards were up to 15 s behind. That is not cured.
