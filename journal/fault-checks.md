@@ -442,7 +442,7 @@ One machine means `local` on the medium world, three clusters at a time on an 8-
 | 951b6f1 | the same 54 | All but one failed, most only on the wrong routing. One host died with about ten, some unread. |
 | dc0583f | both upgrades from cb68ade, compiled beforehand | Verdicts were late for 6 and 12 s, and none was lost. 73 and 50 swaps in one second broke "in message order". |
 | ece9feb | planted bugs | 37 of 39 caught. The two replacements and the fortieth were caught on f672e58 and 358f466. |
-| 358f466 | 33 of the 54 | [Guarantees](../docs/guarantees.md#on-one-machine). Membership and most network faults were not reached. |
+| 358f466 | 42 of the 54 | [Guarantees](../docs/guarantees.md#on-one-machine). Membership, repeated restarts and three network faults were not reached. |
 | 951b6f1 | 30 minutes at peak, 22 faults, seed 35000, both ways side by side | below |
 | ece9feb | 10 minutes at peak, two connections, 5 faults, seed 36000 | below |
 
@@ -454,4 +454,14 @@ segments and 728 million rows.
 ece9feb paces a backlog, and judges it three times as fast. On slower machines (60 to 90% with no fault) it stayed within 2.7 s
 after the same unplugging, and after a silent power loss. But after a cut from its peers, each node in turn reached its limit of
 receptions in memory and refused all its feeders, five times in a minute. With both their connections on the refusing node,
-receivers could not send 22,857 of 125 million receptions. After a freeze of 60 s, shards were up to 15 s behind. That is not cured.
+22,825 of 125 million receptions were lost. The same minutes gave 25,755 second verdicts, 29,004 receptions exported twice and 11,419
+breaches of the exact rule on order. We did not trace those. After a freeze of 60 s, shards were up to 15 s behind. That is not cured.
+
+The single connection kept 21 of 38 promises ([figures](../docs/guarantees.md#at-peak-on-separate-machines)). Beyond those figures:
+
+- About 130 deliveries were missing and 100 misplaced, as the routing bug of that commit would do.
+- "Delay is shown" broke for 87,212 deliveries after the cut from everyone, as feeders' kernels resent, and 4,402 with one full disk.
+- 79 resumed alert streams waited up to 1.54 s under `: ok`, their TLS handshakes included.
+- `status` had not passed before the next fault came, after the 60 s freeze and after the restarts.
+- "Most get a seq" broke, counting from 20 s after each repair. Before the first fault 0.014% were late.
+- The three archives had the same 65 segments and 368 million rows.
