@@ -465,3 +465,10 @@ The single connection kept 21 of 38 promises ([figures](../docs/guarantees.md#at
 - `status` had not passed before the next fault came, after the 60 s freeze and after the restarts.
 - "Most get a seq" broke, counting from 20 s after each repair. Before the first fault 0.014% were late.
 - The three archives had the same 65 segments and 368 million rows.
+
+The overloaded run with two connections kept 17. Part of its backlog was judged over ten minutes late, past the engine's memory.
+5.9 million messages then got a further late verdict, which the interface allows. But 639,000 got a second `seq`, which it does not,
+and 731,000 were numbered against both orders. 164,000 had no verdict when the clients left, with a backlog perhaps still draining. 343
+receptions were lost, 7.5 million were exported twice, and there was one false incident, eight doubled ones, and two gaps in one aircraft's `seq`
+as the clients left. 13 million ids that verdicts named were not in the export. That may be because it was made in stretches, which look
+only ten minutes around for named ids. None of this is traced, and no later commit has been given so old a backlog.
