@@ -1,0 +1,45 @@
+# Growth on real machines
+
+The target was two million receptions a second on twelve machines of four cores. cb68ade did not hold that on eight.
+[Lateness and traffic](lateness-and-traffic.md) has the redesign. This is what each run of `bench growth` showed, with
+the load on ten other machines.
+
+| commit | machines | load | result | what it taught |
+| --- | --- | --- | --- | --- |
+| 5524863 | 12 of 4 cores | 2M/s | Collapsed in 40 s, on 26.5 cores. 33 honest aircraft alerted. | Scorers still read whole entries. Ingest ran out of file descriptors, and took a file that it could not open for a damaged one. |
+| f43aba4 | the same | 1M/s | Held: p99 1.4 s, 15.6 cores. But only 56% of attacks were alerted in 30 s. | The calibrator's first round was so slow that it took its own backlog for a silence, and began again for ever. No run in one process had shown that. |
+| 9a300b7 | the same | 2M/s | Collapsed in 90 s, with no false alert. | Ingest nodes refused their feeders 76 times, and each refusal moved 4,000 to the next machine. 21 takeovers made equally busy machines reload. |
+| 951b6f1 | 12 of 8 cores, pinned to 4 | 2M/s, 300 s | Held: p99 1.7 s, 19.3 cores, 99% alerted in 30 s. | The tunnel took 2.4 cores, with two of its processes at their limit. |
+| 0195127 | the same, three clusters and three seeds | 2M/s, 1,240 s | Held in every minute: 17.4 and 18.0 cores. | One run lost a machine at 1,170 s, unplanned. That minute's p99 was 1.7 s, and no timed message went unjudged. Its cores could not be gathered. |
+ROWS
+
+Two things changed between the last collapse and the first run that held: the code, and the tunnel's own cores. We did
+not separate them, so there is no evidence that today's code holds on four cores *shared* with that tunnel. With 1.6
+cores left on each machine and 1.5 needed, it would have nothing to spare.
+
+## Wrong guesses
+
+- We sized the tunnel by bytes and by feeders, at under a core a machine. It costs by the packet, in two processes and
+  the kernel, and only one of them was in our estimate.
+- The supervisors seemed to take 0.86 cores. It was the benchmark: each machine's meter asked for the whole cluster's
+  status every 5 s. It now reads process ids from a file, and they take 0.13.
+- The 33 false alerts were never reproduced for certain. Two causes were found and cured offline, undated backlogs that
+  passed for jumps and clocks fitted after the message, and no later run had any.
+
+## Peak, old and new in turn
+
+`bench peak --set other_frames=6` on three 8-core machines, each with its own seed and its own order of the three.
+
+| commit | cores | GiB | verdict p50 | p99 | no verdict |
+| --- | --- | --- | --- | --- | --- |
+| 8ebd19b, the baseline | 4.26, 4.64, 4.72 | 6.9 to 7.2 | 0.36 to 0.42 s | 2.20 to 2.25 s | 10, 1, 25 |
+| cb68ade | 3.15, 4.44, 4.99 | 4.4 | 0.30 to 0.45 s | 2.14 to 2.28 s | 0, leaving out those overtaken |
+| 0587831 | 2.60, 3.10, 3.01 | 3.5 to 3.7 | 0.42 to 0.45 s | 1.96 to 2.00 s | 0 |
+
+The new benchmark runs 30 s longer, with ten times the attacks. One machine gave cb68ade 3.84 and 3.15 an hour apart, so
+a single pair says little. Storage and ingest halved. The scorers gained least, since the engine became dearer: on one
+recording `score` took 50, 66 and 51 s against 45, 40 and 41. That is the price of an exact history and of outvoting, and
+most of what stands between three cores and two. Next to try: one shard at peak in place of three, and a standby that
+runs a second's ticks together.
+
+Idle, the same machines gave 0.27 to 0.35 cores and 2.4 to 2.7 GB a day, from 40 to 160 s after the start. cb68ade gave 1.0 and 44.
