@@ -11,7 +11,8 @@ the load on ten other machines.
 | 9a300b7 | the same | 2M/s | Collapsed in 90 s, with no false alert. | Ingest nodes refused their feeders 76 times, and each refusal moved 4,000 to the next machine. 21 takeovers made equally busy machines reload. |
 | 951b6f1 | 12 of 8 cores, pinned to 4 | 2M/s, 300 s | Held: p99 1.7 s, 19.3 cores, 99% alerted in 30 s. | The tunnel took 2.4 cores, with two of its processes at their limit. |
 | 0195127 | the same, three clusters and three seeds | 2M/s, 1,240 s | Held in every minute: 17.4 and 18.0 cores. | One run lost a machine at 1,170 s, unplanned. That minute's p99 was 1.7 s, and no timed message went unjudged. Its cores could not be gathered. |
-ROWS
+| 358f466 | the same | 2M/s, three faults | p99 2.0 s after a kill, 2.7 s with a slow machine, and 5.0 s from 15 s after a pause of all scorers. | One message had no verdict, just after the pause. Not traced. |
+| 358f466 | 6, and 24 | 1.0 and 3.6M/s | Held, on 8.2 and 9.9 cores a million. Twelve take 8.9. | Twice the receivers and aircraft gave 3.6M/s, not 4. The calibrator passed 0.7 cores. |
 
 Two things changed between the last collapse and the first run that held: the code, and the tunnel's own cores. We did
 not separate them, so there is no evidence that today's code holds on four cores *shared* with that tunnel. With 1.6
