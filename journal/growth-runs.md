@@ -36,6 +36,7 @@ cores left on each machine and 1.5 needed, it would have nothing to spare.
 | 8ebd19b, the baseline | 4.26, 4.64, 4.72 | 6.9 to 7.2 | 0.36 to 0.42 s | 2.20 to 2.25 s | 10, 1, 25 |
 | cb68ade | 3.15, 4.44, 4.99 | 4.4 | 0.30 to 0.45 s | 2.14 to 2.28 s | 0, leaving out those overtaken |
 | 0587831 | 2.60, 3.10, 3.01 | 3.5 to 3.7 | 0.42 to 0.45 s | 1.96 to 2.00 s | 0 |
+| 85d4769, alone, half an hour later | 2.32, 3.17, 3.07 | 3.2 to 3.4 | 0.41 to 0.45 s | 1.95 to 2.00 s | 0 |
 
 The new benchmark runs 30 s longer, with ten times the attacks. One machine gave cb68ade 3.84 and 3.15 an hour apart, so
 a single pair says little. Storage and ingest halved. The scorers gained least, since the engine became dearer: on one
