@@ -90,8 +90,17 @@ def test_an_area_across_the_antimeridian_is_cut_there():
 
 
 @pytest.mark.parametrize("harm", ["none", "garbage", "foreign"])
-async def test_the_index_carries_on_from_its_file_or_builds_it_again(rig, api, tmp_path, harm):
-    alerts = api.gateway.app[GATEWAY].alerts
+async def test_the_index_carries_on_from_its_file_or_builds_it_again(
+    rig, api, tmp_path, monkeypatch, harm
+):
+    alerts, close, there_at_closing = api.gateway.app[GATEWAY].alerts, AlertTables.close, []
+
+    def close_slowly(history):
+        time.sleep(0.1)
+        there_at_closing.append((tmp_path / FILE).exists())
+        close(history)
+
+    monkeypatch.setattr(AlertTables, "close", close_slowly)
 
     async def aircraft(then=lambda _: None):
         index = Index(alerts, tmp_path)
@@ -111,6 +120,7 @@ async def test_the_index_carries_on_from_its_file_or_builds_it_again(rig, api, t
         (tmp_path / FILE).write_bytes(b"garbage" * 1000)
     await spoof(rig, api, 2, WEST, "opened")
     assert await aircraft() == ["1", "2"]
+    assert set(there_at_closing) == {True}
 
 
 def test_the_released_alerts_and_marks_open(tmp_path):

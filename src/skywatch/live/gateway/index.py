@@ -83,9 +83,13 @@ class Index:
                 except* Exception as errors:  # nothing here is worth ending the streams for
                     why = repr(errors.exceptions[0])
                     structlog.get_logger().warning("rebuilding the history", why=why)
-                    for path in self._path.parent.glob(f"{FILE}*"):
-                        path.unlink()
+                    self._thread.submit(self._delete_files)
                 await asyncio.sleep(1)  # the disk may be full
+
+    def _delete_files(self) -> None:
+        """Runs on the tables' thread, so after their closing, which deletes some of these."""
+        for path in self._path.parent.glob(f"{FILE}*"):
+            path.unlink()
 
     async def _use_file(self) -> None:
         self._history = await self._call(lambda: AlertTables(str(self._path)))
