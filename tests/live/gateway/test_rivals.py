@@ -20,7 +20,7 @@ from tests.storage.log.fake import now, simulate
 LAYOUT = plan([Machine(name, name, 7400) for name in "abc"], receivers=4000)
 
 
-def gateway_among(monkeypatch, lags_s):
+def gateway_among(monkeypatch, lags_s, slow=False):
     """The node on machine a. Other machines answer with these lags, or not at all."""
 
     async def ask_machine(machine, _path, _kind):
@@ -33,7 +33,10 @@ def gateway_among(monkeypatch, lags_s):
     peers = contextlib.nullcontext(SimpleNamespace(ask_machine=ask_machine))
     monkeypatch.setattr(rivals.Supervisors, "open", lambda _config: peers)
     config, log = SimpleNamespace(tls=True), structlog.get_logger()
-    return SimpleNamespace(config=config, log=log, newest_layout=LAYOUT, machine="a", facts={})
+    store = SimpleNamespace(bus=SimpleNamespace(slow=slow))
+    return SimpleNamespace(
+        config=config, log=log, store=store, newest_layout=LAYOUT, machine="a", facts={}
+    )
 
 
 @pytest.mark.parametrize(
@@ -57,6 +60,21 @@ def test_streams_end_only_where_another_gateway_does_better(monkeypatch, own, ot
 
     simulate(scenario, seed=0)
     assert watcher.send_offs == send_offs
+
+
+@pytest.mark.parametrize(("lag_s", "send_offs"), [(0.5, 0), (1.5, 1)])
+def test_a_slow_machine_ends_its_streams_as_soon_as_it_is_late(monkeypatch, lag_s, send_offs):
+    node, watcher = gateway_among(monkeypatch, {}, slow=True), rivals.Rivals()
+
+    async def scenario(_world):
+        watching = asyncio.create_task(watcher.watch(node, lambda: lag_s if now() > 10 else 0.2))
+        await asyncio.sleep(10.7)
+        assert watcher.send_offs == send_offs
+        await asyncio.sleep(4)
+        assert watcher.send_offs == send_offs, "a client that came back must be served a while"
+        watching.cancel()
+
+    simulate(scenario, seed=0)
 
 
 async def test_a_client_that_is_sent_off_loses_nothing_even_if_it_comes_back(rig):

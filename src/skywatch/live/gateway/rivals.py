@@ -3,6 +3,8 @@
 It still sends signs of life, so its clients would otherwise stay, and it would owe them all a
 backlog at once when it recovered. A client that reconnects to it loses nothing. Where no gateway
 is ahead, or none can be reached, streams stay open, since moving them would only add work.
+
+A gateway on a machine that the keepers call slow need not wait or ask: they have compared already.
 """
 
 import asyncio
@@ -14,6 +16,7 @@ from typing import Final
 from skywatch.cluster.config import Role
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.node import Node
+from skywatch.cluster.right_of_way import LATE_S
 from skywatch.cluster.supervision.peers import Supervisors
 
 BEHIND_S: Final = 3.0
@@ -32,10 +35,13 @@ class Rivals:
             await asyncio.sleep(LOOK_S)
             lags_s.append(lag_s())
             node.facts["lag_s"] = round(lags_s[-1], 1)
-            if len(lags_s) < PATIENCE_LOOKS or min(lags_s) < BEHIND_S or lags_s[-1] < lags_s[0]:
+            if len(lags_s) < PATIENCE_LOOKS:
                 continue
-            if (best_s := await least_lag_s(node)) < lags_s[-1] - BEHIND_S:
-                node.log.warning("ending streams", lag_s=node.facts["lag_s"], elsewhere_s=best_s)
+            slow = node.store.bus.slow and lags_s[-1] > LATE_S
+            if not slow and (min(lags_s) < BEHIND_S or lags_s[-1] < lags_s[0]):
+                continue
+            if slow or await least_lag_s(node) < lags_s[-1] - BEHIND_S:
+                node.log.warning("ending streams", lag_s=node.facts["lag_s"], slow_machine=slow)
                 self.send_offs += 1
             lags_s.clear()
 
