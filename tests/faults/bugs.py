@@ -195,7 +195,7 @@ BUGS = {
         "crash-ingest",
         "live/gateway/verdicts.py",
         '"delayed": self._delayed,',
-        '"delayed": self._delayed or through < feed.rings[0].partial_until,',
+        '"delayed": self._delayed or sent.partial,',
     ),
     "shards wait for a frozen log": Bug(
         "one failure delays nothing (speed)",

@@ -43,8 +43,18 @@ class Progress(msgspec.Struct, frozen=True):
     calibration: int  # the entry of the calibration log that holds the model used
     checkpoint: Bookmark  # the newest one saved
     successors: int = 0  # on a seal, which decides nothing: the next generation's shards
-    partial: bool = False  # an ingest node is far behind, or has older input still to give
-    overdue: bool = False  # several are, so a message that more than one heard may be late too
+    partial_until: float = 0.0  # on the scale of `now`, as is the next
+    overdue_until: float = 0.0
+
+    @property
+    def partial(self) -> bool:
+        """An ingest node is far behind or has older input to give, or that is not yet judged."""
+        return self.now < self.partial_until
+
+    @property
+    def overdue(self) -> bool:
+        """That is so of several, so a message that more than one heard may be late too."""
+        return self.now < self.overdue_until
 
     @property
     def complete_through(self) -> float:

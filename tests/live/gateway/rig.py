@@ -52,9 +52,8 @@ async def make_node(store, layout, now, machine=None):
 def make_tick(decided, successors=0, regions=REGIONS, partial=0):
     """`partial` is how many ingest nodes are behind."""
     now = decided.issued - 0.2
-    progress = Progress(
-        now, decided.issued, {}, 1, Bookmark(0, 0), successors, partial > 0, partial > 1
-    )
+    until = [now + 1 if partial > count else 0.0 for count in (0, 1)]
+    progress = Progress(now, decided.issued, {}, 1, Bookmark(0, 0), successors, *until)
     return SavedTick(progress, decided, regions.route(decided))
 
 

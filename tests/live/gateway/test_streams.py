@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.registry import Change, Token, token_digest
-from skywatch.core.engine.ordering import JUDGED_BY_S, LONGEST_HOLD_S
+from skywatch.core.engine.ordering import JUDGED_BY_S
 from skywatch.core.engine.outcome import UNTOLD
 from skywatch.core.engine.tables import verdict_table
 from skywatch.live.delivery import publisher
@@ -129,13 +129,13 @@ async def test_whoever_is_sent_a_late_verdict_of_an_incident_is_sent_its_alerts(
         assert (alert["incident"], alert["state"]) == (named["incident"], state)
 
 
-async def test_a_missing_ingest_node_is_partial_until_its_input_is_judged_and_not_delayed(rig):
+async def test_a_missing_ingest_node_is_partial_and_not_delayed(rig):
     stream = await Stream.open(await rig.gateway(), "verdicts")
     await stream.next("status", delayed=False, partial=False)
     rig.shards[1].partial = True
     await stream.next("status", delayed=False, partial=True)
-    rig.shards[1].partial, back = False, time.time()
-    assert (await stream.next("status", partial=False)).data["time"] > back + LONGEST_HOLD_S
+    rig.shards[1].partial = False
+    await stream.next("status", partial=False)
 
 
 async def test_two_missing_ingest_nodes_are_a_delay(rig):

@@ -16,6 +16,7 @@ from skywatch.cluster.registry import Change
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.engine import engine as engine_module
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.ordering import LONGEST_HOLD_S
 from skywatch.core.model import model as model_module
 from skywatch.history.archive.past import History
 from skywatch.history.models.parts import Models
@@ -25,7 +26,7 @@ from skywatch.live.scoring import checkpoints
 from skywatch.live.scoring import replica as replica_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
 from skywatch.live.scoring.inputs import Inputs
-from skywatch.live.scoring.replica import Replica
+from skywatch.live.scoring.replica import DOUBT_S, Replica
 from skywatch.live.scoring.scorer import IDLE_TICK_S
 from skywatch.testbed.simulator.simulation import START
 from tests.live.scoring.world import SKY, Cluster, receivers, sky
@@ -172,9 +173,30 @@ def test_a_stalled_ingest_log_costs_one_pause_and_no_verdict(calm):
     assert longest_pause_s(cluster.ticks(), 5) < 0.6
     assert max(t.issued - t.now for t in ticks if 16 < t.issued - START < 45) < 0.25
     partial = [tick.now - START for tick in ticks if tick.partial]
-    assert 16.5 < partial[0] < 17.5 and 29.5 < partial[-1] < 33
+    assert 16.5 < partial[0] < 17.5 and 30 + LONGEST_HOLD_S < partial[-1] < 33 + DOUBT_S
     assert ticks[-1].consumed[1].number == len(cluster.world.entries("receptions-1"))
     assert first_verdicts(cluster) == first_verdicts(calm)
+
+
+def test_every_tick_is_partial_until_a_backlog_is_judged_even_across_a_takeover():
+    """A gateway may see any one tick of a run, so each must tell the whole truth."""
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(15)
+        cluster.nodes["ingest-1"].freeze()
+        await asyncio.sleep(10)
+        cluster.nodes["ingest-1"].revive()
+        await asyncio.sleep(0.7)
+        cluster.nodes[cluster.active("scorer-0")].kill()
+        await asyncio.sleep(15)
+        return [tick.progress for tick in cluster.ticks()]
+
+    ticks = simulate(scenario, 2)
+    caught_up = next(t.now for t in ticks if t.now > START + 20 and t.complete_through > t.now - 1)
+    held = [tick for tick in ticks if caught_up <= tick.now <= caught_up + LONGEST_HOLD_S]
+    assert max(after.issued - before.issued for before, after in pairwise(held)) > 0.9
+    assert all(tick.partial for tick in held) and not ticks[-1].partial
 
 
 @pytest.mark.parametrize("slow_s", [0.5, 5])

@@ -1,7 +1,7 @@
 """A run of a shard's ticks, cut down to what one reader needs."""
 
 from itertools import accumulate
-from typing import Self
+from typing import Final, Self
 
 import msgspec
 import numpy as np
@@ -47,6 +47,9 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
         )
 
 
+UNKNOWN: Final = Watermark(0.0, 0.0, False, 0)
+
+
 class Part(msgspec.Struct, frozen=True, array_like=True):
     """The wanted rows of one tick. If they are for operators, they are grouped by operator."""
 
@@ -59,7 +62,7 @@ class Excerpt(msgspec.Struct, array_like=True):
     """All that a query asks for, up to entry `last`, which is never the one that seals the log."""
 
     last: int
-    watermark: Watermark = Watermark(0.0, 0.0, False, 0)  # at `last`, or at a seal after it
+    watermark: Watermark = UNKNOWN  # at `last`, or at a seal after it
     parts: list[Part] = []  # a tick with no wanted rows has none
     size: int = 0  # bytes of rows
     more: bool = False  # it was full before the log ended

@@ -4,7 +4,6 @@ It works in rounds: ask every shard, encode all the answers in one call, and wak
 """
 
 import asyncio
-import math
 from collections import Counter, deque
 from typing import Final
 
@@ -12,11 +11,11 @@ from msgspec.structs import replace
 
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
-from skywatch.core.engine.ordering import JUDGED_BY_S, LONGEST_HOLD_S
+from skywatch.core.engine.ordering import JUDGED_BY_S
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.steps import Position
-from skywatch.live.delivery.excerpts import Part, Query
+from skywatch.live.delivery.excerpts import UNKNOWN, Part, Query, Watermark
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.pages import Page, encode
@@ -42,16 +41,13 @@ class Ring:
         self.last = last
         self.now = self.issued = 0.0
         self.successors = 0
-        self.partial_until = self.overdue_until = -math.inf  # on the scale of `now`
+        self.partial = self.overdue = False
 
     def add(self, page: Page) -> None:
         self.pages.append(page)
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
         self.successors = page.watermark.successors
-        if page.watermark.partial:  # messages that arrive as it ends may be held a while longer
-            self.partial_until = self.now + LONGEST_HOLD_S + LONGEST_ROUND_S
-            if page.watermark.overdue:
-                self.overdue_until = self.partial_until
+        self.partial, self.overdue = page.watermark.partial, page.watermark.overdue
         while self.pages[0].watermark.issued < self.issued - KEEP_S:
             self.pages.popleft()
         for each in self.pages:
@@ -129,12 +125,12 @@ class Feed:
     def end(self) -> Position:
         return Position(self.generation, [ring.last for ring in self.rings])
 
-    def watermarks(self, position: Position) -> list[float]:
-        """For each shard, a time that it had surely reached there; 0 if none is known."""
+    def watermarks(self, position: Position) -> list[Watermark]:
+        """For each shard, the newest that it had surely reached there."""
         if position.generation != self.generation:
-            return [0.0] * len(position.numbers)
+            return [UNKNOWN] * len(position.numbers)
         return [
-            max((page.watermark.now for page in ring.pages if page.last <= number), default=0.0)
+            next((page.watermark for page in reversed(ring.pages) if page.last <= number), UNKNOWN)
             for ring, number in zip(self.rings, position.numbers, strict=True)
         ]
 
@@ -151,11 +147,11 @@ class Feed:
         return self.now() - min((ring.now for ring in self.rings if ring.now), default=self.now())
 
     def delayed(self) -> bool:
-        overdue = any(ring.now < ring.overdue_until for ring in self.rings)
+        overdue = any(ring.overdue for ring in self.rings)
         return abs(self.lag_s()) > DELAYED_S or self.stalled() or overdue
 
     def partial(self) -> bool:
-        return any(ring.now < ring.partial_until for ring in self.rings)
+        return any(ring.partial for ring in self.rings)
 
     def _operators(self) -> list[str]:
         now = self.now()

@@ -31,10 +31,10 @@ class _Reached(NamedTuple):
 class _Cursor:
     """What one shard has for this client. It holds no other operator's rows."""
 
-    def __init__(self, now: float) -> None:
+    def __init__(self, watermark: Watermark) -> None:
         self.unsent: deque[Share | _Reached] = deque()
         self.wanted: asyncio.Future[Page] | None = None  # from the backlog
-        self.now = now  # the watermark of what has been sent; 0 if unknown
+        self.watermark = watermark  # of what has been sent
         self.successors = 0
 
 
@@ -63,9 +63,9 @@ class VerdictStream:
             self._refill(shard, cursor)
         events = b"".join(self._among_statuses(self._events()))
         if all(cursor.successors for cursor in self._cursors):
-            shards, now = self._cursors[0].successors, min(each.now for each in self._cursors)
+            shards, watermark = self._cursors[0].successors, self._least()
             self.place.position = self.place.position.successor(shards)
-            self._cursors = [_Cursor(now) for _ in range(shards)]
+            self._cursors = [_Cursor(watermark) for _ in range(shards)]
         return events
 
     async def pause(self) -> None:
@@ -113,7 +113,7 @@ class VerdictStream:
                 item = cursor.unsent.popleft()
                 if isinstance(item, _Reached):
                     self.place.advance(shard, item.number)
-                    cursor.now, cursor.successors = item.watermark.now, item.watermark.successors
+                    cursor.watermark, cursor.successors = item.watermark, item.watermark.successors
                     continue
                 yield from self._share(shard, item, verdicts)
                 room -= len(item.verdicts) + len(item.late)
@@ -154,17 +154,28 @@ class VerdictStream:
         if self._feed.now() >= self._status_due:
             yield self.status()
 
+    def _least(self) -> Watermark:
+        """What holds for every shard, of what has been sent."""
+        marks = [cursor.watermark for cursor in self._cursors]
+        return Watermark(
+            now=min(mark.now for mark in marks),
+            issued=min(mark.issued for mark in marks),
+            partial=any(mark.partial for mark in marks),
+            successors=0,
+            overdue=any(mark.overdue for mark in marks),
+        )
+
     def status(self, *, leaving: bool = False) -> bytes:
         """Counts from what this client has been sent, which may be less than the gateway has."""
         feed, now = self._feed, self._feed.now()
-        through = min(cursor.now for cursor in self._cursors)
+        sent = self._least()
+        through = sent.now
         lag_s, stalled = now - (through or self._opened), leaving or feed.stalled()
-        overdue = any(through < ring.overdue_until for ring in feed.rings)
-        self._delayed = not through or abs(lag_s) > DELAYED_S or stalled or overdue
+        self._delayed = not through or abs(lag_s) > DELAYED_S or stalled or sent.overdue
         self._status_due, self._since_status = now + _STATUS_S, 0
         status = {
             "delayed": self._delayed,
-            "partial": any(through < ring.partial_until for ring in feed.rings if through),
+            "partial": sent.partial,
             "lag_s": round(max(lag_s, 0.0), 3),
             "stalled": stalled,
             "time": round(now, 3),

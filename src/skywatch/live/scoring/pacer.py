@@ -19,8 +19,8 @@ LONG_GRACE_S: Final = 1.5
 """After any one log has reached a time, so that time goes on when most ingest nodes are down. A
 shard that is catching up waits this long for every log, since they are read at different speeds."""
 BEHIND_S: Final = 2.0
-"""A shard this far behind the clock is catching up. A log this far behind its shard has a backlog,
-and verdicts are partial."""
+"""A shard this far behind the clock is catching up. A log this far behind its shard has a backlog.
+One that is passed over, and is this far behind the clock, makes verdicts partial."""
 STRIDE_S: Final = 1.0
 """The most input that one tick advances over."""
 READ_AHEAD_S: Final = 8.0
@@ -152,7 +152,8 @@ class Pacer:
                     budget, self._backlog_at = budget - len(entry.batch.receptions), uptime_s
                 slices.append(log.take())
         self.advance(now, {})
-        behind = (log.backlog or log.is_behind(now - BEHIND_S) for log in self._logs.values())
+        expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
+        behind = (log.backlog or log.is_behind(expected) for log in self._logs.values())
         return TickInput(now, self.consumed, slices, sum(behind))
 
     def _budget(self, clock: float, uptime_s: float, now: float) -> int:

@@ -150,7 +150,15 @@ def _furthest(ends: list[Progress]) -> Progress:
             if read.number >= consumed.get(ingest, Consumed()).number:
                 consumed[ingest] = read
     now, issued = max(end.now for end in ends), max(end.issued for end in ends)
-    return Progress(now, issued, consumed, max(end.calibration for end in ends), Bookmark(0, 0))
+    return Progress(
+        now,
+        issued,
+        consumed,
+        max(end.calibration for end in ends),
+        Bookmark(0, 0),
+        partial_until=max(end.partial_until for end in ends),
+        overdue_until=max(end.overdue_until for end in ends),
+    )
 
 
 async def _input_between(

@@ -5,13 +5,14 @@ committed tick again on the input that the tick names. Only the writer decides a
 """
 
 import asyncio
-from typing import Self
+from typing import Final, Self
 
 import msgspec
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.ordering import LONGEST_HOLD_S
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.snapshot import Keep
@@ -26,6 +27,9 @@ from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.pacer import Slice, TickInput
 from skywatch.storage.log import Store, Writer
 
+DOUBT_S: Final = LONGEST_HOLD_S + 0.6
+"""After a log last lagged. The next tick takes the end of its backlog, which may then wait."""
+
 
 class Diverged(SkywatchError):
     """A committed tick came out differently when it was run again."""
@@ -38,6 +42,7 @@ class Replica:
         self, store: Store, shard: Shard, start: Checkpoint, saved: Bookmark, keep: Keep = everyone
     ) -> None:
         self.number, self.progress = start.tick, start.progress
+        self._announced = start.progress  # ahead of `progress` while ticks are skipped
         self.bookmark = saved  # the newest checkpoint that leads to this state
         self.dirty = False  # the engine has taken in something that the log may not hold
         self.engine = Engine.restore([start.snapshot], keep)
@@ -80,9 +85,18 @@ class Replica:
             raise Diverged(f"entry {self.number} of {self._shard.log} came out differently")
 
     def progress_after(self, due: TickInput, clock: float) -> Progress:
-        issued, calibration = max(clock, due.now, self.progress.issued), self.models.current[0]
-        doubts = {"partial": due.lagging > 0, "overdue": due.lagging > 1}
-        return Progress(due.now, issued, due.consumed, calibration, self.bookmark, 0, **doubts)
+        """For the writer, once for each tick, whether that is committed or skipped."""
+        last, judged_by = self._announced, due.now + DOUBT_S
+        self._announced = Progress(
+            due.now,
+            max(clock, due.now, self.progress.issued),
+            due.consumed,
+            self.models.current[0],
+            self.bookmark,
+            partial_until=judged_by if due.lagging > 0 else last.partial_until,
+            overdue_until=judged_by if due.lagging > 1 else last.overdue_until,
+        )
+        return self._announced
 
     async def decide(
         self, writer: Writer, due: TickInput, clock: float, regions: Regions
@@ -112,4 +126,5 @@ class Replica:
 
     def _reach(self, progress: Progress) -> None:
         self.number, self.progress, self.dirty = self.number + 1, progress, False
+        self._announced = progress
         self.bookmark = max(self.bookmark, progress.checkpoint, key=msgspec.structs.astuple)
