@@ -110,6 +110,7 @@ class _Keeper:
             # A server that is merely shutting down makes the same complaint, but only once.
             failed_before = self._has_failed_a_write()
             self._complaints = await self._ask_complaints()
+            await self._give_up_damaged()
             if self._disk.is_full:
                 _log.error("the disk is full", folder=str(self._disk.folder))
             elif (failed_before and self._has_failed_a_write()) or await self._can_mend():
@@ -120,6 +121,13 @@ class _Keeper:
                     server.terminate()
                 while self._server() == server:
                     await asyncio.sleep(_LOOK_S)
+
+    async def _give_up_damaged(self) -> None:
+        """No replica can catch up from a damaged leader, and its mending waits until all have."""
+        for name in self._disk.damaged():
+            group = await group_of(links := self._store.links, name)
+            if group and group.leader == self._machine and group.behind and group.current:
+                await hand_over(links, name, min(group.current))
 
     def _is_busy(self) -> bool:
         """Whether the server has written much since it was last asked."""
