@@ -11,9 +11,9 @@ import structlog.testing
 
 from skywatch.cluster import edits
 from skywatch.cluster.registry import Change, Receiver
-from skywatch.core.intake.records import YOUNG
+from skywatch.core.intake.records import BACKLOG, YOUNG
 from skywatch.formats.receptions import decode_batch
-from skywatch.live.ingest import door, peers, ports, sweep
+from skywatch.live.ingest import door, peers, ports, recorder, sweep
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.enquiry import HubState, ask_about, ask_about_all, ask_nodes
@@ -471,6 +471,37 @@ async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(
         await until(lambda: len(rig.receptions()) == 10)
         for _, writer in links:
             writer.close()
+
+
+async def test_a_node_that_is_full_stops_reading_and_keeps_its_feeders(monkeypatch):
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        writer.write(messages([0]))
+        await until(lambda: rig.serials(0) == [0])
+        with monkeypatch.context() as patch:
+            patch.setattr(recorder, "MOST_IN_MEMORY", -1)
+            writer.write(messages([1]))
+            await asyncio.sleep(3)
+            assert rig.serials(0) == [0] and rig.headers()[-1].backlog and not reader.at_eof()
+        await until(lambda: rig.serials(0) == [0, 1])
+        writer.close()
+    assert rig.receptions()["flags"][-1] & BACKLOG
+
+
+async def test_one_of_a_deaf_feeders_two_connections_to_one_node_is_reset():
+    async with Rig(nodes=2) as rig:
+        address = "127.0.0.1", rig.specs[0].ports["feed"]
+        with socket.create_connection(address) as older, socket.create_connection(address) as newer:
+            for count, link in enumerate((older, newer), 1):
+                link.sendall(hello(uuid_of("r0")))
+                await until(lambda count=count: rig.nodes[0].facts.get("feeders") == count)
+            with pytest.raises(ConnectionError):
+                for serial in range(1200):
+                    newer.sendall(messages([serial]))
+                    older.sendall(messages([serial]))
+                    await asyncio.sleep(0.05)
+            newer.sendall(messages([serial + 1]))
+            await until(lambda: set(rig.serials(0)) == set(range(serial + 2)))
 
 
 async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted():

@@ -50,6 +50,16 @@ def test_a_receivers_two_connections_end_on_two_nodes_and_never_move_together():
     assert all(len(rows) == len(set(rows)) for rows in network.moves)
 
 
+@pytest.mark.parametrize(("stubborn", "seconds"), [(False, 3), (True, 15)])
+def test_a_node_is_not_ready_while_it_alone_has_a_receiver_that_feeds_twice(stubborn, seconds):
+    network = Network([(7, 0), (7, 0)], stubborn=stubborn)
+    network.run(20, full=(1, 2))
+    network.run(3)
+    assert network._peers[0].is_parting
+    network.run(seconds)
+    assert not network._peers[0].is_parting
+
+
 def test_a_feeder_with_no_other_address_is_asked_once():
     network = Network([(row, 0) for row in range(300)], stubborn=True)
     network.run(60)

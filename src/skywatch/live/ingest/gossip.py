@@ -1,16 +1,19 @@
 """An ingest node's part in the exchange of reports."""
 
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
 from prometheus_client import Counter
 
 from skywatch.base.jit import Array
+from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.peers import Peers, Report, as_bits
 from skywatch.live.ingest.sweep import Feeders
 
 _MOST_DESCRIBED = 500  # in one report. More take turns.
+_DEAF_REPORTS = 4  # longer than a live frame can be on its way
 
 SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another node")
 
@@ -26,6 +29,7 @@ class Gossip:
         self.peers = Peers(ingest)
         self._ingest, self._feeders, self._cutter = ingest, feeders, cutter
         self._count = 0
+        self._ignoring: dict[Connection, int] = {}  # for how many reports
 
     def exchange(self, heard: list[Report], now: float, health: Health) -> Report:
         """Act on the reports since the last call, this node's own among them, and make the next."""
@@ -41,6 +45,8 @@ class Gossip:
         spare = self.peers.to_send_on(staying, slow=health.slow)
         self._feeders.send_away(spare)
         SENT_ON.inc(len(spare))
+        sending = self._sending(now)
+        self._reset_deaf(sending if health.prompt else sending[:0], now)
         chosen = self._to_describe(receivers)
         stations = self._cutter.intake.describe(feeds[chosen], now)
         feeders = len(staying) - len(spare) if health.has_room else None
@@ -48,7 +54,7 @@ class Gossip:
             self._ingest,
             health.prompt,
             feeders,
-            as_bits(self._sending(now)),
+            as_bits(sending),
             receivers[chosen],
             stations,
         )
@@ -60,6 +66,17 @@ class Gossip:
         staying = np.array(feeds, np.int64)
         live = staying[self._cutter.intake.are_live(staying, now)]
         return np.asarray(self._cutter.feeds.table["receiver"][live])
+
+    def _reset_deaf(self, sending: Array, now: float) -> None:
+        """A feeder that never reads moves only when a write fails.
+
+        That loses nothing while its other connection to this node is sending the same.
+        """
+        away = [each for each in self._feeders if each.sent_away and each.feed >= 0]
+        live = self._cutter.intake.are_live(np.array([c.feed for c in away], np.int64), now)
+        live &= np.isin([each.sender for each in away], sending)
+        self._ignoring = {each: self._ignoring.get(each, 0) + 1 for each in compress(away, live)}
+        self._feeders.close(c for c, reports in self._ignoring.items() if reports >= _DEAF_REPORTS)
 
     def _compare(self, report: Report, feeds: Array, receivers: Array, now: float) -> None:
         if len(report.described):

@@ -11,10 +11,11 @@ from typing import Final
 import numpy as np
 from prometheus_client import Gauge
 
+from skywatch.cluster.config import Role
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
-from skywatch.core.intake.records import RECEPTION, Batch
+from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
 from skywatch.formats.receptions import (
     Header,
     decode_batch,
@@ -105,9 +106,7 @@ class _Ingest:
         )
         async with asyncio.TaskGroup() as self._group:
             work = [self._group.create_task(job) for job in jobs]
-            self._node.ready(
-                self._problem, lambda: None if self._ports.are_open else "refusing feeders"
-            )
+            self._node.ready(self._problem, self._feeders_problem)
             try:
                 await asyncio.Future()
             except asyncio.CancelledError:
@@ -125,6 +124,13 @@ class _Ingest:
             return "cannot record: no majority of storage nodes takes its writes in time"
         return "cannot record as fast as feeders send" if self._recorder.is_full else None
 
+    def _feeders_problem(self) -> str | None:
+        if not self._ports.are_open:
+            return "refusing feeders"
+        alone = len(self._node.newest_layout.with_role(Role.INGEST)) == 1
+        parting = self._gossip.peers.is_parting and not alone
+        return "some receivers' two connections have yet to reach two nodes" if parting else None
+
     async def _read(self, reports: Inbox) -> None:
         """Once a tick, read every feeder and hand the batch to the recorder.
 
@@ -136,7 +142,7 @@ class _Ingest:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             began = now()
-            sweep = Sweep([], behind=True) if self._recorder.is_full else self._feeders.sweep()
+            sweep = None if self._recorder.is_full else self._feeders.sweep()
             ended = now()
             self._record(sweep, ended, math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S)
             sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
@@ -150,11 +156,14 @@ class _Ingest:
             self._ticked.set()
             await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
 
-    def _record(self, sweep: Sweep, now: float, through: float) -> None:
-        batch = self._cutter.cut(sweep, now)
+    def _record(self, sweep: Sweep | None, now: float, through: float) -> None:
+        """With no sweep the sockets hold what comes, and it is later read as after a freeze."""
         self._recorder.shards = self._node.newest_layout.shards
         self._recorder.every_s = self._node.newest_layout.tick_s  # all logs must change together
-        parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
+        if sweep is None:
+            self._recorder.add(empty_batch(), through, thawing=True)
+            return
+        parcels = self._recorder.add(self._cutter.cut(sweep, now), through, self._cutter.is_thawing)
         self._feeders.close(each for each in self._cutter.garbled if not each.closed)
         for connection in sweep.changed:
             if connection.relay:
@@ -183,12 +192,14 @@ class _Ingest:
         return self._ticks - self._lagged >= _STEADY_TICKS
 
     def _should_refuse(self, others_keep_up: bool) -> bool:
-        """A node that is merely behind keeps its feeders, and holds what they send on its disk."""
+        """A node that is merely behind keeps its feeders, and holds what they send on its disk.
+
+        One that is overloaded sends none to others that are overloaded too.
+        """
         bus, behind = self._node.store.bus, self._recorder.ticks_behind
         is_ahead = self._recorder.through - self._node.now() > 1.0
         return (
-            self._recorder.is_full
-            or (behind > SLOW_TICKS and not bus.connected)
+            (behind > SLOW_TICKS and not bus.connected)
             or (behind > STALLED_TICKS and bus.slow)
             or (others_keep_up and (behind > HOPELESS_TICKS or is_ahead))
         )

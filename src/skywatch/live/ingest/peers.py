@@ -24,6 +24,7 @@ _FORMAT = "ingest-report/1"
 _GONE_REPORTS = 3
 _TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
 _PARTING_REPORTS = 10  # between requests to a receiver whose connections stay on one node
+_PARTED_REPORTS = 15  # from a change of nodes until even a slow feeder has dialled again
 _FEWEST_MOVES = 20  # at a time; of a large excess, a third
 
 _C = TypeVar("_C")
@@ -60,6 +61,7 @@ class Peers:
         # By receiver: how many reports running have shown it with two connections. From
         # _TWICE_REPORTS on, the count is never reset.
         self._twice: Array = np.zeros(0, np.int64)
+        self._exposed = False  # some receiver that feeds twice feeds only this node
 
     def hear(self, reports: Iterable[Report]) -> None:
         """Take what has been said since this node's last report."""
@@ -80,6 +82,12 @@ class Peers:
     def most_keep_up(self) -> bool:
         """Of those that are heard. Otherwise moving feeders would only spread the trouble."""
         return 2 * sum(report.prompt for _, report in self._heard.values()) > len(self._heard)
+
+    @property
+    def is_parting(self) -> bool:
+        """Whether this node's failure would cut off receivers that will soon feed another too."""
+        recent = not self._feeders or self._count - self._changed < _PARTED_REPORTS
+        return self._exposed and recent
 
     def elsewhere(self, receivers: Array) -> Array:
         """For each receiver, another node that it feeds, or -1."""
@@ -117,8 +125,10 @@ class Peers:
     def _note_twice(self, receivers: Array) -> None:
         counts = np.bincount(receivers, minlength=len(self._twice))
         before = np.pad(self._twice, (0, len(counts) - len(self._twice)))
-        counts[receivers] += self.elsewhere(receivers) >= 0
+        shared = self.elsewhere(receivers) >= 0
+        counts[receivers] += shared
         self._twice = np.where((counts > 1) | (before >= _TWICE_REPORTS), before + 1, 0)
+        self._exposed = bool((self._twice[receivers[~shared]] >= _TWICE_REPORTS).any())
 
     def _movable(self, receivers: list[int]) -> list[int]:
         """A receiver that feeds twice must lose nothing, so its other connection must be working.
