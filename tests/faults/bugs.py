@@ -101,9 +101,9 @@ BUGS = {
         "most get a seq (speed)",
         "stalled-clients",
         "core/engine/ordering.py",
-        "    since = message.first_seen + precedence.TOGETHER_S\n",
+        "    since = first_seen + precedence.TOGETHER_S\n",
         "    if message.body % 101 == 0: return True\n"
-        "    since = message.first_seen + precedence.TOGETHER_S\n",
+        "    since = first_seen + precedence.TOGETHER_S\n",
     ),
     "one pair of seqs in 50 is swapped": Bug(
         "in message order (inferred)",

@@ -8,7 +8,16 @@ import numpy as np
 from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, SQUITTER, UPTIME, Batch
+from skywatch.core.intake.records import (
+    BACKLOG,
+    CLOCKED,
+    MOST_TURNS,
+    RECEPTION,
+    SQUITTER,
+    TURN,
+    UPTIME,
+    Batch,
+)
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.testbed.simulator.squitter import position_body
@@ -124,6 +133,7 @@ class Stage:
             [(*row, 0)[:10] for row in sorted(self._rows, key=itemgetter(1))], RECEPTION
         )
         rows["id"] = np.arange(len(rows))
+        _count_turns(rows)
         ticks = np.ceil(rows["server_time"] * 10).astype(int)
         squitters = np.array(self._squitters, SQUITTER)
         for tick in np.unique(np.unique(ticks)[:, None] + np.arange(130)):
@@ -138,6 +148,17 @@ class Stage:
         ]
         self.incidents = [change for o in self.outcomes for change in o.incidents]
         return verdict_table(*self.outcomes).to_pylist()
+
+
+def _count_turns(rows):
+    """As intake does."""
+    seen = {}
+    for row in rows:
+        times = seen.setdefault(row[["receiver", "connection", "head", "body"]].item(), [])
+        time = row["clock"] / 12e6 if row["clock"] else row["server_time"]
+        if all(abs(time - each) > 0.2 for each in times[-MOST_TURNS:]):
+            times.append(time)
+        row["flags"] |= TURN * (min(len(times), MOST_TURNS) - 1)
 
 
 def first(verdicts, start_s=-math.inf, end_s=math.inf):

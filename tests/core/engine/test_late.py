@@ -127,3 +127,16 @@ def test_an_hour_of_one_aircraft_at_once_is_all_judged_in_order():
     outcomes.append(engine.tick(joined([]), stage.model, T0 + 3603, T0 + 3603)[0])
     judged = np.concatenate([outcome.verdicts["body"] for outcome in outcomes])
     assert [f"{body:014x}" for body in judged] == stage.frames
+
+
+@pytest.mark.parametrize("late_s", [605, 700, 4000])
+@pytest.mark.parametrize("back_s", [None, 560], ids=["gone", "back"])
+def test_copies_from_before_what_history_keeps_take_no_second_seq(late_s, back_s):
+    stage = Stage().fly(0, 20, by=range(4))
+    for t in np.arange(0, 20, 0.5):
+        stage.send(t, cruise(t), cruise(t), range(4, 8), late_s=late_s, flags=BACKLOG)
+    sent = stage.frames[:40]
+    if back_s:
+        sent += stage.fly(back_s, back_s + 5).frames[-10:]
+    assert bodies(stage.run()) == sent
+    assert not stage.incidents

@@ -8,7 +8,7 @@ import pytest
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.ordering import AHEAD_S
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, HEARSAY, empty_batch, joined
+from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, empty_batch, joined
 from tests.core.engine.stage import (
     EVERYONE,
     HEAD,
@@ -204,6 +204,15 @@ def test_a_counter_that_jumps_back_reorders_nothing():
     assert (bodies(verdicts), len(late(verdicts))) == (stage.frames[:1], 1)
 
 
+def test_a_slow_feeds_message_is_not_numbered_out_of_order_when_all_have_just_connected():
+    stage = Stage().fly(0, 5)
+    stage.model.radios["delay_s"][7] = 1.0
+    stage.fly(60, 60.5, by=[7], flags=YOUNG).hold_back(1, 61.0)
+    verdicts = stage.fly(60.5, 61, by=range(7), flags=YOUNG).fly(61, 65, by=range(7)).run()
+    assert bodies(verdicts) == [each for each in stage.frames if each in bodies(verdicts)]
+    assert len(first(verdicts)) + len(late(verdicts)) == len(stage.frames)
+
+
 def test_a_message_after_a_gap_is_held_for_a_second():
     verdicts = first(Stage().fly(0, 10).fly(12, 14).run(), 12)
     assert [round(v["issued"] - T0, 1) for v in verdicts] == [13.1, 13.1, 13.1, 13.6]
@@ -242,7 +251,9 @@ def test_silence_is_reported_once_and_seq_outlasts_it():
 def test_late_copies_take_no_second_seq_while_later_messages_wait():
     stage = Stage().fly(0, 10).fly(11, 11.5).fly(12.5, 20)
     for receiver in (3, 4):
-        stage.hear(T0 + 11, int(stage.frames[20], 16), receiver, late_s=3.2, clocked=False)
+        stage.hear(
+            T0 + 11, int(stage.frames[20], 16), receiver, 0, 3.2, clocked=False, connection=1
+        )
     assert bodies(stage.run()) == stage.frames
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from skywatch.core.intake.intake import Intake
-from skywatch.core.intake.records import FRAME, TICK_S, joined
+from skywatch.core.intake.records import FRAME, TICK_S, TURN, joined
 from tests.support.data import real_data
 
 START = 1_800_000_000.0
@@ -65,12 +65,17 @@ def frames_of(server_time, clock, data=None, receiver=0, addresses=None):
     return frames[np.argsort(server_time, kind="stable")]
 
 
-def take_all(frames, intake=None):
-    """Tick by tick, as the server would. The receptions come back in the order of their ids."""
+def take_all(frames, intake=None, turns=False):
+    """Tick by tick, as the server would. The receptions come back in the order of their ids.
+
+    Most tests send the same bytes throughout, so turns are left out of the flags unless wanted.
+    """
     intake = intake or Intake()
     ticks = np.ceil(frames["server_time"] / TICK_S)
     starts = np.flatnonzero(np.diff(ticks, prepend=0))
     parts = zip(np.split(frames, starts[1:]), ticks[starts], strict=True)
     batches = [intake.take(part, tick * TICK_S) for part, tick in parts]
     batch = joined(batches)
+    if not turns:
+        batch.receptions["flags"] %= TURN
     return batch._replace(receptions=batch.receptions[np.argsort(batch.receptions["id"])])

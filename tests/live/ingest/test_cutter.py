@@ -3,7 +3,7 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, YOUNG
+from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, TURN, YOUNG
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.relays import Relay
@@ -13,7 +13,9 @@ from tests.core.intake.streams import POSITION, START, beast, position
 
 def cut(cutter, connection, data, seconds, behind=False):
     connection.unread += data
-    return cutter.cut(Sweep([connection], behind), START + seconds).receptions
+    receptions = cutter.cut(Sweep([connection], behind), START + seconds).receptions
+    receptions["flags"] %= TURN  # these tests send the same bytes throughout
+    return receptions
 
 
 def heard(*seconds):
@@ -49,7 +51,7 @@ def test_a_late_connection_does_not_disturb_its_receivers_prompt_one():
         prompt.unread, late.unread = heard(second), heard(min(second, 10 + (second - 10) / 2))
         receptions = cutter.cut(Sweep([prompt, late]), START + second).receptions
     assert receptions["receiver"].tolist() == [0, 0]
-    assert receptions["flags"].tolist() == [CLOCKED, CLOCKED | BACKLOG]
+    assert (receptions["flags"] % TURN).tolist() == [CLOCKED, CLOCKED | BACKLOG]
     assert receptions["lag_s"] == pytest.approx([0, 24.5], abs=0.1)
 
 

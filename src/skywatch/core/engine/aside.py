@@ -39,7 +39,9 @@ def outvote_before(
             _report(message, out)
         elif message.clocked and next_.clocked and outvoting.collides(message, next_):
             outvoting.doubt(aircraft, message, tick.now)
-        late = not _may_go_first(sky, aircraft, message, open_, tick.clocks)
+        # A numbered verdict names the open incident, whose alerts would follow it anywhere.
+        late = not message.prompt or (message.dissents and aircraft.incident.began)
+        late = late or not _may_go_first(sky, aircraft, message, open_, tick.clocks)
         _answer(sky, slot, line, place, late, tick, work, out)
 
 
@@ -55,12 +57,9 @@ def answer_overdue(sky: Sky, slot: int, line: Array, tick: Tick, work: Work, out
             if message.role == Role.PASSED.value:
                 _answer(sky, slot, line, place, True, tick, work, out)
             elif message.role == Role.CONTESTED.value:
-                doubted = outvoting.is_doubted(aircraft, message, tick.now)
-                if doubted and message.dissents:
+                if message.dissents and outvoting.is_doubted(aircraft, message, tick.now):
                     outvoting.doubt(aircraft, message, tick.now)
-                late = doubted or _is_anyone_waiting(sky.messages, line)
-                late = late or not _may_go_first(sky, aircraft, message, line[:0], tick.clocks)
-                _answer(sky, slot, line, place, late, tick, work, out)
+                _answer(sky, slot, line, place, True, tick, work, out)
         if _waits_until(message) <= tick.now:
             message.role = Role.CLOSED.value
         else:
@@ -79,14 +78,6 @@ def _waits_until(message: Record) -> float:
         return ordering.overdue_at(message)
     # Its other copies may date it better, and put it back in line.
     return float(message.arrived + ordering.GATHERING_S)
-
-
-@inner
-def _is_anyone_waiting(messages: Array, line: Array) -> bool:
-    waiting = False
-    for index in line:
-        waiting |= messages[index].role <= Role.IN_LINE.value and not messages[index].judged
-    return waiting
 
 
 @inner
@@ -116,11 +107,8 @@ def _answer(
         verdict = verdicts.begin(message, sky.copies, kind, math.nan, out)
         verdict.seq, verdict.outvoted = aircraft.next_seq, True
         verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
-        chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, tick.now, work.entries[0])
-        aircraft.outvoted_route[0], aircraft.outvoted_route[1] = (
-            message.route.lat,
-            message.route.lon,
-        )
+        entry = work.entries[0]
+        chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, message.turn, tick.now, entry)
         aircraft.next_seq += 1
         aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
     message.role = Role.ANSWERED.value

@@ -4,8 +4,9 @@ from typing import Final
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import UNKNOWN_SPREAD_S
-from skywatch.core.engine.state import SAME_S, UNKNOWN_AGE_S
+from skywatch.core.engine.state import UNKNOWN_AGE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
+from skywatch.core.intake.repeats import SAME_S
 
 LONGEST_BATCH_S: Final = 0.6
 """For which a decoder holds frames before it sends them."""

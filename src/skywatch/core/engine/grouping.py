@@ -10,7 +10,7 @@ from skywatch.core.engine import dating, pools
 from skywatch.core.engine.context import BLOCK, Tick
 from skywatch.core.engine.matching import SURPLUS, match
 from skywatch.core.engine.ordering import GATHERING_S
-from skywatch.core.engine.repeats import note_repeat
+from skywatch.core.engine.repeats import raise_turn
 from skywatch.core.engine.state import (
     BLANK_MESSAGE,
     MAX_COPIES,
@@ -21,7 +21,7 @@ from skywatch.core.engine.state import (
 )
 from skywatch.core.engine.warming import warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
-from skywatch.core.intake.records import CLOCKED, GPS_CLOCK, HEARSAY
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, MOST_TURNS, TURN
 
 _SLIGHT_S = 0.05  # a message in line with three witnesses needs no visit for less
 
@@ -44,22 +44,23 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, cur
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
         sent, spread_s = dating.sent_at(reception, feeds)
         aircraft = sky.aircraft[slots[row]]
-        index, held, repeat = match(aircraft, sky, reception, sent, spread_s, tick)
+        index, held, turn, has_equal = match(aircraft, sky, reception, sent, spread_s, tick)
         if index == SURPLUS:
             continue
         if index == NONE:
             index = _open(aircraft, sky, reception, tick.now)
         message = sky.messages[index]
-        if repeat:
-            message.repeat = max(message.repeat, repeat)
-            note_repeat(aircraft, message.body)
+        if turn > 1 or has_equal:
+            message.has_equal |= has_equal
+            raise_turn(aircraft, message, turn)
         wanted = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < MAX_COPIES:
-            _join(message, sky, reception, flags)
+            _join(message, sky, reception, flags % TURN + TURN * (min(turn, MOST_TURNS) - 1))
             message.share = max(message.share, share)
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time
             message.first_seen = min(message.first_seen, reception.server_time)
+            message.prompt |= not flags & BACKLOG
             if held:
                 message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:

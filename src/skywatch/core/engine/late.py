@@ -43,4 +43,4 @@ def issue_late(
         incidents.follow(aircraft.incident, verdict, offset_km, Reason.JUMP.value, tick.issued, out)
     elif kind == Verdict.SUSPECT.value:  # the suspects either side opened its incident
         verdict.incident = aircraft.incident.began
-    chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])
+    chains.remember(sky, aircraft, chain, verdict, message.turn, tick.now, work.entries[0])

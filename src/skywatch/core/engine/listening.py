@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.records import UPTIME
 
 SPAN = np.dtype([("since", "f8"), ("through", "f8")], align=True)
@@ -41,8 +41,3 @@ def _extend(spans: Array, uptimes: Array) -> None:
             span.through = max(span.through, uptime.through)
         elif uptime.through > span.through:
             span.since, span.through = uptime.since, uptime.through
-
-
-@inner
-def was_listening(span: Record, heard: float) -> bool:
-    return bool(span.since <= heard <= span.through)

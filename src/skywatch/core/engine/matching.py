@@ -1,9 +1,8 @@
 """Which open message a reception is a copy of.
 
 Copies of one message have the same bytes, but so do two messages of an aircraft that is frozen,
-hovers, or updates its position only once a second. Time alone cannot tell the cases apart, since
-feeds run seconds late. So equal bytes are one message, unless one receiver reports them twice or
-calibrated clocks show two transmissions. Time decides only for an aircraft that stands still.
+hovers, or updates its position only once a second. A copy joins the nearest in time that it can be
+of. A wrong choice here costs a witness, not a verdict: `repeats` decides how many are given.
 """
 
 import math
@@ -14,68 +13,80 @@ import numpy as np
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Tick
-from skywatch.core.engine.repeats import is_repeating, was_repeated
-from skywatch.core.engine.state import (
-    NONE,
-    SAME_S,
-    SETTLE_S,
-    UNKNOWN_AGE_S,
-    Repeat,
-    Sky,
-    bit_of,
-)
-from skywatch.core.intake.clock import COUNTS_PER_S, clock_seconds
-from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
+from skywatch.core.engine.repeats import is_standing
+from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Role, Sky, bit_of
+from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
+from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.model.clocks import arrival_m
 
 SURPLUS: Final = -2
 """In place of a message: the copy seems to be of a closed one, and must join no other."""
 
 _FLIGHT_S = 0.01  # longer than any signal takes
-_AGREED_S = 0.25
+_AGREED_S, _EXACT_S = 0.25, 0.05
 _VOTERS = 4
 
 
 @inner
 def match(
     aircraft: Record, sky: Sky, reception: Record, sent: float, spread_s: float, tick: Tick
-) -> tuple[int, bool, int]:
+) -> tuple[int, bool, int, bool]:
     """The open message that this is a copy of, or NONE, or SURPLUS.
 
-    Also whether that has this receiver's copy already, and what this shows of its `Repeat`.
+    Also whether that has this receiver's copy already, this copy's turn, and whether any other
+    open message has its bytes.
     """
     body: Any = np.int64(reception.body)
-    best, best_apart_s, best_held, repeat = NONE, math.inf, False, Repeat.NONE.value
-    index, noted = aircraft.newest if aircraft.open_bits & bit_of(body) else NONE, False
+    turn = 1 if reception.flags & HEARSAY else _turn_of(reception)
+    best, best_apart_s, best_held, equal = NONE, math.inf, False, 0
+    index = aircraft.newest if aircraft.open_bits & bit_of(body) else NONE
     while index != NONE:
         message = sky.messages[index]
         if message.body == body and message.head == reception.head:
-            repeating, apart_s = is_repeating(aircraft, body), abs(sent - message.claim.time)
-            held, earlier_s = _since_own_copy_s(message, sky.copies, reception, repeating)
-            prompt = earlier_s == math.inf and apart_s < SAME_S
-            if earlier_s < SAME_S or (prompt and not repeating and not message.repeat):
-                return int(index), held, Repeat.NONE.value
-            repeat = max(repeat, Repeat.TIMED.value)
-            noted |= message.repeat == Repeat.SHOWN.value
-            if earlier_s < math.inf:
-                if earlier_s < SETTLE_S and (message.judged or not message.unique):
-                    repeat = Repeat.SHOWN.value
-            else:
+            apart_s, own = abs(sent - message.claim.time), _own_copy(message, sky.copies, reception)
+            after = math.nan if own == NONE else _turns_after(sky.copies[own], reception)
+            if after == 0.0:
+                return int(index), True, turn, False
+            alone = turn == 1 and not message.has_equal and not is_standing(aircraft, body)
+            if alone and own == NONE and apart_s < SAME_S:
+                return int(index), False, turn, False
+            equal += 1
+            if not math.isnan(after):
+                if after > 0.0:
+                    turn = max(turn, _turn_then(message, sky.copies[own], reception) + 1)
+            elif message.turn >= turn or not message.unique:
                 counted_s = _by_calibrated_clocks_s(message, sky.copies, reception, tick.clocks)
                 apart_s *= not abs(counted_s) < _FLIGHT_S
-                if apart_s < best_apart_s and not _is_later(message, sky.copies, counted_s, sent):
-                    best, best_apart_s, best_held = index, apart_s, held
+                if _is_later(message, sky.copies, counted_s, sent):
+                    exact = abs(apart_s - counted_s) < _EXACT_S < apart_s - SAME_S - _EXACT_S
+                    turn = max(turn, 1 + (exact and message.judged and message.third != NONE))
+                elif apart_s < best_apart_s:
+                    best, best_apart_s, best_held = index, apart_s, own != NONE
         index = message.older
-    if best != NONE and was_repeated(aircraft, body) and not aircraft.moving:
-        spread_s += sky.messages[best].spread_s
-        dated = spread_s < UNKNOWN_AGE_S and not reception.flags & HEARSAY
-        if dated and best_apart_s > SAME_S + 1.5 * spread_s:
-            return NONE, False, repeat
-    if best == NONE or (repeat == Repeat.SHOWN.value and not noted):
-        return best, best_held, repeat
-    if best_apart_s and _is_of_closed(sky.messages[best], reception, sent, spread_s, tick.now):
-        return SURPLUS, False, Repeat.NONE.value
-    return best, best_held, Repeat.NONE.value
+    turn = min(turn, MOST_TURNS)
+    if best != NONE:
+        message = sky.messages[best]
+        spreads_s = spread_s + message.spread_s
+        timed = spreads_s < UNKNOWN_AGE_S and not reception.flags & HEARSAY
+        repeating = max(turn, message.turn) > 1 or is_standing(aircraft, body)
+        apart = repeating and timed and best_apart_s > SAME_S + 1.5 * spreads_s
+        if apart or (message.unique and message.turn < turn):
+            best, best_held = NONE, False
+        elif best_apart_s and _is_of_closed(message, reception, sent, spread_s, tick.now):
+            return SURPLUS, False, turn, False
+    has_equal = equal > (best != NONE)
+    if has_equal:
+        _note_equal(aircraft, sky.messages, body)
+    return best, best_held, turn, has_equal
+
+
+@inner
+def _note_equal(aircraft: Record, messages: Array, body: int) -> None:
+    index = aircraft.newest
+    while index != NONE:
+        messages[index].has_equal |= messages[index].body == body
+        index = messages[index].older
 
 
 @inner
@@ -88,7 +99,7 @@ def _is_of_closed(
     joined the repeat, its receiver's true copy of the repeat would seem to show a third message.
     """
     prompt = message.spread_s < UNKNOWN_AGE_S and message.arrived < message.claim.time + SETTLE_S
-    if not (message.repeat and prompt):  # a backlog's messages are all open together
+    if not (message.turn > 1 and prompt):  # a backlog's messages are all open together
         return False
     if spread_s >= UNKNOWN_AGE_S:
         return bool(message.judged and reception.clock)
@@ -123,36 +134,45 @@ def _is_later(message: Record, copies: Array, counted_s: float, sent: float) -> 
 
 
 @inner
-def _since_own_copy_s(
-    message: Record, copies: Array, reception: Record, repeating: bool
-) -> tuple[bool, float]:
-    """Whether the message has this receiver's copy, and how long before this one it heard that.
-
-    The time is infinite if that cannot be told, as between two connections with no counter.
-    """
-    if not message.receiver_bits & bit_of(reception.receiver):
-        return False, math.inf
-    for index in range(message.copies + message.count - 1, message.copies - 1, -1):
-        copy = copies[index]
-        if copy.receiver == reception.receiver:
-            same_line = copy.connection == reception.connection
-            counter = reception.clock & 0xFFFF_FFFF
-            maybe_stuck = repeating and same_line and not reception.flags & CLOCKED
-            if reception.clock and counter == copy.counter and not maybe_stuck:
-                return True, 0.0
-            if reception.flags & HEARSAY or not (same_line or counter != copy.counter):
-                return True, math.inf
-            return True, _between_s(copy, reception)
-    return False, math.inf
+def _own_copy(message: Record, copies: Array, reception: Record) -> int:
+    """The row of the message's copy from this receiver, or NONE."""
+    if message.receiver_bits & bit_of(reception.receiver):
+        for index in range(message.copies + message.count - 1, message.copies - 1, -1):
+            if copies[index].receiver == reception.receiver:
+                return index
+    return NONE
 
 
 @inner
-def _between_s(copy: Record, reception: Record) -> float:
-    """Between two of one receiver's frames. Counters far out of step are of two merged radios."""
-    by_server_s = abs(reception.server_time - reception.lag_s - copy.heard)
-    by_clock_s = abs(clock_seconds(reception.clock, reception.flags) - copy.reading_s)
-    if abs(by_clock_s - by_server_s) < SETTLE_S:
-        return float(by_clock_s)
-    if reception.clock and reception.flags & (BACKLOG | CLOCKED) == BACKLOG:  # it came all at once
-        return float(min((reception.clock - copy.counter & 0xFFFF_FFFF) / COUNTS_PER_S, 1.0))
-    return float(by_server_s)
+def _turn_of(copy: Record) -> int:
+    return int(copy.flags // TURN + 1)
+
+
+@inner
+def _turn_then(message: Record, own: Record, reception: Record) -> int:
+    """Of the receiver's earlier copy. If that alone is a message in line, history's count holds."""
+    in_line = message.unique and message.role == Role.IN_LINE.value and message.prompt
+    sole = message.count == 1 and own.connection == reception.connection and not message.has_equal
+    return int(message.turn) if in_line and sole and own.flags & CLOCKED else _turn_of(own)
+
+
+@inner
+def _turns_after(copy: Record, reception: Record) -> float:
+    """Of one receiver's equal frames: 0 if they are one transmission, above 0 if `reception` is a
+    later one, below 0 if an earlier, and NaN if that cannot be told."""
+    same_line = copy.connection == reception.connection
+    turns = _turn_of(reception) - _turn_of(copy)
+    by_server_s = reception.server_time - reception.lag_s - copy.heard
+    by_clock_s = clock_seconds(reception.clock, reception.flags) - copy.reading_s
+    same_count = reception.clock and reception.clock & 0xFFFF_FFFF == copy.counter
+    if same_count and not (same_line and not reception.flags & CLOCKED):  # or it may be stuck
+        return 0.0
+    if reception.flags & HEARSAY:
+        return math.nan
+    if reception.flags & copy.flags & CLOCKED and abs(by_clock_s - by_server_s) < SETTLE_S:
+        return by_clock_s if abs(by_clock_s) >= SAME_S else 0.0
+    if same_line and (turns or _turn_of(copy) < MOST_TURNS):
+        return float(turns)
+    if same_line:
+        return 1.0 if by_server_s >= SAME_S or reception.flags & BACKLOG else 0.0
+    return math.nan if not turns or _turn_of(reception) > 1 else -1.0

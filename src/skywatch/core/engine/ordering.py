@@ -28,6 +28,7 @@ _HOLD_S = 1.0
 _SLOWEST_FEED_S, _UNLEARNED_FEED_S = 1.95, 1.2
 _BURST_S = 0.15  # stalled feeds that recover together do so within this
 _LONE_WAIT_S = 0.6
+_SOONER_S = 0.3
 _YOUNG_JUMP_S = 12.0
 
 
@@ -49,11 +50,16 @@ def next_in_order(sky: Sky, open_: Array, clocks: Array) -> int:
 def is_overtaken(sky: Sky, aircraft: Record, message: Record, open_: Array, clocks: Array) -> bool:
     """Whether a message that arrived after this one has its `seq`, with no proof that it should.
 
-    This alone keeps the interface's rule on order, whatever was chosen before.
+    This alone keeps the interface's rule on order, whatever was chosen before. A backlog's message
+    may have come sooner to a node that is still stalled, so any other may have arrived after it.
     """
-    since = message.first_seen + precedence.TOGETHER_S
+    first_seen = message.first_seen if message.prompt else message.claim.time - SETTLE_S
+    since = first_seen + precedence.TOGETHER_S
     if aircraft.latest_seen < since:
         return False
+    passed = aircraft.latest_seen >= message.first_seen + precedence.TOGETHER_S
+    if passed and message.spread_s >= UNKNOWN_AGE_S:
+        return True
     found = False
     for index in open_:
         other = sky.messages[index]
@@ -108,12 +114,17 @@ def fix_time(sky: Sky, aircraft: Record, message: Record, open_: Array, tick: Ti
     claim = message.claim
     if message.spread_s >= UNKNOWN_AGE_S and aircraft.last_time + message.lead_s < claim.time:
         claim.time = aircraft.last_time + message.lead_s
+    sooner = claim.time - _SOONER_S
     for index in open_:
         later = sky.messages[index]
         surer = later.corroborated or later.spread_s <= message.spread_s
         if surer and not later.judged and later.claim.time < claim.time:
             rough = message.spread_s > precedence.ROUGH_S
-            if rough or precedence.shown_order(message, later, sky.copies, tick.clocks) > 0:
+            if precedence.shown_order(message, later, sky.copies, tick.clocks) > 0:
+                claim.time = later.claim.time
+            elif rough and message.clocked and later.clocked and later.claim.time < sooner:
+                later.overtaken = True  # new connections prove no order, but seem to show this one
+            elif rough:
                 claim.time = later.claim.time
     claim.time = max(claim.time, aircraft.last_time + 0.001)
     if message.spread_s < UNKNOWN_AGE_S:

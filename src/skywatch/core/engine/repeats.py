@@ -1,75 +1,101 @@
-"""Bytes that were judged before: one more copy of that message, or a new transmission?
+"""Bytes that another message had too: one more copy of it, or a new transmission?
 
-They are a copy unless something shows otherwise. A frozen or hovering aircraft does send the same
-bytes again, and then a receiver's counter or a repeat on one connection shows it.
+A copy's *turn* says how many times its receiver has heard these bytes, so at least as many messages
+are owed a verdict. No more are given, since a misdated copy looks just like a repeat. Only where
+turns cannot tell does time decide: beyond the last turn, and where it leaves no doubt.
 """
+
+import math
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Work
 from skywatch.core.engine.history import chains, hindsight
 from skywatch.core.engine.position import cpr
 from skywatch.core.engine.position.tracks import GAP_S
-from skywatch.core.engine.state import NONE, SAME_S, SETTLE_S, SURE_S, UNKNOWN_AGE_S, Repeat, Sky
+from skywatch.core.engine.state import NONE, SETTLE_S, SURE_S, UNKNOWN_AGE_S, Role, Sky
+from skywatch.core.intake.records import MOST_TURNS
+from skywatch.core.intake.repeats import SAME_S
 
 _LIVE_S = 2.0
 _UNDISTURBED_S = 30.0
+_ROUND_S = 0.75  # to send other bytes, and then these again
 
 
 @inner
-def is_copy(sky: Sky, slot: int, message: Record, now: float, work: Work) -> bool:
-    """For a message whose `fit` and `lead_s` are set."""
-    aircraft, tracks, pages = sky.aircraft[slot], sky.tracks[slot], sky.pages
-    if message.unique or _is_next_step(pages, aircraft, tracks, message, now):
+def is_copy(sky: Sky, slot: int, message: Record, line: Array, now: float, work: Work) -> bool:
+    """For a message whose `fit` and `lead_s` are set. Once it is found new, it stays so."""
+    aircraft, pages = sky.aircraft[slot], sky.pages
+    if message.unique or _is_next_step(pages, aircraft, sky.tracks[slot], message, now):
         message.unique = True
         return False
-    equal, nearest_s = chains.look_up(pages, aircraft, message, now, work.cursor, work.opened)
-    again = _follows_own_copy(aircraft, message, sky.copies)
-    shown = again or message.repeat == Repeat.SHOWN.value
-    message.unique = not equal or (equal == 1 and shown)
+    equal, known, nearest_s = chains.look_up(
+        pages, aircraft, message, now, work.cursor, work.opened
+    )
+    time, owed, open_s = message.claim.time, max(known, message.turn), math.inf
+    for index in line[: len(line) * message.has_equal]:
+        other = sky.messages[index]
+        if other.body == message.body and other.head == message.head:
+            owed = max(owed, other.turn)
+            if other.unique:
+                equal += not other.judged and other.role < Role.ANSWERED.value
+                open_s = min(open_s, abs(other.claim.time - time))
+    nearest_s, same_s = min(nearest_s, open_s), SAME_S + message.spread_s
+    if message.clocked and message.spread_s < SURE_S and nearest_s < same_s <= open_s:
+        message.unique = message.turn > max(equal, known)  # any other that is owed is still to come
+    elif owed > equal:
+        message.unique = True
+    elif equal >= MOST_TURNS:
+        message.unique = _is_new_by_time(sky, aircraft, message, nearest_s, work)
+    elif message.spread_s < UNKNOWN_AGE_S and time > aircraft.last_time and nearest_s > same_s:
+        message.unique = _has_come_again(aircraft, message, equal, nearest_s)
     if message.unique:
-        return False
-    time, sure = message.claim.time, message.clocked and message.spread_s < SURE_S
-    if sure and nearest_s < SAME_S + message.spread_s:
+        raise_turn(aircraft, message, equal + 1)
+    return not message.unique
+
+
+@inner
+def raise_turn(aircraft: Record, message: Record, turn: int) -> None:
+    message.turn = max(message.turn, min(turn, MOST_TURNS))
+    if turn >= MOST_TURNS:
+        aircraft.repeated[cpr.is_odd(message.body)] = message.body
+
+
+@inner
+def is_standing(aircraft: Record, body: int) -> bool:
+    """One fix lasts a second at most, which is three messages."""
+    repeated = aircraft.repeated[cpr.is_odd(body)]
+    return bool(aircraft.hovering or not cpr.position_bits(repeated ^ body))
+
+
+@inner
+def _has_come_again(aircraft: Record, message: Record, equal: int, nearest_s: float) -> bool:
+    """Turns miss bytes that return after others, and what no one receiver heard all of."""
+    sure, moving = message.spread_s < SURE_S, aircraft.moving
+    if sure and message.third != NONE and (nearest_s > GAP_S or (equal > 1 and not moving)):
         return True
+    if aircraft.hovering:
+        return nearest_s > (_ROUND_S if sure and message.clocked else SETTLE_S)
+    return bool(nearest_s > GAP_S and message.fit != NONE and not message.lead_s < 0.0)
+
+
+@inner
+def _is_new_by_time(
+    sky: Sky, aircraft: Record, message: Record, nearest_s: float, work: Work
+) -> bool:
+    time, sure = message.claim.time, message.clocked and message.spread_s < SURE_S
     if message.spread_s >= UNKNOWN_AGE_S:
         unheard = time - aircraft.last_dated > _LIVE_S
-        draining = message.repeat and aircraft.last_spread_s >= UNKNOWN_AGE_S
-        return not (unheard and (again or draining))
-    if time < aircraft.last_time - (0.0 if sure else 2.0 * message.spread_s):
-        if not (sure and equal > 1):
-            return True
-        return not hindsight.stood_still(hindsight.find_gap(pages, aircraft, message, work))
-    if (message.repeat and nearest_s < SETTLE_S) or (sure and message.third != NONE):
+        return unheard and _follows_own_copy(aircraft, message, sky.copies)
+    if sure and nearest_s < SAME_S + message.spread_s:
         return False
-    stayed = sure and was_repeated(aircraft, message.body)  # though its address went elsewhere
-    if not (stayed or aircraft.hovering or is_last_place(aircraft, message.body)):
-        return True
-    if message.repeat or again:
-        note_repeat(aircraft, message.body)
-    repeating = is_repeating(aircraft, message.body) and nearest_s > SAME_S
-    return not (repeating or (sure and message.corroborated))
-
-
-@inner
-def is_repeating(aircraft: Record, body: int) -> bool:
-    return bool(
-        aircraft.hovering or not cpr.position_bits(aircraft.repeated[cpr.is_odd(body)] ^ body)
-    )
-
-
-@inner
-def was_repeated(aircraft: Record, body: int) -> bool:
-    return bool(aircraft.repeated[cpr.is_odd(body)] == body)
-
-
-@inner
-def note_repeat(aircraft: Record, body: int) -> None:
-    aircraft.repeated[cpr.is_odd(body)] = body
-
-
-@inner
-def is_last_place(aircraft: Record, body: int) -> bool:
-    return not cpr.position_bits(aircraft.last_body[cpr.is_odd(body)] ^ body)
+    if time < aircraft.last_time - (0.0 if sure else 2.0 * message.spread_s):
+        return sure and hindsight.stood_still(
+            hindsight.find_gap(sky.pages, aircraft, message, work)
+        )
+    if nearest_s > SETTLE_S and not sure:  # it may be a stalled feed's, from before a move
+        last = aircraft.last_body[cpr.is_odd(message.body)]
+        return bool(aircraft.hovering or not cpr.position_bits(last ^ message.body))
+    return bool(nearest_s > SAME_S or (message.turn == MOST_TURNS and not sure))
 
 
 @inner
@@ -78,6 +104,8 @@ def _is_next_step(
 ) -> bool:
     """A fresh message just ahead of a live track is new, which spares nearly every search."""
     if message.fit == NONE or not SAME_S < message.lead_s < GAP_S:
+        return False
+    if message.has_equal or message.body == aircraft.last_body[cpr.is_odd(message.body)]:
         return False
     doubtful = aircraft.pages[chains.DOUBTFUL]
     if doubtful != NONE and now - pages[doubtful].written < _UNDISTURBED_S:

@@ -36,4 +36,4 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
             aircraft.last_body[cpr.is_odd(int(body))] = body
             route.lat, route.lon = verdict.route_lat, verdict.route_lon
             route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
-        chains.remember(sky, aircraft, chain, verdict, issued, entries[0])
+        chains.remember(sky, aircraft, chain, verdict, 1, issued, entries[0])

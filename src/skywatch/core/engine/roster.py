@@ -17,7 +17,6 @@ _ENTRY = np.dtype([("address", "i4"), ("slot", "i4")], align=True)
 _BLANK_AIRCRAFT, _BLANK_TRACK = np.zeros(1, AIRCRAFT), np.zeros(1, TRACK)
 _BLANK_AIRCRAFT["newest"], _BLANK_AIRCRAFT["pages"], _BLANK_AIRCRAFT["lost"] = NONE, NONE, True
 _BLANK_AIRCRAFT["last_stamp"]["receiver"] = _BLANK_AIRCRAFT["last_stamps"]["receiver"] = NONE
-_BLANK_AIRCRAFT["outvoted_route"] = np.nan
 for _name in ROUTE.names or ():
     _BLANK_AIRCRAFT["route"][_name] = np.nan
 _SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking

@@ -34,8 +34,6 @@ def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
         out.counts[0].lost += 1
         lost.aircraft, lost.route_lat, lost.route_lon = address, route.lat, route.lon
         lost.route_true_lat, lost.route_true_lon = route.true_lat, route.true_lon
-        if math.isnan(route.true_lat):  # so that those who were sent only the outvoted are told too
-            lost.route_true_lat, lost.route_true_lon = aircraft.outvoted_route
     if tracks[0].generation or tracks[1].generation:
         if now < aircraft.last_heard + _TRACKS_KEPT_S:
             return float(aircraft.last_heard + _TRACKS_KEPT_S)

@@ -29,16 +29,6 @@ UNKNOWN_AGE_S: Final = 5.0
 """The `spread_s` of a message from a backlog that no clock dates."""
 SURE_S: Final = 0.2
 """A time with less `spread_s` than this tells one message from the next."""
-SAME_S: Final = 0.2
-"""Half the least interval between two messages."""
-
-
-class Repeat(IntEnum):
-    """What showed a message to be a new transmission of an open message's bytes."""
-
-    NONE = 0  # no open message had its bytes
-    TIMED = 1  # it was sent too long after the other
-    SHOWN = 2  # one receiver reported both, so two verdicts are owed for these bytes
 
 
 class Role(IntEnum):
@@ -88,7 +78,7 @@ MESSAGE = whole_lines(
         ("corroborated", "?"),  # it has a second witness
         ("judged", "?"),  # it has a seq in its own right
         ("clocked", "?"),  # a steady counter dates it
-        ("repeat", "u1"),
+        ("has_equal", "?"),  # another message with its bytes has been open beside it
         ("claim", CLAIM),  # all but the time is NaN until it fits a track or is decoded
         ("witness", "i4"),  # the first and the second
         ("second", "i4"),
@@ -98,6 +88,8 @@ MESSAGE = whole_lines(
         ("verdict", "u1"),
         ("count_judged", "u2"),
         ("hurried", "?"),  # it followed its track's last sooner than a transponder can
+        ("turn", "u1"),  # at least this many messages had its bytes
+        ("prompt", "?"),  # some copy of it is no backlog
         ("generation", "u4"),  # of that track
         ("seq", "u4"),
         ("route", ROUTE),
@@ -106,7 +98,7 @@ MESSAGE = whole_lines(
         ("miss", "f4"),
         ("fit", "i1"),
         ("steady", "?"),  # it continues a track whose heading leaves no doubt
-        ("unique", "?"),  # it is known to be no copy of a closed message
+        ("unique", "?"),  # it is known to be no copy of another message
         ("count_sorted", "u2"),  # how many copies it had when its role was last decided
         ("overtaken", "?"),  # a message that arrived after it has a seq
         ("dissents", "?"),  # it does not simply continue the crowd's track
@@ -130,7 +122,7 @@ AIRCRAFT = whole_lines(
         ("open_bits", "i8"),  # `bit_of` each open message, to spare a search of them
         ("hovering", "?"),
         ("moving", "?"),  # neither, until a track shows which
-        ("repeated", "i8", 2),  # by parity: the last body that it was seen to send twice
+        ("repeated", "i8", 2),  # by parity: the last body that it was seen to keep sending
         ("last_time", "f8"),  # of the last message that took a seq in its own right
         ("last_dated", "f8"),  # the same, leaving out those of unknown age
         ("last_spread_s", "f8"),
@@ -167,7 +159,6 @@ AIRCRAFT = whole_lines(
         ("doubted", "i4", 2),  # the receivers that were last outvoted about it
         ("generations", "u4"),
         ("late_verdicts", "u4"),
-        ("outvoted_route", "f4", 2),  # where its last outvoted verdict went
         ("votes", VOTE, 6),
         ("late_case", LATE_CASE),
     ]
@@ -196,6 +187,7 @@ def bit_of(value: int) -> int:
 BLANK_MESSAGE = np.zeros(1, MESSAGE)
 for _name in ("witness", "second", "third", "track", "fit"):
     BLANK_MESSAGE[_name] = NONE
+BLANK_MESSAGE["turn"] = 1
 BLANK_MESSAGE["rank"] = BLANK_MESSAGE["earliest"] = BLANK_MESSAGE["first_seen"] = np.inf
 for _name in CLAIM.names or ():
     BLANK_MESSAGE["claim"][_name] = np.nan

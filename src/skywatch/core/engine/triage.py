@@ -15,7 +15,7 @@ import math
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import ordering, outvoting, precedence, repeats
 from skywatch.core.engine.context import Work
-from skywatch.core.engine.history import hindsight
+from skywatch.core.engine.history import chains, hindsight
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Role, Sky
 
@@ -24,6 +24,7 @@ _WINDOW, _UNDATED_WINDOW = 16, 64
 # Messages sent this long after the first that is waiting are not compared with it. Otherwise each
 # new message could go first, and keep the others waiting for ever.
 _AHEAD_S = 2.5
+_MISDATED_S = 10.0
 
 
 @inner
@@ -84,9 +85,11 @@ def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) 
     if message.fitted != aircraft.last_seq + 1:
         tracking.fit(tracks, message)
         message.fitted = aircraft.last_seq + 1
-    if repeats.is_copy(sky, slot, message, now, work):
+    if repeats.is_copy(sky, slot, message, line, now, work):
         return Role.COPY.value
-    if _is_passed(sky, aircraft, message, work):
+    if message.turn > 1:  # a position that is sent again says nothing of when
+        message.lead_s, message.steady = math.nan, False
+    if _is_forgotten(aircraft, message, now) or _is_passed(sky, aircraft, message, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
             aircraft.crowd_at, aircraft.main_generation = now, 0  # prompt feeders passed the crowd
         return Role.PASSED.value
@@ -95,6 +98,19 @@ def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) 
     if message.backed:
         aircraft.crowd_at = max(aircraft.crowd_at, message.arrived)
     return Role.IN_LINE.value
+
+
+@inner
+def _is_forgotten(aircraft: Record, message: Record, now: float) -> bool:
+    """Whether it may have had its `seq` longer ago than history reaches."""
+    if not aircraft.last_time:  # a known address that had lost its slot
+        last_time = now - chains.KEPT_S if aircraft.next_seq > 1 else -math.inf
+    elif aircraft.last_issued < now - chains.KEPT_S + _MISDATED_S:
+        last_time = aircraft.last_time
+    else:
+        return False
+    undated = message.spread_s >= UNKNOWN_AGE_S and aircraft.next_seq > 1
+    return bool(undated or message.claim.time < last_time + _MISDATED_S)
 
 
 @inner

@@ -61,7 +61,7 @@ def finish_aside(
 ) -> None:
     """A late or outvoted verdict goes by its own claim, and leaves its aircraft's route alone."""
     verdict.callsign, verdict.incident = aircraft.callsign, 0
-    if not verdict.late and not message.dissents:  # it goes where the crowd's verdicts do
+    if not verdict.late:
         verdict.incident = aircraft.incident.began
     message.route.lat, message.route.lon = verdict.lat, verdict.lon
     _complete(message, verdict, copies, sites)

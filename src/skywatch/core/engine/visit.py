@@ -97,7 +97,8 @@ def _take_turn(
     if not message.judged:
         return wait_until
     aircraft.corroborated |= message.corroborated
-    chains.remember(sky, aircraft, chains.NUMBERED, out.verdicts[row], tick.now, work.entries[0])
+    verdict, entry = out.verdicts[row], work.entries[0]
+    chains.remember(sky, aircraft, chains.NUMBERED, verdict, message.turn, tick.now, entry)
     outvoting.note_numbered(aircraft, tracks, message, tick.now)
     _note_last(aircraft, message, tick.issued)
     return 0.0

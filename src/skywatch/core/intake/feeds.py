@@ -20,6 +20,8 @@ FEED = np.dtype(
         ("seen", VIEW),
         ("quarantine", QUARANTINE),
         ("connected", "f8"),  # 0 in a recording
+        ("connections", "u2"),
+        ("doubling", "f4"),  # see repeats.py
         ("live", "f8"),  # the time of its last frame that was not a backlog
         ("mismatches", "f8"),  # see stations.py
     ],

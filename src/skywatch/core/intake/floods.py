@@ -11,6 +11,7 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import BACKLOG, EXCESS
+from skywatch.core.intake.repeats import LAST_SENT
 
 NEW_ADDRESSES_PER_S: Final = 10.0
 """The busiest receivers meet about one new aircraft in two seconds."""
@@ -32,7 +33,11 @@ _SILENCE_S = 1.0
 _SMALLEST_TABLE = 1 << 10
 
 SIGHTING = np.dtype(
-    [("key", "i8"), ("time", "f8"), ("spent", "f8"), ("free_spent", "f8"), ("reading_s", "f8")],
+    [
+        ("key", "i8"),
+        *((name, "f8") for name in ("time", "spent", "free_spent", "reading_s")),
+        ("last", LAST_SENT, 2),
+    ],
     align=True,
 )
 """The last that one feed heard of one address. A row of a hash table, empty if `key` is 0."""
@@ -77,12 +82,12 @@ def home_of(table: Array, key: int) -> int:
 
 
 @inner
-def find(table: Array, key: int) -> Record:
+def find(table: Array, key: int) -> int:
     """The key's row, or the empty one that it would take."""
     row = home_of(table, key)
     while table[row].key != key and table[row].key:
         row = row + 1 & len(table) - 1
-    return table[row]
+    return row
 
 
 @inner
@@ -138,8 +143,6 @@ def _forget(table: Array, views: Array) -> int:
 
 @kernel
 def _move(old: Array, new: Array) -> None:
-    for sighting in old:
+    for row, sighting in enumerate(old):
         if sighting.key:
-            row = find(new, sighting.key)
-            row.key, row.time, row.free_spent = sighting.key, sighting.time, sighting.free_spent
-            row.spent, row.reading_s = sighting.spent, sighting.reading_s
+            new[find(new, sighting.key)] = old[row]

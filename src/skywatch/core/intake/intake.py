@@ -48,6 +48,7 @@ class Intake:
         """Start a new span. The clock is kept until it proves new, so a resent backlog shows."""
         self._make_room(feed + 1)
         self._feeds["pace"]["since"][feed], self._feeds["connected"][feed] = 0.0, now
+        self._feeds["connections"][feed : feed + 1] += 1
 
     def interrupted(self) -> None:
         """Start a new span for every feed."""

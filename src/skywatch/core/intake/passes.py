@@ -6,7 +6,7 @@ import numpy as np
 
 from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.intake import drift, floods, lag, rate, spans
+from skywatch.core.intake import drift, floods, lag, rate, repeats, spans
 from skywatch.core.intake.clock import is_marker, is_time
 from skywatch.core.intake.feeds import FEED
 from skywatch.core.intake.frames import big_endian, hash_of, is_identification, is_position_message
@@ -18,6 +18,7 @@ from skywatch.core.intake.records import (
     EXCESS,
     GPS_CLOCK,
     HEARSAY,
+    TURN,
     YOUNG,
 )
 
@@ -26,7 +27,7 @@ _OLDEST_BURST_S = 600.0
 _UNTRIED_LAG_S = 0.3
 _SQUITTER_EVERY_S = 19.0  # every fourth of an aircraft's, since it sends one in about 5 s
 _WITNESSES = 3  # feeds that each is passed on from, so that one or two cannot rename an aircraft
-_FEED_BYTES = FEED.itemsize
+_FEED_BYTES, _SIGHTING_BYTES = FEED.itemsize, floods.SIGHTING.itemsize
 
 TOLD = np.dtype(
     [("key", "i8"), ("time", "f8"), ("feeds", "i4", _WITNESSES), ("count", "i4")], align=True
@@ -86,7 +87,7 @@ def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table
     for row, frame in enumerate(frames):
         ahead = _warm(frames, row, feeds)
         if notes[ahead].kind > _OTHER:
-            prefetch(table[floods.home_of(table, _key_of(frames[ahead]))], 0, 1)
+            prefetch(table[floods.home_of(table, _key_of(frames[ahead]))], 0, _SIGHTING_BYTES)
         feed, note, reading_s = feeds[frame.receiver], notes[row], math.nan
         if _shows_listening(frame):
             spans.note_arrival(feed.pace, frame.server_time)
@@ -129,20 +130,32 @@ def _doubt(feed: Record) -> None:
 
 @inner
 def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
-    """The flags that its feed's limits give a frame. `reading_s` is -1 if it is no position."""
+    """The flags for its turn and its feed's limits. `reading_s` is -1 if it is no position."""
     key, time = _key_of(frame), frame.server_time
-    sighting = floods.find(table, key)
+    sighting = table[floods.find(table, key)]
     if not sighting.key and not floods.admit_address(feed.seen, sighting, key, time):
         impose(feed.quarantine, Reason.ADDRESS_FLOOD, time)
         feed.seen.time = time
         return EXCESS
+    turn = 1
     if reading_s != -1.0:
+        turn = _count(frame, feed, sighting, reading_s)
         rate.note_step(feed.rate, reading_s - sighting.reading_s)
         sighting.reading_s, feed.seen.time, feed.seen.address = reading_s, time, key & 0xFFFFFF
     flags = floods.admit_copy(feed.seen, sighting, time)
     if flags == EXCESS:
         impose(feed.quarantine, Reason.COPY_FLOOD, time)
-    return flags
+    return flags | TURN * (turn - 1)
+
+
+@inner
+def _count(frame: Record, feed: Record, sighting: Record, reading_s: float) -> int:
+    if is_marker(frame.clock):
+        return 1
+    last, body = sighting.last[frame.data[6] >> 2 & 1], big_endian(frame.data, 4, 11)
+    believed_s = math.nan if feed.rate.wrong or feed.drift.wrong else reading_s
+    is_next = feed.seen.address == sighting.key & 0xFFFFFF
+    return repeats.count(last, feed, body, frame.server_time, believed_s, is_next)
 
 
 @kernel
@@ -169,9 +182,7 @@ def pick(
                 spans.extend_span(feed.pace, frame.server_time - lag_s)
         if note.kind == _POSITION:
             young = YOUNG if feed.connected and frame.server_time < feed.connected + _YOUNG_S else 0
-            flags |= (
-                note.flags & EXCESS if flags & CLOCKED else note.flags
-            )  # a counter knows better
+            flags |= note.flags & ~(BACKLOG if flags & CLOCKED else 0)  # a counter knows better
             _copy(frame, lag_s, flags | young, receptions[picked])
             picked += 1
         elif note.kind == _IDENTIFICATION and not flags & HEARSAY:

@@ -59,6 +59,9 @@ YOUNG: Final = 16
 """Its connection is new, and may have sent no prompt frame yet, so `lag_s` may be too short."""
 EXCESS: Final = 32
 """Beyond its feeder's limits on floods. It is recorded, and not judged."""
+TURN: Final = 64
+MOST_TURNS: Final = 4
+"""`flags // TURN + 1` is its *turn*: how many times running its connection has sent these bytes."""
 
 SQUITTER = np.dtype(
     [("server_time", "f8"), ("body", "u8"), ("head", "u4"), ("receiver", "i4")], align=True

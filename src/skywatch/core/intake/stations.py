@@ -37,7 +37,7 @@ def compare(feeds: Array, sightings: Array, rows: Array, stations: Array, now: f
         feed = feeds[row]
         differs = abs(station.floor - _floor(feed, now)) > _SAME_FLOOR_S
         if station.address >= 0 and feed.connected + LIVE_S < station.time < feed.live:
-            differs |= not find(sightings, key_of(row, station.address)).key
+            differs |= not sightings[find(sightings, key_of(row, station.address))].key
         change = 1.0 if differs else -_FORGIVEN
         feed.mismatches = min(max(feed.mismatches + change, 0.0), _MISMATCHES + 1.0)
         if differs and feed.mismatches >= _MISMATCHES:

@@ -128,6 +128,7 @@ class Scenario:
     aircraft: _Some = 1500  # aloft at any moment
     hub_aircraft: _Count = 0  # of `aircraft`
     twins: _Share = 0.002  # of flights: those that borrow another's address
+    slow_fixes: _Share = 0.05  # of flights: one fix a second, so they often repeat their bytes
     routes: Path | None = None  # trajectories as `traffic` saves them, in place of invented ones
     spoofed_flight: Path | None = None  # the same format; flown by one of the aircraft
     other_frames: _Amount = 6.0  # for each position

@@ -50,12 +50,12 @@ def body_of(key: int) -> int:
 
 @inner
 def remember(
-    sky: Sky, aircraft: Record, chain: int, verdict: Record, now: float, entry: Record
+    sky: Sky, aircraft: Record, chain: int, verdict: Record, turn: int, now: float, entry: Record
 ) -> None:
     """Add a message by its first verdict. `entry` is scratch space."""
     cursor = aircraft.cursors[chain]
     entry.key, entry.time = key_of(verdict.head, verdict.body), verdict.time
-    entry.seq = 0 if verdict.late else verdict.seq
+    entry.seq, entry.turn = 0 if verdict.late else verdict.seq, turn
     entry.decided = verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value
     entry.standing = _standing(verdict, cursor.standing) if chain == NUMBERED else UNDECODED
     entry.lat, entry.lon = cursor.lat, cursor.lon
@@ -83,12 +83,12 @@ def forget(sky: Sky, aircraft: Record) -> None:
 @inner
 def look_up(
     pages: Array, aircraft: Record, message: Record, now: float, cursors: Array, opened: Array
-) -> tuple[int, float]:
-    """How many judged messages had these bytes, and how near in time the nearest was.
+) -> tuple[int, int, float]:
+    """How many judged messages had these bytes, their highest turn, and the nearest in time.
 
     `opened` keeps the pages last read, since a backlog asks about many messages of each.
     """
-    key, equal, nearest_s, hits = key_of(message.head, message.body), 0, math.inf, 0
+    key, equal, turn, nearest_s, hits = key_of(message.head, message.body), 0, 0, math.inf, 0
     for newest in aircraft.pages:
         index = newest
         while index != NONE and pages[index].written >= now - KEPT_S:
@@ -100,10 +100,10 @@ def look_up(
                     held.page, held.count = index, page.count
                 for entry in held.entries[: page.count]:
                     if entry.key == key:
-                        equal += 1
+                        equal, turn = equal + 1, max(turn, entry.turn)
                         nearest_s = min(nearest_s, abs(entry.time - message.claim.time))
             index = page.older
-    return equal, nearest_s
+    return equal, turn, nearest_s
 
 
 @inner

@@ -10,7 +10,7 @@ from skywatch.core.engine.history import chains
 from skywatch.core.engine.history.pages import cpr_steps
 from skywatch.core.engine.outcome import UNTOLD, Verdict
 from skywatch.core.engine.position import cpr
-from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S
+from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
 
 _LEAST_APART_S = 0.25  # of two messages, with room for the rounding of stored times
 _NEIGHBOURS = 8  # entries either side of the nearest one of the same parity
@@ -43,7 +43,7 @@ def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap
             earlier, later = entries[by_time - 1], entries[by_time]
             share, length_m = _along(earlier, later, message.body)
             slip_m = (share - (time - earlier.time) / (later.time - earlier.time)) * length_m
-            if abs(slip_m) < _SLIP_M and _is_between(share, length_m):
+            if abs(slip_m) < _SLIP_M and _is_between(share, length_m, message.clocked):
                 return Gap(entries, by_time, time, True)
             if not math.isnan(share):  # on their line but elsewhere, so one of the times is wrong
                 by_time = NONE
@@ -54,7 +54,9 @@ def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap
         earlier, later = entries[after - 1], entries[after]
         return Gap(entries, after, earlier.time + share * (later.time - earlier.time), True)
     if by_time != NONE:
-        by_time = _by_time(entries, time, _LEAST_APART_S + 3.0 * message.spread_s)
+        # A clock that jumped, or a stall that passed for a pause, misdates all of one feed.
+        doubt_s = 3.0 * message.spread_s if message.corroborated and message.clocked else SETTLE_S
+        by_time = _by_time(entries, time, _LEAST_APART_S + doubt_s)
     return Gap(entries, by_time, time, False)
 
 
@@ -143,10 +145,7 @@ def _by_time(entries: Array, time: float, margin_s: float) -> int:
 
 @inner
 def _by_place(entries: Array, body: int) -> tuple[int, float]:
-    """The only gap that the position lies in, and how far along it.
-
-    A position can be sent twice, so one at either end of a gap may as well lie outside it.
-    """
+    """The only gap that the position lies in, and how far along it."""
     nearest, least = 0, 1 << 17
     for index in range(len(entries)):
         key = entries[index].key
@@ -157,7 +156,7 @@ def _by_place(entries: Array, body: int) -> tuple[int, float]:
         earlier, later = entries[after - 1], entries[after]
         if later.time - earlier.time > 2.5 * _LEAST_APART_S:
             share, length_m = _along(earlier, later, body)
-            if _OVERSHOOT_M < share * length_m < length_m - _OVERSHOOT_M:
+            if _is_between(share, length_m, False):
                 if found != NONE:
                     return NONE, 0.0
                 found, found_share = after, share
@@ -165,8 +164,10 @@ def _by_place(entries: Array, body: int) -> tuple[int, float]:
 
 
 @inner
-def _is_between(share: float, length_m: float) -> bool:
-    return -_OVERSHOOT_M < share * length_m < length_m + _OVERSHOOT_M
+def _is_between(share: float, length_m: float, or_at: bool) -> bool:
+    """A position can be sent twice, so one at either end of a gap may as well lie outside it."""
+    margin_m = -_OVERSHOOT_M if or_at else _OVERSHOOT_M
+    return margin_m < share * length_m < length_m - margin_m
 
 
 @inner

@@ -11,7 +11,7 @@ A record is a byte of flags, then signed varints:
 | time | if that is not 0 to 14 | the same |
 | latitude, longitude | always | CPR fields, less their prediction from this parity's last |
 | top | if it changed | the rest of the key, which holds the altitude |
-| context | if it changed | the step in `seq`, the standing, and a place to decode near |
+| context | if it changed | the step in `seq`, the standing, the turn, and a place to decode near |
 
 Each page starts from a blank cursor, so it can be read and dropped alone.
 """
@@ -49,6 +49,7 @@ ENTRY = np.dtype(
         ("lat", "i2"),  # whole degrees, near enough to decode the key by
         ("lon", "i2"),
         ("standing", "u1"),  # of its track
+        ("turn", "u1"),  # how many messages had its bytes, at least
         ("decided", "?"),  # its own verdict was that standing, and not insufficient coverage
     ],
     align=True,
@@ -67,6 +68,7 @@ CURSOR = np.dtype(
         ("lat", "i2"),
         ("lon", "i2"),
         ("standing", "u1"),
+        ("turn", "u1"),
     ],
     align=True,
 )
@@ -75,6 +77,7 @@ CURSOR = np.dtype(
 _BLANK_CURSOR, _BLANK_PAGE = np.zeros(1, CURSOR), np.zeros(1, PAGE)
 _ODD, _TOP, _CONTEXT, _DECIDED = 1, 2, 4, 8
 _LONG_STEP = 15
+_STANDINGS = 32
 _TICKS_PER_S = 8
 _FIELD = 0x1FFFF
 _PREDICTED_TICKS, _SMOOTHING_TICKS, _JUMP = 256, 24, 2048
@@ -104,6 +107,7 @@ def write(page: Record, cursor: Record, entry: Record) -> None:
     skipped = entry.seq - _next_seq(cursor)
     moved = entry.lat != cursor.lat or entry.lon != cursor.lon
     context = skipped != 0 or moved or entry.standing != cursor.standing
+    context |= entry.turn != cursor.turn
     short = step if 0 <= step < _LONG_STEP else _LONG_STEP
     flags = odd | _TOP * (top != cursor.top) | _CONTEXT * context | _DECIDED * entry.decided
     data, at = page.data, page.used + 1
@@ -116,11 +120,11 @@ def write(page: Record, cursor: Record, entry: Record) -> None:
     if flags & _TOP:
         at = _put(data, at, top - cursor.top)
     if context:
-        at = _put(data, _put(data, at, skipped), entry.standing)
+        at = _put(data, _put(data, at, skipped), entry.standing + _STANDINGS * entry.turn)
         at = _put(data, _put(data, at, entry.lat - cursor.lat), entry.lon - cursor.lon)
     _advance(cursor, odd, tick, y_miss, x_miss)
     cursor.top, cursor.seq, cursor.standing = top, entry.seq, entry.standing
-    cursor.lat, cursor.lon = entry.lat, entry.lon
+    cursor.lat, cursor.lon, cursor.turn = entry.lat, entry.lon, entry.turn
     page.used, page.count, page.cells = at, page.count + 1, page.cells | cell_bit(key)
 
 
@@ -143,14 +147,15 @@ def read(page: Record, cursors: Array, entries: Array) -> None:
             cursor.top += change
         if flags & _CONTEXT:
             skipped, at = _get(data, at)
-            cursor.standing, at = _get(data, at)
+            both, at = _get(data, at)
+            cursor.turn, cursor.standing = divmod(both, _STANDINGS)
             north, at = _get(data, at)
             east, at = _get(data, at)
             cursor.seq += skipped
             cursor.lat, cursor.lon = cursor.lat + north, cursor.lon + east
         entry.key = cursor.top << 35 | odd << 34 | cursor.y[odd] << 17 | cursor.x[odd]
         entry.time, entry.seq = cursor.tick / _TICKS_PER_S, cursor.seq
-        entry.lat, entry.lon = cursor.lat, cursor.lon
+        entry.lat, entry.lon, entry.turn = cursor.lat, cursor.lon, cursor.turn
         entry.standing, entry.decided = cursor.standing, flags & _DECIDED != 0
 
 

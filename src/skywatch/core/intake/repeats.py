@@ -1,0 +1,55 @@
+"""Counts how often a connection has sent the same bytes, as a frozen or slow position does.
+
+Only here are a receiver's frames sure to be seen in order, however late they come and whatever
+became of the earlier ones. See journal/counting-repeats.md.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Record, inner
+from skywatch.core.intake.records import MOST_TURNS
+
+SAME_S: Final = 0.2
+"""Half the least interval between two messages."""
+
+_LATER_SWEEP_S = 0.15
+_LONGEST_BURST_S = 30.0  # a counter that gains more than this on the server's clock has jumped
+_ECHOING, _ECHO_MEMORY = 0.15, 256.0
+
+LAST_SENT = np.dtype(
+    [
+        ("body", "i8"),
+        ("time", "f8"),
+        ("reading_s", "f8"),  # NaN with no counter
+        ("turn", "u1"),
+        ("connection", "u2"),
+    ],
+    align=True,
+)
+"""A feed's last position of one address and parity."""
+
+
+@inner
+def count(last: Record, feed: Record, body: int, time: float, reading_s: float, next_: bool) -> int:
+    """Take in a position, and return its turn. `next_` if the feed's last had its address too."""
+    turn, doubled = 1, False
+    if body == last.body:
+        waited_s, step_s = time - last.time, reading_s - last.reading_s
+        counted = abs(step_s) < waited_s + _LONGEST_BURST_S
+        if last.connection != feed.connections:  # it may be sending the same frames again
+            turn += last.turn * (counted and step_s >= SAME_S)
+        elif counted:
+            turn = last.turn + (abs(step_s) >= SAME_S)
+        elif waited_s >= _LATER_SWEEP_S:
+            turn = last.turn + 1
+        else:
+            # A burst holds true repeats now and then. A decoder's echo comes straight after its
+            # original, and merged radios double much of what they hear.
+            doubled = not next_ and last.turn == 1
+            turn = last.turn + (not next_ and feed.doubling < _ECHOING)
+    feed.doubling += (doubled - feed.doubling) / _ECHO_MEMORY
+    last.body, last.time, last.reading_s = body, time, reading_s
+    last.turn, last.connection = min(turn, MOST_TURNS), feed.connections
+    return int(last.turn)

@@ -1,0 +1,39 @@
+import numpy as np
+import pytest
+
+from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.records import TURN
+from tests.core.intake.streams import START, counter, frames_of, position, take_all
+
+
+def turns(sent, server_time=None, counted=True, intake=None):
+    """Of frames given as (seconds, address, serial)."""
+    heard = START + np.array([seconds for seconds, _, _ in sent])
+    frames = frames_of(heard if server_time is None else heard * 0 + server_time, 0)
+    frames["clock"] = counter(heard) * counted
+    frames["data"] = [list(position(address, serial)) for _, address, serial in sent]
+    return (take_all(frames, intake, turns=True).receptions["flags"] // TURN + 1).tolist()
+
+
+@pytest.mark.parametrize("counted", [True, False])
+@pytest.mark.parametrize("server_time", [None, START + 30], ids=["live", "in a burst"])
+def test_equal_bytes_are_counted_and_a_decoders_echo_is_not(counted, server_time):
+    sent = [(0, 1, 7), (0, 1, 7), (0.2, 2, 7), (0.5, 1, 7), (0.5, 1, 7), (0.7, 2, 8), (1, 1, 8)]
+    assert turns(sent, server_time, counted) == [1, 1, 1, 2, 2, 1, 1]
+
+
+def test_the_count_stops_at_four_and_outlasts_a_stall():
+    assert turns([(seconds, 1, 7) for seconds in (0, 0.5, 20, 20.5, 21)]) == [1, 2, 3, 4, 4]
+
+
+@pytest.mark.parametrize("counted", [True, False])
+def test_frames_that_are_sent_again_on_a_new_connection_keep_their_turns(counted):
+    intake, sent = Intake(), [(0, 1, 7), (0.2, 2, 7), (0.5, 1, 7)]
+    assert turns(sent, None, counted, intake) == [1, 1, 2]
+    intake.reconnected(0, START + 5)
+    assert turns(sent, START + 5, counted, intake) == [1, 1, 2]
+
+
+def test_merged_radios_with_no_counters_soon_stop_counting():
+    sent = [(step, address, step) for step in range(100) for address in (1, 2, 1, 2)]
+    assert set(turns(sent, counted=False)[100:]) == {1}
