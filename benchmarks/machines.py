@@ -70,6 +70,10 @@ class Machines:
     def skywatch(self, *words):
         return [self.options.program, *map(str, words)]
 
+    def pinned(self, n):
+        cores = self.options.cores
+        return ["taskset", "-c", f"{(n - 1) * cores}-{n * cores - 1}"] if cores else []
+
     def folder(self, n):
         return self.options.out / f"m{n}"
 
@@ -87,6 +91,7 @@ class Machines:
                 "netns",
                 "exec",
                 self.space(n),
+                *self.pinned(n),
                 *self.skywatch("serve", "--dir", f"m{n}"),
             ]
             process = stack.enter_context(subprocess.Popen(serve, cwd=out, stderr=log, stdout=log))
@@ -182,6 +187,7 @@ def main():
     parser.add_argument("out", type=lambda text: Path(text).resolve())
     parser.add_argument("--machines", type=int, default=6)
     parser.add_argument("--cap-mbit", type=int, default=1000)
+    parser.add_argument("--cores", type=int, help="of its own, for each machine")
     parser.add_argument("--seconds", type=int, default=100)
     parser.add_argument("--fault", choices=FAULTS, action="append", default=[])
     parser.add_argument("--fault-s", type=int, default=10)

@@ -170,7 +170,7 @@ async def test_a_writer_that_cannot_write_is_relieved(world):
 async def test_the_duty_leaves_a_slow_machine_until_it_is_well(world):
     pair = await Pair.settled(world)
     world.slow.add("a")
-    await asyncio.sleep(1.6)
+    await asyncio.sleep(0.8)
     assert pair.turns == "ab"
     await asyncio.sleep(60)
     assert pair.turns == "ab"

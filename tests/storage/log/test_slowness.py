@@ -4,7 +4,9 @@ from itertools import groupby
 import pytest
 
 from skywatch.storage.log import Store
+from skywatch.storage.log.server import slowness
 from skywatch.storage.log.server.slowness import SLOW_LOOKS, WELL_LOOKS, Delays, Judge
+from tests.storage.log.fake import now, simulate
 
 QUICK, SLOW = Delays(0.001, 0.002, 0.004), Delays(disk=0.4)
 
@@ -32,6 +34,20 @@ def test_a_link_that_is_slow_only_under_load_is_tried_ever_more_seldom():
         found.append(judge.cause)
     spells = [len(list(looks)) // WELL_LOOKS for cause, looks in groupby(found) if cause]
     assert spells[:4] == [2, 4, 8, 8]
+
+
+def test_a_look_takes_little_longer_on_a_machine_that_wakes_late(monkeypatch):
+    sleep = asyncio.sleep
+
+    async def scenario(_world):
+        with monkeypatch.context() as patch:
+            patch.setattr(asyncio, "sleep", lambda seconds: sleep(seconds + 0.2))
+            patch.setattr(slowness.time, "process_time", lambda: 0.0)
+            began = now()
+            assert await slowness._woken_late_s(6) == pytest.approx(0.2, abs=0.01)
+            assert now() - began < slowness.LOOK_S + 0.35
+
+    simulate(scenario, 0)
 
 
 @pytest.mark.parametrize("others", [(), (SLOW, SLOW)])

@@ -168,7 +168,9 @@ class Duty:
         return self._is_outpacing() or (settled and self._silent < RANK_BEATS)
 
     def _is_outpacing(self) -> bool:
-        return self._outpacing >= OUTPACING_BEATS * _penalty(self._short_turns)
+        """A machine is called slow only after several looks, so that needs no further proof."""
+        beats = 1 if self._rival and self._rival.slow else OUTPACING_BEATS
+        return self._outpacing >= beats * _penalty(self._short_turns)
 
     async def _beat(
         self, writer: Writer, inbox: Inbox, term: asyncio.Timeout, relieving: bool

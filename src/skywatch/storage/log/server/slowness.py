@@ -156,14 +156,15 @@ class Slowness:
 
 
 async def _woken_late_s(naps: int) -> float:
-    """The mean over one look, less this process's own work. Naps are uneven, to miss no rhythm."""
-    clock, late_s = asyncio.get_running_loop().time, 0.0
-    for _ in range(naps):
-        nap_s, began, worked = (
-            LOOK_S / naps * random.uniform(0.5, 1.5),
-            clock(),
-            time.process_time(),
-        )
+    """The mean over one look, less this process's own work. Naps are uneven, to miss no rhythm.
+
+    Late naps end the look sooner, or the slower a machine was, the longer it would take to tell.
+    """
+    clock, late_s = asyncio.get_running_loop().time, list[float]()
+    ends = clock() + LOOK_S
+    while len(late_s) < naps and clock() < ends:
+        nap_s = LOOK_S / naps * random.uniform(0.5, 1.5)
+        began, worked = clock(), time.process_time()
         await asyncio.sleep(nap_s)
-        late_s += max(clock() - began - nap_s - (time.process_time() - worked), 0.0)
-    return late_s / naps
+        late_s.append(max(clock() - began - nap_s - (time.process_time() - worked), 0.0))
+    return sum(late_s) / max(len(late_s), 1)
