@@ -7,7 +7,7 @@ Figures here are as measured at the time. Current ones are in [docs](../README.m
 | --- | --- |
 | the starting point | [the baseline](baseline.md), and [its cluster](baseline-cluster.md) |
 | receiving | [reading 4,000 sockets](socket-reads.md), [taking batching out of arrival times](feed-lag.md), [an ingest node that nobody waits for](live-first.md), [two connections](two-connections.md), [guarding feeds](guarding-feeds.md), [bytes in an entry](reception-entries.md) |
-| judging | [when to judge](early-verdicts.md), [ordering a backlog](ordering-backlogs.md), [arrival times](timing-evidence.md), [the fingerprint](fingerprint-statistic.md) and [its bars](fingerprint-thresholds.md), [wrong answers after an outage](evidence-after-outages.md), [shared addresses](shared-addresses.md), [speed](engine-speed.md), [a verdict for every message](late-verdicts.md), [outvoting feeders](outvoting.md), [second witnesses](second-witnesses.md) |
+| judging | [when to judge](early-verdicts.md), [ordering a backlog](ordering-backlogs.md), [arrival times](timing-evidence.md), [the fingerprint](fingerprint-statistic.md) and [its bars](fingerprint-thresholds.md), [wrong answers after an outage](evidence-after-outages.md), [shared addresses](shared-addresses.md), [speed](engine-speed.md), [a verdict for every message](late-verdicts.md), [counting repeats](counting-repeats.md), [outvoting feeders](outvoting.md), [second witnesses](second-witnesses.md) |
 | learning | [solving for clocks](clock-solver.md), [poisoning](clock-poisoning.md), [cells and radios](fingerprint-learning.md), [sieges](sieges.md), [shared offsets](shared-offsets.md), [its cost](learning-cost.md) |
 | shards | [by aircraft or by region](sharding-by-aircraft.md), [pacing ticks](pacing-ticks.md), [a stalled ingest node](stalled-ingest.md), [standbys and resharding](standbys-and-resharding.md), [lateness and traffic](lateness-and-traffic.md), [slow machines](slow-machines.md) |
 | delivery | [alerts once each](alerts-exactly-once.md), [the verdict stream](verdict-stream.md), [gateways after a fault](gateways-after-faults.md), [each reader's own rows](excerpts.md), [a stream's status](stream-status.md), [wide regions](wide-regions.md), [area events](area-events.md), [finding past incidents](incident-index.md), [the console](console-redrawing.md) |

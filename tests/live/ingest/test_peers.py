@@ -14,7 +14,7 @@ class Network:
         self.places, self.moves = [list(place) for place in places], []
         self._peers, self._stubborn = [Peers(index) for index in range(nodes)], stubborn
 
-    def run(self, seconds, full=(), slow=()):
+    def run(self, seconds, full=(), slow=(), silent=()):
         for _ in range(seconds):
             own = [
                 [(row, each) for each, (row, at) in enumerate(self.places) if at == index]
@@ -24,6 +24,7 @@ class Network:
             reports = [
                 Report(index, True, None if index in full else len(each), bits[index], None, None)
                 for index, each in enumerate(own)
+                if index not in silent
             ]
             self.moves.append([])
             for index, peers in enumerate(self._peers):
@@ -81,6 +82,16 @@ def test_the_last_connection_of_a_receiver_that_feeds_twice_is_never_moved():
     network.run(10)
     del network.places[300:]  # they still wait for a machine that has lost power and is back
     assert network.run(20) == [300, 0]
+
+
+@pytest.mark.parametrize("last_report", [0, 1], ids=["before the feeders come", "with them"])
+def test_a_node_that_a_crash_has_crowded_moves_nobodys_last_connection(last_report):
+    network = Network([(row, node) for node in (0, 1) for row in range(300)], nodes=2)
+    network.run(10)
+    network.places += [[row, 0] for row in range(300, 500)]
+    network.run(last_report)
+    network.run(10, silent=(1,))
+    assert min(row for rows in network.moves for row in [*rows, 300]) == 300
 
 
 def test_two_connections_that_stay_on_one_node_are_asked_again():

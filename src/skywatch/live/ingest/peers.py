@@ -61,6 +61,7 @@ class Peers:
         # By receiver: how many reports running have shown it with two connections. From
         # _TWICE_REPORTS on, the count is never reset.
         self._twice: Array = np.zeros(0, np.int64)
+        self._even = 0  # the last report at which this node had no more than its share
         self._exposed = False  # some receiver that feeds twice feeds only this node
 
     def hear(self, reports: Iterable[Report]) -> None:
@@ -89,12 +90,13 @@ class Peers:
         recent = not self._feeders or self._count - self._changed < _PARTED_REPORTS
         return self._exposed and recent
 
-    def elsewhere(self, receivers: Array) -> Array:
+    def elsewhere(self, receivers: Array, since: int = 0) -> Array:
         """For each receiver, another node that it feeds, or -1."""
         nodes = np.full(len(receivers), -1)
-        for ingest, (_, report) in self._heard.items():
-            bits = np.unpackbits(report.connected, count=int(receivers.max(initial=0)) + 1)
-            nodes[bits[receivers] > 0 if len(report.connected) else []] = ingest
+        for ingest, (count, report) in self._heard.items():
+            if count >= since and len(report.connected):
+                bits = np.unpackbits(report.connected, count=int(receivers.max(initial=0)) + 1)
+                nodes[bits[receivers] > 0] = ingest
         return nodes
 
     def to_send_on(self, connections: list[tuple[int, _C]], *, slow: bool) -> list[_C]:
@@ -114,7 +116,9 @@ class Peers:
         share = (len(connections) + sum(self._feeders.values())) // (len(self._feeders) + 1)
         share = 0 if slow else share
         excess = len(connections) - len(chosen) - share
-        if excess > max(SPARE_FEEDERS, share // 8):
+        if excess <= max(SPARE_FEEDERS, share // 8):
+            self._even = self._count
+        else:
             rows = [row for row in self._movable(list(newest)) if row not in chosen]
             chosen |= {
                 row: newest[row] for row in rows[: min(excess, max(excess // 3, _FEWEST_MOVES))]
@@ -133,9 +137,10 @@ class Peers:
     def _movable(self, receivers: list[int]) -> list[int]:
         """A receiver that feeds twice must lose nothing, so its other connection must be working.
 
-        Only one of its two nodes may move it, or both might at once.
+        A node's failure is what crowds the others, so the other node must have spoken since.
+        Only one of the two may move it, or both might at once.
         """
         rows = np.array([row for row in receivers if row not in self._asked], np.int64)
-        other = self.elsewhere(rows)
+        other = self.elsewhere(rows, since=max(self._even + 2, self._count))
         ours = (other >= 0) & ((other > self._ingest) == (rows % 2 == 0))
         return [*rows[ours].tolist(), *rows[self._twice[rows] == 0].tolist()]
