@@ -152,7 +152,7 @@ def _turn_of(copy: Record) -> int:
 def _turn_then(message: Record, own: Record, reception: Record) -> int:
     """Of the receiver's earlier copy. If that alone is a message in line, history's count holds."""
     in_line = message.unique and message.role == Role.IN_LINE.value and message.prompt
-    sole = message.count == 1 and own.connection == reception.connection and not message.has_equal
+    sole = message.count == 1 and not message.has_equal
     return int(message.turn) if in_line and sole and own.flags & CLOCKED else _turn_of(own)
 
 
@@ -163,16 +163,20 @@ def _turns_after(copy: Record, reception: Record) -> float:
     same_line = copy.connection == reception.connection
     turns = _turn_of(reception) - _turn_of(copy)
     by_server_s = reception.server_time - reception.lag_s - copy.heard
-    by_clock_s = clock_seconds(reception.clock, reception.flags) - copy.reading_s
+    by_clock_s = math.nan
+    if copy.flags & CLOCKED:  # a node that the receiver has just come to does not know that yet
+        by_clock_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
     same_count = reception.clock and reception.clock & 0xFFFF_FFFF == copy.counter
     if same_count and not (same_line and not reception.flags & CLOCKED):  # or it may be stuck
         return 0.0
     if reception.flags & HEARSAY:
         return math.nan
-    if reception.flags & copy.flags & CLOCKED and abs(by_clock_s - by_server_s) < SETTLE_S:
+    if reception.clock and abs(by_clock_s - by_server_s) < SETTLE_S:
         return by_clock_s if abs(by_clock_s) >= SAME_S else 0.0
     if same_line and (turns or _turn_of(copy) < MOST_TURNS):
         return float(turns)
     if same_line:
         return 1.0 if by_server_s >= SAME_S or reception.flags & BACKLOG else 0.0
+    if abs(by_server_s) < SAME_S and not (reception.flags | copy.flags) & BACKLOG:
+        return 0.0  # whatever the turns say, since one connection may be newer
     return math.nan if not turns or _turn_of(reception) > 1 else -1.0

@@ -17,6 +17,8 @@ from skywatch.core.intake.records import MOST_TURNS
 from skywatch.core.intake.repeats import SAME_S
 
 _LIVE_S = 2.0
+_LONGEST_FIX_S = 1.0
+_STRAGGLING = 4  # beside an equal message with this many times its copies, it is their slowest
 _UNDISTURBED_S = 30.0
 _ROUND_S = 0.75  # to send other bytes, and then these again
 
@@ -28,26 +30,30 @@ def is_copy(sky: Sky, slot: int, message: Record, line: Array, now: float, work:
     if message.unique or _is_next_step(pages, aircraft, sky.tracks[slot], message, now):
         message.unique = True
         return False
-    equal, known, nearest_s = chains.look_up(
+    equal, known, nearest_s, lasted_s = chains.look_up(
         pages, aircraft, message, now, work.cursor, work.opened
     )
     time, owed, open_s = message.claim.time, max(known, message.turn), math.inf
+    most, misdated = 0, False
     for index in line[: len(line) * message.has_equal]:
         other = sky.messages[index]
         if other.body == message.body and other.head == message.head:
             owed = max(owed, other.turn)
             if other.unique:
                 equal += not other.judged and other.role < Role.ANSWERED.value
-                open_s = min(open_s, abs(other.claim.time - time))
+                open_s, most = min(open_s, abs(other.claim.time - time)), max(most, other.count)
+                misdated |= _may_be_of(message, other) or _may_be_of(other, message)
     nearest_s, same_s = min(nearest_s, open_s), SAME_S + message.spread_s
     if message.clocked and message.spread_s < SURE_S and nearest_s < same_s <= open_s:
         message.unique = message.turn > max(equal, known)  # any other that is owed is still to come
     elif owed > equal:
         message.unique = True
-    elif equal >= MOST_TURNS:
+    elif most > _STRAGGLING * message.count:
+        message.unique = False
+    elif equal >= MOST_TURNS or lasted_s > _LONGEST_FIX_S:
         message.unique = _is_new_by_time(sky, aircraft, message, nearest_s, work)
     elif message.spread_s < UNKNOWN_AGE_S and time > aircraft.last_time and nearest_s > same_s:
-        message.unique = _has_come_again(aircraft, message, equal, nearest_s)
+        message.unique = not misdated and _has_come_again(aircraft, message, equal, nearest_s)
     if message.unique:
         raise_turn(aircraft, message, equal + 1)
     return not message.unique
@@ -68,10 +74,18 @@ def is_standing(aircraft: Record, body: int) -> bool:
 
 
 @inner
+def _may_be_of(lone: Record, later: Record) -> bool:
+    """A clock that has just jumped back dates its copy too early."""
+    return bool(not lone.corroborated and lone.claim.time < later.claim.time < lone.first_seen)
+
+
+@inner
 def _has_come_again(aircraft: Record, message: Record, equal: int, nearest_s: float) -> bool:
     """Turns miss bytes that return after others, and what no one receiver heard all of."""
     sure, moving = message.spread_s < SURE_S, aircraft.moving
     if sure and message.third != NONE and (nearest_s > GAP_S or (equal > 1 and not moving)):
+        return True
+    if sure and message.clocked and not moving and nearest_s > GAP_S:
         return True
     if aircraft.hovering:
         return nearest_s > (_ROUND_S if sure and message.clocked else SETTLE_S)
@@ -89,9 +103,8 @@ def _is_new_by_time(
     if sure and nearest_s < SAME_S + message.spread_s:
         return False
     if time < aircraft.last_time - (0.0 if sure else 2.0 * message.spread_s):
-        return sure and hindsight.stood_still(
-            hindsight.find_gap(sky.pages, aircraft, message, work)
-        )
+        gap = hindsight.find_gap(sky.pages, aircraft, message, work)
+        return bool(sure and (message.turn > 1 or hindsight.stood_still(gap)))
     if nearest_s > SETTLE_S and not sure:  # it may be a stalled feed's, from before a move
         last = aircraft.last_body[cpr.is_odd(message.body)]
         return bool(aircraft.hovering or not cpr.position_bits(last ^ message.body))

@@ -83,12 +83,14 @@ def forget(sky: Sky, aircraft: Record) -> None:
 @inner
 def look_up(
     pages: Array, aircraft: Record, message: Record, now: float, cursors: Array, opened: Array
-) -> tuple[int, int, float]:
-    """How many judged messages had these bytes, their highest turn, and the nearest in time.
+) -> tuple[int, int, float, float]:
+    """How many judged messages had these bytes, their highest turn, how near in time the nearest
+    was, and how long they went on.
 
     `opened` keeps the pages last read, since a backlog asks about many messages of each.
     """
     key, equal, turn, nearest_s, hits = key_of(message.head, message.body), 0, 0, math.inf, 0
+    first, last = math.inf, -math.inf
     for newest in aircraft.pages:
         index = newest
         while index != NONE and pages[index].written >= now - KEPT_S:
@@ -102,8 +104,9 @@ def look_up(
                     if entry.key == key:
                         equal, turn = equal + 1, max(turn, entry.turn)
                         nearest_s = min(nearest_s, abs(entry.time - message.claim.time))
+                        first, last = min(first, entry.time), max(last, entry.time)
             index = page.older
-    return equal, turn, nearest_s
+    return equal, turn, nearest_s, last - first
 
 
 @inner

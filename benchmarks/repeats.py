@@ -1,0 +1,69 @@
+"""Counts wrong verdicts where equal bytes are common, while ingest nodes fail. No cluster runs.
+
+python -m benchmarks.repeats FIRST_SEED LAST_SEED
+"""
+
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from itertools import product
+
+from skywatch.testbed.simulator.scenario import SCENARIOS, Attack, Spoof
+from tests.core.engine.failures import FAILURES, run
+from tests.core.engine.test_promises import BREACHES
+from tests.core.engine.worlds import World
+
+FROZEN = replace(
+    SCENARIOS["mixed"],
+    **{"receivers": 50, "aircraft": 120, "copies": 8, "duration_s": 150, "quiet_s": 15},
+    **{"other_frames": 1, "slow_fixes": 0.3, "attacks_per_minute": 40, "attack_s": 45},
+    attacks=(Attack(Spoof.FROZEN),),
+)
+WORLDS = {
+    "dense": replace(FROZEN, copies=25),
+    "thin": FROZEN,
+    "sparse": replace(FROZEN, receivers=20, aircraft=300, copies=2),
+    "sick": replace(FROZEN, faults_per_hour=60),
+    "no clocks": replace(FROZEN, clocks="missing"),
+}
+COUNTS = {
+    "messages": "select sum(sent) from counts",
+    "frozen": "select sum(sent) from counts where sent > 3",
+    "merged": "select sum(sent - judged) from counts where judged < sent",
+    "silent": "select count(*) from counts where judged < shown and sent <= 3",
+    "silent, frozen": "select count(*) from counts where judged < shown and sent > 3",
+    "extra": "select count(*) from counts where judged > sent and sent <= 3",
+    "extra, frozen": "select count(*) from counts where judged > sent and sent > 3",
+    "late": "select sum(judged - numbered) from counts",
+    "order": "after a message that was both sent and seen later",
+    "after_seq": "a wrong after_seq",
+    "named twice": "one reception named for two messages",
+}
+
+
+def count(name, seed):
+    world, rows = World(replace(WORLDS[name], seed=seed, world_seed=seed)), {}
+    for failure, both in product(FAILURES, (False, True)):
+        db = run(world, failure, both)
+        row = rows[name, failure.__name__ + (", twice" if both else "")] = Counter()
+        for what, query in COUNTS.items():
+            query = f"select count(*) from ({BREACHES[query]}\n)" if query in BREACHES else query
+            row[what] = int(db.sql(query).fetchall()[0][0] or 0)
+    return rows
+
+
+def main(first, last):
+    totals = {}
+    with ProcessPoolExecutor() as pool:
+        for rows in pool.map(count, *zip(*product(WORLDS, range(first, last + 1)), strict=True)):
+            for key, row in rows.items():
+                for each in (key, (key[0], "all")):
+                    totals.setdefault(each, Counter()).update(row)
+    print(" " * 28, *(f"{what:>14}" for what in COUNTS))
+    for (name, failure), row in sorted(totals.items()):
+        print(f"{name:10} {failure:17}", *(f"{row[what]:14,}" for what in COUNTS))
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))
