@@ -151,7 +151,17 @@ def slow_link(machines, _nodes, seconds):
     machines.cap(2, machines.options.cap_mbit)
 
 
-FAULTS = {each.__name__: each for each in (pause, slow_processor, slow_disk, slow_link)}
+def unplug(machines, _nodes, seconds):
+    """The second machine is cut from everyone, and no sender is told."""
+    ends = {"ip": "10.0.2.2 dev m2", f"ip -n {machines.space(2)}": "10.0.2.1 dev eth0"}
+    for ip, neighbour in ends.items():
+        sh(f"{ip} neighbour replace {neighbour} lladdr 02:00:00:00:00:01 nud permanent")
+    time.sleep(seconds)
+    for ip, neighbour in ends.items():
+        sh(f"{ip} neighbour del {neighbour}")
+
+
+FAULTS = {each.__name__: each for each in (pause, slow_processor, slow_disk, slow_link, unplug)}
 
 
 def watch(machines, start, load):
@@ -188,6 +198,7 @@ def main():
     parser.add_argument("--machines", type=int, default=6)
     parser.add_argument("--cap-mbit", type=int, default=1000)
     parser.add_argument("--cores", type=int, help="of its own, for each machine")
+    parser.add_argument("--route", default="once")
     parser.add_argument("--seconds", type=int, default=100)
     parser.add_argument("--fault", choices=FAULTS, action="append", default=[])
     parser.add_argument("--fault-s", type=int, default=10)
@@ -201,7 +212,7 @@ def main():
         machines.serve(stack)
         nodes, start = machines.status()["nodes"], round(time.time() + _LEAD_S)
         bench = machines.skywatch("bench", "peak", *machines.changes, "--out", options.out)
-        bench += ["--start", str(start)]
+        bench += ["--start", str(start), "--route", options.route]
 
         def step(name, n):
             inside = ["ip", "netns", "exec", machines.space(n)] if name == "meter" else []
