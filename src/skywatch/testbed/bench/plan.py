@@ -13,10 +13,11 @@ from skywatch.base.errors import InputError
 from skywatch.base.jit import Array
 from skywatch.testbed.simulator.live import Route
 from skywatch.testbed.simulator.scenario import Scenario
+from skywatch.testbed.simulator.simulation import DRAIN_S
 
 TIMED_MESSAGES: Final = 500_000
 """About this many are followed from transmission to verdict: all those of some of the aircraft."""
-LINGER_S: Final = 10.0
+LINGER_S: Final = DRAIN_S + 5.0
 """How long clients go on listening after the last message."""
 
 LATE: Final = 0

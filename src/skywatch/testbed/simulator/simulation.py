@@ -3,7 +3,7 @@
 import math
 import uuid
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
@@ -22,7 +22,7 @@ from skywatch.testbed.simulator.traffic import Traffic
 from skywatch.testbed.simulator.world import make_world, operator_regions
 
 START = 1_790_000_000.0
-_DRAIN_S = 20  # longer than any feed's delay
+DRAIN_S: Final = 20  # longer than any feed's delay
 
 
 class Second(NamedTuple):
@@ -95,7 +95,7 @@ class Simulation:
     def __iter__(self) -> Iterator[Second]:
         waiting = nothing = np.zeros(0, FRAME)
         given = 0
-        for from_s in range(self.scenario.duration_s + _DRAIN_S):
+        for from_s in range(self.scenario.duration_s + DRAIN_S):
             if from_s < self.scenario.duration_s:
                 messages, fresh = self._send(from_s)
             elif len(waiting):
