@@ -94,6 +94,17 @@ def test_a_node_that_a_crash_has_crowded_moves_nobodys_last_connection(last_repo
     assert min(row for rows in network.moves for row in [*rows, 300]) == 300
 
 
+def test_a_crowd_that_comes_to_both_nodes_at_once_is_not_sent_from_both():
+    network = Network([], nodes=2)
+    network.run(10)
+    network.places += [[row, node] for node in (0, 1) for row in range(300)]
+    own = [(row, row) for row in range(300)]
+    for peers in network._peers:
+        peers.hear([])  # the other's last report is from before they came
+        assert peers.to_send_on(own, slow=False) == []
+    assert network.run(10) == [300, 300]
+
+
 def test_two_connections_that_stay_on_one_node_are_asked_again():
     network = Network([(7, 0), (7, 0)], stubborn=True)
     network.run(30)

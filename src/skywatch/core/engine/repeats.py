@@ -83,6 +83,10 @@ def _may_be_of(lone: Record, later: Record) -> bool:
 def _has_come_again(aircraft: Record, message: Record, equal: int, nearest_s: float) -> bool:
     """Turns miss bytes that return after others, and what no one receiver heard all of."""
     sure, moving = message.spread_s < SURE_S, aircraft.moving
+    own, last = message.stamp, aircraft.last_stamp
+    in_step = own.receiver == last.receiver and own.connection == last.connection
+    if not (message.clocked or message.corroborated or in_step):
+        return False  # a queue that has grown slowly does not show
     if sure and message.third != NONE and (nearest_s > GAP_S or (equal > 1 and not moving)):
         return True
     if sure and message.clocked and not moving and nearest_s > GAP_S:

@@ -23,6 +23,7 @@ SETTLED_REPORTS: Final = 4
 _FORMAT = "ingest-report/1"
 _GONE_REPORTS = 3
 _TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
+_CROWDED_REPORTS = 3  # by then the other nodes have said what became of them at the same time
 _PARTING_REPORTS = 10  # between requests to a receiver whose connections stay on one node
 _PARTED_REPORTS = 15  # from a change of nodes until even a slow feeder has dialled again
 _FEWEST_MOVES = 20  # at a time; of a large excess, a third
@@ -118,7 +119,7 @@ class Peers:
         excess = len(connections) - len(chosen) - share
         if excess <= max(SPARE_FEEDERS, share // 8):
             self._even = self._count
-        else:
+        elif slow or self._count - self._even >= _CROWDED_REPORTS:
             rows = [row for row in self._movable(list(newest)) if row not in chosen]
             chosen |= {
                 row: newest[row] for row in rows[: min(excess, max(excess // 3, _FEWEST_MOVES))]
@@ -137,10 +138,10 @@ class Peers:
     def _movable(self, receivers: list[int]) -> list[int]:
         """A receiver that feeds twice must lose nothing, so its other connection must be working.
 
-        A node's failure is what crowds the others, so the other node must have spoken since.
+        A node's failure is what crowds the others, so the other node must have just spoken.
         Only one of the two may move it, or both might at once.
         """
         rows = np.array([row for row in receivers if row not in self._asked], np.int64)
-        other = self.elsewhere(rows, since=max(self._even + 2, self._count))
+        other = self.elsewhere(rows, since=self._count)
         ours = (other >= 0) & ((other > self._ingest) == (rows % 2 == 0))
         return [*rows[ours].tolist(), *rows[self._twice[rows] == 0].tolist()]
