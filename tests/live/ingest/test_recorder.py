@@ -60,8 +60,10 @@ async def test_live_traffic_goes_first_and_no_uptime_covers_what_waits(tmp_path,
     async with log.recorder(tmp_path) as recorder:
         thawed = batch_of(range(15), [BACKLOG] * 14 + [0], 100.0)
         await log.tick(recorder, thawed, 100.0)
+        assert recorder.backlog == 8
         for tick in (1, 2):
             await log.tick(recorder, batch_of([20 + tick], time=100.0 + tick), 100.0 + tick)
+        assert recorder.backlog == 0
     assert log.serials() == [[0, 1, 2, 3, 4, 5, 14], [6, 7, 8, 9, 10, 11, 21], [12, 13, 22]]
     assert [header.backlog for header, _ in log.entries] == [True, True, False]
     since = [batch.uptimes[["receiver", "since"]].tolist() for _, batch in log.entries]

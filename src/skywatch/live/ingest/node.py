@@ -122,7 +122,10 @@ class _Ingest:
             return "cannot record: it is cut off from the other machines"
         if behind > STALLED_TICKS:
             return "cannot record: no majority of storage nodes takes its writes in time"
-        return "cannot record as fast as feeders send" if self._recorder.is_full else None
+        if self._recorder.is_full:
+            return "cannot record as fast as feeders send"
+        backlog = self._recorder.backlog
+        return f"{backlog:,} older receptions are still to be recorded" if backlog else None
 
     def _feeders_problem(self) -> str | None:
         if not self._ports.are_open:

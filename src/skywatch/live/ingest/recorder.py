@@ -125,6 +125,12 @@ class Recorder:
         return not self._waiting
 
     @property
+    def backlog(self) -> int:
+        """How many receptions wait behind the live ones. They are on this node's disk alone."""
+        parcels = self._waiting.values()
+        return sum(parcel.count for parcel in parcels if not parcel.is_fresh(self.through))
+
+    @property
     def is_full(self) -> bool:
         parcels = self._waiting.values()
         in_memory = sum(parcel.count for parcel in parcels if parcel.batch)
