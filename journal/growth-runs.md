@@ -45,3 +45,20 @@ most of what stands between three cores and two. Next to try: one shard at peak 
 runs a second's ticks together.
 
 Idle, the same machines gave 0.27 to 0.35 cores and 2.4 to 2.7 GB a day, from 40 to 160 s after the start. cb68ade gave 1.0 and 44.
+
+## Fewer shards at peak
+
+Three clusters ran side by side on one busy host, on seven cores each, with the same seed. It is one run each, but they shared the noise.
+
+| shards | cores | of which scorers | busiest process | GiB | verdict p99; longest |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2.85 | 0.87 | 0.52 | 3.7 | 2.15 s; 3.7 s |
+| 2 | 3.08 | 1.07 | 0.32 | 3.2 | 2.05 s; 3.3 s |
+| 3 | 3.29 | 1.21 | 0.33, the archiver | 3.4 | 2.04 s; 2.9 s |
+
+One shard saves 13%, which does not reach two cores. Its writer is half busy, so it would need as long to catch up as an
+outage had lasted, and any machine's death could disturb every aircraft. Three stay. `init --shards` and `reshard` give the others.
+
+A profile of all the nodes has no peak to remove: 27% is the kernel, 21% Python's interpreter, 7% libc, 7% the storage
+server's own code, 6% NumPy, and 13% the engine in its six copies. Outside the engine and the reading of sockets, no line takes over 2%.
+So what is left is the fixed cost of a message and of a wake-up. Longer ticks would cut it, and alerts would pay for them.

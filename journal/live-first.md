@@ -118,3 +118,24 @@ The price is that a power cut during an outage loses up to 8 s, not 0.2.
 When many feeders return with backlogs, one's acknowledgement can wait behind the others' for longer than
 its patience. It would resend elsewhere, and make the queue longer. So a node acknowledges after each commit
 even when it has nothing new to say, and a feeder leaves only a node that is silent.
+
+## When every node is overloaded
+
+A node with too much in memory used to refuse its feeders. On three 4-core machines with two connections, they went to the
+next node, which then refused them too, five times in a minute, and 22,825 receptions were lost. A full node now only stops
+reading. Its sockets hold what comes, and it reads them as after a freeze.
+
+`status` also passed for four minutes while a node drained such a backlog, since its live entries were on time. It now fails until the backlog is in.
+
+Putting live input first has a price that shows only with no core to spare. With 1,300 receivers and no cluster, the engine took:
+
+| | seconds for 25 s of traffic |
+| --- | --- |
+| one connection | 1.88 |
+| two | 2.16 |
+| two, one of them 20 s late | 3.96 |
+
+A prompt second copy finds its message open. A late one opens a message, and searches history only to be dropped. So a shard
+that passes over a log because it is short of time has nearly twice the work, and stays short. That fits what the real machines
+did with two connections: they never caught up after the third fault. Two cures are untried: drop a late copy in `grouping` by a
+filter of judged keys, and let the pacer take an entry's live part without its old one.

@@ -98,3 +98,8 @@ space was freed, and nothing acknowledged was lost.
 ## A trim, and then a power cut
 
 That has [a page of its own](power-cuts.md).
+
+## A damaged leader
+
+On two cores, the test of two damaged replicas once hung. One of them had been elected leader, and a follower could not catch up past its
+corrupt block. But its mending waits until no follower is behind. The keeper now hands such a lane to a current replica.

@@ -62,3 +62,13 @@ A second digest on every receiver would have changed each row that `up` compares
 undone revocations at an upgrade. A hub is instead enrolled with its own list, which also stops it speaking for
 anybody else. docs/hubs.md has the readsb options that we tried. We expected a reduce interval of 0 to keep
 every copy, and it kept 93 of 216: readsb drops duplicates of a position before it reduces.
+
+## Three more ways to move the wrong one
+
+| seen | cause | cure |
+| --- | --- | --- |
+| 533 receptions lost in a rolling restart | A feeder that never reads ignored the request to part, and `status` passed with both its connections on the next node to stop. | The older one is reset while the other is sending the same, and `status` waits for them. |
+| 17 lost, 1.7 s after a machine crashed | The crash crowded the survivor, which believed the dead node's last report for 3 s, and sent on connections that were their receivers' last. | The other node must have reported in the last second, and the crowding must have lasted three. |
+| One receiver unheard for 4 s, at a start | A crowd came to two nodes at once. Each took the other for empty, and sent it the same receiver. | The same wait. |
+
+The second and third are one mistake: acting on a change before the others could have told of it.
