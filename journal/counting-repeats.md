@@ -50,5 +50,37 @@ ones, on shared addresses, and with two faults at once.
 - After a restart, a slow feed's first message was swapped with the next. The new connections prove no order, so it is now late.
 - A copy older than history took a second `seq`. Such a message is now always late.
 
+## What the fault rig then found
+
+The first runs with a cluster had cases that those worlds lacked, so `benchmarks/repeats.py` has feeders that move, and a
+third of the aircraft frozen.
+
+| seen | cause | cure |
+| --- | --- | --- |
+| A frozen aircraft one verdict short for good | Bytes that no receiver had heard often were refused, and then a move reset the turns. | Once equal messages span over a second, which no slow fix does, time decides. |
+| Every message of a frozen aircraft judged twice, with no counters and two connections | The newer connection's turns were lower, so its copies seemed earlier. | Copies that come together on two connections are one. |
+| The second of a pair silent, after a move | The new node did not yet trust the counter. | The earlier copy's node did, and that is enough. |
+| One verdict too many, among 15 witnesses | A slow feed's copy looked like the next message. | Beside an equal message with four times its copies, it is that one's slowest. |
+| 65 second verdicts, 20 s late, on a choked link | A queue that grows slowly does not show without a counter, and the aircraft was frozen or circling. | Such a copy needs a second witness, or must follow its own stream's last. |
+| Two verdicts for a message sent once | A clock jumped back, so its copy seemed to be an earlier message. | Not if that copy arrived after the later one was sent. It halved them. |
+
+Two more were tried and dropped. Believing two well-timed messages that are open together halved the merged repeats, but added a
+fifth to the extra verdicts among sick clocks. Letting the better-heard of two unsorted messages go first changed 89 to 86.
+
+On fresh seeds (101 to 104), the engine before any of this page, and after:
+
+| world | messages | short of a verdict | one too many | against both orders | named twice |
+| --- | --- | --- | --- | --- | --- |
+| dense | 1.4 million | 13; 2 | 5; 0 | 0; 0 | 3; 2 |
+| thin | 1.3 million | 12; 0 | 4; 0 | 0; 0 | 20; 3 |
+| sparse | 2.7 million | 48; 5 | 7; 0 | 0; 0 | 36; 5 |
+| no clocks | 1.3 million | 0; 0 | 440; 91 | 1,466; 5 | 0; 0 |
+| a clock or gain fault a minute at each receiver | 1.3 million | 16; 2 | 70; **150** | 6; 5 | 28; **159** |
+
+Sick clocks got worse. A copy that is dated too early can take the first verdict, and the count then gives the true message another.
+
+What is left needs memory that history does not have: each receiver's last counter for those bytes. With it, a receiver that changes
+node between two equal messages would still prove the second. It would be a few rows for each aircraft, and is the next thing to try.
+
 My wrong guess was that better dating would do. No dating survives a receiver with no clock behind a frozen node, but its
 stream still says "twice".
