@@ -161,15 +161,25 @@ where revision = 0 and verdict != 'suspect'
 -- promise: lost is told
 -- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
 -- It is not owed if the aircraft is heard again before any client has been told that all is on time.
-with silences as (
-    select v.aircraft, bytes, max(last_seen) over in_turn as since,
-        lead(first_seen, 1, (select ended from run)) over in_turn as until
+-- A `lost` follows its verdict and has 2 s to come, so for a verdict from a backlog those count from `issued`.
+-- It is also owed for an earlier verdict that stood meanwhile, for 2 s after all was called on time.
+with spans as materialized (
+    select v.aircraft, bytes, seq, issued, lead(issued) over in_turn as replaced,
+        max(last_seen) over in_turn as since, lead(first_seen, 1, (select ended from run)) over in_turn as until
     from numbered v join messages using (bytes)
     window in_turn as (partition by v.aircraft order by seq)
-    qualify until > since + 12 and bool_and(plain) over (partition by v.aircraft)
+    qualify bool_and(plain) over (partition by v.aircraft)
+),
+silences as (from spans where until > since + 12),
+owed as (
+    select aircraft, bytes, since, until from silences where until > issued + 2
+    union all
+    select aircraft, v.bytes, s.since, least(s.until, v.replaced) - 2
+    from silences s join spans v using (aircraft)
+    where v.seq < s.seq and least(s.until, v.replaced) > greatest(s.since + 12, v.issued) + 2
 )
 select since as time, client, aircraft, 'not told' as what
-from told join silences using (aircraft, bytes)
+from told join owed using (aircraft, bytes)
 where lost_at is null and exists (from statuses where not delayed and time between since + 12 and until)
 union all
 select received, client, aircraft, 'told twice' from told where bytes is null and lost_at is not null;
