@@ -109,3 +109,23 @@ continues, and each has its first tally again. `stalls` with useless clocks had 
 in a stall, and seven receivers gave it a margin of 1.7 after four tallies.
 
 Fresh seeds gave one false incident of another kind (2198), on [a shared address](shared-addresses.md).
+
+## Two more, from more runs
+
+**A leap that was counted twice.** After a restart, an honest aircraft got an incident from three messages on two clocks. It had been
+spoofed 200 km out 70 s before, and cleared. A gap of over 10 s starts a track afresh, and the new one was compared with the address's
+other track, which was still the false one. So it had "leapt" again, and after a leap no vouching is asked of the clocks. That track is now
+dropped at such a gap. I first blamed the rule that lets a neighbour's incident excuse a seam. Replaying the stored verdict under that change gave the same
+answer, and under this one it gave none.
+
+**Fifteen false incidents in one world of 120.** `outages` had been run on 24 seeds. On 120, seed 1073 has fifteen, all of about 1 km, and fourteen in the 6 s
+after the clocks came back. The engine from before repeats were counted has them too. A third of its aircraft are spoofed, so no survey
+was conclusive, and after 15 s all clocks were fitted at once without one. They claimed 44 m, and put the south-west about 1 km out.
+
+| tried, on that seed | false incidents |
+| --- | --- |
+| as it is | 15 |
+| 600 m more error, fading, for a district that no survey has cleared | 9 |
+| the same, for as long as none has | 7 |
+
+Neither was kept, since the error is larger than a seam, and I do not know what bends the fit. The next step is to compare those lines with the true clocks.

@@ -121,6 +121,14 @@ def test_a_false_airport_after_a_silence_is_alerted_in_little_over_two_seconds(s
     assert time - back_s < 2.2
 
 
+def test_a_gap_does_not_make_a_cleared_aircraft_leap_again_from_its_false_track():
+    stage = Stage().fly(0, 20, north(200)).fly(20, 70)
+    stage.model.clocks["vouched"] = T0 + 70
+    stage.clock_errors_s[0] = 6e-6  # as after an outage
+    assert "suspect" not in kinds(stage.fly(82, 95, by=PAIR).run(), 80)
+    assert all(time < 70 for time in opened_at(stage))
+
+
 @pytest.mark.parametrize(("vouched", "alerted"), [(math.inf, True), (T0, False)])
 def test_two_clocks_convict_only_if_others_vouch_for_them_after_the_misfit_began(vouched, alerted):
     stage = Stage()

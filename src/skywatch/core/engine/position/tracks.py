@@ -73,6 +73,8 @@ def place(
         tracks[which].jumped = _is_live(tracks[1 - which], claim.time)
     elif claim.time - tracks[which].motion.time > GAP_S:
         work.old_track[0] = tracks[which]
+        if not tracks[which].leap_m and tracks[1 - which].motion.time < tracks[which].began:
+            tracks[1 - which] = work.blank_track[0]  # or this would seem to leap from it once more
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
         _inherit(tracks[which], work.old_track[0])
     else:
