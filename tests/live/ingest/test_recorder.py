@@ -192,6 +192,19 @@ async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(t
     )
 
 
+async def test_a_node_whose_feeders_left_in_an_outage_is_not_held_back_for_good(tmp_path):
+    log = Log()
+    async with log.recorder(tmp_path) as recorder:
+        recorder.in_order = True
+        recorder.add(batch_of([1]), 100.0, False)
+        recorder.add(Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME)), 120.0, False)
+        log.working.set()
+        await until(lambda: recorder.is_empty)
+        assert recorder.is_held_back
+        await log.tick(recorder, Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME)), 120.2)
+        assert not recorder.is_held_back
+
+
 async def test_a_steady_flood_builds_up_no_backlog(tmp_path):
     log = Log()
     log.working.set()

@@ -143,6 +143,7 @@ class Recorder:
             if self._waiting or self._thawing or self._last.backlog:
                 await self._commit()
             else:
+                self.is_held_back = False
                 await self._outlet.quiet(self.through)
             self.ticks_behind = self.ticks_behind - ticks if self._ticked.is_set() else 0
 
