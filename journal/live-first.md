@@ -139,3 +139,9 @@ A prompt second copy finds its message open. A late one opens a message, and sea
 that passes over a log because it is short of time has nearly twice the work, and stays short. That fits what the real machines
 did with two connections: they never caught up after the third fault. Two cures are untried: drop a late copy in `grouping` by a
 filter of judged keys, and let the pacer take an entry's live part without its old one.
+
+## Held back for good
+
+Once `status` waited for connections to part, it never passed again after some cuts. A node that is cut off hears no peers, so it holds
+its log's time back. Only a later commit cleared that, and its feeders had all left, so it made none. It therefore never asked for
+feeders, and both connections of every receiver stayed on the other node. The bug was older than the check that showed it. A quiet tick now clears it too.
