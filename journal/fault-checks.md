@@ -442,7 +442,7 @@ One machine means `local` on the medium world, three clusters at a time on an 8-
 | 951b6f1 | the same 54 | All but one failed, most only on the wrong routing. One host died with about ten, some unread. |
 | dc0583f | both upgrades from cb68ade, compiled beforehand | Verdicts were late for 6 and 12 s, and none was lost. 73 and 50 swaps in one second broke "in message order". |
 | ece9feb | planted bugs | 37 of 39 caught. The two replacements and the fortieth were caught on f672e58 and 358f466. |
-| 358f466 | 42 of the 54 | [Guarantees](../docs/guarantees.md#on-one-machine). Membership, repeated restarts and three network faults were not reached. |
+| 358f466 | 42 of the 54 | 13 kept every promise, and a rolling restart lost 533 receptions. Membership, repeated restarts and three network faults were not reached. |
 | 951b6f1 | 30 minutes at peak, 22 faults, seed 35000, both ways side by side | below |
 | ece9feb | 10 minutes at peak, two connections, 5 faults, seed 36000 | below |
 
@@ -457,7 +457,7 @@ receptions in memory and refused all its feeders, five times in a minute. With b
 22,825 of 125 million receptions were lost. The same minutes gave 25,755 second verdicts, 29,004 receptions exported twice and 11,419
 breaches of the exact rule on order. We did not trace those. After a freeze of 60 s, shards were up to 15 s behind. That is not cured.
 
-The single connection kept 21 of 38 promises ([figures](../docs/guarantees.md#at-peak-on-separate-machines)). Beyond those figures:
+The single connection kept 21 of 38 promises. Of 60 million messages, 1,054 had no verdict, 325 had one too many, and 237 were against both orders. Also:
 
 - About 130 deliveries were missing and 100 misplaced, as the routing bug of that commit would do.
 - "Delay is shown" broke for 87,212 deliveries after the cut from everyone, as feeders' kernels resent, and 4,402 with one full disk.
@@ -472,3 +472,41 @@ and 731,000 were numbered against both orders. 164,000 had no verdict when the c
 receptions were lost, 7.5 million were exported twice, and there was one false incident, eight doubled ones, and two gaps in one aircraft's `seq`
 as the clients left. 13 million ids that verdicts named were not in the export. That may be because it was made in stretches, which look
 only ten minutes around for named ids. None of this is traced, and no later commit has been given so old a backlog.
+
+## The runs with repeats counted
+
+Two runs of 30 minutes at peak had the same 18 faults, with one connection and two side by side. The hosts differed: with no fault, two
+connections kept the first run's 52 to 74% busy, and the second's 56 to 62%. So the two do not compare closely.
+
+| | c22825b, one connection | two | 5e01371, one | two |
+| --- | --- | --- | --- | --- |
+| promises kept, of 38 | 24 | 22 | 25 | 25 |
+| receptions lost that were owed | 0 | 5, not traced | 0 | 0 |
+| short of a verdict | 352 | 148 | 203 | 70 |
+| one too many | 93 | 351 | 318 | 426 |
+| against both orders | 761 | 2,478 | 1,361 | 115 |
+| `status` passed again after the third fault | yes | not while the load lasted | yes | yes |
+
+The first run with two connections was exported before its last backlog was in, because `status` passed too soon. That showed as 2.9 million lost receptions and
+68,000 more extra verdicts, which the table leaves out. In the 26 s that were examined, every such message got its verdict later.
+
+In both runs, most errors of order with one connection came from one fault: a machine frozen while another lost power. We did not trace them. They were numbered
+5 to 10 s after they were sent, just after the repair. My guess is copies that no clock dated, whose earlier twins were in the frozen node's backlog.
+
+Eight clusters at a time on one machine (57fa783, seeds from 93100 and 94100) then found what the runs at peak had not:
+
+| seen | afterwards |
+| --- | --- |
+| With two connections, `status` never passed after three of the cuts. | [Cured](live-first.md#held-back-for-good) in ba43ff4. It then passed after all 16 network faults, on the same seeds and on four new ones. |
+| A second incident for an aircraft that had been cleared | [Cured](evidence-after-outages.md#two-more-from-more-runs) in 6548608. |
+| An incident for an aircraft that took off from a spoofer's airport, on another's address | Not cured. The other track's going on should count as a shared address at once. |
+| `partial` for 35 s after a dead machine was removed | Not traced. |
+
+Neither cure has run at peak. The first eight of those clusters shared the host with ten others, at a load of up to 170.
+
+"Lost is told" was wrong after outages. It gave a `lost` 2 s, but none if the verdict before it came from a backlog, so it asked for one when the aircraft was
+already being heard again. Those 2 s now count from `issued`, and an earlier verdict that stands through the silence is owed one too. With every `lost` deleted, it flags as many rows as
+before in five records of twelve, and 15% as many at the least.
+
+Two checks are weaker than they look. "No false incident" excuses any incident after a spoof's onset, so only "one incident an episode" caught the second one above. And nearly every planted
+bug's short run also breaks "most get a seq", so catching that promise's own bug proves little.

@@ -62,3 +62,14 @@ outage had lasted, and any machine's death could disturb every aircraft. Three s
 A profile of all the nodes has no peak to remove: 27% is the kernel, 21% Python's interpreter, 7% libc, 7% the storage
 server's own code, 6% NumPy, and 13% the engine in its six copies. Outside the engine and the reading of sockets, no line takes over 2%.
 So what is left is the fixed cost of a message and of a wake-up. Longer ticks would cut it, and alerts would pay for them.
+
+## Peak again, with repeats counted
+
+Three pairs at once on one idle host, on ten cores each, with seeds 7701 to 7703. The second pair ran the new code first.
+
+| commit | cores | GiB | verdict p50 | p99 | onset to alert, median |
+| --- | --- | --- | --- | --- | --- |
+| cb68ade | 4.63, 4.60, 4.69 | 4.3 | 0.32 s | 2.16 s | not measured |
+| 84a110a | 3.02, 2.92, 3.01 | 3.2 to 3.5 | 0.43 s | 1.95 s | 1.82 to 1.86 s |
+
+Growth has not been run since repeats were counted.
