@@ -95,7 +95,7 @@ BUGS = {
         "freeze-ingest",
         "core/engine/history/hindsight.py",
         "return int(earlier) if",
-        "return int(later) if",
+        "return int(earlier + 1) if",
     ),
     "one message in 100 counts as overtaken": Bug(
         "most get a seq (speed)",
