@@ -9,7 +9,7 @@ import pytest
 import zstandard
 
 from skywatch.base.packing import pack
-from skywatch.core.intake.records import BACKLOG, EXCESS, RECEPTION, UPTIME, Batch
+from skywatch.core.intake.records import BACKLOG, EXCESS, RECEPTION, UPTIME, Batch, empty_batch
 from skywatch.formats.receptions import Header
 from skywatch.live.ingest import recorder as recording
 from skywatch.live.ingest.holding import RESERVE_BYTES, Holding
@@ -100,7 +100,7 @@ async def test_what_a_full_disk_refused_is_held_later_though_nothing_more_is_rea
         raise OSError(errno.EIO, "Input/output error")
 
     async with Log().recorder(tmp_path) as recorder:
-        empty = Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME))
+        empty = empty_batch()
         with monkeypatch.context() as failing:
             failing.setattr(os, "fsync", refuse)
             recorder.add(batch_of([7]), 1.0, False)
@@ -197,11 +197,11 @@ async def test_a_node_whose_feeders_left_in_an_outage_is_not_held_back_for_good(
     async with log.recorder(tmp_path) as recorder:
         recorder.in_order = True
         recorder.add(batch_of([1]), 100.0, False)
-        recorder.add(Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME)), 120.0, False)
+        recorder.add(empty_batch(), 120.0, False)
         log.working.set()
         await until(lambda: recorder.is_empty)
         assert recorder.is_held_back
-        await log.tick(recorder, Batch(np.zeros(0, RECEPTION), np.zeros(0, UPTIME)), 120.2)
+        await log.tick(recorder, empty_batch(), 120.2)
         assert not recorder.is_held_back
 
 

@@ -21,7 +21,7 @@ from skywatch.core.engine.state import (
 )
 from skywatch.core.engine.warming import warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
-from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, MOST_TURNS, TURN
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, TURN
 
 _SLIGHT_S = 0.05  # a message in line with three witnesses needs no visit for less
 
@@ -55,7 +55,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, cur
             raise_turn(aircraft, message, turn)
         wanted = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < MAX_COPIES:
-            _join(message, sky, reception, flags % TURN + TURN * (min(turn, MOST_TURNS) - 1))
+            _join(message, sky, reception, flags % TURN + TURN * (turn - 1))
             message.share = max(message.share, share)
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time

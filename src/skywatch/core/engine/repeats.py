@@ -107,8 +107,9 @@ def _is_new_by_time(
     if sure and nearest_s < SAME_S + message.spread_s:
         return False
     if time < aircraft.last_time - (0.0 if sure else 2.0 * message.spread_s):
-        gap = hindsight.find_gap(sky.pages, aircraft, message, work)
-        return bool(sure and (message.turn > 1 or hindsight.stood_still(gap)))
+        if not sure or message.turn > 1:
+            return bool(sure)
+        return hindsight.stood_still(hindsight.find_gap(sky.pages, aircraft, message, work))
     if nearest_s > SETTLE_S and not sure:  # it may be a stalled feed's, from before a move
         last = aircraft.last_body[cpr.is_odd(message.body)]
         return bool(aircraft.hovering or not cpr.position_bits(last ^ message.body))
