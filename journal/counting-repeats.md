@@ -74,7 +74,7 @@ On fresh seeds (101 to 104), the engine before any of this page, and after:
 | dense | 1.4 million | 13; 2 | 5; 0 | 0; 0 | 3; 2 |
 | thin | 1.3 million | 12; 0 | 4; 0 | 0; 0 | 20; 3 |
 | sparse | 2.7 million | 48; 5 | 7; 0 | 0; 0 | 36; 5 |
-| no clocks | 1.3 million | 0; 0 | 440; 91 | 1,466; 5 | 0; 0 |
+| no clocks | 1.3 million | not measured: repeats are counted by their counters | 440; 91 | 1,466; 5 | 0; 0 |
 | a clock or gain fault a minute at each receiver | 1.3 million | 16; 2 | 70; **150** | 6; 5 | 28; **159** |
 
 Sick clocks got worse. A copy that is dated too early can take the first verdict, and the count then gives the true message another.
