@@ -276,7 +276,15 @@ def box(west: float, south: float, east: float, north: float) -> list[list[float
 
 def recording(copies: Iterable[Copy], start: float = START) -> pa.Table:
     rows = [(c.receiver.id, start + c.seen_s, c.clock, c.level, c.frame) for c in copies]
-    return pa.table(dict(zip(("receiver", "server_time", "clock", "signal", "frame"), zip(*rows))))
+    return pa.table(
+        dict(
+            zip(
+                ("receiver", "server_time", "clock", "signal", "frame"),
+                zip(*rows, strict=False),
+                strict=False,
+            )
+        )
+    )
 
 
 class Scored(NamedTuple):

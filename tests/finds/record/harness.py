@@ -25,7 +25,7 @@ import uuid
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
-from typing import Any, NoReturn, TextIO
+from typing import Any, ClassVar, NoReturn, TextIO
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -583,7 +583,7 @@ class Machines(Cluster):
     This process leaves the host's network for good. `cores` gives each machine a `taskset` list.
     """
 
-    HOSTS = {f"m{i}": f"10.16.0.{i}" for i in (1, 2, 3)}
+    HOSTS: ClassVar = {f"m{i}": f"10.16.0.{i}" for i in (1, 2, 3)}
 
     def __init__(self, folder: Path, cores: Sequence[str] = ()) -> None:
         super().__init__(folder)
@@ -610,7 +610,7 @@ class Machines(Cluster):
             serve = [*pinned, SKYWATCH, "serve", "--dir", self.dir / name, "--no-restart"]
             process = self._spawn("unshare", "-n", "sh", "-c", 'read go; exec "$@"', "sh", *serve)
             self._pids[name] = process.pid
-            while os.readlink(f"/proc/{process.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+            while Path(f"/proc/{process.pid}/ns/net").samefile("/proc/self/ns/net"):
                 time.sleep(0.01)
             self._ip(
                 None, f"link add {name} up master hub type veth peer name eth0 netns {process.pid}"
