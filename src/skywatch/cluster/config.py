@@ -70,6 +70,7 @@ class Layout(msgspec.Struct, frozen=True):
     shard_counts: list[int]  # one for each generation of shards; the last is current
     machines: list[Machine]
     nodes: list[NodeSpec]
+    leaving: str | None = None  # the machine that is being removed
 
     @property
     def generation(self) -> int:

@@ -15,6 +15,7 @@ class NodeHealth(msgspec.Struct):
     problems: list[str]
     facts: dict[str, float | str] = {}
     registry_version: int = 0
+    alarms: list[str] = []
 
 
 class NodeStatus(NodeHealth, kw_only=True):

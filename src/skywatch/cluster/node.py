@@ -34,6 +34,7 @@ class Node:
     now: Callable[[], float]  # cluster time, to use in place of time.time()
     facts: dict[str, float | str] = field(default_factory=dict)  # shown by `status`
     way: RightOfWay = field(default_factory=RightOfWay)
+    alarms: dict[str, str] = field(default_factory=dict)  # by topic; `status` shows them and passes
     _checks: list[Check] | None = None
 
     @property

@@ -70,7 +70,8 @@ async def _serve_probes(node: Node) -> asyncio.Server:
             if await reader.readline() == b"metrics\n":
                 writer.write(prometheus_client.generate_latest())
             else:
-                report = NodeHealth(node.problems(), node.facts, node.registry.version)
+                problems, alarms = node.problems(), list(node.alarms.values())
+                report = NodeHealth(problems, node.facts, node.registry.version, alarms)
                 writer.write(msgspec.json.encode(report, enc_hook=float))
 
     return await asyncio.start_unix_server(answer, node.config.probe_socket(node.spec))

@@ -110,3 +110,5 @@ def alarms_of(machine: MachineStatus) -> Iterator[str]:
         yield f"{machine.name}: its clock is {skew_s:+.1f} s from cluster time"
     if days is not None and days < ALARM_DAYS:
         yield f"{machine.name}: its disk will be full in {days:.1f} days"
+    for node in machine.nodes:
+        yield from (f"{node.name}: {alarm}" for alarm in node.alarms)
