@@ -124,3 +124,24 @@ def test_reading_entries_one_by_one_downloads_each_once(monkeypatch):
     monkeypatch.setattr(FakeLane, "fetch", counting)
     simulate(scenario, 0)
     assert len(downloads) < 60
+
+
+def test_a_majority_tells_a_ledgers_end_with_no_leader_and_a_minority_does_not():
+    async def scenario(world):
+        ledger = await world.store("a").ledger("registry")
+        (stream,) = world.streams.values()
+        stream.leader = "a"
+        await ledger.append(b"first")
+        assert await ledger.last_of_majority(1) == 1
+        world.isolate("c")
+        await ledger.last_of_majority(await ledger.append(b"second"))
+        behind = await world.store("c").ledger("registry")
+        asking = asyncio.create_task(behind.last_of_majority(0))
+        await asyncio.sleep(30)
+        assert not asking.done()
+        world.stopped.add("a")
+        world.cuts.clear()
+        async with asyncio.timeout(1):
+            assert await asking == 2
+
+    simulate(scenario, 0)

@@ -2,12 +2,13 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
 from contextlib import suppress
 from functools import partial
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 from skywatch.base.errors import FormatError
+from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.hedging import first_answer
 from skywatch.storage.log.records import Record, decode
 
@@ -121,6 +122,25 @@ class Lane(ABC):
             return None
 
         return max([tail, *filter(None, await asyncio.gather(*map(further, self.replicas())))])
+
+    async def majority_tail(self, number: int) -> Placed:
+        """The furthest last record of a majority of replicas, each of which holds that entry."""
+        tails: dict[str, Placed] = {}
+
+        async def ask(replica: str) -> Placed | None:
+            for tail in await self.read(replica, None, 1) or ():
+                if tail.record.end.number >= number:
+                    tails[replica] = tail
+            return max(tails.values()) if 2 * len(tails) > REPLICAS else None
+
+        def attempts() -> Iterator[Coroutine[Any, Any, Placed | None]]:
+            for pause_s in backoff(0.005, READ_STAGGER_S):
+                yield from (ask(replica) for replica in self.replicas() if replica not in tails)
+                yield asyncio.sleep(pause_s)
+
+        furthest = await first_answer(attempts(), READ_STAGGER_S)
+        assert furthest
+        return furthest
 
     async def seek(self, number: int, tail: Placed) -> int:
         """The position of the last record that comes before entry `number`, or an earlier one."""

@@ -105,6 +105,14 @@ class Ledger(Readable):
         super().__init__(name, lanes, nonce)
         self._lock = asyncio.Lock()  # so that callers in one process do not depose each other
 
+    async def last_of_majority(self, at_least: int) -> int:
+        """The last entry of a majority of replicas, once each of those holds entry `at_least`.
+
+        Any two majorities share a replica, so every later call gives `at_least` or more, on any
+        node. This only reads, so it needs no leader.
+        """
+        return (await self._lanes[0].majority_tail(at_least)).record.end.number
+
     async def append(self, data: bytes, after: int | None = None) -> int:
         """Add an entry exactly once. With `after`, raise Conflict unless that entry is the last."""
         pauses = backoff(0.01, 0.5)
