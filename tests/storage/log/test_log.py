@@ -132,11 +132,11 @@ def test_a_majority_tells_a_ledgers_end_with_no_leader_and_a_minority_does_not()
         (stream,) = world.streams.values()
         stream.leader = "a"
         await ledger.append(b"first")
-        assert await ledger.last_of_majority(1) == 1
+        behind = await world.store("c").ledger("registry")
+        assert await behind.last_of_majority(1) == 1
         world.isolate("c")
         await ledger.last_of_majority(await ledger.append(b"second"))
-        behind = await world.store("c").ledger("registry")
-        asking = asyncio.create_task(behind.last_of_majority(0))
+        asking = asyncio.create_task(behind.last_of_majority(1))
         await asyncio.sleep(30)
         assert not asking.done()
         world.stopped.add("a")
