@@ -24,12 +24,11 @@ from tests.cluster.released.samples import move_to_free_ports, unpack
 from tests.support.cluster import Cluster, skywatch, wait_until
 
 pytestmark = pytest.mark.cluster
-LAST_RELEASE = "cb68ade"
+RELEASES = ("cb68ade", "4e097ac")
+SAMPLES = [f"{release}-{form}" for release in RELEASES for form in ("backup", "cluster")]
 
 
-@pytest.fixture(
-    scope="module", params=["e740dd0-backup", f"{LAST_RELEASE}-backup", f"{LAST_RELEASE}-cluster"]
-)
+@pytest.fixture(scope="module", params=["e740dd0-backup", *SAMPLES])
 def old(request, tmp_path_factory):
     release, form = request.param.split("-")
     folder = unpack(release, tmp_path_factory.mktemp("released"))
@@ -42,18 +41,23 @@ def old(request, tmp_path_factory):
     inputs = folder / "receivers.csv", folder / "operators.geojson"
     with Cluster.up(home, *inputs) as cluster:
         received = json.loads((folder / "received.json").read_text())
-        yield SimpleNamespace(cluster=cluster, export=export, inputs=inputs, **received)
+        yield SimpleNamespace(
+            release=release, cluster=cluster, export=export, inputs=inputs, **received
+        )
 
 
 @pytest.fixture(scope="module")
-def old_python(pytestconfig):
-    """This Python, with the last release's source from the repository's history."""
-    folder = pytestconfig.cache.mkdir(LAST_RELEASE)  # where its compiled code lasts between runs
-    command = ["git", "archive", LAST_RELEASE, "src"]
-    source = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True)
-    if source.returncode:
-        pytest.skip(f"this clone lacks the last release, {LAST_RELEASE}: {source.stderr.decode()}")
-    subprocess.run(["tar", "x", "--skip-old-files"], cwd=folder, input=source.stdout, check=True)
+def old_pythons(pytestconfig):
+    """The options that name every release's Python."""
+    return [f"--old-python={python_of(release, pytestconfig.cache)}" for release in RELEASES]
+
+
+def python_of(release, cache):
+    """This Python, with a release's source from the repository's history."""
+    folder = cache.mkdir(release)  # where its compiled code lasts between runs
+    command = ["git", "archive", release, "src"]
+    source = subprocess.check_output(command, cwd=Path(__file__).parents[2])
+    subprocess.run(["tar", "x", "--skip-old-files"], cwd=folder, input=source, check=True)
     python = folder / "python"
     python.write_text(f'#!/bin/sh\nPYTHONPATH="{folder}/src" exec "{sys.executable}" "$@"\n')
     python.chmod(0o700)
@@ -118,11 +122,11 @@ def test_its_alerts_are_archived_too(old):
     assert same_in_their_fields([row | {"seq": n} for n, row in enumerate(rows, 1)], old.alerts)
 
 
-def test_its_verdicts_replay_through_its_own_engine(old, old_python):
+def test_its_verdicts_replay_through_its_own_engine(old, old_pythons):
     ids = [verdict["id"] for verdict in old.verdicts]
-    replayed = old.cluster.run("replay", "--old-python", old_python, *ids).stdout
+    replayed = old.cluster.run("replay", *old_pythons, *ids).stdout
     check_verdicts(old, map(json.loads, replayed.splitlines()))
-    sampled = old.cluster.run("replay", "--old-python", old_python, "--sample", 200).stdout
+    sampled = old.cluster.run("replay", *old_pythons, "--sample", 200).stdout
     assert len(sampled.splitlines()) >= min(len(ids), 200)
 
 
@@ -131,7 +135,7 @@ def test_without_that_engine_replay_says_what_it_needs(old):
     assert refused.returncode == 1 and "--old-python" in refused.stderr and not refused.stdout
     sampled = old.cluster.run("replay", "--sample", 200, check=False)
     assert "left out" in sampled.stderr and "differs" not in sampled.stderr
-    assert '"model":"e1-' not in sampled.stdout
+    assert f'"model":"{old.verdicts[0]["model"][:3]}' not in sampled.stdout
 
 
 async def test_its_token_gets_its_alerts(old):
@@ -153,8 +157,8 @@ async def test_its_marks_are_kept(old):
     assert found["mark"] == old.marking["mark"]
 
 
-def test_a_backup_of_both_formats_restores_and_then_thins(old, old_python, tmp_path):
-    if old.cluster.folder.name != "cluster":
+def test_a_backup_of_both_formats_restores_and_then_thins(old, old_pythons, tmp_path):
+    if (old.release, old.cluster.folder.name) != ("cb68ade", "cluster"):
         pytest.skip("once is enough")
     old.cluster.run("backup", "--out", tmp_path / "backup")
     paths = (tmp_path / "backup").glob("archive/segments/*/*/manifest.json")
@@ -171,13 +175,14 @@ def test_a_backup_of_both_formats_restores_and_then_thins(old, old_python, tmp_p
         wait_until(lambda: all(map(is_thinned, manifests)))
         assert 0 < len(exported(cluster, "receptions", tmp_path)) < len(pq.read_table(old.export))
         suspect = [verdict["id"] for verdict in old.verdicts if verdict["incident"]]
-        replayed = cluster.run("replay", "--old-python", old_python, *suspect).stdout
+        replayed = cluster.run("replay", *old_pythons, *suspect).stdout
         assert len(replayed.splitlines()) == len(suspect) > 100
 
 
-async def test_its_verdict_stream_goes_on_from_an_old_event_id(tmp_path):
+@pytest.mark.parametrize("release", RELEASES)
+async def test_its_verdict_stream_goes_on_from_an_old_event_id(release, tmp_path):
     """With no archivers, since they would trim the verdicts: the sample is over an hour old."""
-    home = unpack(LAST_RELEASE, tmp_path) / "cluster"
+    home = unpack(release, tmp_path) / "cluster"
     move_to_free_ports(home)
     config = load_config(home)
     nodes = [node for node in config.layout.nodes if node.role != "archiver"]
@@ -193,8 +198,9 @@ async def test_its_verdict_stream_goes_on_from_an_old_event_id(tmp_path):
     assert same_in_their_fields(found[: len(due)], due)
 
 
-def test_its_saved_model_and_its_export_are_scored(tmp_path):
-    unpack(LAST_RELEASE, tmp_path)
+@pytest.mark.parametrize("release", RELEASES)
+def test_its_saved_model_and_its_export_are_scored(release, tmp_path):
+    unpack(release, tmp_path)
     inputs = "--receivers", tmp_path / "receivers.csv", "--model", tmp_path / "model"
     skywatch("score", tmp_path / "cluster.parquet", *inputs, "--out", tmp_path / "out")
     then = json.loads((tmp_path / "received.json").read_text())["alerts"]

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Final
 
@@ -11,6 +12,7 @@ from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
 from skywatch.cluster.supervision.stopped import storage_running
+from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.verdicts import NOT_IN_API
 from skywatch.history.replay import choosing
@@ -26,14 +28,16 @@ _NEEDS_OLD: Final = "only the release that made them can replay them: name its -
 @click.option("--sample", type=click.IntRange(1), help="Replay this many random verdicts.")
 @click.option(
     "--old-python",
+    "old_pythons",
+    multiple=True,
     type=EXISTING_FILE,
     envvar="SKYWATCH_OLD_PYTHON",
     show_envvar=True,
-    help="The Python that has the release before this one, to replay that release's verdicts.",
+    help="The Python that has an earlier release, to replay its verdicts. May be repeated.",
 )
 @config_option
 def command(
-    verdict_ids: tuple[str, ...], sample: int | None, old_python: Path | None, config: Config
+    verdict_ids: tuple[str, ...], sample: int | None, old_pythons: Sequence[Path], config: Config
 ) -> None:
     """Compute verdicts again from the stored receptions and model, and print them as JSON lines.
 
@@ -41,30 +45,33 @@ def command(
     """
     if bool(verdict_ids) == bool(sample):
         raise click.UsageError("give either verdict ids or --sample")
-    if problems := asyncio.run(_replay(config, verdict_ids, sample, old_python)):
+    if problems := asyncio.run(_replay(config, verdict_ids, sample, old_pythons)):
         raise click.ClickException("\n".join(problems))
 
 
 async def _replay(
-    config: Config, verdict_ids: tuple[str, ...], sample: int | None, old_python: Path | None
+    config: Config, verdict_ids: tuple[str, ...], sample: int | None, old_pythons: Sequence[Path]
 ) -> list[str]:
     async with contextlib.AsyncExitStack() as stack:
         await stack.enter_async_context(storage_running(config))
         store, registry = await stack.enter_async_context(connect(config))
         history, counts = History(config, store), (registry.layout or config.layout).shard_counts
         if sample:
-            verdicts, problems = await _sample(history, counts, sample, bool(old_python))
+            used = await choosing.engines_used(history, counts)
         else:
             found = await choosing.find_all(history, counts, verdict_ids)
-            verdicts = [stored for each in verdict_ids if (stored := found[each])]
-            problems = [f"there is no verdict {each}" for each in verdict_ids if not found[each]]
-        old, old_release = [each.verdict["id"] for each in verdicts if each.is_old], None
-        if old and old_python:
-            old_release = await stack.enter_async_context(OldRelease.under(old_python, history))
-        elif old:
-            problems.append(f"these verdicts are stored, but {_NEEDS_OLD}: {' '.join(old)}")
-            verdicts = [each for each in verdicts if not each.is_old]
-        async for result in replay(history, verdicts, old_release):
+            used = {each.engine for each in found.values() if each}
+        old: dict[str, OldRelease] = {}
+        for python in old_pythons if used - {ENGINE_VERSION} else []:
+            release = await stack.enter_async_context(OldRelease.under(python, history))
+            old[await release.engine()] = release
+        lacking = used - {ENGINE_VERSION, *old}
+        if sample:
+            verdicts = await choosing.sample(history, counts, sample, used - lacking)
+            problems = _sample_problems(verdicts, lacking)
+        else:
+            verdicts, problems = _named([(each, found[each]) for each in verdict_ids], lacking)
+        async for result in replay(history, verdicts, old):
             if result.computed:
                 click.echo(_as_json(result.computed))
             if not result.identical:
@@ -75,14 +82,21 @@ async def _replay(
     return problems
 
 
-async def _sample(
-    history: History, counts: list[int], size: int, with_old: bool
+def _sample_problems(verdicts: list[Stored], lacking: set[str]) -> list[str]:
+    if not lacking:
+        return [] if verdicts else ["the cluster has made no verdict yet"]
+    models = " and ".join(f"e{engine}-" for engine in sorted(lacking))
+    click.echo(f"Verdicts of {models} models are left out, since {_NEEDS_OLD}", err=True)
+    return [] if verdicts else ["this release has made no verdict yet"]
+
+
+def _named(
+    found: list[tuple[str, Stored | None]], lacking: set[str]
 ) -> tuple[list[Stored], list[str]]:
-    verdicts = await choosing.sample(history, counts, size, with_old=with_old)
-    if not with_old and await choosing.has_old_ticks(history, counts):
-        click.echo(f"Verdicts from before the upgrade are left out, since {_NEEDS_OLD}", err=True)
-        return verdicts, [] if verdicts else ["this release has made no verdict yet"]
-    return verdicts, [] if verdicts else ["the cluster has made no verdict yet"]
+    problems = [f"there is no verdict {name}" for name, stored in found if not stored]
+    if old := [name for name, stored in found if stored and stored.engine in lacking]:
+        problems.append(f"these verdicts are stored, but {_NEEDS_OLD}: {' '.join(old)}")
+    return [stored for _, stored in found if stored and stored.engine not in lacking], problems
 
 
 def _as_json(row: dict[str, Any]) -> str:

@@ -45,6 +45,7 @@ class Progress(msgspec.Struct, frozen=True):
     successors: int = 0  # on a seal, which decides nothing: the next generation's shards
     partial_until: float = 0.0  # on the scale of `now`, as is the next
     overdue_until: float = 0.0
+    engine: str = "2"  # the version that decided the tick; the first two did not say
 
     @property
     def partial(self) -> bool:
@@ -90,10 +91,6 @@ def decode_progress(payload: bytes) -> Progress:
     return _stored(payload).progress
 
 
-def is_first_format(payload: bytes) -> bool:
-    """Such a tick can be read, but only the release that made it can run it again."""
-    return payload.startswith(_FIRST_FORMAT.encode() + b"\n")
-
-
 def _stored(payload: bytes) -> _Stored:
-    return unpack(_FIRST_FORMAT if is_first_format(payload) else FORMAT, payload, _Stored)
+    is_first = payload.startswith(_FIRST_FORMAT.encode() + b"\n")
+    return unpack(_FIRST_FORMAT if is_first else FORMAT, payload, _Stored)

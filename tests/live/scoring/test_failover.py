@@ -18,6 +18,7 @@ from skywatch.core.engine import engine as engine_module
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.ordering import LONGEST_HOLD_S
 from skywatch.core.model import model as model_module
+from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.history.archive.past import History
 from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import sample
@@ -67,8 +68,8 @@ async def check_replay(cluster, size=60):
     history = History(
         Config(folder=Path(), layout=cluster.layout, password=""), cluster.world.store()
     )
-    sampled = await sample(history, cluster.layout.shard_counts, size)
-    assert [each.identical async for each in replay(history, sampled)] == [True] * size
+    sampled = await sample(history, cluster.layout.shard_counts, size, {ENGINE_VERSION})
+    assert [each.identical async for each in replay(history, sampled, {})] == [True] * size
 
 
 @contextmanager

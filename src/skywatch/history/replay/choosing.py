@@ -4,7 +4,8 @@ import asyncio
 import random
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from functools import partial
 from itertools import chain, starmap
 from operator import itemgetter
 from typing import Any, Final, NamedTuple
@@ -17,7 +18,7 @@ from skywatch.base.errors import InputError
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.sharding import shard_of
 from skywatch.formats.tick import Bookmark
-from skywatch.history.archive.past import History
+from skywatch.history.archive.past import History, Past
 from skywatch.history.archive.tables.entries import Summary
 
 STRETCHES: Final = 10
@@ -31,7 +32,7 @@ _ID: Final = re.compile(r"([0-9a-f]{6})-(?:late)?\d{1,10}-\d{1,3}-(\d{1,12})")
 class Stored(NamedTuple):
     shard: Shard
     checkpoint: Bookmark
-    is_old: bool  # the first release of the engine made it
+    engine: str  # the version that made it
     verdict: dict[str, Any]  # a row of `ticks_table`
 
     @property
@@ -72,20 +73,18 @@ async def find_all(
 
 
 async def sample(
-    history: History, counts: Sequence[int], size: int, *, with_old: bool = False
+    history: History, counts: Sequence[int], size: int, engines: Collection[str]
 ) -> list[Stored]:
-    """Random verdicts: this many, or all that there are. None is from before the retention."""
+    """Random verdicts of these engines: this many, or all. None has had its input thinned."""
     since = await history.archive.whole_from()
-
-    def replays(summary: Summary) -> bool:
-        return summary.progress.issued >= since and (with_old or not summary.old)
-
     stretches: list[tuple[Shard, int, int]] = []
     for shard in _shards(counts):
         log = await history.log(shard.log)
-        start, last = await log.first_where(replays), await log.last_hint()
-        firsts = range(start, last + 1, STRETCH_TICKS)
-        stretches += [(shard, first, min(first + STRETCH_TICKS - 1, last)) for first in firsts]
+        whole = await log.first_issued(since)
+        for engine, ticks in (await _ticks_by_engine(log)).items():
+            if engine in engines:
+                firsts = range(max(ticks.start, whole), ticks.stop, STRETCH_TICKS)
+                stretches += [(shard, n, min(n + STRETCH_TICKS, ticks.stop) - 1) for n in firsts]
     random.shuffle(stretches)
     share = -(-size // STRETCHES)
     chosen: list[Stored] = []
@@ -97,12 +96,23 @@ async def sample(
     return (chosen + spare)[:size]
 
 
-async def has_old_ticks(history: History, counts: Sequence[int]) -> bool:
-    for shard in _shards(counts):
-        log = await history.log(shard.log)
-        if await log.last_hint() and (await log.summary_at(1)).old:
-            return True
-    return False
+async def engines_used(history: History, counts: Sequence[int]) -> set[str]:
+    logs = [await history.log(shard.log) for shard in _shards(counts)]
+    return {engine for log in logs for engine in await _ticks_by_engine(log)}
+
+
+async def _ticks_by_engine(log: Past) -> dict[str, range]:
+    """A cluster never goes back to an earlier engine."""
+    found, first, last = {}, 1, await log.last_hint()
+    while first <= last:
+        engine = (await log.summary_at(first)).engine
+        end = await log.first_where(partial(_is_later_than, engine))
+        found[engine], first = range(first, end), end
+    return found
+
+
+def _is_later_than(engine: str, summary: Summary) -> bool:
+    return int(summary.engine) > int(engine)
 
 
 def _shards(counts: Sequence[int]) -> list[Shard]:
@@ -128,6 +138,6 @@ async def _stored(history: History, shard: Shard, verdicts: pa.Table) -> list[St
     log, ticks = await history.log(shard.log), verdicts["tick"].to_pylist()
     summaries = {each.number: each async for each in log.summaries(min(ticks), max(ticks))}
     return [
-        Stored(shard, summaries[tick].progress.checkpoint, bool(summaries[tick].old), verdict)
+        Stored(shard, summaries[tick].progress.checkpoint, summaries[tick].engine, verdict)
         for tick, verdict in zip(ticks, verdicts.to_pylist(), strict=True)
     ]

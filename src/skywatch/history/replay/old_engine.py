@@ -1,4 +1,4 @@
-"""A program for the Python of the release whose model versions begin with "e1-".
+"""A program for the Python of a release whose model versions begin with "e1-" or "e2-".
 
 It imports that release's modules, and never today's. `old_release.py` is the other end of the pipe.
 """
@@ -7,6 +7,7 @@ It imports that release's modules, and never today's. `old_release.py` is the ot
 
 import asyncio
 import sys
+from importlib.util import find_spec
 
 try:
     import msgspec
@@ -14,15 +15,28 @@ try:
     from numpy.lib.recfunctions import require_fields
 
     from skywatch.base.packing import pack, unpack
-    from skywatch.engine.engine import Engine
-    from skywatch.intake.records import Batch, empty_batch
-    from skywatch.log import Entry
-    from skywatch.replay.tape import Tape, among
-    from skywatch.scoring.checkpoint import decode_checkpoint
-    from skywatch.scoring.inputs import joined
-    from skywatch.scoring.tick import Progress
+
+    if find_spec("skywatch.core"):
+        from skywatch.core.engine.engine import Engine
+        from skywatch.core.intake.records import Batch, empty_batch, joined
+        from skywatch.core.model.model import ENGINE_VERSION
+        from skywatch.formats.checkpoint import decode_checkpoint
+        from skywatch.formats.tick import Progress
+        from skywatch.history.archive.tables.frames import among
+        from skywatch.history.replay.tape import Tape
+        from skywatch.storage.log import Entry
+    else:
+        from skywatch.engine.engine import Engine
+        from skywatch.intake.records import Batch, empty_batch
+        from skywatch.log import Entry
+        from skywatch.replay.tape import Tape, among
+        from skywatch.scoring.checkpoint import decode_checkpoint
+        from skywatch.scoring.inputs import joined
+        from skywatch.scoring.tick import Progress
+
+        ENGINE_VERSION = "1"
 except ImportError as error:
-    sys.exit(f"{sys.executable} does not have the old release of Skywatch: {error}")
+    sys.exit(f"{sys.executable} does not have an old release of Skywatch: {error}")
 
 FORMAT = "replay/1"
 
@@ -61,17 +75,19 @@ class Run:
     def __init__(self, checkpoint, aircraft):
         start = decode_checkpoint(checkpoint)
         self.consumed = {ingest: read.number for ingest, read in start.progress.consumed.items()}
-        self._keep, self._owed = among(aircraft), start.owed
+        self._keep, self._owed = among(frozenset(aircraft)), start.owed
         self._engine = Engine.restore([start.snapshot], self._keep)
 
     async def tick(self, tape, progress, given):
         progress = msgspec.msgpack.decode(progress, type=Progress)
-        arrays = zip(unpack(FORMAT, given, tuple[np.ndarray, ...]), empty_batch(), strict=True)
+        # The first release's batch is the first two arrays of a later one's.
+        arrays = zip(unpack(FORMAT, given, tuple[np.ndarray, ...]), empty_batch(), strict=False)
         batch = Batch(*(require_fields(array, like.dtype) for array, like in arrays))
-        (receptions, uptimes), self._owed = joined([self._owed, batch]), empty_batch()
-        batch = Batch(receptions.compress(self._keep(receptions["head"] & 0xFFFFFF)), uptimes)
+        batch, self._owed = joined([self._owed, batch]), empty_batch()
+        kept = batch.receptions.compress(self._keep(batch.receptions["head"] & 0xFFFFFF))
+        times = progress.conditions if ENGINE_VERSION == "1" else (progress.now, progress.issued)
         model = await tape.model(progress.calibration)
-        outcome, _ = self._engine.tick(batch, model, *progress.conditions)
+        outcome, _ = self._engine.tick(batch._replace(receptions=kept), model, *times)
         return pack(FORMAT, outcome)
 
 
@@ -79,7 +95,9 @@ async def serve():
     runs, tape = {}, Tape(Log(), None)
     while True:
         kind, number, *arguments = receive()
-        if kind == "start":
+        if kind == "engine":
+            send("engine", ENGINE_VERSION)
+        elif kind == "start":
             runs[number] = Run(*arguments)
             send("started", runs[number].consumed)
         else:

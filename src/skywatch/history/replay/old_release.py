@@ -1,4 +1,4 @@
-"""Replays the verdicts of the engine's first release, by giving their input to that release.
+"""Replays the verdicts of an earlier release's engine, by giving their input to that release.
 
 It runs in a process of its own, under the Python that it is installed for. `old_engine.py` is the
 other end of the pipe.
@@ -45,6 +45,9 @@ class OldRelease:
                 process.kill()
             await process.wait()
 
+    async def engine(self) -> str:
+        return str(await self.ask("engine", 0))
+
     async def start(self, checkpoint: bytes, aircraft: frozenset[int]) -> "OldRun":
         number = next(self._runs)
         return OldRun(self, number, await self.ask("start", number, checkpoint, sorted(aircraft)))
@@ -79,6 +82,7 @@ class OldRun:
         self.consumed = consumed
 
     async def tick(self, batch: Batch, summary: Summary) -> Outcome:
-        given = pack(_FORMAT, (batch.receptions, batch.uptimes))
-        answer = await self._release.ask("tick", self._number, summary.old, given)
+        given = pack(_FORMAT, batch)
+        progress = summary.old or msgspec.msgpack.encode(summary.progress)
+        answer = await self._release.ask("tick", self._number, progress, given)
         return upgraded(unpack(_FORMAT, answer, Outcome))

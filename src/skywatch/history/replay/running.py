@@ -7,7 +7,7 @@ together, so that the receptions and models that several shards need are read on
 import asyncio
 import heapq
 import math
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from contextlib import aclosing
 from itertools import groupby
 from operator import itemgetter
@@ -19,6 +19,7 @@ from skywatch.cluster.logs import Shard
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import Batch, empty_batch, joined
+from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.formats.checkpoint import decode_checkpoint
 from skywatch.formats.tick import Bookmark
 from skywatch.history.archive.past import History
@@ -60,9 +61,9 @@ class _Run:
 
 
 async def replay(
-    history: History, verdicts: Sequence[Stored], old_release: OldRelease | None = None
+    history: History, verdicts: Sequence[Stored], old: Mapping[str, OldRelease]
 ) -> AsyncIterator[Replayed]:
-    """In the order in which they were issued. Old ones need `old_release`."""
+    """In the order in which they were issued. `old` has the earlier engines, by version."""
     named = {(stored.shard, stored.checkpoint) for stored in verdicts}
     kept = {each: await _kept_checkpoint(history, *each) for each in named}
     runs = _runs([s._replace(checkpoint=kept[s.shard, s.checkpoint]) for s in verdicts])
@@ -73,7 +74,7 @@ async def replay(
     for together in _overlapping(starts):
         aircraft = frozenset(stored.aircraft for _, run in together for stored in run)
         async with aclosing(Tape(history, aircraft)) as tape:
-            steps = [_steps(history, tape, run, old_release) for _, run in together]
+            steps = [_steps(history, tape, run, old) for _, run in together]
             waiting = [(start, place) for place, (start, _) in enumerate(together)]
             while waiting:
                 _, place = heapq.heappop(waiting)
@@ -96,7 +97,7 @@ def _overlapping(runs: list[_Timed]) -> list[list[_Timed]]:
 
 
 async def _steps(
-    history: History, tape: Tape, verdicts: list[Stored], old_release: OldRelease | None
+    history: History, tape: Tape, verdicts: list[Stored], old: Mapping[str, OldRelease]
 ) -> AsyncIterator[tuple[float, list[Replayed]]]:
     """Each tick's time of issue, with the wanted verdicts that it gave."""
     shard, mark = verdicts[0].shard, verdicts[0].checkpoint
@@ -105,11 +106,10 @@ async def _steps(
     wanted = {tick: list(group) for tick, group in groupby(verdicts, lambda stored: stored.tick)}
     mark, checkpoint = await _load(history, shard, mark)
     run: _Run | OldRun
-    if verdicts[0].is_old:
-        assert old_release
-        run = await old_release.start(checkpoint, aircraft)
-    else:
+    if (engine := verdicts[0].engine) == ENGINE_VERSION:
         run = await asyncio.to_thread(_Run, tape, checkpoint, aircraft)
+    else:
+        run = await old[engine].start(checkpoint, aircraft)
     del checkpoint
     consumed = run.consumed
     async for summary in log.summaries(mark.tick + 1, verdicts[-1].tick):

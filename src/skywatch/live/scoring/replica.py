@@ -17,7 +17,7 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.snapshot import Keep
 from skywatch.core.intake.records import empty_batch, joined
-from skywatch.core.model.model import Model
+from skywatch.core.model.model import ENGINE_VERSION, Model
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark, Progress, SavedTick, encode_tick
 from skywatch.history.models.parts import Models
@@ -95,6 +95,7 @@ class Replica:
             self.bookmark,
             partial_until=judged_by if due.lagging > 0 else last.partial_until,
             overdue_until=judged_by if due.lagging > 1 else last.overdue_until,
+            engine=ENGINE_VERSION,
         )
         return self._announced
 

@@ -37,6 +37,10 @@ class Summary(NamedTuple):
     progress: Progress
     old: bytes  # if the first release of the engine made it: its progress, as that release wrote it
 
+    @property
+    def engine(self) -> str:
+        return "1" if self.old else self.progress.engine
+
 
 class _ArchivedTick(msgspec.Struct):
     progress: msgspec.Raw
