@@ -12,7 +12,7 @@ LAYERS = {
     "skywatch": "cli testbed client offline live history formats cluster storage core base",
     "skywatch.core": "learning engine intake model",
     "skywatch.live": "gateway scoring delivery ingest",
-    "skywatch.history": "replay archive models",
+    "skywatch.history": "backups replay archive models",
 }
 
 

@@ -1,21 +1,34 @@
 import pytest
+from msgspec.structs import fields
 
 from skywatch.base.errors import FormatError, InputError
 from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
+from skywatch.cluster.backups.restore import _whole
+from skywatch.cluster.config import Layout
 from skywatch.cluster.logs import upstream_rank
+from skywatch.cluster.registry import (
+    Change,
+    Hub,
+    Operator,
+    Receiver,
+    Registry,
+    Settings,
+    Token,
+    pack_region,
+)
 
 
 @pytest.fixture
 def backup(tmp_path):
     with SavedLogs.writing(tmp_path, "one") as saved:
-        saved.begin_at("alerts", False, 5)
+        saved.add_log("alerts", False)
         saved.add("alerts", 5, b"the fifth entry")
     return tmp_path
 
 
 def test_an_update_that_fails_leaves_the_earlier_backup_whole(backup):
     with pytest.raises(TimeoutError), SavedLogs.writing(backup, "one") as saved:
-        saved.begin_at("alerts", False, 9)
+        saved.begin_at("alerts", 9)
         saved.add("alerts", 9, b"the ninth entry")
         raise TimeoutError
     with SavedLogs.reading(backup) as saved:
@@ -39,6 +52,25 @@ def test_a_first_backup_that_failed_cannot_be_restored(tmp_path):
         raise TimeoutError
     with pytest.raises(InputError, match="never finished"), SavedLogs.reading(tmp_path):
         pass
+
+
+def test_every_field_of_the_registry_is_restored():
+    layout = Layout("one", 0, [1], [], [])
+    registry, restored = Registry(), Registry()
+    everything = Change(
+        receivers={0: Receiver("r0", 60, 25, 0, b"uuid")},
+        hubs=[Hub("north", b"hub", {b"source": b"uuid"})],
+        operators=[Operator("west", pack_region({}))],
+        tokens=[Token(b"token", "west", 1.0)],
+        settings=Settings(30),
+        layout=layout,
+        listed={"r0": b"row"},
+        restored=True,
+    )
+    assert all(getattr(everything, field.name) for field in fields(Change))
+    registry.apply(everything)
+    restored.apply(_whole(registry, layout))
+    assert vars(restored) == vars(registry)
 
 
 def test_logs_are_cut_before_the_logs_that_they_refer_to():

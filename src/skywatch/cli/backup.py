@@ -6,7 +6,7 @@ import click
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import FOLDER
 from skywatch.cluster.config import Config
-from skywatch.history.backup import back_up
+from skywatch.history.backups.making import back_up
 
 
 @click.command()

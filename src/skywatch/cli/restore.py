@@ -2,12 +2,12 @@ from pathlib import Path
 
 import click
 
-from skywatch.base.private import copy_folder
 from skywatch.cli._cluster import MachineType
 from skywatch.cli._paths import EXISTING_FOLDER, FOLDER
 from skywatch.cluster.backups import restore
 from skywatch.cluster.config import Machine
 from skywatch.cluster.planning import folders, plan
+from skywatch.history.backups.taking import take
 
 
 @click.command()
@@ -24,11 +24,11 @@ def command(backup: Path, machines: list[Machine], out: Path) -> None:
     layout = restore.layout_for(backup, machines or folders.local_machines())
     # The backup goes in before the configuration, so that no folder can start without it.
     if machines:
-        copy_folder(backup, out / restore.keeper_of_backup(layout) / restore.WAITING)
+        take(backup, out / restore.keeper_of_backup(layout) / restore.WAITING)
         for config in folders.spread_folders(out, layout, None):
             click.echo(folders.next_step(config))
     else:
-        copy_folder(backup, out / restore.WAITING)
+        take(backup, out / restore.WAITING)
         folders.whole_folder(out, layout)
         click.echo(f"Now run: skywatch up --dir {out} --receivers FILE --operators FILE")
     click.echo(

@@ -11,6 +11,7 @@ ACKS: Final = "acks"  # a ledger, as are the next two
 MARKS: Final = "marks"
 WEBHOOKS: Final = "webhooks"
 ARCHIVE: Final = "archive"  # a ledger: the catalogue of segments
+NEVER_THINNED: Final = frozenset({CELLS, ALERTS})
 
 
 def reception_log(ingest: int) -> str:
@@ -19,6 +20,14 @@ def reception_log(ingest: int) -> str:
 
 def shard_log(generation: int, shard: int) -> str:
     return f"shard-{generation}-{shard}"
+
+
+def is_reception_log(name: str) -> bool:
+    return name.startswith("receptions-")
+
+
+def is_shard_log(name: str) -> bool:
+    return name.startswith("shard-")
 
 
 def checkpoint_log(generation: int, shard: int) -> str:

@@ -71,6 +71,7 @@ class Rig:
     def __init__(self, world, folder, machines=MACHINES, shards=1):
         self.world, self.random = world, np.random.default_rng(world.random.getrandbits(32))
         self.suspect, self.dispatching, self.hearing, self.skipped_s = 0, True, True, 0.0
+        self.hearers = 2  # ingest nodes
         self.registry, self.nodes, self.archivers = Registry(), {}, {}
         rows = {row: Receiver(f"r{row}", 60, 25, 0, None) for row in range(RECEIVERS)}
         self.registry.apply(Change(receivers=rows))
@@ -116,6 +117,10 @@ class Rig:
     def held(self, machine):
         return {int(path.name) for path in self.folder(machine).glob("segments/*/*")}
 
+    def thinned(self, machine):
+        folder = Folder(self.folder(machine))
+        return [each.thinned for s in self.segments() if (each := folder.manifest(s.name))]
+
     def problems(self):
         return [problem for node in self.nodes.values() for problem in node.problems()]
 
@@ -154,6 +159,18 @@ class Rig:
 
         monkeypatch.setattr(Readable, "trim", checking)
 
+    async def assert_input_is_whole(self, tick):
+        """From the archived checkpoint that a replay of this tick would start at."""
+        history, ticks = self.history(), self.world.entries("shard-0-0")
+        checkpoints = await history.ledger("checkpoints-0-0")
+        mark = decode_tick(ticks[tick - 1]).progress.checkpoint
+        while not await checkpoints.holds(mark.number):
+            mark = decode_tick(ticks[mark.tick - 1]).progress.checkpoint
+        receptions = await history.log("receptions-0")
+        kept = [batch_meaning(each) async for each in receptions.batches(mark.tick + 1, tick)]
+        made = self.world.entries("receptions-0")[mark.tick : tick]
+        assert kept == [batch_meaning(decode_batch(each)) for each in made]
+
     async def assert_nothing_is_lost(self, history):
         for name in sorted({name for name, lane in self.world.streams if lane != "ledger"}):
             written, log = self.world.entries(name), await history.log(name)
@@ -186,7 +203,7 @@ class Rig:
             shards = [await _Shard.begin(store, generation, index) for index in range(count)]
             while not sealed:
                 await asyncio.sleep(STEP_S)
-                for ingest in range(2 * self.hearing):
+                for ingest in range(self.hearers * self.hearing):
                     headers[ingest], new = await self._ingest(
                         writers[names[ingest]], headers[ingest]
                     )

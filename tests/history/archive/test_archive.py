@@ -270,6 +270,6 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         rig.skipped_s += 3600
         await asyncio.sleep(150)
         drawn = await sample(rig.history(), [1], 1000, {"2"})
-        assert min(each.verdict["issued"] for each in drawn) > START + 3 * 86_400
+        await rig.assert_input_is_whole(min(each.tick for each in drawn))
 
     run(story)

@@ -337,6 +337,10 @@ class FakeStore:
     async def ledger(self, name):
         return self._opened(Ledger, name, ["ledger"])
 
+    async def names(self):
+        lanes = sorted(self.world.streams)
+        return tuple([name for name, lane in lanes if lane == kind] for kind in ("a", "ledger"))
+
     async def health(self):
         return Health(self.bus.connected, dict.fromkeys(self.servers(), "up"), [])
 

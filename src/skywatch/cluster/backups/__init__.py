@@ -1,1 +1,1 @@
-"""A backup's folder, and making a new cluster from one. `history/backup.py` fills it."""
+"""A backup's folder, and making a new cluster from one. `history/backups` fills it."""

@@ -4,10 +4,16 @@ import contextlib
 import sqlite3
 import zlib
 from collections.abc import Iterator
+from itertools import count
 from pathlib import Path
 from typing import Final, Self
 
 from skywatch.base.errors import FormatError, InputError
+from skywatch.base.packing import unpack
+from skywatch.base.private import sync
+from skywatch.cluster.logs import REGISTRY
+from skywatch.cluster.registry import FORMAT as REGISTRY_FORMAT
+from skywatch.cluster.registry import Change, Registry
 
 FORMAT: Final = "backup/1"
 LOGS_FILE: Final = "logs.sqlite"
@@ -32,6 +38,7 @@ class SavedLogs:
         if not (folder / LOGS_FILE).exists():
             raise InputError(f"{folder} is not a backup: it has no {LOGS_FILE}")
         with cls._opened(folder) as saved:
+            saved._database.execute("BEGIN")  # so that no backup commits meanwhile
             if saved._cluster_id() is None:
                 raise InputError(f"the backup in {folder} was never finished")
             yield saved
@@ -40,8 +47,7 @@ class SavedLogs:
     @contextlib.contextmanager
     def writing(cls, folder: Path, cluster_id: str) -> Iterator[Self]:
         """One transaction, so a backup that fails leaves the one before it whole."""
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        (folder / LOGS_FILE).touch(0o600)
+        _create(folder)
         with cls._opened(folder) as saved, saved._database as database:
             database.executescript(_SCHEMA)
             database.execute("BEGIN IMMEDIATE")
@@ -49,6 +55,7 @@ class SavedLogs:
                 database.execute("INSERT INTO about VALUES (?, ?)", (FORMAT, cluster_id))
             if saved._cluster_id() != cluster_id:
                 raise InputError(f"{folder} holds the backup of another cluster")
+            saved._check_structure()
             yield saved
 
     @classmethod
@@ -56,7 +63,7 @@ class SavedLogs:
     def _opened(cls, folder: Path) -> Iterator[Self]:
         path = folder / LOGS_FILE
         try:
-            with contextlib.closing(sqlite3.connect(path)) as database:
+            with contextlib.closing(sqlite3.connect(path, check_same_thread=False)) as database:
                 yield cls(database, path)
         except sqlite3.Error as error:
             raise FormatError(f"{path}: {error}") from error
@@ -70,23 +77,63 @@ class SavedLogs:
         first, last = self._database.execute(query, (log,)).fetchone()
         return range(first or 1, (last or 0) + 1)
 
-    def get(self, log: str, number: int) -> bytes:
-        query = "SELECT crc, data FROM entries WHERE log = ? AND number = ?"
-        row = self._database.execute(query, (log, number)).fetchone()
-        if row is None or row[0] != zlib.crc32(row[1]):
-            raise FormatError(f"{self._path}: entry {number} of {log} is missing or damaged")
-        return bytes(row[1])
+    def spans(self) -> dict[str, range]:
+        return {log: self.span(log) for log in self.logs()}
 
-    def begin_at(self, log: str, is_ledger: bool, first: int) -> None:
-        self._database.execute("INSERT OR IGNORE INTO logs VALUES (?, ?)", (log, is_ledger))
+    def get(self, log: str, number: int) -> bytes:
+        if (data := self._sound(log, number)) is None:
+            raise FormatError(f"{self._path}: entry {number} of {log} is missing or damaged")
+        return data
+
+    def first_unsound(self, log: str, first: int) -> int:
+        """The first entry from there on that is missing or damaged."""
+        return next(number for number in count(first) if self._sound(log, number) is None)
+
+    def registry(self) -> Registry:
+        registry = Registry()
+        for number in self.span(REGISTRY):
+            registry.apply(unpack(REGISTRY_FORMAT, self.get(REGISTRY, number), Change))
+        return registry
+
+    def check(self) -> None:
+        self._check_structure()
+        for log, span in self.spans().items():
+            for number in span:
+                self.get(log, number)
+
+    def copy_to(self, folder: Path) -> None:
+        _create(folder)
+        with self._opened(folder) as copy:
+            self._database.backup(copy._database)
+        sync(folder, folder.parent)
+
+    def add_log(self, log: str, is_ledger: bool) -> None:
+        self._database.execute("INSERT OR REPLACE INTO logs VALUES (?, ?)", (log, is_ledger))
+
+    def begin_at(self, log: str, first: int) -> None:
         self._database.execute("DELETE FROM entries WHERE log = ? AND number < ?", (log, first))
 
     def add(self, log: str, number: int, data: bytes) -> None:
         row = log, number, zlib.crc32(data), data
-        self._database.execute("INSERT INTO entries VALUES (?, ?, ?, ?)", row)
+        self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", row)
+
+    def _sound(self, log: str, number: int) -> bytes | None:
+        query = "SELECT crc, CAST(data AS BLOB) FROM entries WHERE log = ? AND number = ?"
+        row = self._database.execute(query, (log, number)).fetchone()
+        return bytes(row[1]) if row and row[0] == zlib.crc32(row[1] or b"") else None
+
+    def _check_structure(self) -> None:
+        (finding,) = self._database.execute("PRAGMA integrity_check(1)").fetchone()
+        if finding != "ok":
+            raise FormatError(f"{self._path} is damaged: {finding}")
 
     def _cluster_id(self) -> str | None:
         row = self._database.execute("SELECT format, cluster_id FROM about").fetchone()
         if row and row[0] != FORMAT:
             raise FormatError(f"{self._path}: expected format {FORMAT}, found {row[0]}")
         return str(row[1]) if row else None
+
+
+def _create(folder: Path) -> None:
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    (folder / LOGS_FILE).touch(0o600)

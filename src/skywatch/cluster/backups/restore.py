@@ -13,7 +13,7 @@ from typing import Final
 
 import structlog
 
-from skywatch.base.packing import pack, unpack
+from skywatch.base.packing import pack
 from skywatch.base.private import copy_folder
 from skywatch.cluster import logs
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
@@ -27,12 +27,8 @@ _log = structlog.get_logger()
 
 
 def layout_for(backup: Path, machines: Sequence[Machine]) -> Layout:
-    """Checks every entry on the way, so that a damaged backup is refused before it is used."""
     with SavedLogs.reading(backup) as saved:
-        for name in saved.logs():
-            for number in saved.span(name):
-                saved.get(name, number)
-        old = _registry(saved).layout
+        old = saved.registry().layout
     assert old
     return plan_successor(old, machines)
 
@@ -54,7 +50,7 @@ async def load_if_waiting(config: Config, store: Store) -> None:
         with SavedLogs.reading(folder) as saved:
             others = (name for name in saved.logs() if name != logs.REGISTRY)
             await asyncio.gather(*(_load_log(store, saved, name) for name in others))
-            await ledger.append(pack(FORMAT, _whole(_registry(saved), config.layout)), after=0)
+            await ledger.append(pack(FORMAT, _whole(saved.registry(), config.layout)), after=0)
     await asyncio.to_thread(shutil.rmtree, folder)
 
 
@@ -86,16 +82,10 @@ async def _load_log(store: Store, saved: SavedLogs, name: str) -> None:
         writer.fenced = True  # so that this process does not go on placing its lanes' leaders
 
 
-def _registry(saved: SavedLogs) -> Registry:
-    registry = Registry()
-    for number in saved.span(logs.REGISTRY):
-        registry.apply(unpack(FORMAT, saved.get(logs.REGISTRY, number), Change))
-    return registry
-
-
 def _whole(registry: Registry, layout: Layout) -> Change:
     return Change(
         receivers=dict(enumerate(registry.receivers)),
+        hubs=list(registry.hubs.values()),
         operators=list(registry.all_operators.values()),
         tokens=list(registry.tokens.values()),
         settings=registry.settings,

@@ -19,7 +19,7 @@ from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import Manifest, Part, encode_manifest
 from skywatch.history.archive.tables import contents
 from skywatch.history.archive.tables.contents import Contents
-from skywatch.history.archive.tables.entries import Row, tick_row
+from skywatch.history.archive.tables.entries import Row, ranges_of, tick_row
 from skywatch.history.archive.tables.parts import encode_part
 from skywatch.history.archive.trimming import shards_of
 
@@ -43,23 +43,23 @@ class Builder:
         """Returns once the segment is synced. Raises Trimmed if others have archived it."""
         pa.set_memory_pool(pa.system_memory_pool())  # Arrow's own keeps what is freed
         ranges, heard = self._segment.ranges(before), []
-        for name in sorted(filter(_is_reception_log, ranges)):
+        for name in sorted(filter(logs.is_reception_log, ranges)):
             heard += [row async for row in self._read(name, *ranges[name])]
         for shard in shards_of(self._node.newest_layout, before.generation):
             await self._add_shard(shard, ranges.get(shard.log, (1, 0)), heard)
-        index = Part("index", _ranges(heard + self._ticks))
+        index = Part("index", ranges_of(heard + self._ticks))
         await self._add(index, partial(contents.index, heard, self._ticks))
         del heard
         for name in (logs.CALIBRATION, logs.CELLS):
             async for rows in _groups(self._read(name, *ranges.get(name, (1, 0)))):
-                await self._add(Part("whole", _ranges(rows)), partial(Contents, rows))
+                await self._add(Part("whole", ranges_of(rows)), partial(Contents, rows))
         for name, numbers in self._segment.checkpoints.items():
             ledger = await self._node.store.ledger(name)
             for number in numbers:
                 rows = [Row(name, number, (await ledger.get(number)).data)]
-                await self._add(Part("whole", _ranges(rows)), partial(Contents, rows))
+                await self._add(Part("whole", ranges_of(rows)), partial(Contents, rows))
         async for rows in _groups(self._read(logs.ALERTS, *ranges.get(logs.ALERTS, (1, 0)))):
-            await self._add(Part("alerts", _ranges(rows)), partial(contents.alerts, rows))
+            await self._add(Part("alerts", ranges_of(rows)), partial(contents.alerts, rows))
         manifest = encode_manifest(Manifest(self._parts, suspects=sorted(self._suspects)))
         await asyncio.to_thread(self._folder.finish, self._segment.name, manifest)
         pa.system_memory_pool().release_unused()
@@ -68,7 +68,7 @@ class Builder:
         """One part, unless the shard worked through a backlog. The first has the receptions."""
 
         async def add(rows: list[Row], heard: list[Row]) -> None:
-            part = Part("traffic", _ranges(rows), shard=(shard.index, shard.count))
+            part = Part("traffic", ranges_of(rows), shard=(shard.index, shard.count))
             await self._add(part, partial(contents.traffic, heard, rows, *part.shard))
 
         async for rows in _groups(self._read(shard.log, *ticks)):
@@ -103,13 +103,6 @@ class Builder:
                 await asyncio.sleep(self._read_by - now)
 
 
-def _ranges(rows: list[Row]) -> dict[str, tuple[int, int]]:
-    ranges: dict[str, tuple[int, int]] = {}
-    for log, number, _ in rows:
-        ranges[log] = ranges.get(log, (number,))[0], number
-    return ranges
-
-
 async def _groups(source: AsyncIterator[Row]) -> AsyncIterator[list[Row]]:
     rows, size = [], 0
     async for row in source:
@@ -119,7 +112,3 @@ async def _groups(source: AsyncIterator[Row]) -> AsyncIterator[list[Row]]:
             rows, size = [], 0
     if rows:
         yield rows
-
-
-def _is_reception_log(name: str) -> bool:
-    return name.startswith(logs.reception_log(0).removesuffix("0"))

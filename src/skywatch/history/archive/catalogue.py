@@ -5,7 +5,8 @@ attempt is the same work under the same name.
 """
 
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing
 from typing import Final, Self
 
 import msgspec
@@ -30,6 +31,7 @@ class Segment(msgspec.Struct, frozen=True):
     generation: int = 0  # of the shards to archive next; earlier ones are all listed
     needed: dict[str, int] = {}  # by log: where to read from, to go on from the last checkpoints
     anchor: bool = False  # those checkpoints are archived, so a replay can start from them
+    anchors_before: bool = False  # it has the checkpoints that make the segment before an anchor
     anchored: float = 0.0  # the time of the newest anchor
     checkpoints: dict[str, list[int]] = {}  # by ledger: the entries in it, as most are left out
     through: float = 0.0  # the oldest tick in no segment yet was issued after this
@@ -46,7 +48,7 @@ class Segment(msgspec.Struct, frozen=True):
 
     def is_independent_of(self, ends: dict[str, int]) -> bool:
         """Whether going on from its checkpoints needs none of these entries that are thinned."""
-        thinned = ends.keys() - {logs.CELLS, logs.ALERTS}
+        thinned = ends.keys() - logs.NEVER_THINNED
         return all(self.needed.get(log, 0) > ends[log] for log in thinned)
 
 
@@ -88,9 +90,20 @@ class Catalogue:
         async for entry in self._ledger.follow(first):
             yield decode_segment(entry.data)
 
-    async def read(self, first: int, last: int) -> AsyncIterator[Segment]:
+    async def read(self, first: int, last: int) -> AsyncGenerator[Segment, None]:
         async for entry in self._ledger.read(first, last):
             yield decode_segment(entry.data)
+
+    async def first_independent_of(self, segment: Segment, last: int) -> Segment | None:
+        """The first anchor after which verdicts replay without this segment or an earlier one."""
+        before = Segment()
+        async with aclosing(self.read(segment.number, last)) as segments:
+            async for later in segments:
+                for each, is_anchor in ((before, later.anchors_before), (later, later.anchor)):
+                    if is_anchor and each.number and each.is_independent_of(segment.ends):
+                        return each
+                before = later
+        return None
 
     async def bisect(self, count: int, reached: Callable[[Segment], bool]) -> int:
         """The first number up to `count` from which `reached` holds, or else `count + 1`."""

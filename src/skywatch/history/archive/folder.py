@@ -52,8 +52,11 @@ class Folder:
             return sum(file.size for file in manifest.files)
         return None
 
+    def has_finished(self, name: str) -> bool:
+        return self._finished(name).exists()
+
     def has_any(self, name: str) -> bool:
-        return self._finished(name).exists() or self._incoming(name).exists()
+        return self.has_finished(name) or self._incoming(name).exists()
 
     def has_staged(self, name: str, file: File) -> bool:
         path = self._incoming(name) / file.name

@@ -20,7 +20,6 @@ SCRUB_BYTES_PER_S: Final = 32e6
 SCRUB_PAUSE_S: Final = 3600.0
 _RETRY_S: Final = 2.0
 _DAY_S: Final = 86_400.0
-_REPLAY_REACH_S: Final = 3 * 3600.0  # a replay starts this long before its verdict, at most
 _FRESH_S: Final = 120.0
 _REFILLS_AT_ONCE: Final = 4
 _REFILL_PATIENCE_S: Final = 0.2  # old segments can wait, so they give way first
@@ -192,10 +191,10 @@ class Mirror:
         number = 1
         while True:
             number = min(number, self._surveyed + 1)  # a new layout may bring thick copies
-            while self._is_settled(number) and self._is_past(await self._catalogue.get(number)):
+            while self._is_settled(number) and (anchor := await self._expired_by(number)):
                 try:
                     if self._belongs_here(number):
-                        await self._thin(await self._catalogue.get(number))
+                        await self._thin(await self._catalogue.get(number), anchor)
                 except (Unavailable, OSError) as error:
                     self._node.log.warning("cannot thin", segment=number, error=str(error))
                     break
@@ -205,16 +204,20 @@ class Mirror:
     def _is_settled(self, number: int) -> bool:
         return number <= self._surveyed and number not in self._lacking
 
-    def _is_past(self, segment: Segment) -> bool:
-        days = self._node.registry.settings.retention_days
-        return (
-            days is not None and segment.time < self._node.now() - days * _DAY_S - _REPLAY_REACH_S
-        )
+    async def _expired_by(self, number: int) -> Segment | None:
+        """The anchor from which all verdicts within the retention replay, without this segment."""
+        if (days := self._node.registry.settings.retention_days) is None:
+            return None
+        segment, since = await self._catalogue.get(number), self._node.now() - days * _DAY_S
+        if segment.time >= since:
+            return None
+        anchor = await self._catalogue.first_independent_of(segment, self._backlog.archived)
+        return anchor if anchor and anchor.time < since else None
 
-    async def _thin(self, segment: Segment) -> None:
+    async def _thin(self, segment: Segment, anchor: Segment) -> None:
         async with self.lock(segment):
             if not (await self._for_old.manifest(segment.name)).thinned:
                 from skywatch.history.archive import retention  # with the encoder, which is large
 
                 thinner = retention.Thinner(self._node, self._catalogue, self._for_old)
-                await thinner.thin(self._folder, segment, self._backlog.archived)
+                await thinner.thin(self._folder, segment, anchor)

@@ -124,10 +124,7 @@ class Archive:
         if not newest.archived or await is_whole(1):
             return 0.0
         last_thinned = await self._segment(await bisect_numbers(1, newest.archived, is_whole) - 1)
-        async for later in catalogue.read(last_thinned.number, newest.number):
-            if later.anchor and later.is_independent_of(last_thinned.ends):
-                return later.time
-        return newest.time
+        return (await catalogue.first_independent_of(last_thinned, newest.number) or newest).time
 
     async def _holding(self, log: str, first: int, last: int) -> int:
         """The number of the segment before the one that has entry `first`."""

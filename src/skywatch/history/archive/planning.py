@@ -62,7 +62,11 @@ class Planner:
             return None
         needed = await needed_by(self._store, self._layout, shards, reach.progress)
         anchor = bool(needed) and now >= before.anchored + ANCHOR_S
-        checkpoints = await self._checkpoints(reach, anchor)
+        # Or the first verdicts after a stop would replay from up to ten minutes before it.
+        anchors_before = now >= before.time + ANCHOR_S and all(
+            shard.checkpoints in before.needed for shard in shards
+        )
+        checkpoints = await self._checkpoints(reach, anchor, anchors_before)
         ends = reach.ends | await self._other_ends(reach)
         through = min([now, *unfinished])
         span_s = through - before.through if before.number else 0.0
@@ -75,6 +79,7 @@ class Planner:
             generation=before.generation + sealed,
             needed=needed or before.needed,
             anchor=anchor,
+            anchors_before=anchors_before,
             anchored=now if anchor else before.anchored,
             checkpoints=checkpoints,
             through=through,
@@ -127,11 +132,14 @@ class Planner:
         cells = max(stamp.cells, self._end(logs.CELLS))
         return {logs.ALERTS: alerts, logs.CALIBRATION: calibration, logs.CELLS: cells}
 
-    async def _checkpoints(self, reach: _Reach, anchor: bool) -> dict[str, list[int]]:
-        """The newest if this is an anchor, and any that a replay could not run up to."""
+    async def _checkpoints(
+        self, reach: _Reach, anchor: bool, anchors_before: bool
+    ) -> dict[str, list[int]]:
+        """Those that make an anchor, and any that a replay could not run up to."""
         kept = {}
         for shard, progress in zip(self._shards, reach.progress, strict=True):
             numbers = {progress.checkpoint.number} if anchor and progress else set()
+            numbers |= {self._before.needed[shard.checkpoints]} if anchors_before else set()
             while progress:
                 mark = progress.checkpoint
                 numbers |= {mark.number} if mark.fresh else set()

@@ -19,15 +19,15 @@ class Thinner:
     def __init__(self, node: Node, catalogue: Catalogue, sources: Sources) -> None:
         self._node, self._catalogue, self._sources = node, catalogue, sources
 
-    async def thin(self, folder: Folder, segment: Segment, archived: int) -> None:
-        """`archived` is the last segment that has been written."""
-        suspects, in_use = await self._replayed_from(segment, archived)
+    async def thin(self, folder: Folder, segment: Segment, anchor: Segment) -> None:
+        """Verdicts up to `anchor` may replay from this segment, and no later ones do."""
+        suspects = await self._suspects(segment.number, anchor.number)
         receivers = [receiver.id for receiver in self._node.registry.receivers]
         own_suspects = (await self._sources.manifest(segment.name)).suspects
         parts: list[Part] = []
 
         def tables_of(part: Part) -> list[str]:
-            if part.kind == "whole" and not (suspects or in_use or CELLS in part.ranges):
+            if part.kind == "whole" and not (suspects or CELLS in part.ranges):
                 return []
             return [name for name in part.files if suspects or name not in ("uptimes", "beats")]
 
@@ -46,14 +46,8 @@ class Thinner:
         manifest = encode_manifest(Manifest(parts, thinned=True, suspects=own_suspects))
         await asyncio.to_thread(folder.finish, segment.name, manifest)
 
-    async def _replayed_from(self, segment: Segment, archived: int) -> tuple[frozenset[int], bool]:
-        """The suspects whose replay may read this segment, and whether future ones still could."""
-        gained = segment.ranges(await self._catalogue.get(segment.number - 1))
-        ends = {log: end for log, (_, end) in gained.items()}
+    async def _suspects(self, first: int, last: int) -> frozenset[int]:
         suspects: set[int] = set()
-        for number in range(segment.number, archived + 1):
-            later = await self._catalogue.get(number)
-            suspects.update(later.suspects, (await self._sources.manifest(later.name)).suspects)
-            if later.anchor and later.is_independent_of(ends):
-                return frozenset(suspects), False
-        return frozenset(suspects), True
+        async for segment in self._catalogue.read(first, last):
+            suspects.update(segment.suspects, (await self._sources.manifest(segment.name)).suspects)
+        return frozenset(suspects)

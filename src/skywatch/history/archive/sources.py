@@ -75,8 +75,8 @@ class Sources:
 
         return await self._with_manifest(name, fetch_all)
 
-    async def copy(self, name: str, folder: Folder) -> int:
-        """Put a whole segment in the folder, and sync it. Returns its size."""
+    async def copy(self, name: str, folder: Folder, *, whole: bool = False) -> int:
+        """Put a segment in the folder, and sync it. Returns its size. `whole` is not thinned."""
 
         async def stage(file: File) -> None:
             async with self._files:
@@ -85,6 +85,8 @@ class Sources:
                     await asyncio.to_thread(folder.stage, name, contents)
 
         async def copy_all(manifest: Manifest) -> int:
+            if whole and manifest.thinned:
+                raise Unavailable(name)
             await _all(map(stage, manifest.files))
             await asyncio.to_thread(folder.finish, name, encode_manifest(manifest))
             return sum(file.size for file in manifest.files)

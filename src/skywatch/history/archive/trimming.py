@@ -34,7 +34,7 @@ async def needed_by(
         starts.append(decode_progress(await entry_of(store, shard.log, bookmark.tick)))
     for ingest in set.intersection(*(set(start.consumed) for start in starts)):
         taken = min(start.consumed[ingest].number for start in starts)
-        needed[logs.reception_log(ingest)] = max(taken + 1 - ENTRIES_FED_AGAIN, 1)
+        needed[logs.reception_log(ingest)] = taken + 1
     if calibration := min(start.calibration for start in starts):
         stamp = decode_stamp(await entry_of(store, logs.CALIBRATION, calibration))
         cells = decode_stamp(await entry_of(store, logs.CELLS, stamp.cells))
@@ -61,6 +61,7 @@ async def trim(
             log: Log | Ledger = await store.ledger(name)
         else:
             log = await store.log(name)
+            before -= ENTRIES_FED_AGAIN * logs.is_reception_log(name)
             before = min(before, newest.ends.get(name, 0))
         if any(name == shard.log for shard in shards):
             before = min(before, old.ends.get(name, 0), dispatched.get(name, 0))

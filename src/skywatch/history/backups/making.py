@@ -7,70 +7,106 @@ end, so nothing that those ends need had been trimmed.
 
 import asyncio
 import contextlib
-from itertools import chain, pairwise
 from pathlib import Path
 from typing import Final
+
+from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster import logs
 from skywatch.cluster.access import connect, majority_answers
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.cluster.config import Config, Role
-from skywatch.history.archive.catalogue import Segment, decode_segment
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.sources import Sources, Unavailable
+from skywatch.history.archive.tables.entries import Row
+from skywatch.history.backups.listing import Listed, listed_in
+from skywatch.history.backups.putting_back import put_back
 from skywatch.storage.log import Ledger, Log, Store, Trimmed
 
 ROUNDS: Final = 20
 
 
 async def back_up(config: Config, folder: Path) -> None:
-    """Only what `folder` lacks is copied."""
-    async with connect(config) as (store, _registry):
-        with SavedLogs.writing(folder, config.layout.cluster_id) as saved:
-            for _ in range(ROUNDS):
-                with contextlib.suppress(Trimmed):
-                    if await _copy_logs(config, store, saved):
-                        return await _copy_archive(config, store, saved, folder)
+    async with connect(config) as (store, registry):
+        await copy_cluster(replace(config, layout=registry.layout or config.layout), store, folder)
+
+
+async def copy_cluster(config: Config, store: Store, folder: Path) -> None:
+    """Only what `folder` lacks, or holds damaged, is copied."""
+    with SavedLogs.writing(folder, config.layout.cluster_id) as saved:
+        earlier = saved.spans()
+        for _ in range(ROUNDS):
+            with contextlib.suppress(Trimmed):
+                if spans := await _copy_logs(config, store, saved):
+                    break
+        else:
             raise SkywatchError("the logs are trimmed faster than they can be copied")
+        archivers = config.layout.with_role(Role.ARCHIVER)
+        sources, archive = (
+            Sources(store.bus, [], lambda: archivers),
+            Folder(folder / ARCHIVE_FOLDER),
+        )
+        for listed in listed_in(saved):
+            await _copy_segment(sources, archive, listed, spans)
+            await asyncio.to_thread(_keep_what_was_held, saved, earlier, archive, listed)
+        for log, span in spans.items():
+            saved.begin_at(log, span.start)
 
 
-async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> bool:
-    """False if a log appeared meanwhile. Raises Trimmed if the copy was overtaken."""
+async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> dict[str, range] | None:
+    """Each log's entries. None if a log appeared meanwhile. Raises Trimmed if overtaken."""
     async with majority_answers(config):
         names = plain, ledgers = await store.names()
         every: list[Log | Ledger] = [await store.log(name) for name in plain]
         every += [await store.ledger(name) for name in ledgers]
         every.sort(key=lambda log: logs.upstream_rank(log.name))
         firsts = await asyncio.gather(*(log.first() for log in every))
-        lasts = [await log.last() for log in every]
+        spans = {
+            log.name: range(n, await log.last() + 1) for log, n in zip(every, firsts, strict=True)
+        }
         if await store.names() != names:
-            return False
-    # Upstream logs are trimmed soonest.
-    for log, first, last in reversed(list(zip(every, firsts, lasts, strict=True))):
-        saved.begin_at(log.name, log.name in ledgers, first)
-        if (start := max(first, saved.span(log.name).stop)) <= last:
-            async for entry in log.read(start, last):
+            return None
+    for log in reversed(every):  # upstream logs are trimmed soonest
+        span = spans[log.name]
+        saved.add_log(log.name, log.name in ledgers)
+        if (start := await asyncio.to_thread(saved.first_unsound, log.name, span.start)) in span:
+            async for entry in log.read(start, span[-1]):
                 saved.add(log.name, entry.number, entry.data)
-    return True
+    return spans
 
 
-async def _copy_archive(config: Config, store: Store, saved: SavedLogs, path: Path) -> None:
-    """A segment that is not written yet is left for the restored cluster to write."""
-    folder, archivers = Folder(path / ARCHIVE_FOLDER), config.layout.with_role(Role.ARCHIVER)
-    sources, span = Sources(store.bus, [], lambda: archivers), saved.span(logs.ARCHIVE)
-    segments = (decode_segment(saved.get(logs.ARCHIVE, number)) for number in span)
-    written = decode_segment(saved.get(logs.ARCHIVE, span[-1])).archived if span else 0
-    for before, segment in pairwise(chain([Segment()], segments)):
-        try:
-            if not folder.manifest(segment.name):
-                await sources.copy(segment.name, folder)
-        except Unavailable:
-            if segment.number <= written or not _can_be_written(segment, before, saved):
-                raise
+async def _copy_segment(
+    sources: Sources, archive: Folder, listed: Listed, spans: dict[str, range]
+) -> None:
+    name = listed.segment.name
+    if await asyncio.to_thread(archive.sound_bytes, name) is not None:
+        return
+    is_damaged = archive.has_finished(name)
+    try:
+        await sources.copy(name, archive, whole=is_damaged)
+    except Unavailable as error:
+        if listed.can_be_left(spans):
+            return
+        if is_damaged:
+            raise SkywatchError(
+                f"the backup's copy of segment {name} is damaged, and no archiver within reach has "
+                "it whole. If the retention has thinned it, back up to a new folder"
+            ) from error
+        raise
 
 
-def _can_be_written(segment: Segment, before: Segment, saved: SavedLogs) -> bool:
-    firsts = {log: first for log, (first, _) in segment.ranges(before).items()}
-    firsts |= {log: numbers[0] for log, numbers in segment.checkpoints.items()}
-    return all(first in saved.span(log) for log, first in firsts.items())
+def _keep_what_was_held(
+    saved: SavedLogs, earlier: dict[str, range], archive: Folder, listed: Listed
+) -> None:
+    """The earlier backup's entries are about to go, and a thinned segment does not replace them."""
+    name, number = listed.segment.name, listed.segment.number
+    if not ((manifest := archive.manifest(name)) and manifest.thinned):
+        return
+    rows = {
+        log: [Row(log, n, saved.get(log, n)) for n in numbers if n in earlier.get(log, ())]
+        for log, numbers in listed.entries().items()
+        if log not in logs.NEVER_THINNED
+    }
+    if rows := {log: held for log, held in rows.items() if held}:
+        put_back(archive, name, number, rows, [each.id for each in saved.registry().receivers])

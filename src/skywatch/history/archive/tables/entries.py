@@ -56,6 +56,14 @@ def rows_of(entries: pa.Table) -> list[Row]:
     return list(map(Row, *(entries[name].to_pylist() for name in Row._fields)))
 
 
+def ranges_of(rows: list[Row]) -> dict[str, tuple[int, int]]:
+    """By log, the first entry and the last."""
+    ranges: dict[str, tuple[int, int]] = {}
+    for log, number, _ in rows:
+        ranges[log] = ranges.get(log, (number,))[0], number
+    return ranges
+
+
 def span_row(logged: Row) -> Row:
     header = decode_header(logged.data)
     span = Span(header.since, header.through, header.first_id, header.count)

@@ -1,0 +1,1 @@
+"""Making a backup, and taking from it what a new cluster needs."""

@@ -1,0 +1,148 @@
+"""What a backup holds, refuses and hands to a restored cluster."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.base.packing import pack
+from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, LOGS_FILE, SavedLogs
+from skywatch.cluster.registry import FORMAT, Change, Settings
+from skywatch.formats.receptions import decode_batch
+from skywatch.history.archive.folder import Folder
+from skywatch.history.archive.opening import Archive
+from skywatch.history.archive.sources import Sources
+from skywatch.history.backups.making import copy_cluster
+from skywatch.history.backups.taking import take
+from tests.history.archive.rig import batch_meaning, by_aircraft
+from tests.live.ingest.made_up import AIRCRAFT
+
+
+@pytest.fixture
+def backup(tmp_path):
+    return tmp_path / "backup"
+
+
+async def back_up(rig, folder):
+    registry = await rig.store.ledger("registry")
+    if not await registry.last():
+        await registry.append(pack(FORMAT, Change(dict(enumerate(rig.registry.receivers)))))
+    await copy_cluster(rig.config, rig.store, folder)
+
+
+def segments_in(folder):
+    return sorted(path.name for path in folder.glob(f"{ARCHIVE_FOLDER}/segments/*/*"))
+
+
+def flip_a_bit(folder):
+    path = min(folder.glob(f"{ARCHIVE_FOLDER}/segments/*/*/receptions-*"))
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+async def thin(rig):
+    await asyncio.sleep(200)
+    rig.skipped_s = 3 * 86_400
+    rig.registry.apply(Change(settings=Settings(retention_days=1)))
+    await asyncio.sleep(100)
+
+
+def test_segments_that_an_interrupted_run_left_are_not_restored(run, backup, tmp_path):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        listed, committed = segments_in(backup), (backup / LOGS_FILE).read_bytes()
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        (backup / LOGS_FILE).write_bytes(committed)  # as its rollback leaves it
+        take(backup, tmp_path / "new")
+        assert set() < set(segments_in(tmp_path / "new")) <= set(listed) < set(segments_in(backup))
+
+    run(story)
+
+
+@pytest.mark.parametrize(
+    "harm", [flip_a_bit, lambda folder: shutil.rmtree(min(folder.glob("archive/segments/*/*")))]
+)
+def test_a_harmed_archive_is_refused_until_a_backup_has_mended_it(run, backup, tmp_path, harm):
+    async def story(rig):
+        await asyncio.sleep(200)
+        await back_up(rig, backup)
+        harm(backup)
+        with pytest.raises(FormatError, match="missing or damaged"):
+            take(backup, tmp_path / "new")
+        assert not (tmp_path / "new").exists()
+        await back_up(rig, backup)
+        take(backup, tmp_path / "new")
+
+    run(story)
+
+
+def test_a_damaged_entry_is_copied_again(run, backup):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        with SavedLogs.writing(backup, "test") as saved:
+            saved._database.execute("UPDATE entries SET crc = crc + 1 WHERE log = 'alerts'")
+        await back_up(rig, backup)
+        with SavedLogs.reading(backup) as saved:
+            assert saved.get("alerts", 1) == rig.world.entries("alerts")[0]
+
+    run(story)
+
+
+def test_a_damaged_segment_is_not_replaced_by_a_thinned_one(run, backup):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        await thin(rig)
+        flip_a_bit(backup)
+        with pytest.raises(SkywatchError, match="back up to a new folder"):
+            await back_up(rig, backup)
+
+    run(story)
+
+
+@pytest.mark.parametrize("suspect", [0, AIRCRAFT[0]])
+def test_a_refresh_keeps_what_the_retention_has_since_deleted(run, backup, suspect):
+    async def story(rig):
+        rig.suspect = suspect
+        await asyncio.sleep(115)
+        await back_up(rig, backup)
+        with SavedLogs.reading(backup) as saved:
+            ends = {log: span.stop - 1 for log, span in saved.spans().items()}
+        await thin(rig)
+        rig.skipped_s += 7200  # so that the verdicts leave their log too
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        await back_up(rig, backup)
+
+        history, heard = rig.history(), ends["receptions-1"]
+        folders = [Folder(backup / ARCHIVE_FOLDER)]
+        history.archive = Archive(rig.store, Sources(rig.store.bus, folders, list))
+        assert await rig.first("receptions-1") > heard and await rig.first("shard-0-0") > heard
+        batches = (await history.log("receptions-1")).batches(1, heard)
+        made = map(decode_batch, rig.world.entries("receptions-1")[:heard])
+        assert [batch_meaning(each) async for each in batches] == [*map(batch_meaning, made)]
+        verdicts = (await history.log("shard-0-0")).verdicts(1, ends["shard-0-0"])
+        made = rig.written_verdicts("shard-0-0", ends["shard-0-0"])
+        assert by_aircraft([each async for each in verdicts]) == by_aircraft([made])
+        models = (await history.log("calibration")).read(1, ends["calibration"])
+        made = rig.world.entries("calibration")[: ends["calibration"]]
+        assert [entry.data async for entry in models] == made
+
+    run(story)
+
+
+def test_a_read_only_backup_gives_a_copy_that_its_owner_can_change(run, backup, tmp_path):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        for path in (backup, *backup.rglob("*")):
+            path.chmod(0o500 if path.is_dir() else 0o400)
+        take(backup, tmp_path / "new")
+        assert all(path.stat().st_mode & 0o200 for path in (tmp_path / "new").rglob("*"))
+
+    run(story)

@@ -1,0 +1,40 @@
+"""A retention deletes nothing that a verdict within it replays from."""
+
+import asyncio
+
+from skywatch.cluster.registry import Change, Settings
+from skywatch.formats.tick import decode_progress
+from skywatch.history.archive import trimming
+
+DAY_S = 86_400
+
+
+def test_the_first_verdicts_after_a_long_stop_keep_their_input(run):
+    async def story(rig):
+        rig.registry.apply(Change(settings=Settings(retention_days=1)))
+        await asyncio.sleep(220)
+        rig.skipped_s, first_new = 3 * DAY_S, len(rig.world.entries("shard-0-0")) + 1
+        await asyncio.sleep(300)
+        await rig.assert_input_is_whole(first_new)
+        assert rig.thinned("a")[:4] == [True] * 4
+        issued = decode_progress(rig.world.entries("shard-0-0")[first_new - 1]).issued
+        assert await rig.history().archive.whole_from() <= issued
+
+    run(story)
+
+
+def test_an_idle_ingest_node_holds_back_neither_thinning_nor_samples(run, monkeypatch):
+    monkeypatch.setattr(trimming, "ENTRIES_FED_AGAIN", 10)
+
+    async def story(rig):
+        rig.registry.apply(Change(settings=Settings(retention_days=1)))
+        await asyncio.sleep(100)
+        rig.hearers = 1
+        await asyncio.sleep(300)
+        rig.skipped_s, old = 3 * DAY_S, len(rig.segments())
+        began = rig.now()
+        await asyncio.sleep(200)
+        assert sum(rig.thinned("a")) >= old - 2
+        assert await rig.history().archive.whole_from() < began
+
+    run(story)
