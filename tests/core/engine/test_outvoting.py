@@ -34,6 +34,20 @@ def test_a_liar_neither_keeps_a_departed_suspect_alive_nor_takes_over_its_incide
     assert all(change.lat is None or change.lat > 50 for change in stage.incidents)
 
 
+def test_two_receivers_that_are_left_with_a_flickering_spoof_go_on_giving_it_verdicts():
+    stage, other = Stage().fly(0, 10).fly(10, 30, SPOOF), partial(cruise, east_km=30)
+    for t in range(30, 38):
+        stage.fly(t, t + 1, other if t % 2 else SPOOF, by=[0, 1])
+    verdicts = stage.fly(38, 100, other, by=[0, 1]).run()
+    assert len(standing(verdicts, 50)) == 100
+
+
+def test_a_doubt_lapses_once_no_crowd_bears_it_out():
+    """They may have been hearing another aircraft with the address."""
+    stage = Stage().fly(0, 10, by=CROWD).fly(10, 30, SPOOF, by=CROWD).fly(20.2, 200, LIE, by=LIARS)
+    assert len(standing(stage.run(), 170)) == 60
+
+
 def test_feeders_that_had_the_address_first_give_way_to_the_crowd():
     stage = Stage().fly(0.2, 40, LIE, LIE, by=LIARS).fly(20, 40, by=CROWD, late_s=0.6)
     verdicts = standing(stage.run(), 25)

@@ -35,8 +35,9 @@ def outvote_before(
         if message.role != Role.CONTESTED.value or message.claim.time > next_.claim.time:
             continue
         if message.dissents and message.fit != next_.fit:
-            outvoting.doubt(aircraft, message, tick.now)
-            _report(message, out)
+            if outvoting.leaves_no_room(aircraft, next_):
+                outvoting.doubt(aircraft, message, tick.now)
+                _report(message, out)
         elif message.clocked and next_.clocked and outvoting.collides(message, next_):
             outvoting.doubt(aircraft, message, tick.now)
         # A numbered verdict names the open incident, whose alerts would follow it anywhere.

@@ -104,6 +104,8 @@ class Reason(IntEnum):
     FROZEN = 6
     SPOT = 7
     HEIGHT = 8
+    WILD = 9
+    LEAP = 10  # a jump, of which either side may be the false one
 
 
 class Change(IntEnum):

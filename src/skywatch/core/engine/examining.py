@@ -38,7 +38,7 @@ def examine(sky: Sky, slot: int, message: Record, count: int, tick: Tick, work: 
     dated = message.spread_s < UNKNOWN_AGE_S and not message.hurried
     if not dated or not tracking.is_confirmed(track):
         return
-    flown_m = kinematics.frozen_error_m(aircraft.still, track, claim)
+    flown_m = kinematics.flown_on_m(aircraft, track, claim)
     troubled = flown_m or track.misfit.since or track.motion.strain_m > _BENT_M
     due = track.messages > 1 and (troubled or time - track.began < _YOUNG_S)
     seen_m, seconded = math.inf, standing.is_convicted(track, time)
@@ -47,7 +47,7 @@ def examine(sky: Sky, slot: int, message: Record, count: int, tick: Tick, work: 
         seconded = work.trial[0].misfit.messages >= 2
     if flown_m and (seconded or (seen_m > flown_m and time - aircraft.still.since > _STALE_S)):
         if not track.truth.time:
-            track.misfit_m = flown_m
+            track.misfit_m = kinematics.least_frozen_error_m(aircraft.still)
         standing.convict(track, Reason.FROZEN.value, time, aircraft.still.since)
     elif track.in_spot and seen_m > _CONFIRMED_M and _is_held_in_spot(track, time):
         track.misfit_m = max(track.misfit_m, track.leap_m)

@@ -5,10 +5,10 @@
 | none   | a suspect verdict                                       | opened  |
 | open   | the claim decodes, or the truth is 3 times sharper      | updated |
 | open   | a minute since the last alert                           | updated |
-| open   | 30 s of clean verdicts with no suspect among them       | closed  |
+| open   | 30 s of clean verdicts, with no other claim among them  | closed  |
 | open   | 30 minutes unheard                                      | closed  |
 
-While one is open, a verdict is clean only if it is fine enough to have seen the offset.
+While one is open, a verdict is clean only if it is fine enough: see `clearing`.
 """
 
 import math
@@ -16,9 +16,10 @@ import math
 from skywatch.base.jit import Record, inner
 from skywatch.core.engine.context import Change, Output
 from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.timing.honest import LEAST_ERROR_M
 
 UNHEARD_S = 1800.0
-LEAST_OFFSET_KM = 1.0
+LEAST_OFFSET_KM = 1e-3 * LEAST_ERROR_M
 
 _CLEARING_S = 30.0
 _LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
@@ -74,8 +75,14 @@ def _suspect(
     incident.offset_km, incident.reason = offset_km, reason
     incident.largest_offset_km = max(incident.largest_offset_km, offset_km)
     incident.spoofed_until = max(incident.spoofed_until, time)
-    incident.clean_s = incident.clean_at = 0.0
+    interrupt(incident)
     return int(change)
+
+
+@inner
+def interrupt(incident: Record) -> None:
+    """The time that clears it starts again."""
+    incident.clean_s = incident.clean_at = 0.0
 
 
 @inner

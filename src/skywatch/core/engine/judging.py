@@ -6,15 +6,18 @@ from skywatch.base.geo import distance_m, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import (
     examining,
+    incidents,
     jumps,
     kinematics,
     ordering,
     sampling,
     standing,
+    strays,
     verdicts,
 )
 from skywatch.core.engine.context import Output, Reason, Tick, Work
 from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.position import cpr
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.state import NONE, Sky
 from skywatch.core.engine.timing import truth
@@ -44,8 +47,14 @@ def judge(
         lasted = lasted and not standing.is_convicted(tracks[message.track], time)
     if lasted and not reason and not warned and tick.now < time + _JUMP_WAIT_S:
         return float(time + _JUMP_WAIT_S)
+    found = strays.weigh(aircraft, tracks, message, sky.copies, tick, work)
     if reason and message.track == NONE:
-        _issue_undecoded_suspect(aircraft, tracks[old], message, reason, sky.copies, tick, out)
+        there, radius_m = jumps.expected(tracks[old], message)
+        nearest = tracking.decode_on(tracks[old], message.body)[2]
+        found = reason, there, radius_m, distance_m(there, nearest)
+    convicted = message.track != NONE and standing.is_convicted(tracks[message.track], time)
+    if found[0] and not convicted:
+        _issue_trackless_suspect(aircraft, message, found, sky.copies, tick, out)
     else:
         issue(aircraft, tracks, message, sky.copies, tick, out)
     _sample_previous(sky, slot, count, tick, work, out)
@@ -62,13 +71,14 @@ def issue(
     kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan
     if which != NONE and message.corroborated:
         kind, resolution_km = standing.judge(track, aircraft.incident, time)
+    if aircraft.incident.began and message.corroborated and cpr.has_position(message.body):
+        _mind_clearing(aircraft.incident, track, which, kind)
     if message.judged and (kind == message.verdict or kind == Verdict.INSUFFICIENT_COVERAGE.value):
         return
     verdict, offset_km = verdicts.begin(message, copies, kind, resolution_km, out), 0.0
     if kind == Verdict.SUSPECT.value:
         lat, lon, verdict.true_radius_km, offset_km = standing.truth(track, message.claim)
         verdict.true_lat, verdict.true_lon = lat, lon
-        offset_km = max(offset_km, standing.least_offset_km(track))
         aircraft.incident.onset = track.onset
     if which != NONE:
         finding = track.fingerprint.finding
@@ -81,32 +91,46 @@ def issue(
 
 
 @inner
-def _issue_undecoded_suspect(
+def _mind_clearing(incident: Record, track: Record, which: int, kind: int) -> None:
+    """A claim off the clean track may be the spoof again, however briefly it shows."""
+    if kind == Verdict.CLEAN.value:
+        incident.clean_generation = track.generation
+    elif (
+        which == NONE or track.generation != incident.clean_generation or standing.is_misfit(track)
+    ):
+        incidents.interrupt(incident)
+
+
+@inner
+def _issue_trackless_suspect(
     aircraft: Record,
-    old: Record,
     message: Record,
-    reason: int,
+    found: strays.Finding,
     copies: Array,
     tick: Tick,
     out: Output,
 ) -> None:
     """The claim is false wherever it decodes to, so the alert need not wait for a pair."""
     verdict = verdicts.begin(message, copies, Verdict.SUSPECT.value, math.nan, out)
-    there, radius_m = jumps.expected(old, message)
-    verdict.true_lat, verdict.true_lon = to_lat_lon(there)
-    verdict.true_radius_km = 1e-3 * radius_m
-    least_km = 1e-3 * distance_m(there, tracking.decode_on(old, message.body)[2])
+    reason, there, radius_m, least_m = found
+    if not math.isnan(radius_m):
+        verdict.true_lat, verdict.true_lon = to_lat_lon(there)
+        verdict.true_radius_km = 1e-3 * radius_m
     verdicts.route(aircraft, message, verdict, copies, tick.sites)
-    verdicts.finish(aircraft, message, verdict, least_km, reason, tick.issued, out)
+    verdicts.finish(aircraft, message, verdict, 1e-3 * least_m, reason, tick.issued, out)
 
 
 @inner
 def _convict_jump(track: Record, old: Record, message: Record, reason: int) -> None:
+    """A jump that nothing but its size convicts may as well be the end of an unseen spoof."""
     claim = message.claim
-    standing.convict(track, reason, claim.time, track.began)
     there, radius_m = jumps.expected(old, message)
+    jump_m = distance_m(there, (claim.x, claim.y, claim.z))
+    track.misfit_m = max(jump_m - radius_m, track.leap_m)
+    if reason == Reason.JUMP.value and 1e3 * standing.resolution_km(old, old.motion.time) > jump_m:
+        reason, radius_m = Reason.LEAP.value, radius_m + jump_m
+    standing.convict(track, reason, claim.time, track.began)
     truth.offer(track.truth, claim, there, radius_m)
-    track.misfit_m = max(distance_m(there, (claim.x, claim.y, claim.z)) - radius_m, track.leap_m)
 
 
 @inner

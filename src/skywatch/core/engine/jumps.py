@@ -45,7 +45,6 @@ _NOT_AGAINST = -2.0
 
 _PLAIN_LEAP_M = 1300.0
 _BEHIND = 4  # more messages, in which a backlog would give itself away
-_CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
 
 @inner
@@ -182,7 +181,7 @@ def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record) 
     paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * kinematics.is_behind(old, new)
     if not kinematics.is_steady(new, paced):
         return False
-    level = abs(new.alt_m - old.alt_m) < _CLIMB_M + _CLIMB_M_S * (new.motion.time - old.motion.time)
+    level = kinematics.is_level(new.alt_m - old.alt_m, new.motion.time - old.motion.time)
     doubted = aircraft.incident.began or old.leap_m or standing.is_questioned(old, old.motion.time)
     return bool(level and (old.clean_since or not doubted))
 

@@ -8,6 +8,7 @@ import math
 
 from skywatch.base.geo import Point, dot, minus
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine import clearing
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.position import cpr, motion
 from skywatch.core.engine.position.tracks import is_confirmed, is_established
@@ -24,6 +25,7 @@ _LONGEST_STALL_S = 20.0
 _STEADY_MESSAGES = 6
 _BEHIND = 0.8  # the cosine of the widest angle from straight behind that counts
 _GROSS_JUMP_M = 30_000.0
+_CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
 _SHARED_RETURNS, _RETURNS_FADE_S = 2.5, 20.0
 _SHARED_S = 600.0
@@ -49,8 +51,9 @@ def follow(aircraft: Record, tracks: Array, message: Record) -> None:
         track.unsteady = track.messages
     if track.messages == 1:
         _note_jump(track, tracks[1 - message.track], message, aircraft.incident.began != 0)
+    clearing.note_heading(track)
     if is_shared(aircraft, time):
-        track.leap_m = 0.0
+        track.leap_m = track.reckoning.ended_m = 0.0
     if message.corroborated and honest.is_barometric(message.body):
         height.note_claim(track, message.claim.alt_m, time)
 
@@ -116,6 +119,7 @@ def _note_jump(track: Record, old: Record, message: Record, warned: bool) -> Non
     if is_confirmed(old) and is_steady(old, _STEADY_MESSAGES) and is_steady(track, 1):
         excused_m = _STEP_M + old.allowed_m + track.allowed_m
         track.leap_m = max(_beyond_reach_m(old.motion, point, claim.time) - excused_m, 0.0)
+    clearing.note_jump(track, old, point, claim.time, warned)
     gross = motion.miss_m(old.motion, point, claim.time) > _GROSS_JUMP_M
     if gross and (track.jumped or track.leap_m) and not warned:
         fingerprint.note_jump(track.fingerprint, point, motion.predict(old.motion, claim.time))
@@ -135,15 +139,17 @@ def _beyond_reach_m(old: Record, point: Point, time: float) -> float:
 
 
 @inner
-def frozen_error_m(still: Record, track: Record, claim: Record) -> float:
+def flown_on_m(aircraft: Record, track: Record, claim: Record) -> float:
     """Take in a corroborated claim. If it has stopped dead, returns how far the aircraft flew on.
 
     This follows the address and not a track, since a freeze may or may not break the track.
     """
-    elapsed_s, point = claim.time - still.since, (claim.x, claim.y, claim.z)
-    last = still.x, still.y, still.z
+    still, point = aircraft.still, (claim.x, claim.y, claim.z)
+    elapsed_s, last = claim.time - still.since, (still.x, still.y, still.z)
+    own = track.generation == still.generation or _follows_on(aircraft, track, claim)
+    still.generation, still.alt_m = track.generation, claim.alt_m
     if not still.since or motion.level_m(minus(point, last), point) > _STILL_M:
-        speed_m_s = still.speed_m_s - _BRAKING_M_S2 * elapsed_s
+        speed_m_s = still.speed_m_s - _BRAKING_M_S2 * elapsed_s if own else 0.0
         if is_established(track) and is_steady(track, 8) and track.motion.strain_m < _STEADY_M:
             speed_m_s = max(speed_m_s, motion.ground_speed_m_s(track.motion))
         still.x, still.y, still.z = point
@@ -155,3 +161,24 @@ def frozen_error_m(still: Record, track: Record, claim: Record) -> float:
     stopped = still.speed_m_s > _FLYING_M_S and still.messages >= _STILL_MESSAGES
     far = elapsed_s > _STILL_S and flown_m > honest.least_error_m(track.allowed_m)
     return float(flown_m) if stopped and far else 0.0
+
+
+@inner
+def least_frozen_error_m(still: Record) -> float:
+    """An aircraft that turns hard can fly on for ever, and get nowhere."""
+    elapsed_s = still.time - still.since
+    return float(max(still.speed_m_s - 0.5 * _TURN_M_S2 * elapsed_s, 0.0) * elapsed_s)
+
+
+@inner
+def is_level(climb_m: float, apart_s: float) -> bool:
+    """Whether two claims are near enough in height to be one aircraft's."""
+    return abs(climb_m) < _CLIMB_M + _CLIMB_M_S * apart_s
+
+
+@inner
+def _follows_on(aircraft: Record, track: Record, claim: Record) -> bool:
+    """Whether the track took over from the one last heard, and is not another aircraft's."""
+    still = aircraft.still
+    after = track.began > still.time and not is_shared(aircraft, claim.time)
+    return bool(after and is_level(claim.alt_m - still.alt_m, claim.time - still.time))

@@ -7,8 +7,8 @@ of insufficient coverage, and changes no track, route or incident.
 
 A real jump is often heard by few receivers at first. So contested messages from one place pool
 their witnesses, and any one is enough once the crowd's own track has fallen silent. Receivers that
-keep being outvoted are *doubted* about that aircraft. They get neither benefit for some seconds
-after the crowd last heard it, or for as long as it has an incident.
+keep reporting messages for which the crowd's leave no room are *doubted* about that aircraft. They
+get neither benefit for some seconds after the crowd last heard it, or two minutes in an incident.
 """
 
 import math
@@ -26,7 +26,8 @@ SILENT_S: Final = 1.9
 
 _LASTS_S = 10.0
 _AUTHORITY_S = 7.5  # so that an address which is still heard is not `lost` meanwhile
-_DOUBTED_S, _OUTLAST_GLITCH = 30.0, 4
+_DOUBTED_S, _DOUBTED_IN_INCIDENT_S, _OUTLAST_GLITCH = 30.0, 120.0, 4
+_ONE_BEAT_S = 0.7  # a transponder's messages are 0.4 to 0.6 s apart
 _LOOSE = 0.6  # of the miss that would be a jump. Nearer claims cannot drag a track off the crowd's.
 _LEAST_APART_S = 0.25
 _INTERVAL_S, _BURST_S = 0.35, 2.0  # a transponder averages 0.5 s, but its messages may come bunched
@@ -116,6 +117,8 @@ def doubt(aircraft: Record, message: Record, now: float) -> None:
     Only the latest two are kept, so a crowd is never doubted as a whole.
     """
     doubted = aircraft.doubted
+    if not has_authority(aircraft, now):
+        return
     if now - aircraft.doubted_at > _DOUBTED_S:
         doubted[0], doubted[1], aircraft.offences = NONE, NONE, 0
     for receiver in (message.witness, message.second):
@@ -127,12 +130,19 @@ def doubt(aircraft: Record, message: Record, now: float) -> None:
 @inner
 def is_doubted(aircraft: Record, message: Record, now: float) -> bool:
     """Whether it has no witnesses but those that keep contradicting the crowd."""
-    if aircraft.offences < _OUTLAST_GLITCH or now - aircraft.doubted_at > _DOUBTED_S:
+    lasts_s = _DOUBTED_IN_INCIDENT_S if aircraft.incident.began else _DOUBTED_S
+    if aircraft.offences < _OUTLAST_GLITCH or now - aircraft.doubted_at > lasts_s:
         return False
     doubted = True
     for receiver in (message.witness, message.second):
         doubted &= receiver == NONE or receiver in (aircraft.doubted[0], aircraft.doubted[1])
     return doubted
+
+
+@inner
+def leaves_no_room(aircraft: Record, next_: Record) -> bool:
+    """Whether the next message in line follows the last at once. A flickering spoof's would not."""
+    return bool(next_.claim.time - aircraft.last_time < _ONE_BEAT_S)
 
 
 @inner

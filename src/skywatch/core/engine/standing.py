@@ -3,7 +3,7 @@
 | verdict               | when |
 | --------------------- | ---- |
 | insufficient_coverage | the message is undecoded or has one witness, or neither row below holds |
-| clean                 | evidence rules out 100 km, or an open incident's offset if that is less |
+| clean                 | evidence rules out 100 km, or what `clearing` asks during an incident |
 | suspect               | evidence convicted the track within 30 s, and nothing has cleared it |
 """
 
@@ -11,11 +11,12 @@ import math
 
 from skywatch.base.geo import distance_m, dot, to_lat_lon, to_point
 from skywatch.base.jit import Record, inner
+from skywatch.core.engine import clearing
 from skywatch.core.engine.context import Reason
 from skywatch.core.engine.fingerprint.evidence import resolution_km as fingerprint_resolution_km
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import motion
-from skywatch.core.engine.timing import height, honest, steady, window
+from skywatch.core.engine.timing import height, honest, misfit, steady, window
 from skywatch.core.engine.timing.truth import radius_at
 
 COARSEST_KM = 100.0
@@ -26,6 +27,7 @@ _COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what 
 _UNSEEN_DRAG_KM_S = 0.04
 _STRAIN_GAIN = 4.0  # a freeze first looks like a turn, and is up to this many `strain_m` out
 _TRUTH_LASTS_S = 60.0
+_FROZEN_FAR_S = 120.0
 _CRAWL_M_S, _CRUISE_HEIGHT_M = 45.0, 6000.0
 
 
@@ -34,7 +36,9 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
     """The verdict on a corroborated message of this track, and its resolution if clean."""
     resolution = resolution_km(track, time)
     since_s = time - track.convicted
-    needed_km = min(incident.offset_km, COARSEST_KM) if incident.began else COARSEST_KM
+    needed_km = COARSEST_KM
+    if incident.began:
+        needed_km = min(clearing.needed_km(track, incident), needed_km) * (not is_misfit(track))
     if incident.began and incident.reason == Reason.HEIGHT.value:
         needed_km *= time - track.height.confirmed < _TIMING_LASTS_S
     if height.has_stepped(track, time):
@@ -101,14 +105,21 @@ def is_questioned(track: Record, time: float) -> bool:
 
 
 @inner
+def is_misfit(track: Record) -> bool:
+    """Whether arrival times keep contradicting it, perhaps by too little to open an incident."""
+    return misfit.has_lasted(track.misfit, misfit.Grounds.NONE.value, False)
+
+
+@inner
 def is_convicted(track: Record, time: float) -> bool:
     return bool(time - track.convicted < _CONVICTION_S)
 
 
 @inner
 def is_unlocated(track: Record, time: float) -> bool:
-    """Whether it is known to be far from its claim, and only the fingerprint can say where."""
-    far = track.in_spot or track.misfit_m > 1e3 * _COARSEST_TIMING_KM
+    """Whether it may be far from its claim, and only the fingerprint can say where."""
+    frozen = track.reason == Reason.FROZEN.value and time - track.onset > _FROZEN_FAR_S
+    far = frozen or track.in_spot or track.misfit_m > 1e3 * _COARSEST_TIMING_KM
     return bool(far and is_convicted(track, time) and radius_at(track.truth, time) > 1e4)
 
 
@@ -117,12 +128,6 @@ def convict(track: Record, reason: int, time: float, onset: float) -> None:
     if not is_convicted(track, time):
         track.reason, track.onset = reason, onset
     track.convicted, track.clean_since = max(track.convicted, time), 0.0
-
-
-@inner
-def least_offset_km(track: Record) -> float:
-    """The finest resolution that its type code allows, so that its incident can be cleared."""
-    return 1e-3 * honest.least_error_m(track.allowed_m) + _UNSEEN_DRAG_KM_S * 3.0 * window.MEMORY_S
 
 
 @inner
@@ -143,4 +148,5 @@ def truth(track: Record, claim: Record) -> tuple[float, float, float, float]:
         return math.nan, math.nan, math.nan, COARSEST_KM if coarse else 1e-3 * track.misfit_m
     heard = to_point(finding.true_lat, finding.true_lon, claim.alt_m)
     apart_km = 1e-3 * distance_m(heard, (claim.x, claim.y, claim.z))
-    return finding.true_lat, finding.true_lon, coarse_km, max(apart_km - coarse_km, 0.5 * apart_km)
+    least_km = 0.5 * apart_km if finding.suspect else min(1e-3 * track.misfit_m, apart_km)
+    return finding.true_lat, finding.true_lon, coarse_km, max(apart_km - coarse_km, least_km)

@@ -13,7 +13,7 @@ from skywatch.base.cache import whole_lines
 from skywatch.base.jit import Array, inner
 from skywatch.core.engine.copies import CLAIM
 from skywatch.core.engine.history.pages import CURSOR
-from skywatch.core.engine.track_state import INCIDENT, SHARING, STILL
+from skywatch.core.engine.track_state import INCIDENT, SHARING, STILL, STRAYS
 
 NONE: Final = -1
 """The end of a list, or no track."""
@@ -149,6 +149,7 @@ AIRCRAFT = whole_lines(
         ("still", STILL),
         ("sharing", SHARING),
         ("incident", INCIDENT),
+        ("strays", STRAYS),
         ("pages", "i4", 3),  # the newest of each chain of its history
         ("cursors", CURSOR, 3),
         # An ordinary message needs nothing after the first cursor.

@@ -3,6 +3,7 @@
 import numpy as np
 
 from skywatch.base.cache import whole_lines
+from skywatch.core.engine.clearing import RECKONING
 from skywatch.core.engine.fingerprint.evidence import FINGERPRINT
 from skywatch.core.engine.position.motion import MOTION
 from skywatch.core.engine.timing.dissent import DISSENT
@@ -28,6 +29,9 @@ TRACK = whole_lines(
         ("crowd", CROWD),
         *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
         *((name, "f4") for name in "xyz"),  # of its latest claim, like `lat` and `lon`
+        ("paced", "f8"),  # the soonest that a transponder can have sent its latest claim
+        ("stray_bodies", "i8", 2),  # by parity: a corroborated frame that fitted no track, or 0
+        ("stray_times", "f8", 2),  # if one of that parity has continued this track since
         ("corroborated", "i4"),  # credit for messages with two witnesses
         ("jumped", "?"),
         ("parities", "u1"),  # a bit for each parity that has borne its decoding out
@@ -52,6 +56,7 @@ TRACK = whole_lines(
         ("misfit_m", "f8"),  # the least error that would explain the evidence against it
         ("onset", "f8"),  # when, by its conviction, its claims began to be false
         ("declared", "f8"),  # when it last declared `allowed_m`
+        ("reckoning", RECKONING),
         ("fingerprint", FINGERPRINT),
     ]
 )
@@ -62,10 +67,26 @@ STILL = np.dtype(
         *((name, "f8") for name in ("x", "y", "z", "since", "time")),
         ("speed_m_s", "f4"),  # the least that it can have had on getting there
         ("messages", "i4"),
+        ("generation", "u4"),  # of the track that last claimed it
+        ("alt_m", "f4"),
     ],
     align=True,
 )
 """The place that an address has claimed since it last moved."""
+
+_RUN = np.dtype([("since", "f8"), ("time", "f8"), ("messages", "u1")], align=True)
+
+STRAYS = np.dtype(
+    [
+        ("wild", _RUN),
+        ("misplaced", _RUN),
+        *((name, "f8") for name in "xyz"),  # where the last misplaced frame was sent from
+        ("bodies", "i8", 2),  # by parity: the last frame that three receivers heard
+        ("times", "f8", 2),
+    ],
+    align=True,
+)
+"""An address's frames that belong to no lasting track. See `strays`."""
 
 SHARING = np.dtype(
     [
@@ -88,6 +109,7 @@ INCIDENT = np.dtype(
         ("told", "f8"),
         ("told_claim", "?"),
         ("clean_at", "f8"),
+        ("clean_generation", "u4"),  # of the track that was clean then
         ("largest_offset_km", "f4"),
         ("reason", "u1"),  # of its latest suspect verdict
         ("onset", "f8"),  # when the claims of the latest conviction began to be false

@@ -18,7 +18,8 @@ _STATES: dict[Change, Literal["opened", "updated", "closed"]] = {
     Change.ABANDONED: "closed",
 }
 _ENDINGS = {
-    Change.CLOSED: "For 30 s the receivers have confirmed the broadcast position.",
+    Change.CLOSED: "For 30 s the receivers have confirmed the broadcast position, now to within "
+    "{:.3g} km.",
     Change.ABANDONED: "The aircraft has not been heard for 30 minutes. It was never cleared.",
 }
 _HOW_ENDED: dict[Change, Literal["cleared", "unheard"]] = {
@@ -35,11 +36,13 @@ _CAUSES = {
     "broadcast position.",
     Reason.JUMP: "The broadcast position jumped further than an aircraft can fly, and the same "
     "receivers still hear it. The true position assumes that it was right before the jump.",
+    Reason.LEAP: "The broadcast position jumped further than an aircraft can fly. The receivers "
+    "cannot tell whether it is false now or was false before.",
+    Reason.WILD: "The broadcast position keeps moving faster than an aircraft can fly.",
     Reason.FROZEN: "The broadcast position stopped dead while the aircraft was flying at speed.",
     Reason.SPOT: "The aircraft broadcasts a position that several others falsely broadcast too.",
     Reason.HEIGHT: "The signal's arrival times do not fit the broadcast altitude.",
 }
-_ROUNDED_KM = 1.5  # a smaller offset may only be the floor that an incident is cleared against
 _DEGRADED_TYPE_CODES = {13, 14, 15, 16, 17, 18, 22}  # containment worse than 370 m, or unknown
 
 
@@ -62,7 +65,7 @@ def describe(row: Record, issued: float) -> IncidentChange:
         verdict_id=id_of(verdict, row["verdict_issued"]),
         issued=issued,
         time=float(verdict["time"]),
-        evidence=_ENDINGS.get(change) or _evidence(row),
+        evidence=_evidence(row),
         lat=_known(verdict["lat"], 6),
         lon=_known(verdict["lon"], 6),
         true_lat=_known(verdict["true_lat"], 4),
@@ -82,9 +85,13 @@ def describe(row: Record, issued: float) -> IncidentChange:
 
 def _evidence(row: Record) -> str:
     verdict, reason = row["verdict"], Reason(row["reason"])
+    if ending := _ENDINGS.get(Change(row["change"])):
+        return ending.format(round(float(verdict["resolution_km"]), 1))
     sentences = [_CAUSES[reason]]
-    if reason not in (Reason.FINGERPRINT, Reason.SPOT):
-        least = f"{row['offset_km']:,.0f} km" if row["offset_km"] >= _ROUNDED_KM else "700 m"
+    least = f"{row['offset_km']:,.0f} km" if row["offset_km"] >= 1.0 else "700 m"
+    if reason == Reason.LEAP:
+        sentences.append(f"The two are about {least} apart.")
+    elif reason not in (Reason.FINGERPRINT, Reason.SPOT, Reason.WILD):
         sentences.append(f"It is out by about {least} or more.")
     if verdict["unexpected"]:
         sentences.append(

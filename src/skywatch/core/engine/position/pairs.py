@@ -13,8 +13,7 @@ from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S
 from skywatch.core.intake.clock import COUNTS_PER_S
 
 LONGEST_S = 10.0
-
-_HALF_ZONE_M = 300_000.0
+HALF_ZONE_M = 300_000.0
 
 
 @inner
@@ -58,7 +57,7 @@ def is_ghost(
     site, read = sites[message.witness], to_point(lat, lon, 0.0)
     heard = (site.x, site.y, site.z)
     away_m = distance_m(heard, read)
-    if away_m < _HALF_ZONE_M:
+    if away_m < HALF_ZONE_M:
         return False
     other = 1 - cpr.is_odd(message.body)
     for index in open_:
@@ -68,6 +67,6 @@ def is_ghost(
             lat, lon, _ = decode(message, partner.body, apart_s)
             if not math.isnan(lat):
                 there = to_point(lat, lon, 0.0)
-                if distance_m(there, read) > _HALF_ZONE_M and distance_m(heard, there) < away_m:
+                if distance_m(there, read) > HALF_ZONE_M and distance_m(heard, there) < away_m:
                     return True
     return False

@@ -2,6 +2,9 @@
 
 A message continues a track if, decoded near it, it lands where the track was heading. Any other
 message is a stray. Two strays of opposite parity start a track, so a pair never straddles a jump.
+
+One parity cannot see a jump by a whole number of its zones. So a message is a stray too if the
+other parity has left the track, and the two make a pair.
 """
 
 import math
@@ -20,6 +23,7 @@ LEAST_INTERVAL_S = 0.2
 
 _FORGOTTEN_S = 40.0
 _INTERVAL_S = 0.8  # from one position to the next, with room for rough times
+_LONGEST_BATCH_S = 0.6
 _FULL_CREDIT = 10
 _BOTH = 0b11
 _FASTEST_M_S = 450.0
@@ -60,6 +64,9 @@ def place(
         aircraft.loose_corroborated[odd] = message.corroborated
         aircraft.loose_clock[odd] = message.stamp.clock
         aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
+        if message.corroborated:
+            for left in tracks:
+                left.stray_bodies[odd], left.stray_times[odd] = message.body, claim.time
         if math.isnan(lat):
             return
         if pairs.is_ghost(messages, open_, message, lat, lon, tick.sites):
@@ -78,12 +85,13 @@ def place(
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
         _inherit(tracks[which], work.old_track[0])
     else:
-        message.hurried = claim.time - tracks[which].motion.time < LEAST_INTERVAL_S
+        message.hurried = _is_hurried(tracks[which], message)
         message.hurried &= message.third == NONE or aircraft.last_strong
         motion.update(tracks[which].motion, point, claim.time, message.spread_s)
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
     track.x, track.y, track.z = point
+    track.stray_bodies[odd] = 0
     track.messages, track.parities = track.messages + 1, parities
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
@@ -179,9 +187,29 @@ def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point
             reach_m = motion.reach_m(track.motion, time, message.spread_s)
             # The surer track wins, or an abandoned one's widening reach would steal messages.
             cost = miss_m + reach_m + 1e6 * (track.messages > 2 and not is_confirmed(track))
-            if miss_m < reach_m and cost < least:
+            if miss_m < reach_m and cost < least and not _has_changed_zone(track, message, point):
                 best, least = (which, lat, lon, point, miss_m / reach_m), cost
     return best
+
+
+@inner
+def _has_changed_zone(track: Record, message: Record, point: Point) -> bool:
+    """Whether it pairs with a frame that has left the track, and is then not at this point."""
+    other = 1 - cpr.is_odd(message.body)
+    if not track.stray_bodies[other]:
+        return False
+    apart_s = abs(message.claim.time - track.stray_times[other])
+    lat, lon, _ = pairs.decode(message, track.stray_bodies[other], apart_s)
+    return not math.isnan(lat) and distance_m(to_point(lat, lon, 0.0), point) > pairs.HALF_ZONE_M
+
+
+@inner
+def _is_hurried(track: Record, message: Record) -> bool:
+    """Note the pace. Feeds that flush in batches bunch a few messages, but never a run of them."""
+    time, slack_s = message.claim.time, min(2.0 * message.spread_s, _LONGEST_BATCH_S)
+    hurried: bool = time + slack_s - track.paced < LEAST_INTERVAL_S
+    track.paced = min(max(track.paced + 2.0 * LEAST_INTERVAL_S, time - slack_s), time + slack_s)
+    return hurried
 
 
 @inner
@@ -216,6 +244,7 @@ def _restart(
     tracks[which] = blank_track[0]
     aircraft.generations += 1
     tracks[which].generation, tracks[which].began = aircraft.generations, time
+    tracks[which].paced = time
     motion.start(tracks[which].motion, point, time)
 
 
@@ -224,7 +253,7 @@ def _inherit(track: Record, old: Record) -> None:
     """Over so short a gap an error can grow or shrink, but not by the 100 km of a fingerprint."""
     track.alt_m, track.reason = old.alt_m, old.reason
     track.disputed = old.disputed + track.began - old.motion.time  # a gap settles nothing
-    track.corroborated = old.corroborated
+    track.corroborated, track.reckoning = old.corroborated, old.reckoning
     fingerprint.inherit(track.fingerprint, old.fingerprint)
 
 

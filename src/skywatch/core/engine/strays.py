@@ -1,0 +1,146 @@
+"""Evidence about an address whose claims hop or race, so that no track lasts to gather any.
+
+| a run of its frames | convicts when |
+| --- | --- |
+| *misplaced*: five clocks put each far from any reading of it | one transmitter sent them all |
+| *wild*: each is out of reach of the last | three receivers hear each, at one height and pace |
+
+An honest aircraft has a lasting track within seconds, which ends either run.
+"""
+
+import math
+from typing import TypeAlias
+
+from skywatch.base.geo import Point, distance_m, moved, to_lat_lon, to_point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import Reason, Tick, Work
+from skywatch.core.engine.grouping import gather
+from skywatch.core.engine.history.pages import cpr_steps
+from skywatch.core.engine.position import cpr
+from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S
+from skywatch.core.engine.timing import fix, honest, ranges
+from skywatch.core.engine.timing.misfit import GROSS_M
+
+Finding: TypeAlias = tuple[int, Point, float, float]
+"""A `Reason`, the true place and its radius (NaN if unknown), and the least error. In metres."""
+
+_NOWHERE = (math.nan, math.nan, math.nan)
+_LASTING = 8  # messages, of a track or of a run
+_LASTING_S, _LAPSES_S = 4.0, 10.0
+_AGREEING = 5
+_FASTEST_M_S, _CLIMB_M_S = 450.0, 100.0
+_SAME_PARITY_S = 0.4  # half of the least time between two such frames
+_STEP_M = 5.0
+
+
+@inner
+def weigh(
+    aircraft: Record, tracks: Array, message: Record, copies: Array, tick: Tick, work: Work
+) -> Finding:
+    """Take in a placed message, once."""
+    strays, claim = aircraft.strays, message.claim
+    nothing = Reason.NONE.value, _NOWHERE, math.nan, 0.0
+    if not message.corroborated:
+        return nothing
+    if message.track != NONE and tracks[message.track].messages >= _LASTING:
+        strays.wild.messages = 0
+        if _is_same_transmitter(strays, (claim.x, claim.y, claim.z), GROSS_M, claim.time):
+            strays.misplaced.messages = 0
+        return nothing
+    usable = cpr.has_position(message.body) and not math.isnan(cpr.altitude_m(message.body))
+    if not usable or message.hurried or message.spread_s >= UNKNOWN_AGE_S:
+        return nothing
+    wild = message.third != NONE and message.prompt and _is_wild(strays, message)
+    place, radius_m, error_m = _locate(message, copies, tick, work)
+    if radius_m < math.inf:
+        same = _is_same_transmitter(strays, place, radius_m, claim.time)
+        if error_m < GROSS_M + cpr.declared_error_m(message.body) + 2.0 * radius_m:
+            strays.misplaced.messages *= not same
+        elif same or not strays.misplaced.messages or _has_lapsed(strays.misplaced, claim.time):
+            strays.x, strays.y, strays.z = place
+            _extend(strays.misplaced, claim.time)
+            if _has_lasted(strays.misplaced):
+                aircraft.incident.onset = strays.misplaced.since
+                return Reason.TIMING.value, place, radius_m, error_m - radius_m
+    if not wild:
+        return nothing
+    aircraft.incident.onset = strays.wild.since
+    if radius_m == math.inf:
+        return Reason.WILD.value, _NOWHERE, math.nan, 0.0
+    return Reason.WILD.value, place, radius_m, error_m - radius_m
+
+
+@inner
+def _is_wild(strays: Record, message: Record) -> bool:
+    """Compare it with the last frame of its parity, which takes no decoding."""
+    odd, time, run = cpr.is_odd(message.body), message.claim.time, strays.wild
+    last, apart_s = strays.bodies[odd], time - strays.times[odd]
+    strays.bodies[odd], strays.times[odd] = message.body, time
+    climb_m = abs(cpr.altitude_m(message.body) - cpr.altitude_m(last))
+    if not (_SAME_PARITY_S < apart_s < _LAPSES_S and climb_m < _CLIMB_M_S * (1.0 + apart_s)):
+        run.messages = 0
+        return False
+    excused_m = 300.0 + cpr.declared_error_m(message.body) + cpr.declared_error_m(last)
+    reach_m = excused_m + _FASTEST_M_S * (apart_s + 2.0 * message.spread_s)
+    if _STEP_M * cpr_steps(message.body, last) > reach_m:
+        _extend(run, time)
+    return _has_lasted(run) and not _has_lapsed(run, time)
+
+
+@inner
+def _locate(message: Record, copies: Array, tick: Tick, work: Work) -> tuple[Point, float, float]:
+    """Where it was sent from, the radius of that, and the distance to its nearest reading.
+
+    The search begins at the claim, so that an honest one is not passed over for its mirror image.
+    """
+    body, heard = message.body, gather(message, copies, work.heard)
+    timed = ranges.load(
+        work.ranges, work.heard, heard, tick.clocks, message.claim.time, tick.issued
+    )
+    if timed < _AGREEING:
+        return _NOWHERE, math.inf, 0.0
+    middle = (0.0, 0.0, 0.0)
+    for entry in work.ranges[:timed]:
+        middle = moved(middle, (entry.x, entry.y, entry.z), 1.0 / timed)
+    guess, alt_m = _reading_near(body, middle), cpr.altitude_m(body)
+    if math.isnan(guess[0]):
+        guess = middle
+    place, radius_m, agreeing = fix.locate(
+        work.ranges, timed, guess, alt_m, honest.height_error_m(body)
+    )
+    error_m = distance_m(place, _reading_near(body, place))
+    if agreeing < _AGREEING or math.isnan(error_m):
+        return _NOWHERE, math.inf, 0.0
+    return place, radius_m, error_m
+
+
+@inner
+def _reading_near(body: int, point: Point) -> Point:
+    lat, lon = to_lat_lon(point)
+    lat, lon = cpr.decode_near(body, lat, lon)
+    return _NOWHERE if math.isnan(lat) else to_point(lat, lon, cpr.altitude_m(body))
+
+
+@inner
+def _is_same_transmitter(strays: Record, place: Point, radius_m: float, time: float) -> bool:
+    if not strays.misplaced.messages:
+        return False
+    reach_m = GROSS_M + 2.0 * radius_m + _FASTEST_M_S * (time - strays.misplaced.time)
+    return bool(distance_m(place, (strays.x, strays.y, strays.z)) < reach_m)
+
+
+@inner
+def _extend(run: Record, time: float) -> None:
+    if not run.messages or _has_lapsed(run, time):
+        run.since, run.messages = time, 0
+    run.time, run.messages = time, min(run.messages + 1, _LASTING)
+
+
+@inner
+def _has_lapsed(run: Record, time: float) -> bool:
+    return bool(time - run.time > _LAPSES_S)
+
+
+@inner
+def _has_lasted(run: Record) -> bool:
+    return bool(run.messages >= _LASTING and run.time - run.since > _LASTING_S)

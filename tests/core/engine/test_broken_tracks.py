@@ -1,0 +1,115 @@
+"""Claims that break their track, or only seem to continue it."""
+
+import math
+from functools import partial
+
+import numpy as np
+import pytest
+
+from skywatch.base.geo import distance_m, to_point
+from tests.core.engine.stage import HEAD, T0, Stage, cruise, first, kinds, near, passing_by
+
+
+def opened(stage):
+    return [change for change in stage.incidents if change.state == "opened"]
+
+
+def holds_truth(alert):
+    true = to_point(*cruise(alert.time - T0), 0)
+    miss_m = distance_m(to_point(alert.true_lat, alert.true_lon, 0), true)
+    return miss_m < 1000 * alert.true_radius_km + 100
+
+
+@pytest.mark.parametrize("zones", [1, -1, 3])
+@pytest.mark.parametrize("odd", [0, 1])
+def test_a_jump_by_whole_zones_of_one_parity_is_seen_at_the_first_frame_of_the_other(odd, zones):
+    degrees = zones * 360 / (38 - odd)
+
+    def claim(t):
+        return cruise(t)[0], cruise(t)[1] + degrees
+
+    onset_s = 20.5 - 0.5 * odd
+    stage = Stage().fly(0, onset_s).fly(onset_s, 70, claim)
+    verdicts = stage.run()
+    assert "clean" not in kinds(verdicts, onset_s)
+    assert [change.issued - T0 < onset_s + 5 for change in opened(stage)] == [True]
+    assert kinds(verdicts, onset_s + 5) == {"suspect"}
+    assert all(abs(v["lon"] - 8 - degrees) < 0.3 for v in first(verdicts, onset_s + 5))
+
+
+def hopping(every_s):
+    hops_km = np.random.default_rng(0).uniform(-150, 150, (100, 2))
+    return lambda t: cruise(t, *hops_km[int(t / every_s)])
+
+
+def racing(t):
+    return near(200 + 100 * math.cos(0.015 * t), 100 * math.sin(0.015 * t))
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("claim", [hopping(0.5), hopping(1), racing], ids=["0.5 s", "1 s", "race"])
+def test_a_claim_that_never_makes_a_track_is_alerted(claim, clocked):
+    stage = Stage().fly(0, 30, claim, clocked=clocked)
+    verdicts = stage.run()
+    (alert,) = opened(stage)
+    assert alert.issued - T0 < 6
+    assert kinds(verdicts, 6) == {"suspect"}
+    assert holds_truth(alert) if clocked else alert.true_lat is None
+
+
+def test_two_feeders_cannot_invent_a_claim_that_hops():
+    assert kinds(Stage().fly(0, 30, hopping(1), by=[0, 1]).run()) == {"insufficient_coverage"}
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("aircraft", [3, 6])
+def test_many_honest_aircraft_on_one_address_are_no_hopping_claim(aircraft, clocked):
+    stage, rng = Stage(), np.random.default_rng(0)
+    for head in range(HEAD, HEAD + 10):
+        for k in range(aircraft):
+            place = passing_by(*rng.uniform(-90, 90, 2), rng.uniform(0, math.tau))
+            for t in np.arange(0.5 * k / aircraft, 40, 0.5):
+                if rng.random() < 0.5:
+                    stage.send(t, place(t), place(t), head=head, clocked=clocked)
+    stage.run()
+    assert not stage.incidents
+
+
+def test_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address():
+    stage = Stage()
+    for start_s, place in (0.15, passing_by(40, 30)), (0.3, passing_by(-50, -20)):
+        stage.fly(start_s, 40, place, place)
+    stage.fly(20, 40, partial(cruise, north_km=20)).run()
+    (alert,) = opened(stage)
+    assert alert.issued - T0 < 26
+    assert holds_truth(alert)
+
+
+@pytest.mark.parametrize(("hovers_from_s", "alt_m"), [(10.25, 10_000), (31, 1500)])
+def test_a_helicopter_does_not_inherit_the_speed_of_an_airliner(hovers_from_s, alt_m):
+    def hover(_):
+        return near(40, 30)
+
+    stage = Stage().fly(0, 30, clocked=False)
+    stage.fly(hovers_from_s, 90, hover, hover, alt_m=alt_m, clocked=False).run()
+    assert not stage.incidents
+
+
+def test_a_jump_is_alerted_though_the_feeds_bunch_its_messages():
+    stage = Stage()
+    stage.model.radios["delay_spread_s"] = 0.15
+    for k, t in enumerate(np.arange(0, 40, 0.5)):
+        claim = cruise(t, north_km=10 * (t >= 20))
+        stage.send(t, claim, cruise(t), clocked=False, late_s=0.4 * (k % 4 == 0))
+    stage.run()
+    assert [change.issued - T0 < 25 for change in opened(stage)] == [True]
+
+
+@pytest.mark.parametrize("spoofed_first", [True, False])
+def test_a_jump_that_nothing_takes_a_side_on_has_a_radius_that_covers_both(spoofed_first):
+    before, after = (partial(cruise, north_km=km) for km in (0, 10)[:: -1 if spoofed_first else 1])
+    stage = Stage().fly(0, 20, before, clocked=False).fly(20, 30, after, clocked=False)
+    stage.run()
+    (alert,) = opened(stage)
+    assert holds_truth(alert)
+    assert "false now or was false before" in alert.evidence
