@@ -37,6 +37,24 @@ def test_a_jump_by_whole_zones_of_one_parity_is_seen_at_the_first_frame_of_the_o
     assert all(abs(v["lon"] - 8 - degrees) < 0.3 for v in first(verdicts, onset_s + 5))
 
 
+@pytest.mark.parametrize("frames", [1, 2])
+def test_frames_that_pair_with_a_track_by_chance_do_not_move_it_to_another_zone(frames):
+    stage = Stage().fly(0, 20)
+    for t in np.arange(20, 30, 0.5):
+        odd = int(t < 20 + frames and t % 1 > 0)
+        stage.send(t, (50, cruise(t)[1] + odd * 360 / 38), cruise(t), odd=odd)
+    verdicts = stage.fly(30, 40).run()
+    assert not stage.incidents
+    assert all(v["lon"] is None or abs(v["lon"] - 8) < 1 for v in verdicts)
+    assert kinds(verdicts, 31) == {"clean"}
+
+
+def test_a_declared_error_may_swing_from_one_side_to_the_other():
+    stage = Stage().fly(0, 20, partial(cruise, north_km=9.5), type_code=18)
+    stage.fly(20, 40, partial(cruise, north_km=-9.5), type_code=18).run()
+    assert not stage.incidents
+
+
 def hopping(every_s):
     hops_km = np.random.default_rng(0).uniform(-150, 150, (100, 2))
     return lambda t: cruise(t, *hops_km[int(t / every_s)])

@@ -159,7 +159,7 @@ def _has_left(old: Record, message: Record, here: Point) -> bool:
     time = message.claim.time
     if message.hurried or time < old.motion.time + LEAST_INTERVAL_S:
         return False
-    least_m = honest.least_error_m(cpr.declared_error_m(message.body))
+    least_m = honest.least_error_m(old.allowed_m + cpr.declared_error_m(message.body))
     return motion.miss_m(old.motion, here, time) > least_m
 
 

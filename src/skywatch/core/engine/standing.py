@@ -41,7 +41,7 @@ def judge(track: Record, incident: Record, time: float) -> tuple[int, float]:
         needed_km = min(clearing.needed_km(track, incident), needed_km) * (not is_misfit(track))
     if incident.began and incident.reason == Reason.HEIGHT.value:
         needed_km *= time - track.height.confirmed < _TIMING_LASTS_S
-    if height.has_stepped(track, time):
+    if track.torn or height.has_stepped(track, time):
         needed_km = 0.0
     if resolution <= needed_km and since_s > 2.0 * window.MEMORY_S:
         track.clean_since, track.convicted, track.reason = track.clean_since or time, 0.0, 0

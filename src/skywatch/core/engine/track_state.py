@@ -30,8 +30,10 @@ TRACK = whole_lines(
         *((name, "f8") for name in ("lat", "lon", "alt_m", "began")),
         *((name, "f4") for name in "xyz"),  # of its latest claim, like `lat` and `lon`
         ("paced", "f8"),  # the soonest that a transponder can have sent its latest claim
-        ("stray_bodies", "i8", 2),  # by parity: a corroborated frame that fitted no track, or 0
-        ("stray_times", "f8", 2),  # if one of that parity has continued this track since
+        ("stray_body", "i8"),  # the last corroborated frame that fitted no track
+        ("stray_time", "f8"),
+        ("strays", "u1"),  # of that parity in a row, since one of it continued this track
+        ("torn", "?"),  # its latest claim pairs with that frame, in another zone
         ("corroborated", "i4"),  # credit for messages with two witnesses
         ("jumped", "?"),
         ("parities", "u1"),  # a bit for each parity that has borne its decoding out

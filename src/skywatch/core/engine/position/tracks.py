@@ -3,8 +3,8 @@
 A message continues a track if, decoded near it, it lands where the track was heading. Any other
 message is a stray. Two strays of opposite parity start a track, so a pair never straddles a jump.
 
-One parity cannot see a jump by a whole number of its zones. So a message is a stray too if the
-other parity has left the track, and the two make a pair.
+One parity cannot see a jump by a whole number of its zones. So a track is *torn*, and not clean,
+while its messages pair with strays of the other parity. After three such strays they leave it.
 """
 
 import math
@@ -12,6 +12,7 @@ import math
 from skywatch.base.geo import Point, distance_m, dot, minus, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Tick, Work
+from skywatch.core.engine.dating import LONGEST_BATCH_S
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.position import cpr, motion, pairs
 from skywatch.core.engine.state import NONE
@@ -23,9 +24,9 @@ LEAST_INTERVAL_S = 0.2
 
 _FORGOTTEN_S = 40.0
 _INTERVAL_S = 0.8  # from one position to the next, with room for rough times
-_LONGEST_BATCH_S = 0.6
 _FULL_CREDIT = 10
 _BOTH = 0b11
+_TEARING_STRAYS = 3
 _FASTEST_M_S = 450.0
 _PATH_S = 150.0  # further than this much flight is a jump
 _TURN_M_S2 = 5.0
@@ -65,8 +66,8 @@ def place(
         aircraft.loose_clock[odd] = message.stamp.clock
         aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
         if message.corroborated:
-            for left in tracks:
-                left.stray_bodies[odd], left.stray_times[odd] = message.body, claim.time
+            _note_stray(tracks[0], message)
+            _note_stray(tracks[1], message)
         if math.isnan(lat):
             return
         if pairs.is_ghost(messages, open_, message, lat, lon, tick.sites):
@@ -91,7 +92,8 @@ def place(
     track = tracks[which]
     track.lat, track.lon, track.alt_m = lat, lon, _height_m(message.body, track.alt_m)
     track.x, track.y, track.z = point
-    track.stray_bodies[odd] = 0
+    track.strays *= odd != cpr.is_odd(track.stray_body)
+    track.torn = _pairs_elsewhere(track, message)
     track.messages, track.parities = track.messages + 1, parities
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
@@ -187,26 +189,44 @@ def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point
             reach_m = motion.reach_m(track.motion, time, message.spread_s)
             # The surer track wins, or an abandoned one's widening reach would steal messages.
             cost = miss_m + reach_m + 1e6 * (track.messages > 2 and not is_confirmed(track))
-            if miss_m < reach_m and cost < least and not _has_changed_zone(track, message, point):
+            if miss_m < reach_m and cost < least and not _has_changed_zone(track, message):
                 best, least = (which, lat, lon, point, miss_m / reach_m), cost
     return best
 
 
 @inner
-def _has_changed_zone(track: Record, message: Record, point: Point) -> bool:
-    """Whether it pairs with a frame that has left the track, and is then not at this point."""
-    other = 1 - cpr.is_odd(message.body)
-    if not track.stray_bodies[other]:
+def _note_stray(track: Record, message: Record) -> None:
+    """A backlog's frames can pair with live ones too, but come quickly and in both parities."""
+    time = message.claim.time
+    if cpr.is_odd(message.body) != cpr.is_odd(track.stray_body):
+        if _has_changed_zone(track, message):
+            return
+        track.strays = 0
+    paced = not track.strays or time - track.stray_time > LEAST_INTERVAL_S
+    track.stray_body, track.stray_time = message.body, time
+    track.strays = min(track.strays + paced, _TEARING_STRAYS)
+
+
+@inner
+def _has_changed_zone(track: Record, message: Record) -> bool:
+    return track.strays >= _TEARING_STRAYS and _pairs_elsewhere(track, message)
+
+
+@inner
+def _pairs_elsewhere(track: Record, message: Record) -> bool:
+    if not track.strays or cpr.is_odd(message.body) == cpr.is_odd(track.stray_body):
         return False
-    apart_s = abs(message.claim.time - track.stray_times[other])
-    lat, lon, _ = pairs.decode(message, track.stray_bodies[other], apart_s)
-    return not math.isnan(lat) and distance_m(to_point(lat, lon, 0.0), point) > pairs.HALF_ZONE_M
+    lat, lon, _ = pairs.decode(
+        message, track.stray_body, abs(message.claim.time - track.stray_time)
+    )
+    here = float(track.x), float(track.y), float(track.z)
+    return not math.isnan(lat) and distance_m(to_point(lat, lon, 0.0), here) > pairs.HALF_ZONE_M
 
 
 @inner
 def _is_hurried(track: Record, message: Record) -> bool:
     """Note the pace. Feeds that flush in batches bunch a few messages, but never a run of them."""
-    time, slack_s = message.claim.time, min(2.0 * message.spread_s, _LONGEST_BATCH_S)
+    time, slack_s = message.claim.time, min(2.0 * message.spread_s, LONGEST_BATCH_S)
     hurried: bool = time + slack_s - track.paced < LEAST_INTERVAL_S
     track.paced = min(max(track.paced + 2.0 * LEAST_INTERVAL_S, time - slack_s), time + slack_s)
     return hurried
