@@ -12,6 +12,7 @@ from dataclasses import replace
 import pytest
 
 from skywatch.client import Client, RefusedError
+from skywatch.cluster.access import connect, current_registry
 from skywatch.cluster.config import load_config
 from skywatch.cluster.planning.ports import BLOCK, free_block
 from skywatch.testbed.simulator.saving import write_world
@@ -102,14 +103,29 @@ def test_a_dead_machine_is_replaced_at_another_address(fleet):
     assert get(f"{url}/v1/alerts", operator_context(fleet), token) == 200
 
 
+def test_an_add_that_fails_changes_nothing(fleet, tmp_path):
+    first, unwritable = fleet.running["m1"], fleet.folder / "m1" / "cluster.json" / "m9"
+    for machine, out in ((fleet.address("m9", 9), unwritable), (fleet.address("m3", 3), tmp_path)):
+        assert first.run("machines", "add", machine, "--out", out, check=False).returncode
+    assert len(current_registry(load_config(first.folder)).layout.machines) == 3
+    assert not any(tmp_path.iterdir())
+
+
 def test_a_machine_is_added_and_takes_on_scorers(fleet):
     first = fleet.running["m1"]
+    unserved = load_config(first.folder)
     first.run("machines", "add", fleet.address("m4", 4), "--out", fleet.folder / "m4")
     first.run("reshard", 2)
     fleet.serve("m4")
     assert f"127.0.0.4:{fleet.port + 3}" in first.wait_ready()["feed"]
     assert len(first.active("scorer")) == 2
     assert first.nodes(role="scorer", machine="m4")
+
+    async def reached():
+        async with connect(unserved) as (store, _):
+            return sorted(store.links.all)
+
+    assert asyncio.run(reached()) == ["m1", "m2", "m3", "m4"]
 
 
 def test_a_machine_is_removed_under_load_and_never_starts_again(fleet, tmp_path):

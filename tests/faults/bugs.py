@@ -30,7 +30,7 @@ BUGS = {
         "crash-two-replicas",
         "live/ingest/recorder.py",
         "parcel.batch or await asyncio.to_thread(self._holding.read, number)",
-        "parcel.batch or empty_batch()",
+        "parcel.batch if parcel.is_fresh(self.through) else empty_batch()",
     ),
     "export keeps both connections' rows": Bug(
         "recorded once",

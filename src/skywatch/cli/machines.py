@@ -1,15 +1,17 @@
 import asyncio
 import functools
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 
 import click
+import msgspec
 
 from skywatch.base.errors import InputError
 from skywatch.cli._cluster import MachineType, config_option
 from skywatch.cli._paths import FOLDER
 from skywatch.cluster import edits, membership
-from skywatch.cluster.access import commit
+from skywatch.cluster.access import commit, config_now
 from skywatch.cluster.config import Config, Layout, Machine, Tls
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.planning.certificates import Authority
@@ -44,13 +46,18 @@ def replace(machine: Machine, config: Config, out: Path) -> None:
 @command.command()
 @click.argument("name")
 @config_option
-def remove(name: str, config: Config) -> None:
+@click.option(
+    "--lose-backlog",
+    is_flag=True,
+    help="Do not wait for receptions that the machine has read and not yet recorded.",
+)
+def remove(name: str, config: Config, lose_backlog: bool) -> None:
     """Take a machine away for good, running or dead. Its nodes and replicas go to the others.
 
     If this is interrupted, run it again.
     """
     _require_another(config, name)
-    asyncio.run(membership.remove_machine(config, name, _say))
+    asyncio.run(membership.remove_machine(config, name, _say, lose_backlog=lose_backlog))
     click.echo(f"{name} is removed. `skywatch status` lists the addresses that are left.")
 
 
@@ -80,9 +87,20 @@ def _enrol(
 ) -> None:
     authority = Authority.read(_require_another(config, machine.name))
     folders.require_empty(out)
-    registry = commit(config, lambda now: edits.rearrange(now, lambda old: change(old, machine)))
-    assert registry.layout
-    new = folders.machine_folder(out, registry.layout, machine, config.password, authority)
-    if config.seed_model:
-        folders.copy_model(config.seed_model, out)
-    click.echo(folders.next_step(new))
+    new = msgspec.structs.replace(config, folder=out, machine=machine.name)
+    assert new.tls
+    try:  # all but the layout first, so that a folder that cannot be written changes nothing
+        authority.enrol(machine, new.tls)
+        if config.seed_model:
+            folders.copy_model(config.seed_model, out)
+        registry = commit(
+            config, lambda now: edits.rearrange(now, lambda old: change(old, machine))
+        )
+    except BaseException:
+        for written in out.glob("*"):
+            shutil.rmtree(written)
+        raise
+    layout = config_now(config, registry).layout
+    click.echo(
+        folders.next_step(folders.machine_folder(out, layout, machine, config.password, authority))
+    )

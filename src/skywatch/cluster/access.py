@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import AsyncIterator
 from typing import Final, Self
 
+from msgspec.structs import replace
+
 from skywatch.base.errors import SkywatchError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import logs
@@ -93,7 +95,19 @@ async def connect(config: Config) -> AsyncIterator[tuple[Store, StoredRegistry]]
                 await registry.read_through(1)
         except TimeoutError as error:
             raise SkywatchError(f"the cluster in {config.folder} is still starting") from error
-        yield store, registry
+        newest = config_now(config, registry)
+        if access_of(newest) == access_of(config):
+            yield store, registry
+            return
+    async with connect(newest) as connected:
+        yield connected
+
+
+def config_now(config: Config, registry: Registry) -> Config:
+    """Only a folder that is being served learns of new layouts by itself."""
+    if registry.layout and registry.layout.version > config.layout.version:
+        return replace(config, layout=registry.layout)
+    return config
 
 
 @contextlib.asynccontextmanager

@@ -5,10 +5,14 @@ administrator's attention, but costs no verdict yet.
 """
 
 from collections.abc import Iterable
+from typing import Final
 
 import msgspec
 
 from skywatch.cluster.config import Config, NodeSpec, Role
+
+DRAINED: Final = "drained"
+"""A fact of an ingest node: its machine is being removed, and it has recorded all that it read."""
 
 
 class NodeHealth(msgspec.Struct):

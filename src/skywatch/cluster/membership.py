@@ -1,13 +1,14 @@
 """Removing a machine, and spreading replicas. Either carries on if it is run again."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Final
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster import edits
-from skywatch.cluster.access import access_of, connect
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.access import access_of, config_now, connect
+from skywatch.cluster.config import Config, Layout, Role
+from skywatch.cluster.draining import wait_until_drained
 from skywatch.cluster.health import problems_of
 from skywatch.cluster.planning import plan
 from skywatch.cluster.supervision.control import read_status
@@ -18,17 +19,24 @@ _LOOK_S: Final = 1.0
 _KEEPING_DATA: Final = (Role.STORAGE, Role.KEEPER, Role.ARCHIVER)
 
 
-async def remove_machine(config: Config, name: str, say: Say) -> None:
-    """Its nodes go to the others, then its replicas, and only then is it dropped."""
-    plan.without_machine(config.layout, name)  # refuses what cannot be done
+async def remove_machine(config: Config, name: str, say: Say, *, lose_backlog: bool) -> None:
+    """It drains, its nodes go to the others, then its replicas, and only then is it dropped."""
     async with connect(config) as (store, registry):
-        if (registry.layout or config.layout).workers(name):  # or else an earlier run did this
+
+        async def rearrange(change: Callable[[Layout, str], Layout]) -> None:
+            await registry.edit(lambda now: edits.rearrange(now, lambda old: change(old, name)))
+
+        config = config_now(config, registry)
+        plan.without_machine(config.layout, name)  # refuses what cannot be done
+        if config.layout.workers(name):  # or else an earlier run did this
             if problems := await _problems(config, name, _KEEPING_DATA):
                 raise SkywatchError(f"the other machines must be well first: {'; '.join(problems)}")
+            say(f"Sending the feeders of {name} to the other machines")
+            await rearrange(plan.with_leaver)
+            if not lose_backlog:
+                await wait_until_drained(config_now(config, registry), store, name, say)
             say(f"Handing the nodes of {name} to the other machines")
-            await registry.edit(
-                lambda now: edits.rearrange(now, lambda old: plan.relieved(old, name))
-            )
+            await rearrange(plan.relieved)
         await moving.vacate(store.links, name, say)
         # The other archivers copy what it held meanwhile.
         while problems := await _problems(config, name, list(Role)):
@@ -36,16 +44,15 @@ async def remove_machine(config: Config, name: str, say: Say) -> None:
             await asyncio.sleep(_LOOK_S)
         await moving.vacate(store.links, name, say)  # any log that was created since
         await moving.expel(access_of(config), name, through=config.own_machine.name)
-        await registry.edit(
-            lambda now: edits.rearrange(now, lambda old: plan.without_machine(old, name))
-        )
+        await rearrange(plan.without_machine)
 
 
 async def balance_replicas(config: Config, say: Say) -> None:
     if problems := await _problems(config, None, _KEEPING_DATA):
         raise SkywatchError(f"every machine must be well first: {'; '.join(problems)}")
     async with connect(config) as (store, registry):
-        layout = registry.layout or config.layout
+        layout = config_now(config, registry).layout
+        plan.require_no_leaver(layout)
         if plan.with_archivers(layout) != layout:
             say("Giving every machine an archiver")
             await registry.edit(lambda now: edits.rearrange(now, plan.with_archivers))

@@ -60,6 +60,16 @@ def first_id_of(ingest: int) -> int:
     return ingest << _COUNTER_BITS
 
 
+def next_parcel(last: Header) -> int:
+    return last.parcels[0] if isinstance(last.parcels, list) else 0
+
+
+def unrecorded_parcels(last: Header) -> list[int]:
+    """Those that a log's last entry names as still waiting on its node."""
+    ends = last.parcels[1:] if isinstance(last.parcels, list) else []
+    return [number for run in map(range, ends[::2], ends[1::2]) for number in run]
+
+
 def numbered(receptions: Array, first_id: int, shards: int = 1) -> Array:
     """The receptions in an entry's order, with their ids."""
     order = np.argsort(receptions["receiver"].astype(np.uint16), kind="stable")  # by radix

@@ -73,7 +73,7 @@ class Rig:
     async def crash(self, index):
         """Whatever the node has not committed is gone."""
         self.nodes[index].store.dead = True
-        with mock.patch.object(ingest, "LAST_COMMIT_TICKS", 0):
+        with mock.patch.object(ingest, "LAST_HOLD_TICKS", 0):
             await self.stop(index)
 
     async def connect(self, receiver=None, index=0):

@@ -368,7 +368,9 @@ async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothi
         folder = rig.nodes[0].data_dir
 
         def is_tidy():
-            return list(folder.iterdir()) == [folder / "reserve"]
+            return [each for each in folder.iterdir() if each.suffix != ".damaged"] == [
+                folder / "reserve"
+            ]
 
         reader, writer = await rig.connect("r0")
         rig.world.isolate("a")

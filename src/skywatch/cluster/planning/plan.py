@@ -63,9 +63,13 @@ def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int])
 
 def with_machine(layout: Layout, machine: Machine) -> Layout:
     """Add a machine that stores, ingests, serves and archives. A reshard gives it scorers."""
+    if machine in layout.machines:
+        raise InputError(
+            f"{machine.name} has been added already: `machines replace` writes its folder again"
+        )
     machines = [*layout.machines, machine]
     check_apart(machines)
-    placer = _Placer(machines, layout.nodes)
+    placer = _Placer([*_staying(layout), machine], layout.nodes)
     for role in (Role.STORAGE, Role.KEEPER, Role.INGEST, Role.GATEWAY):
         placer.add_next(role, machine.name)
     placer.add_archivers()
@@ -74,7 +78,7 @@ def with_machine(layout: Layout, machine: Machine) -> Layout:
 
 def with_archivers(layout: Layout) -> Layout:
     """Give an archiver to each machine that has none, as in a cluster planned with only three."""
-    placer = _Placer([m for m in layout.machines if layout.workers(m.name)], layout.nodes)
+    placer = _Placer(_staying(layout), layout.nodes)
     placer.add_archivers()
     if placer.nodes == layout.nodes:
         return layout
@@ -95,13 +99,32 @@ def with_replacement(layout: Layout, machine: Machine) -> Layout:
     return replace(layout, version=layout.version + 1, machines=machines, nodes=nodes)
 
 
+def with_leaver(layout: Layout, name: str) -> Layout:
+    """Begin a removal. The machine's ingest nodes drain, and it is given no more nodes."""
+    layout.machine(name)
+    if _leaver_of(layout) != name:
+        require_no_leaver(layout)
+    if len(layout.machines) <= REPLICAS:
+        raise InputError(f"a cluster needs at least {REPLICAS} machines: add one first")
+    return layout if layout.leaving else replace(layout, version=layout.version + 1, leaving=name)
+
+
+def require_no_leaver(layout: Layout) -> None:
+    """Replicas that are moved meanwhile could go to the machine that is about to be dropped."""
+    if leaving := _leaver_of(layout):
+        raise InputError(f"{leaving} is being removed: let `machines remove {leaving}` end first")
+
+
+def _leaver_of(layout: Layout) -> str | None:
+    """A removal that an earlier release began shows only in a machine with nothing but storage."""
+    bare = (machine.name for machine in layout.machines if not layout.workers(machine.name))
+    return layout.leaving or next(bare, None)
+
+
 def relieved(layout: Layout, name: str) -> Layout:
     """Leave a machine with only its storage, and give each of its other nodes to another."""
-    others = [machine for machine in layout.machines if machine != layout.machine(name)]
-    if len(others) < REPLICAS:
-        raise InputError(f"a cluster needs at least {REPLICAS} machines: add one first")
-    leaving = layout.workers(name)
-    placer = _Placer(others, [node for node in layout.nodes if node not in leaving])
+    layout, leaving = with_leaver(layout, name), layout.workers(name)
+    placer = _Placer(_staying(layout), [node for node in layout.nodes if node not in leaving])
     for node in leaving:
         placer.add_heir(node)
     placed = {node.name: node for node in placer.nodes}
@@ -112,14 +135,14 @@ def relieved(layout: Layout, name: str) -> Layout:
 def without_machine(layout: Layout, name: str) -> Layout:
     """For a machine whose replicas have all moved."""
     layout = relieved(layout, name)
-    machines = [machine for machine in layout.machines if machine.name != name]
-    return replace(layout, machines=machines, nodes=[n for n in layout.nodes if n.machine != name])
+    nodes = [node for node in layout.nodes if node.machine != name]
+    return replace(layout, machines=_staying(layout), nodes=nodes, leaving=None)
 
 
 def with_shards(layout: Layout, shards: int) -> Layout:
     """Begin a new generation of shards, spread over all the machines."""
     others = [node for node in layout.nodes if node.role is not Role.SCORER]
-    placer = _Placer(layout.machines, others)
+    placer = _Placer(_staying(layout), others)
     placer.add_scorers(shards)
     counts = [*layout.shard_counts, shards]
     return replace(layout, version=layout.version + 1, shard_counts=counts, nodes=placer.nodes)
@@ -136,6 +159,11 @@ def check_apart(machines: Sequence[Machine]) -> None:
                     f"{other.name} and {one.name} share a host, so their ports must be "
                     f"at least {BLOCK} apart"
                 )
+
+
+def _staying(layout: Layout) -> list[Machine]:
+    leaving = _leaver_of(layout)
+    return [machine for machine in layout.machines if machine.name != leaving]
 
 
 def _needed(receivers: int, machines: int) -> int:

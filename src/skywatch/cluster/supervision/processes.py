@@ -15,8 +15,12 @@ import psutil
 import structlog
 
 from skywatch.base.children import adopt_orphans, dying_with_parent
+from skywatch.cluster.config import NodeSpec, Role
+from skywatch.cluster.roles import rank_of
 
 STOP_GRACE_S: Final = 5.0
+INGEST_GRACE_S: Final = 75.0
+"""Longer than an ingest node's own limits on its stop, and shorter than systemd's 90 s."""
 LONGEST_RESTART_WAIT_S: Final = 5.0
 LOG_FILE_BYTES: Final = 20_000_000
 TOGETHER_S: Final = 0.03
@@ -138,18 +142,18 @@ class Child:
 
     def __init__(
         self,
-        name: str,
+        node: NodeSpec,
         folder: Path,
         launches: Launches,
-        rank: int,
         restarts: Callable[[], bool],
         changed: Callable[[], None],
     ) -> None:
-        self.name = name
+        self.name = node.name
         self.pid: int | None = None
         self.starts = 0
-        self._log_file = folder / "logs" / f"{name}.log"
-        self._launches, self._rank = launches, rank
+        self._log_file = folder / "logs" / f"{node.name}.log"
+        self._launches, self._rank = launches, rank_of(node)
+        self._grace_s = INGEST_GRACE_S if node.role is Role.INGEST else STOP_GRACE_S
         self._restarts = restarts
         self._changed = changed
         self._asked = asyncio.Event()
@@ -191,7 +195,7 @@ class Child:
         try:
             return await asyncio.shield(ended)
         finally:
-            await _stop(pid, ended)
+            await _stop(pid, ended, self._grace_s)
             self._set_pid(None)
 
     async def _wait(self, pid: int, output: asyncio.StreamReader) -> int:
@@ -204,10 +208,10 @@ class Child:
         self._changed()
 
 
-async def _stop(pid: int, ended: asyncio.Task[int]) -> None:
+async def _stop(pid: int, ended: asyncio.Task[int], grace_s: float) -> None:
     for signals in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
         for number in () if ended.done() else signals:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
-        await asyncio.wait([ended], timeout=STOP_GRACE_S)
+        await asyncio.wait([ended], timeout=grace_s)
     await ended

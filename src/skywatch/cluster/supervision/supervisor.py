@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Role
-from skywatch.cluster.roles import rank_of
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child, Launches
 from skywatch.storage.log.server.keeper import RESTART_FILE
@@ -87,12 +86,10 @@ class Supervisor:
 
     def _start(self, name: str) -> None:
         layout = self._started_on[name] = self.config.layout
-        node = layout.node(name)
         self.children[name] = Child(
-            name,
+            layout.node(name),
             self.config.folder,
             self._launches,
-            rank_of(node),
             lambda: self._restarts(name),
             self._record_pids,
         )

@@ -20,8 +20,13 @@ class Connection:
     feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
     feed: int = -1  # the one of those that is the sender's own
     spent: float = 0.0  # its token bucket of bytes, as the sweep at which that was or will be empty
+    owed: int = 0  # a hub's bytes of the last cut that have yet to be charged to that
     sent_away: bool = False
     closed: bool = False
+
+    @property
+    def is_hub(self) -> bool:
+        return isinstance(self.sender, str)
 
     @property
     def is_plain(self) -> bool:

@@ -82,10 +82,12 @@ class Cutter:
             sweep.plain[index].unread = rest
         has_hubs = False
         for connection, rest, source, frames in self._parser.parse_pieces(pieces):
-            connection.unread, connection.source = rest, source
-            if isinstance(connection.sender, str):
+            if connection.is_hub:
                 has_hubs = True
                 self._split(connection, frames)
+                listed = int(np.count_nonzero(frames["receiver"] >= 0))
+                connection.owed = len(connection.unread) * listed // max(len(frames), 1)
+            connection.unread, connection.source = rest, source
         frames = self._parser.frames
         FRAMES.inc(len(frames))
         return frames.compress(frames["receiver"] >= 0) if has_hubs else frames

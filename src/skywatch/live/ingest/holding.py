@@ -9,7 +9,7 @@ import errno
 import os
 import shutil
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 import structlog
@@ -19,7 +19,7 @@ from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
-from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
+from skywatch.core.intake.records import RECEPTION, Batch
 from skywatch.formats.receptions import Header, decode_batch, encode_entry
 
 FORMAT: Final = "held/2"
@@ -27,6 +27,8 @@ RESERVE_BYTES: Final = 32 << 20
 """For the few seconds that a node reads before its feeders have left, were it to have them all."""
 
 _SLACK_BYTES = 64 << 10  # for the file system's own records
+_PASSING_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # any other is the file's own fault
+_T = TypeVar("_T")
 _log = structlog.get_logger()
 
 
@@ -69,16 +71,10 @@ class Holding:
                     raise
                 os.truncate(self._reserve, max(left - len(data) - _SLACK_BYTES, 0))
 
-    def read(self, number: int) -> Batch:
-        """Empty if the file is damaged or gone. Raises OSError if it cannot be read just now."""
-        try:
-            data = zstandard.decompress(self._path(number).read_bytes())
-            return decode_batch(unpack(FORMAT, data, bytes))
-        except (OSError, zstandard.ZstdError, FormatError) as error:
-            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, errno.EIO):
-                raise
-            _log.error("held receptions are damaged", parcel=number, error=str(error))
-            return empty_batch()
+    def read(self, number: int) -> Batch | None:
+        """None if the file is damaged or gone. Raises OSError if it cannot be read just now."""
+        entry = _load(self._path(number), FORMAT, bytes)
+        return None if entry is None else decode_batch(entry)
 
     def numbers(self) -> list[int]:
         stems = (path.stem for path in self._folder.glob("*.parcel"))
@@ -92,19 +88,31 @@ class Holding:
     def convert_first_format(self, through: float, number: int) -> None:
         """Make parcels, from this number on, of what `held/1` files hold beyond this time."""
         for path in sorted(self._folder.glob("*.held")):
-            try:
-                cuts = unpack("held/1", zstandard.decompress(path.read_bytes()), list[_FirstCut])
-            except (zstandard.ZstdError, FormatError) as error:
-                _log.error("held receptions are damaged", file=path.name, error=str(error))
-                cuts = []
-            for cut in cuts:
+            for cut in _load(path, "held/1", list[_FirstCut]) or []:
                 if cut.through > through:
                     old, uptimes = cut.batch
                     receptions = np.zeros(len(old), RECEPTION)
                     receptions[list(old.dtype.names or ())] = old
                     self.hold(number, Batch(receptions, uptimes))
                     through, number = cut.through, number + 1
-            path.unlink()
+            path.unlink(missing_ok=True)
 
     def _path(self, number: int) -> Path:
         return self._folder / f"{number}.parcel"
+
+
+def _load(path: Path, form: str, kind: type[_T]) -> _T | None:
+    """None if the file is damaged or gone. A damaged one is renamed, so it is not read again."""
+    try:
+        stream = zstandard.ZstdDecompressor().decompressobj()  # it believes no stated length
+        data = stream.decompress(path.read_bytes())
+        if not stream.eof:
+            raise FormatError("it ends before its checksum")
+        return unpack(form, data, kind)
+    except (OSError, zstandard.ZstdError, FormatError) as error:
+        if isinstance(error, OSError) and error.errno in _PASSING_ERRORS:
+            raise
+        _log.error("held receptions are damaged", file=path.name, error=str(error))
+        with contextlib.suppress(OSError):
+            path.replace(path.with_suffix(".damaged"))
+        return None

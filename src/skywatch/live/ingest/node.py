@@ -12,10 +12,11 @@ import numpy as np
 from prometheus_client import Gauge
 
 from skywatch.cluster.config import Role
+from skywatch.cluster.health import DRAINED
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
-from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
+from skywatch.core.intake.records import BACKLOG, RECEPTION, Batch, empty_batch
 from skywatch.formats.receptions import (
     Header,
     decode_batch,
@@ -31,7 +32,7 @@ from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.ports import Ports
-from skywatch.live.ingest.recorder import Outlet, Recorder
+from skywatch.live.ingest.recorder import LostError, Outlet, Recorder
 from skywatch.live.ingest.slices import SliceServer
 from skywatch.live.ingest.sweep import Feeders
 from skywatch.storage.log import Inbox, Writer
@@ -49,9 +50,13 @@ RESTING_TICKS: Final = 150
 A slow machine often looks well as soon as its feeders have left."""
 STOP_TICKS: Final = 15
 """A stopping node waits this long for feeders to hang up, not counting a backlog."""
+LONGEST_STOP_TICKS: Final = 100
 LAST_COMMIT_TICKS: Final = 25
+"""Then what is held on its disk is left for the next start."""
+LAST_HOLD_TICKS: Final = 150
+"""It waits this long if neither its log nor its disk takes what it has read."""
 
-_LONGEST_STOP_TICKS = 100
+_LONGEST_LEAVING_TICKS = 600
 _REPORT_TICKS = 5
 _STEADY_TICKS = 25
 _TIMER_S = 0.004  # more than a timer is usually off by
@@ -90,7 +95,7 @@ class _Ingest:
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
         self._ports = Ports(node, self._feeders)
         self._unacknowledged: set[Connection] = set()
-        self._stopping = False
+        self._stopping = self._catching_up = False
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
@@ -102,6 +107,7 @@ class _Ingest:
             self._recorder.commit_each_tick(),
             self._recorder.hold_while_slow(),
             self._slices.serve(),
+            self._drain_if_removed(),
             answer_enquiries(self._node, self._feeders, self._cutter),
         )
         async with asyncio.TaskGroup() as self._group:
@@ -129,7 +135,7 @@ class _Ingest:
 
     def _feeders_problem(self) -> str | None:
         if not self._ports.are_open:
-            return "refusing feeders"
+            return "its machine is being removed" if self._is_leaving else "refusing feeders"
         alone = len(self._node.newest_layout.with_role(Role.INGEST)) == 1
         parting = self._gossip.peers.is_parting and not alone
         return "some receivers' two connections have yet to reach two nodes" if parting else None
@@ -145,7 +151,7 @@ class _Ingest:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             began = now()
-            sweep = None if self._recorder.is_full else self._feeders.sweep()
+            sweep = self._feeders.sweep() if self._stopping or not self._recorder.is_full else None
             ended = now()
             self._record(sweep, ended, math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S)
             sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
@@ -153,11 +159,19 @@ class _Ingest:
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
             self._ticks += 1
-            self._node.facts["feeders"] = len(self._feeders)
+            self._note_facts()
             if self._ticks % _REPORT_TICKS == 0:
                 await self._report(reports)
             self._ticked.set()
             await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
+
+    def _note_facts(self) -> None:
+        self._node.facts["feeders"] = len(self._feeders)
+        if lost := self._recorder.lost:
+            self._node.alarms["held"] = (
+                f"{lost:,} files of unrecorded receptions were damaged or missing, "
+                "so what only a plain Beast connection had sent in them is lost"
+            )
 
     def _record(self, sweep: Sweep | None, now: float, through: float) -> None:
         """With no sweep the sockets hold what comes, and it is later read as after a freeze."""
@@ -166,7 +180,11 @@ class _Ingest:
         if sweep is None:
             self._recorder.add(empty_batch(), through, thawing=True)
             return
-        parcels = self._recorder.add(self._cutter.cut(sweep, now), through, self._cutter.is_thawing)
+        batch = self._cutter.cut(sweep, now)
+        self._catching_up = self._stopping and bool(
+            sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
+        )
+        parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
         self._feeders.close(each for each in self._cutter.garbled if not each.closed)
         for connection in sweep.changed:
             if connection.relay:
@@ -207,20 +225,48 @@ class _Ingest:
             or (others_keep_up and (behind > HOPELESS_TICKS or is_ahead))
         )
 
+    @property
+    def _is_leaving(self) -> bool:
+        node = self._node
+        return node.machine in (node.layout.leaving, node.newest_layout.leaving)
+
+    async def _drain_if_removed(self) -> None:
+        """Its heir will start on an empty folder, so `machines remove` waits for this."""
+        while not self._is_leaving:
+            await self._tick()
+        await self._read_to_the_end(_LONGEST_LEAVING_TICKS)
+        while self._feeders or self._ports.may_admit:
+            await self._read_to_the_end(_LONGEST_LEAVING_TICKS)
+        while not self._recorder.is_empty:
+            await self._tick()
+        self._node.facts[DRAINED] = "yes"
+        await asyncio.Future()
+
     async def _stop(self) -> None:
+        await self._read_to_the_end(LONGEST_STOP_TICKS)
+        recorder = self._recorder
+        for waited in range(LAST_HOLD_TICKS):
+            if recorder.is_empty or (recorder.is_safe and waited >= LAST_COMMIT_TICKS):
+                break
+            await self._tick()
+        if not recorder.is_safe:
+            self._node.log.error("stopping with receptions that neither the log nor the disk took")
+        elif not recorder.is_empty:
+            self._node.log.error("stopping with unrecorded receptions, held for the next start")
+
+    async def _read_to_the_end(self, most_ticks: int) -> None:
+        """Send the feeders away for good, and hand all that they had sent to the recorder."""
+        if not self._stopping:
+            self._feeders.hurry()
         self._stopping, calm = True, 0
         self._ports.close()
-        for _ in range(_LONGEST_STOP_TICKS):
+        for _ in range(most_ticks):
             await self._tick()
-            calm = 0 if self._feeders.behind else calm + 1
+            calm = 0 if self._catching_up else calm + 1
             if calm > STOP_TICKS or not (self._feeders or self._ports.may_admit):
                 break
         self._feeders.close(self._feeders)
-        for _ in range(LAST_COMMIT_TICKS):
-            await self._tick()
-            if self._recorder.is_empty:
-                return
-        self._node.log.error("stopping with unrecorded receptions, held on disk for the next start")
+        await self._tick()
 
     async def _tick(self) -> None:
         self._ticked.clear()
@@ -252,7 +298,7 @@ class _Ingest:
                 try:
                     if each.relay.acknowledge(each.socket, self._recorder.is_recorded, now):
                         self._unacknowledged.add(each)
-                except OSError:
+                except (OSError, LostError):  # it will send again all that is unacknowledged
                     self._feeders.close([each])
 
     def _close_revoked(self, change: Change) -> None:

@@ -19,7 +19,7 @@ from prometheus_client import Counter, Gauge
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
-from skywatch.formats.receptions import Header
+from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
 from skywatch.live.ingest.holding import Holding
 
 FRESH_S: Final = 2.0
@@ -27,8 +27,10 @@ FRESH_S: Final = 2.0
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry. Scorers spend ten times as long on them as on live ones."""
 HOLD_AFTER_S: Final = 0.3
+KEPT_IN_MEMORY: Final = 1_000_000
+"""Receptions (48 MB) that stay in memory although they are held, in case the disk fails them."""
 MOST_IN_MEMORY: Final = 2_000_000
-"""Receptions (96 MB). It is reached only if the disk refuses them too."""
+"""Receptions (96 MB) that are not held. It is reached only if the disk refuses them too."""
 MOST_WAITING: Final = 80_000_000
 """Receptions (1 GB of disk)."""
 
@@ -65,6 +67,10 @@ class _Parcel:
         return self.backlog or self.time <= through
 
 
+class LostError(Exception):
+    """A parcel will never be recorded, since the disk did not give it back."""
+
+
 class Outlet(NamedTuple):
     commit: Callable[[Header, Batch], Awaitable[None]]
     quiet: Callable[[float], Awaitable[None]]  # says that there is nothing to commit up to a time
@@ -87,17 +93,18 @@ class Recorder:
         self._outlet, self._last, self._holding = outlet, last, holding
         self._thawing, self.every_s = False, every_s
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
-        self._next, *ends = last.parcels if isinstance(last.parcels, list) else [0]
+        self._next, named = next_parcel(last), unrecorded_parcels(last)
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
-        lacking = [*map(range, ends[::2], ends[1::2]), range(self._next, 1 << 62)]
         self._on_disk = holding.numbers()
         self._waiting: dict[int, _Parcel] = {}
-        for number in self._on_disk:
-            if any(number in each for each in lacking):
-                batch = holding.read(number)
+        self._lost: dict[int, _Parcel] = {}
+        for number in sorted({*named, *(each for each in self._on_disk if each >= self._next)}):
+            if batch := holding.read(number):
                 time = float(batch.receptions["server_time"].max(initial=0.0))
                 parcel = _Parcel.of(time, batch, backlog=True)
                 self._waiting[number] = replace(parcel, batch=None, held=True)
+            else:
+                self._lost[number] = _Parcel.of(0.0, empty_batch(), backlog=True)
         self._next = max([self._next - 1, *self._on_disk]) + 1
         WAITING.set_function(lambda: sum(parcel.count for parcel in list(self._waiting.values())))
 
@@ -118,7 +125,20 @@ class Recorder:
         return range(first, self._next)
 
     def is_recorded(self, parcels: range) -> bool:
+        """Raises LostError if they never will all be."""
+        if not self._lost.keys().isdisjoint(parcels):
+            raise LostError
         return self._waiting.keys().isdisjoint(parcels)
+
+    @property
+    def lost(self) -> int:
+        """How many parcels the disk has not given back."""
+        return len(self._lost)
+
+    @property
+    def is_safe(self) -> bool:
+        """Whether all that waits would outlast this process."""
+        return all(parcel.held for parcel in self._waiting.values())
 
     @property
     def is_empty(self) -> bool:
@@ -133,7 +153,7 @@ class Recorder:
     @property
     def is_full(self) -> bool:
         parcels = self._waiting.values()
-        in_memory = sum(parcel.count for parcel in parcels if parcel.batch)
+        in_memory = sum(parcel.count for parcel in parcels if not parcel.held)
         return in_memory > MOST_IN_MEMORY or sum(parcel.count for parcel in parcels) > MOST_WAITING
 
     async def commit_each_tick(self) -> None:
@@ -187,9 +207,12 @@ class Recorder:
             self._on_disk.append(number)
 
     def _free_memory(self) -> None:
+        kept = 0
         for parcel in self._waiting.values():
-            if parcel.held and not parcel.is_fresh(self.through):
-                parcel.batch = None
+            if parcel.held and parcel.batch and not parcel.is_fresh(self.through):
+                kept += parcel.count
+                if kept > KEPT_IN_MEMORY:
+                    parcel.batch = None
 
     def _period_of(self, through: float) -> float:
         return (through + 0.01) // self.every_s
@@ -202,7 +225,7 @@ class Recorder:
         passed = [parcel for number, parcel in due.items() if number not in taken]
         parcels = [next_number, *_ranges([number for number in waiting if number not in taken])]
         backlog = bool(passed) or self._thawing
-        batch = _listening_only_after(joined(taken.values()), passed)
+        batch = _listening_only_after(joined(taken.values()), [*passed, *self._lost.values()])
         first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
         header = Header(self._last.through, through, first_id, count, parcels, backlog)
         await self._outlet.commit(header, batch)
@@ -235,7 +258,9 @@ class Recorder:
                     _log.warning("cannot read held receptions just now", error=str(error))
                     self._room = 0
                 else:
-                    taken[number] = batch
+                    if batch is None:
+                        self._lost[number] = parcel
+                    taken[number] = batch or empty_batch()
                     self._room -= 0 if number in fresh else parcel.cost
         return taken
 
@@ -257,7 +282,8 @@ def _listening_only_after(batch: Batch, waiting: list[_Parcel]) -> Batch:
     if waiting and len(uptimes):
         newest = np.zeros(int(uptimes["receiver"].max()) + 1)
         for parcel in waiting:
-            newest[parcel.receivers[parcel.receivers < len(newest)]] = parcel.time
+            rows = parcel.receivers[parcel.receivers < len(newest)]
+            newest[rows] = np.maximum(newest[rows], parcel.time)
         uptimes["since"] = np.maximum(uptimes["since"], newest[uptimes["receiver"]])
         uptimes = uptimes.compress(uptimes["since"] < uptimes["through"])
     return batch._replace(uptimes=uptimes)

@@ -41,7 +41,7 @@ class Relay:
         """Call it after each commit. Returns whether there is more to acknowledge.
 
         An Ack that tells of nothing new keeps a feeder whose backlog waits behind others'.
-        Raises OSError if the feeder has long read none.
+        Raises OSError if the feeder has long read none, and whatever `is_recorded` does.
         """
         while self._unrecorded and is_recorded(self._unrecorded[0][0]):
             self._recorded = self._unrecorded.popleft()[1]

@@ -24,6 +24,8 @@ EARNED_BYTES: Final = 64 * 1024
 is 320 KiB a second, five times what a radio can decode."""
 SAVED_SWEEPS: Final = 64
 """The bucket holds this many sweeps' gains, so that a backlog is read at once."""
+PARTING_SWEEPS: Final = 600
+"""A connection that must end soon is given this many gains, which is ten minutes of any radio."""
 SWEEP_BYTES: Final = 16 * 1024 * 1024
 """Shared out equally among those that have more than a first read takes."""
 CONNECTIONS_PER_SENDER: Final = 4
@@ -31,6 +33,7 @@ CONNECTIONS_PER_SENDER: Final = 4
 
 _READ_BYTES = 16 * 1024  # the longest TLS record, so that none is left half read
 _LEAST_CHARGE = 256  # bytes, for a read
+_WIDE_BYTES = 4 * 1024 * 1024  # Linux allows half of the largest `tcp_rmem`, usually 3 MiB
 _UNREAD = operator.attrgetter("unread")
 
 
@@ -39,7 +42,8 @@ class Feeders:
 
     def __init__(self) -> None:
         self.behind = False  # the last sweep left some bytes unread
-        self._sweeps = 0
+        self.busy = False  # the last sweep got more from some connection than a radio hears
+        self._sweeps, self._saved = 0, SAVED_SWEEPS
         self._poller = select.epoll()  # of those that are not plain
         self._reader = DirectReader(_READ_BYTES)
         self._plain: tuple[Connection, ...] | None = None  # None after a change
@@ -58,7 +62,9 @@ class Feeders:
         others = self._by_sender[connection.sender]
         self.close(others[: 1 - CONNECTIONS_PER_SENDER])
         others.append(connection)
-        connection.spent = self._sweeps
+        connection.spent = self._sweeps - (self._saved - SAVED_SWEEPS)
+        if connection.is_hub:
+            _widen(connection.socket)
         self._open[connection.socket.fileno()] = connection
         self._changed[connection], self._plain = None, None
         if not connection.is_plain:
@@ -86,9 +92,17 @@ class Feeders:
             room -= len(data)
         for connection, data in first.items():
             connection.unread += data
+        self.busy = any(len(data) == _READ_BYTES for data in first.values())
         self._read_backlogs([c for c, data in first.items() if self._may_have_more(c, data)], room)
         changed, self._changed = self._changed, {}
         return Sweep(list(first | changed), self.behind, plain, reads)
+
+    def hurry(self) -> None:
+        """From now on, let each connection deliver its backlog at once."""
+        self._saved = SAVED_SWEEPS + PARTING_SWEEPS
+        for connection in self:
+            connection.spent -= PARTING_SWEEPS
+            _widen(connection.socket)
 
     def send_away(self, connections: Iterable[Connection]) -> None:
         """Tell their feeders to go elsewhere. Plain Beast is read to its end, or some is lost."""
@@ -139,15 +153,15 @@ class Feeders:
     def _may_have_more(self, connection: Connection, data: bytes) -> bool:
         """Whether to read it again in this sweep. If so, the read is charged to its bucket.
 
-        Over TLS, a read gives one record however many have come.
+        Over TLS, a read gives one record however many have come. A hub is charged only once its
+        bytes are parsed, for those that were its listed receivers'.
         """
         size = len(data)
         if size < _READ_BYTES and not (size and isinstance(connection.socket, ssl.SSLSocket)):
             return False
-        earned = EARNED_BYTES * max(len(connection.feeds), 1)
-        connection.spent = (
-            max(connection.spent, self._sweeps - SAVED_SWEEPS) + max(size, _LEAST_CHARGE) / earned
-        )
+        charge = connection.owed if connection.is_hub else max(size, _LEAST_CHARGE)
+        earned, connection.owed = EARNED_BYTES * max(len(connection.feeds), 1), 0
+        connection.spent = max(connection.spent, self._sweeps - self._saved) + charge / earned
         self.behind |= connection.spent >= self._sweeps
         return connection.spent < self._sweeps
 
@@ -158,3 +172,13 @@ class Feeders:
             self._poller.unregister(connection.socket)
         connection.socket.close()
         connection.closed, self._changed[connection], self._plain = True, None, None
+
+
+def _widen(link: socket.socket) -> None:
+    """A sweep can read little more than the socket holds, and the kernel may never enlarge that.
+
+    A low-water mark makes it do so. SO_RCVBUF would not pass `rmem_max`, usually 208 KiB.
+    """
+    with contextlib.suppress(OSError):
+        for size in (_WIDE_BYTES, 1):
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)

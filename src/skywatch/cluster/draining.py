@@ -1,0 +1,56 @@
+"""Waiting until a machine that is being removed holds no reception that its logs lack."""
+
+import asyncio
+from typing import Final
+
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster.clock import uptime
+from skywatch.cluster.config import Config, NodeSpec, Role
+from skywatch.cluster.health import DRAINED, NodeStatus, problems_of
+from skywatch.cluster.logs import reception_log
+from skywatch.cluster.supervision.control import read_status
+from skywatch.formats.receptions import decode_header, unrecorded_parcels
+from skywatch.storage.log import Store
+from skywatch.storage.log.server.moving import Say
+
+SILENT_S: Final = 15.0
+"""A node that has not answered for this long is not just restarting, or busy."""
+
+_LOOK_S: Final = 1.0
+
+
+async def wait_until_drained(config: Config, store: Store, machine: str, say: Say) -> None:
+    """Raises SkywatchError if the machine may hold some, and is in no state to record them."""
+    specs = [node for node in config.layout.workers(machine) if node.role is Role.INGEST]
+    names, heard = {spec.name for spec in specs}, uptime()
+    while True:
+        status = await asyncio.to_thread(read_status, config)
+        waiting = [n for n in status.nodes if n.name in names and DRAINED not in n.facts]
+        if not waiting:
+            return
+        if answering := [node for node in waiting if node.facts]:
+            heard = uptime()
+        elif uptime() - heard > SILENT_S:
+            break
+        say(f"Waiting for {_state_of(answering or waiting)}")
+        await asyncio.sleep(_LOOK_S)
+    is_up = any(each.name == machine and each.layout_version for each in status.machines)
+    if all(each.name != machine for each in status.machines):
+        raise SkywatchError(status.problems[0])  # it is this machine's supervisor that is silent
+    if is_up or any([await _has_backlog(store, spec) for spec in specs]):
+        raise SkywatchError(
+            f"{machine} may hold receptions that are not yet recorded, and "
+            f"{_state_of(waiting) if is_up else 'does not answer'}. Start it and run this again, "
+            "or give them up with --lose-backlog"
+        )
+    say(f"{machine} does not answer, so it is taken for dead. Its logs name no backlog")
+
+
+def _state_of(nodes: list[NodeStatus]) -> str:
+    return next(iter(problems_of(nodes)), nodes[0].name)
+
+
+async def _has_backlog(store: Store, ingest: NodeSpec) -> bool:
+    log = await store.log(reception_log(ingest.index))
+    last = await log.last()
+    return bool(last and unrecorded_parcels(decode_header((await log.get(last)).data)))

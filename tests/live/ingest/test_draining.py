@@ -1,0 +1,123 @@
+"""A node that is stopped, or whose machine is removed, first takes in what was sent to it."""
+
+import asyncio
+import errno
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster import draining
+from skywatch.cluster.health import DRAINED, MachineStatus, NodeHealth, node_status
+from skywatch.cluster.registry import Change
+from skywatch.cluster.supervision.processes import INGEST_GRACE_S
+from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest import recorder
+from skywatch.live.ingest.holding import Holding
+from tests.core.intake.streams import beast
+from tests.live.ingest.rig import Rig, until
+from tests.live.ingest.test_node import messages
+
+
+def test_the_supervisor_outwaits_the_longest_stop():
+    assert (
+        ingest.LONGEST_STOP_TICKS + ingest.LAST_HOLD_TICKS
+    ) * ingest.TICK_S < 0.7 * INGEST_GRACE_S
+
+
+async def test_a_stop_reads_a_backlog_that_the_usual_rate_would_take_a_minute_over():
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        writer.write(beast(bytes(14)) * 900_000 + messages([7]))
+        writer.close()
+        await rig.stop()
+    assert rig.serials(0) == [7]
+
+
+async def test_a_stop_waits_for_a_backlog_that_never_fills_the_socket(monkeypatch):
+    monkeypatch.setattr(ingest, "STOP_TICKS", 5)
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        stopping = asyncio.create_task(rig.stop())
+        for serial in range(30):
+            writer.write(beast(bytes(14)) * 800 + messages([serial]))
+            await asyncio.sleep(0.1)
+        writer.close()
+        await stopping
+    assert rig.serials(0) == list(range(30))
+
+
+async def test_a_stop_waits_while_neither_the_log_nor_the_disk_has_what_was_read(monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(Holding, "hold", refuse)
+    monkeypatch.setattr(ingest, "LAST_COMMIT_TICKS", 1)
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        rig.world.isolate("a")
+        writer.write(messages([1]))
+        writer.close()
+        stopping = asyncio.create_task(rig.stop())
+        await asyncio.sleep(3)
+        rig.world.cuts.clear()
+        await stopping
+    assert rig.serials(0) == [1]
+
+
+@pytest.fixture
+async def backlogged(monkeypatch):
+    """Its node has read 8,000 receptions, and records a few of them in each tick."""
+    monkeypatch.setattr(recorder, "OLD_RECEPTIONS", 100)
+    monkeypatch.setattr(draining, "_LOOK_S", 0.05)
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        writer.write(messages(range(8000)))
+        writer.close()
+        await until(lambda: any(header.backlog for header in rig.headers()))
+        yield rig
+
+
+def wait_until_drained(rig, monkeypatch, health, is_up=True):
+    def read_status(config):
+        machines = [MachineStatus(name="a", layout_version=is_up)]
+        return SimpleNamespace(
+            machines=machines, nodes=[node_status(config, rig.specs[0], 1, health())]
+        )
+
+    monkeypatch.setattr(draining, "read_status", read_status)
+    return draining.wait_until_drained(rig.config, rig.world.store(), "a", print)
+
+
+async def test_a_removal_waits_until_all_that_the_machine_read_is_recorded(backlogged, monkeypatch):
+    rig, node = backlogged, backlogged.nodes[0]
+    rig.registry.apply(Change(layout=replace(node.layout, version=2, leaving="a")))
+    await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([], dict(node.facts)))
+    assert len(rig.serials(0)) == 8000
+    await rig.stop()
+    await rig.start(wait=False)
+    await until(lambda: DRAINED in rig.nodes[0].facts)
+    with pytest.raises(ConnectionRefusedError):
+        await rig.connect("r0")
+
+
+@pytest.mark.parametrize("is_up", [True, False])
+async def test_a_removal_refuses_a_silent_node_that_has_a_backlog(backlogged, monkeypatch, is_up):
+    monkeypatch.setattr(draining, "SILENT_S", 0.1)
+    await backlogged.crash(0)
+    with pytest.raises(SkywatchError, match="--lose-backlog"):
+        await wait_until_drained(backlogged, monkeypatch, lambda: NodeHealth(["stopped"]), is_up)
+
+
+async def test_a_dead_machine_with_no_backlog_is_not_waited_for(monkeypatch):
+    monkeypatch.setattr(draining, "SILENT_S", 0.1)
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        writer.write(messages([1]))
+        writer.close()
+        await rig.stop()
+        assert await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([]), False) is None
