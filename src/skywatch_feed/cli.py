@@ -2,7 +2,6 @@ import asyncio
 import contextlib
 import logging
 import signal
-import sqlite3
 import ssl
 import uuid
 from pathlib import Path
@@ -13,7 +12,7 @@ from skywatch_feed.feeder import Feeder
 from skywatch_feed.network import Address
 from skywatch_feed.spool import Spool, SpoolError
 
-_FILE = click.Path(dir_okay=False, path_type=Path)
+_FILE = click.Path(dir_okay=False, readable=False, path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
@@ -41,7 +40,7 @@ _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
     "--spool",
     type=_FILE,
     required=True,
-    help="The file that keeps frames until they are recorded.",
+    help="The file that keeps frames until they are recorded. Others are made beside it.",
 )
 @click.option("--spool-mb", type=click.IntRange(1), default=1000, show_default=True)
 @click.option(
@@ -72,10 +71,8 @@ def command(
     try:
         with contextlib.closing(Spool(spool, spool_mb * 10**6)) as opened:
             asyncio.run(_run(Feeder(secret, opened, targets, tls), decoder))
-    except* SpoolError as errors:
-        raise click.ClickException(str(errors.exceptions[0])) from None
-    except* sqlite3.Error as errors:
-        raise click.ClickException(f"cannot write the spool: {errors.exceptions[0]}") from None
+    except SpoolError as error:
+        raise click.ClickException(str(error)) from None
 
 
 async def _run(feeder: Feeder, decoder: Address) -> None:

@@ -3,16 +3,19 @@
 import asyncio
 import itertools
 import logging
+import math
 import random
 import secrets
 import ssl
-import time
 from collections import deque
 from collections.abc import Sequence
 from typing import Final
 
+from msgspec.structs import replace
+
 from skywatch_feed.decoder import PIECE_S, listen
 from skywatch_feed.network import CONNECT_S, Address, cause_of, connection
+from skywatch_feed.segments import Held
 from skywatch_feed.spool import Spool
 from skywatch_feed.wire import Ack, Hello, Piece, Welcome, encode, receive
 
@@ -48,7 +51,7 @@ class Feeder:
                 group.create_task(job)
 
     def _keep(self, data: bytes) -> None:
-        was_full, self._full = self._full, not self._spool.add(data, time.time())
+        was_full, self._full = self._full, not self._spool.add(data)
         if self._full and not was_full:
             _log.error("the spool is full, so new frames are being dropped")
         self._changed.set()
@@ -56,7 +59,7 @@ class Feeder:
     async def _save(self) -> None:
         while True:
             await asyncio.sleep(SAVE_S)
-            if self._spool.waited_s(time.time()) > ANSWER_S + PIECE_S:
+            if self._spool.waited_s() > ANSWER_S + PIECE_S:
                 self._spool.save()
 
     async def _forward(self) -> None:
@@ -65,7 +68,9 @@ class Feeder:
         for target in itertools.cycle(self._targets):
             try:
                 async with connection(target, self._tls) as (reader, writer):
-                    writer.write(encode(self._hello))
+                    writer.write(
+                        encode(replace(self._hello, sent_s=self._spool.clock.now().uptime_s))
+                    )
                     async with asyncio.timeout(CONNECT_S):
                         if refusal := (await receive(reader, Welcome)).refusal:
                             raise ConnectionError(refusal)
@@ -87,9 +92,11 @@ class _Session:
         self._spool, self._changed = spool, changed
         self._sent: deque[tuple[int, int]] = deque()  # the number and size of each piece in flight
         self._answer_s = ANSWER_S / 2
+        self._node_lead_s = -math.inf  # of the node's clock over this one's uptime, or more
 
     async def run(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._sent.clear()
+        self._node_lead_s = -math.inf
         self._answer_s = min(2 * self._answer_s, _LONGEST_ANSWER_S)
         async with asyncio.timeout(None) as self._patience, asyncio.TaskGroup() as group:
             group.create_task(self._send(writer))
@@ -104,21 +111,27 @@ class _Session:
             if has_room and (pieces := self._spool.after(number, 16)):
                 if not self._sent:
                     self._expect_ack(True)
-                now, number = time.time(), pieces[-1].number
+                number = pieces[-1].number
                 self._sent += ((piece.number, len(piece.data)) for piece in pieces)
-                writer.write(
-                    b"".join(encode(Piece(p.number, abs(now - p.time), p.data)) for p in pieces)
-                )
+                writer.write(b"".join(map(self._encode, pieces)))
             else:
                 await self._changed.wait()
 
+    def _encode(self, held: Held) -> bytes:
+        clock = self._spool.clock
+        now = clock.now()
+        age_s, is_sure = clock.age_s(held.heard, now), held.heard.boot == now.boot
+        sent_after = max(now.uptime_s + self._node_lead_s, 0.0)
+        return encode(Piece(held.number, age_s, held.data, now.uptime_s, sent_after, is_sure))
+
     async def _hear(self, reader: asyncio.StreamReader) -> None:
         while True:
-            recorded = (await receive(reader, Ack)).recorded
-            while self._sent and self._sent[0][0] <= recorded:
+            ack = await receive(reader, Ack)
+            self._node_lead_s = ack.time - self._spool.clock.now().uptime_s
+            while self._sent and self._sent[0][0] <= ack.recorded:
                 self._sent.popleft()
                 self._answer_s = ANSWER_S
-            self._spool.recorded(recorded)
+            self._spool.recorded(ack.recorded)
             self._expect_ack(bool(self._sent))
             self._changed.set()
 

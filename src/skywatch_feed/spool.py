@@ -1,92 +1,202 @@
 """The pieces that are not yet known to be recorded.
 
 They are usually acknowledged within a second, and never leave memory. Only those that wait longer
-go to an SQLite file, since volunteers keep it on SD cards that wear out.
+go to the disk, since volunteers have SD cards that wear out. They are added to one file, which is
+renamed when it has grown and deleted when it is recorded, so a full disk can always be emptied.
+Once it is open, no fault of the disk stops the spool.
 """
 
-import sqlite3
+import contextlib
+import errno
+import fcntl
+import logging
+import math
+import os
 from collections import deque
-from itertools import islice
+from itertools import accumulate, islice
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final
 
-_VERSION: Final = 1
-_SCHEMA: Final = "create table pieces (number integer primary key, time real, data blob);"
+from skywatch_feed import first_spool
+from skywatch_feed.moments import Clock, Moment
+from skywatch_feed.segments import Held, Segment
+
+SEGMENT_BYTES: Final = 1_000_000
+MOST_UNSAVED_BYTES: Final = 16_000_000
+"""Kept in memory while the disk refuses them."""
+
+_DISK_FAULTS = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS)
+_log = logging.getLogger(__name__)
 
 
 class SpoolError(Exception):
     """The message is for the volunteer."""
 
 
-class Held(NamedTuple):
-    number: int
-    time: float
-    data: bytes
-
-
 class Spool:
     def __init__(self, path: Path, most_bytes: int) -> None:
-        self._most_bytes = most_bytes
-        self._recent: deque[Held] = deque()  # all newer than those in the file
+        self._path, self._most_bytes = path, most_bytes
+        self._recent: deque[Held] = deque()  # all newer than those on the disk
+        self._recent_bytes, self._is_refused = 0, False
+        self._sealed: deque[Segment] = deque()
+        self._closing = contextlib.ExitStack()
         try:
-            path.parent.mkdir(parents=True, exist_ok=True)
-            self._db = sqlite3.connect(path, timeout=0)
-            self._db.executescript("pragma locking_mode = exclusive; pragma journal_mode = wal;")
-            if not (version := self._one("pragma user_version")):
-                self._db.executescript(
-                    f"begin; {_SCHEMA} pragma user_version = {_VERSION}; commit;"
-                )
-            elif version != _VERSION:
-                raise SpoolError(f"{path} is a spool of version {version}, not {_VERSION}")
-            self.bytes = self._one("select coalesce(sum(length(data)), 0) from pieces")
-            self._last = self._last_saved = self._one("select coalesce(max(number), 0) from pieces")
-        except (OSError, sqlite3.Error) as error:
-            raise SpoolError(f"cannot use {path} as a spool: {error}") from error
+            self._take_over()
+        except OSError as error:
+            if error.errno not in _DISK_FAULTS:
+                self._closing.close()
+                raise SpoolError(f"cannot use {path} as a spool: {error}") from error
+            self._note_refusal(error)
+        with contextlib.suppress(OSError):
+            self._sealed += _sealed_beside(path)
+        self._open = Segment(path)
+        left = self._open.pieces
+        self._open.last = max((piece.number for piece in left if piece.data), default=0)
+        self._recorded = max((piece.number for piece in left if not piece.data), default=0)
+        self._marked = self._recorded  # as the open file says
+        self._last = max(
+            first_spool.LAST_NUMBER, self._recorded, *(each.last for each in self._segments)
+        )
+        self.clock = Clock(self._newest())
+        if self._open.is_unread and not left:
+            self._start_afresh()
+        self.recorded(0)
+
+    @property
+    def _segments(self) -> list[Segment]:
+        return [*self._sealed, self._open]
 
     def close(self) -> None:
-        self.save()
-        self._db.close()
+        with self._closing:
+            self.save()
 
-    def add(self, data: bytes, now: float) -> bool:
+    def add(self, data: bytes) -> bool:
         """False if the spool is full."""
-        if self.bytes + len(data) > self._most_bytes:
+        if self.bytes + len(data) > self._most_bytes or (
+            self._is_refused and self._recent_bytes + len(data) > MOST_UNSAVED_BYTES
+        ):
             return False
         self._last += 1
-        self._recent.append(Held(self._last, now, data))
-        self.bytes += len(data)
+        self._recent.append(Held(self._last, self.clock.now(), data))
+        self._recent_bytes += len(data)
         return True
 
-    def waited_s(self, now: float) -> float:
-        """The age of the oldest piece that is only in memory."""
-        return abs(now - self._recent[0].time) if self._recent else 0.0
+    @property
+    def bytes(self) -> int:
+        return self._recent_bytes + sum(segment.bytes for segment in self._segments)
+
+    def waited_s(self) -> float:
+        """The age of the oldest piece, which is infinite if that is on the disk."""
+        if self._sealed or self._open.last:
+            return math.inf
+        return self._recent[0].heard.until(self.clock.now()) if self._recent else 0.0
 
     def save(self) -> None:
-        """Write every piece that is in memory, and forget for good those that are recorded."""
-        self._db.executemany(
-            "insert into pieces (number, time, data) values (?, ?, ?)", self._recent
-        )
-        self._db.commit()
-        if self._recent:
-            self._last_saved = self._recent[-1].number
-            self._recent.clear()
+        """Write how far the cluster has got, and every piece that is in memory."""
+        try:
+            while self._recent:
+                sizes = accumulate(len(piece.data) for piece in self._recent)
+                self._write(max(sum(size <= self._segment_bytes for size in sizes), 1))
+            if self._marked < self._recorded and (self._sealed or self._open.last):
+                self._write(0)
+                self._marked = self._recorded
+        except OSError as error:
+            self._note_refusal(error)
 
     def after(self, number: int, count: int) -> list[Held]:
-        if number < self._last_saved:
-            query = "select number, time, data from pieces where number > ? order by number limit ?"
-            return [Held(*row) for row in self._db.execute(query, (number, count))]
+        number = max(number, self._recorded)
+        for segment in self._segments:
+            if segment.last > number:
+                if pieces := segment.after(number, count):
+                    return pieces
+                segment.last = number  # the rest of it is damaged
+            segment.close()
+        self.recorded(0)
         return list(islice((piece for piece in self._recent if piece.number > number), count))
 
     def recorded(self, number: int) -> None:
         """Drop every piece up to this one."""
-        if self._last_saved:
-            where = "from pieces where number <= ?"
-            self.bytes -= self._one(f"select coalesce(sum(length(data)), 0) {where}", number)
-            self._db.execute(f"delete {where}", (number,))
-            if number >= self._last_saved:
-                self._db.commit()
-                self._last_saved = 0
+        self._recorded = max(self._recorded, number)
+        while self._sealed and self._sealed[0].last <= self._recorded:
+            self._sealed.popleft().remove()
+        if self._open.bytes and not self._sealed and self._open.last <= self._recorded:
+            self._start_afresh()
         while self._recent and self._recent[0].number <= number:
-            self.bytes -= len(self._recent.popleft().data)
+            self._recent_bytes -= len(self._recent.popleft().data)
 
-    def _one(self, query: str, *values: object) -> int:
-        return int(self._db.execute(query, values).fetchone()[0])
+    @property
+    def _segment_bytes(self) -> int:
+        return min(SEGMENT_BYTES, self._most_bytes // 8)
+
+    def _take_over(self) -> None:
+        path, lock = self._path, Path(f"{self._path}-lock")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        start = b""
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            start = file.read(64)
+        if start and not lock.exists() and start.isascii() and b"\0" not in start:
+            raise FileExistsError("it is a text file")
+        held = self._closing.enter_context(lock.open("a"))
+        try:
+            fcntl.flock(held, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BlockingIOError("another feeder is using it") from None
+        if start.startswith(first_spool.SIGNATURE):
+            first_spool.take_over(path, Path(f"{path}.sqlite"))
+        if not path.exists():
+            path.touch()
+
+    def _newest(self) -> Moment | None:
+        for segment in reversed(self._segments):
+            if not isinstance(segment, first_spool.FirstSpool):
+                for piece in reversed(segment.pieces):
+                    if piece.data:
+                        return piece.heard
+        return None
+
+    def _write(self, count: int) -> None:
+        pieces = list(islice(self._recent, count))
+        if pieces and self._open.last and self._open.bytes >= self._segment_bytes:
+            self._open.path = self._path.rename(f"{self._path}.{self._open.last}")
+            self._sealed.append(self._open)
+            self._open, self._marked = Segment(self._path), 0
+        is_new = not self._open.bytes
+        self._open.append(pieces or [Held(self._recorded, self.clock.now(), b"")])
+        for piece in pieces:
+            self._recent_bytes -= len(self._recent.popleft().data)
+            self._open.last = piece.number
+        if is_new:
+            _sync(self._path.parent)
+        self._is_refused = False
+
+    def _start_afresh(self) -> None:
+        self._open.remove()
+        with contextlib.suppress(OSError):
+            self._path.touch()
+        self._open = Segment(self._path)
+
+    def _note_refusal(self, error: OSError) -> None:
+        if not self._is_refused:
+            _log.error("cannot write the spool, so frames are kept in memory alone: %s", error)
+        self._is_refused = True
+
+
+def _sealed_beside(path: Path) -> list[Segment]:
+    """Oldest first. Each is named for the number of its last piece."""
+    prefix = f"{path.name}."
+    ends = {
+        each.name.removeprefix(prefix): each
+        for each in path.parent.iterdir()
+        if each.name.startswith(prefix)
+    }
+    numbers = sorted(int(end) for end in ends if end.isdecimal())
+    first = [first_spool.FirstSpool(ends["sqlite"])] if "sqlite" in ends else []
+    return [*first, *(Segment(ends[str(n)], n) for n in numbers if n > first_spool.LAST_NUMBER)]
+
+
+def _sync(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

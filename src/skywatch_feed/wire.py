@@ -20,6 +20,7 @@ class Hello(msgspec.Struct, frozen=True):
     spool: int  # names this run of numbers
     format: Literal["relay/1"] = "relay/1"
     ack_s: float = 0.0  # the least time between Acks, which cost the node a write each
+    sent_s: float | None = None  # the feeder's uptime
 
 
 class Welcome(msgspec.Struct, frozen=True):
@@ -30,12 +31,16 @@ class Welcome(msgspec.Struct, frozen=True):
 
 class Piece(msgspec.Struct, frozen=True, array_like=True):
     number: int
-    age_s: float  # since the feeder got it from the decoder
+    age_s: float  # from when the feeder got it from the decoder until it sent it
     data: bytes  # whole Beast frames
+    sent_s: float | None = None  # the feeder's uptime, which shows how long it then queued
+    sent_after: float = 0.0  # the last Ack's `time`, and as long as had passed since that came
+    is_sure: bool = True  # false if its age spans a reboot
 
 
 class Ack(msgspec.Struct, frozen=True, array_like=True):
     recorded: int  # every piece up to this one that was sent on this connection
+    time: float = 0.0  # the node's
 
 
 def encode(message: Hello | Welcome | Piece | Ack) -> bytes:

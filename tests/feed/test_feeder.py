@@ -15,7 +15,7 @@ from skywatch_feed import feeder
 from skywatch_feed.decoder import whole_frames
 from skywatch_feed.feeder import Feeder
 from skywatch_feed.network import Address
-from skywatch_feed.spool import Spool, SpoolError
+from skywatch_feed.spool import Spool
 from tests.core.intake.streams import beast, position, real_capture
 from tests.live.ingest.rig import Rig, until
 from tests.support.cluster import uuid_of
@@ -86,11 +86,11 @@ async def test_nothing_is_written_to_the_disk_while_the_cluster_keeps_up(tmp_pat
     monkeypatch.setattr(feeder, "SAVE_S", 0.1)
     monkeypatch.setattr(feeder, "ANSWER_S", 30.0)
     async with Rig() as rig, feeding(rig, tmp_path / "spool") as (decoder, spool):
-        before = [path.read_bytes() for path in sorted(tmp_path.glob("spool-*"))]
+        before = [path.stat().st_mtime_ns for path in sorted(tmp_path.iterdir())]
         for _ in range(3):
             await decoder.hear(10)
         await until(lambda: len(rig.serials(1)) == 30 and not spool.bytes)
-        assert [path.read_bytes() for path in sorted(tmp_path.glob("spool-*"))] == before != []
+        assert [path.stat().st_mtime_ns for path in sorted(tmp_path.iterdir())] == before != []
 
 
 def test_whole_frames_are_those_that_the_cluster_parses_wherever_reads_end():
@@ -148,13 +148,3 @@ async def test_tls_needs_the_clusters_authority_and_a_known_uuid(tmp_path, caplo
         async with feeding(rig, tmp_path / "spool", trusting) as (decoder, _):
             await decoder.hear(3)
             await until(lambda: rig.serials(1) == [0, 1, 2])
-
-
-def test_a_spool_has_a_limit_and_one_user_and_leaves_other_files_alone(tmp_path):
-    spool = Spool(tmp_path / "spool", 10)
-    assert [spool.add(bytes(size), 0.0) for size in (6, 6, 4)] == [True, False, True]
-    (tmp_path / "notes").write_text("not a database, " * 20)
-    for name in ("spool", "notes"):
-        with pytest.raises(SpoolError, match="cannot use"):
-            Spool(tmp_path / name, 10)
-    assert (tmp_path / "notes").read_text() == "not a database, " * 20

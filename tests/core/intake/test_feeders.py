@@ -152,3 +152,38 @@ def test_two_stations_are_told_from_two_connections_of_one(uptimes_s, first_addr
             node.compare(feed, station, now)
         described = [node.describe(feed, now) for node in nodes]
     assert [node.conditions(0, now)[0] for node in nodes] == [reason, reason]
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_a_backlog_from_a_line_that_was_only_slow_is_no_flood(clocked):
+    heard, addresses = traffic(200, 500, heard_share=1.0)
+    queued = np.minimum(START + 15 + 5 * (heard - START - 15), START + 185)
+    frames = frames_of(
+        flushed(np.maximum(heard, queued)), counter(heard) * clocked, addresses=addresses
+    )
+    assert not np.any(take_all(frames).receptions["flags"] & (EXCESS | HEARSAY))
+
+
+def test_a_backlog_that_is_the_first_thing_sent_is_no_flood():
+    heard, addresses = traffic(590, 120, heard_share=1.0)
+    frames = frames_of(
+        flushed(START + 590 + (heard - START) / 60), counter(heard), addresses=addresses
+    )
+    assert not np.any(take_all(frames).receptions["flags"] & (EXCESS | HEARSAY))
+
+
+@pytest.mark.parametrize("is_one_station", [True, False])
+def test_a_connection_that_stays_behind_is_told_from_a_station_with_a_like_counter(is_one_station):
+    nodes, feed = [Intake(), Intake()], np.zeros(1, np.int64)
+    heard, addresses = traffic(90, 20)
+    late = flushed(heard + 12 * (heard > START + 15))
+    streams = [
+        frames_of(flushed(heard), counter(heard), addresses=addresses),
+        frames_of(late, counter(heard) + (not is_one_station), addresses=addresses),
+    ]
+    for now in START + np.arange(1, 90):
+        for node, frames in zip(nodes, streams, strict=True):
+            node.take(frames[np.ceil(frames["server_time"]) == now], now)
+        for node, other in (nodes, nodes[::-1]):
+            node.compare(feed, other.describe(feed, now), now)
+    assert any(node.quarantined() for node in nodes) != is_one_station

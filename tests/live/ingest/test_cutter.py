@@ -75,3 +75,71 @@ def test_a_spool_keeps_its_age_and_is_charged_to_the_hours_that_it_covers():
 def test_a_relay_that_breaks_the_protocol_is_reported(data):
     cutter, connection = Cutter(0, None), Connection(None, 0, Relay(Hello("", 0)))
     assert not len(cut(cutter, connection, data, 0)) and cutter.garbled == [connection]
+
+
+def test_a_spool_that_queues_on_a_slow_line_keeps_its_age():
+    cutter, connection = Cutter(0, None), Connection(None, 0, Relay(Hello("", 0, sent_s=70.0)))
+    cut(cutter, connection, b"", 0)
+    for second in range(1, 17):
+        piece = Piece(second, 40.0 - 2 * second, heard(2 * second), sent_s=70.0)
+        (reception,) = cut(cutter, connection, encode(piece), second)
+        assert second - reception["lag_s"] == pytest.approx(2 * second - 40, abs=0.02)
+
+
+@pytest.mark.parametrize("step_s", [-30, 30])
+def test_a_relays_pieces_are_dated_rightly_when_one_clock_has_stood_still(step_s):
+    relay = Relay(Hello("", 0, sent_s=70.0))
+    relay.ages_s([], START)
+    piece = Piece(1, 0.5, b"", sent_s=110.0 + step_s, sent_after=START + 39.9)
+    assert relay.ages_s([piece], START + 40) == pytest.approx([0.55], abs=0.06)
+
+
+def test_what_was_spooled_before_a_reboot_is_of_uncertain_age():
+    cutter, connection = Cutter(0, None), Connection(None, 0, Relay(Hello("", 0)))
+    pieces = (Piece(n, 100.0 - n, heard(n), is_sure=False) for n in range(20))
+    assert set(cut(cutter, connection, b"".join(map(encode, pieces)), 0)["flags"] % YOUNG) == {
+        BACKLOG
+    }
+
+
+def test_a_spool_that_is_dated_before_what_its_feed_last_sent_is_no_flood():
+    cutter, connection = Cutter(0, None), Connection(None, 0, Relay(Hello("", 0)))
+    cut(cutter, connection, encode(Piece(0, 0.0, heard(0))), 0)
+    pieces = (Piece(n, 3625.0 - n, heard(n) + beast(position(n))) for n in range(1, 25))
+    flags = cut(cutter, connection, b"".join(map(encode, pieces)), 25)["flags"]
+    assert len(flags) == 48 and not np.any(flags & EXCESS)
+
+
+@pytest.mark.parametrize("at_once", [1, 20])
+def test_a_receiver_that_dials_quickly_gets_no_fresh_allowances(at_once):
+    cutter, connections, admitted = Cutter(0, None), [], 0
+    for sweep in range(20 // at_once):
+        for _ in range(at_once):
+            addresses = range(first := len(connections) * 4000, first + 4000)
+            connections.append(
+                Connection(None, 0, unread=b"".join(beast(position(a)) for a in addresses))
+            )
+        for each in connections[:-4]:
+            each.closed = True
+        changed = connections[: -at_once - 5 : -1]
+        flags = cutter.cut(Sweep(changed), START + sweep / 5).receptions["flags"]
+        admitted += np.count_nonzero(flags & EXCESS == 0)
+    assert 4000 <= admitted < 4 * 4100 and len(cutter.feeds.all_open()[0]) == 4
+
+
+def test_a_quarantine_holds_on_a_new_connection_and_ends_on_time():
+    cutter, flooding, new = Cutter(0, None), Connection(None, 0), Connection(None, 0)
+    cut(cutter, flooding, beast(POSITION) * 5000, 0)
+    hearsay = [
+        cut(cutter, new, beast(POSITION), second)["flags"][0] & HEARSAY for second in range(1, 33)
+    ]
+    assert all(hearsay[:29]) and not any(hearsay[30:])
+
+
+def test_a_hub_pays_only_for_its_listed_receivers():
+    cutter, hub = (
+        Cutter(0, lambda _hub, source: 0 if source == 1 else None),
+        Connection(None, "north"),
+    )
+    data = b"".join(b"\x1a\xe3" + source.to_bytes(8) + beast(POSITION) for source in range(1, 11))
+    assert len(cut(cutter, hub, data, 0)) == 1 and hub.owed == len(data) // 10

@@ -526,3 +526,32 @@ async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted(
     assert (rig.serials(1), rig.serials(2)) == ([1, 2, 3], [1])
     assert node.hubs == {"north": HubState(2, {uuid_of("r3")[:8]: 1})}
     assert set(node.receivers) == {1, 2}
+
+
+async def test_a_quarantine_follows_its_receiver_to_another_node():
+    async with Rig(nodes=2) as rig, asyncio.timeout(25):
+        reader, writer = await rig.connect("r0")
+        writer.write(messages([1]) * 5000)
+        writer.write_eof()
+        await closed(reader)
+        _, writer = await rig.connect("r0", 1)
+        bus = rig.world.store().bus
+        while not (state := await ask_about(bus, 0)) or not state.problem:
+            await asyncio.sleep(0.1)
+        writer.close()
+    assert state.node == "ingest-1" and "far more positions" in state.problem
+
+
+def test_a_hubs_socket_holds_a_sweeps_worth_and_its_strangers_are_read_at_once():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as hub,
+    ):
+        feeders, ours = sweep.Feeders(), server.accept()[0]
+        before = ours.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+        ours.setblocking(False)
+        feeders.add(connection := Connection(ours, "north"))
+        assert ours.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) > before
+        hub.sendall(bytes(1_000_000))
+        assert not feeders.sweep().behind and len(connection.unread) > sweep.EARNED_BYTES
+        feeders.close(feeders)

@@ -9,6 +9,7 @@ from skywatch.core.intake.merging import MERGING
 from skywatch.core.intake.quarantine import QUARANTINE
 from skywatch.core.intake.rate import RATE
 from skywatch.core.intake.spans import PACE
+from skywatch.core.intake.stations import LIKENESS
 
 FEED = np.dtype(
     [
@@ -23,7 +24,7 @@ FEED = np.dtype(
         ("connections", "u2"),
         ("doubling", "f4"),  # see repeats.py
         ("live", "f8"),  # the time of its last frame that was not a backlog
-        ("mismatches", "f8"),  # see stations.py
+        ("likeness", LIKENESS),
     ],
     align=True,
 )

@@ -1,9 +1,11 @@
 """Limits on what one feed may report, far above anything that a radio hears.
 
 Each limit is a rate, of which a feed can save up `SAVED` for a backlog. It is kept as the time up
-to which the allowance is spent (the generic cell rate algorithm of ITU-T I.371).
+to which the allowance is spent (the generic cell rate algorithm of ITU-T I.371). A relay may send
+older frames after newer ones, and they are charged to the newer time.
 """
 
+import math
 from typing import Final
 
 import numpy as np
@@ -23,13 +25,15 @@ FREE_COPIES: Final = 40
 ALL_COPIES_PER_S, ALL_FREE_COPIES = 4000.0, 10_000
 """Of all addresses together. More than this also costs credit."""
 CREDIT_PER_S: Final = 2000.0
-"""Earned while a feed is silent, since only a silence is followed by a backlog."""
-FIRST_CREDIT, MOST_CREDIT = 20_000.0, 600 * CREDIT_PER_S
+"""A feed earns what it leaves of this rate unused, since that is the most that can be queueing."""
+LONGEST_BACKLOG_S: Final = 600.0
+FIRST_CREDIT, MOST_CREDIT = 20_000.0, LONGEST_BACKLOG_S * CREDIT_PER_S
 MOST_ADDRESSES: Final = 10_000
 """In one feed's view at once."""
 IN_VIEW_S: Final = 120.0
 
-_SILENCE_S = 1.0
+_FLUSH_S = 1.0  # the most that a live feed sends at once
+_JUMP_S = 10.0
 _SMALLEST_TABLE = 1 << 10
 
 SIGHTING = np.dtype(
@@ -48,7 +52,10 @@ VIEW = np.dtype(
         ("time", "f8"),  # of its last position
         ("free_spent", "f8"),  # of the allowance of all copies
         ("credit", "f8"),
-        ("metered", "f8"),  # the time of its last position or identification
+        ("metered", "f8"),  # the latest time of any position or identification
+        ("earned", "f8"),  # the time up to which it has earned credit, or used that rate
+        ("offset", "f8"),  # the lowest of the server's clock less its counter, since that jumped
+        ("lent_s", "f8"),
         ("address", "i4"),  # in that position
         ("addresses", "i4"),
     ],
@@ -92,6 +99,7 @@ def find(table: Array, key: int) -> int:
 
 @inner
 def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool:
+    time = max(time, view.metered)
     spent = _spent(view.spent, NEW_ADDRESSES_PER_S, SAVED, time)
     if spent > time or view.addresses >= MOST_ADDRESSES:
         return False
@@ -104,10 +112,12 @@ def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool
 def admit_copy(view: Record, sighting: Record, time: float) -> int:
     """0 if it is free, BACKLOG if it costs credit, or EXCESS."""
     if not view.metered:
-        view.credit = FIRST_CREDIT
-    elif time - view.metered > _SILENCE_S:
-        view.credit = min(view.credit + CREDIT_PER_S * (time - view.metered), MOST_CREDIT)
-    view.metered, sighting.time = max(view.metered, time), time
+        view.credit, view.earned = FIRST_CREDIT, time
+    sighting.time = time
+    time = view.metered = max(view.metered, time)
+    earned_s = max(time - view.earned, 0.0) + _lend_s(view, time - sighting.reading_s)
+    view.credit = min(view.credit + CREDIT_PER_S * earned_s, MOST_CREDIT)
+    view.earned = max(view.earned, time)
     spent = _spent(sighting.spent, COPIES_PER_S, SAVED, time)
     free_spent = _spent(sighting.free_spent, COPIES_PER_S, FREE_COPIES, time)
     all_spent = _spent(view.free_spent, ALL_COPIES_PER_S, ALL_FREE_COPIES, time)
@@ -119,7 +129,22 @@ def admit_copy(view: Record, sighting: Record, time: float) -> int:
         view.credit -= 1.0
         return BACKLOG
     sighting.free_spent, view.free_spent = free_spent, all_spent
+    view.earned = min(view.earned + 1.0 / CREDIT_PER_S, time + _FLUSH_S)
     return 0
+
+
+@inner
+def _lend_s(view: Record, offset: float) -> float:
+    """A backlog may be the first that a feed sends. Its counter then gains on the server's clock,
+    and earns credit for that time, up to one backlog's worth in all."""
+    if math.isnan(offset):
+        return 0.0
+    gained_s = view.offset - offset
+    if gained_s > 0.0 or gained_s < -_JUMP_S:
+        view.offset = offset
+    lent_s = min(gained_s, LONGEST_BACKLOG_S - view.lent_s) if 0.0 < gained_s < _JUMP_S else 0.0
+    view.lent_s += lent_s
+    return float(lent_s)
 
 
 @inner

@@ -41,6 +41,7 @@ class Intake:
         # Two passes, since the last frame of a flush shows how long the first one waited.
         passes.follow_feeds(frames, notes, self._feeds, self._radios, self._sightings.table)
         named = passes.pick(frames, notes, self._feeds, self._told, receptions, squitters)
+        stations.note_clocks(self._feeds, receptions)
         told = passes.tell_spans(self._feeds, float(now), uptimes)
         return Batch(receptions, uptimes[:told].copy(), squitters[:named])
 
@@ -76,6 +77,17 @@ class Intake:
         """Every feed that has ever been, with its latest reason."""
         reasons = self._feeds["quarantine"]["reason"]
         return {feed: Reason(reasons[feed]) for feed in np.flatnonzero(reasons).tolist()}
+
+    def quarantined_at(self, now: float) -> list[tuple[int, float, Reason]]:
+        """Each feed that is, until when, and why."""
+        quarantines = self._feeds["quarantine"]
+        feeds = np.flatnonzero(quarantines["until"] > now)
+        rows = zip(feeds.tolist(), quarantines[feeds].tolist(), strict=True)
+        return [(feed, until, Reason(reason)) for feed, (until, reason) in rows]
+
+    def quarantine(self, feeds: list[int], until: float, reason: Reason) -> None:
+        for feed in feeds:
+            self._feeds["quarantine"][feed] = until, reason
 
     def describe(self, feeds: Array, now: float) -> Array:
         """A STATION for each of these feeds."""

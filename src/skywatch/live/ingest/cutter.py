@@ -17,6 +17,7 @@ from skywatch.core.intake.spans import STEPS_PER_S
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.feeds import Feeds
 from skywatch.live.ingest.parser import Parser, Piece
+from skywatch.live.ingest.quarantines import Quarantines
 
 MOST_STRANGERS: Final = 10_000
 """Unknown receivers that are listed for one hub."""
@@ -41,6 +42,8 @@ class Cutter:
         self.intake, self.feeds = Intake(), Feeds(ingest)
         self.strangers: defaultdict[str, Counter[int]] = defaultdict(Counter)  # frames, by hub
         self.garbled: list[Connection] = []  # those of the last cut that broke their protocol
+        self.quarantines = Quarantines(self.intake, self.feeds)
+        self._unsure: list[int] = []  # the last cut's feeds whose relays doubt their ages
         self._row_behind = row_behind
         self._time = self._thawed = -math.inf
         self._calm_sweeps = _CALM_SWEEPS
@@ -56,7 +59,11 @@ class Cutter:
         if now - self._time > LIVE_S and self._time > 0.0:
             self._thawed, self._calm_sweeps = now, 0
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
-        batch = self.intake.take(self._parse(sweep), self._time)
+        frames = self._parse(sweep)
+        self.quarantines.spread(self._time)
+        batch = self.intake.take(frames, self._time)
+        if self._unsure:
+            _undate(batch.receptions, np.isin(batch.receptions["receiver"], self._unsure))
         if self.is_thawing:
             batch = self._after_thaw(batch)
             self._calm_sweeps = 0 if sweep.behind else self._calm_sweeps + 1
@@ -68,14 +75,15 @@ class Cutter:
         for records in batch:
             records["receiver"] = self.feeds.table["receiver"][records["receiver"]]
         for connection in filter(_IS_CLOSED, sweep.changed):
-            for feed in connection.feeds.values():
-                self.feeds.close(feed)
+            self.feeds.close(connection)
         return batch
 
     def _parse(self, sweep: Sweep) -> Array:
         """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""
-        self.garbled = []
-        pieces = [piece for each in sweep.changed for piece in self._pieces_of(each)]
+        self.garbled, self._unsure = [], []
+        # Those that have closed go first, so that the feeds which they leave go to open ones.
+        changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
+        pieces = [piece for each in changed for piece in self._pieces_of(each)]
         self._parser.begin(int(sweep.reads.sizes.clip(0).sum()) + sum(len(p.data) for p in pieces))
         feeds = np.fromiter(map(_FEED, sweep.plain), np.int64, len(sweep.plain))
         for index, rest in self._parser.parse_reads(sweep.reads, feeds, self._time):
@@ -101,7 +109,7 @@ class Cutter:
 
     def _feed(self, connection: Connection, receiver: int, time: float) -> int:
         if (feed := connection.feeds.get(receiver)) is None:
-            feed = connection.feeds[receiver] = self.feeds.open(receiver)
+            feed = connection.feeds[receiver] = self.feeds.open(receiver, connection)
             self.intake.reconnected(feed, time)
         return feed
 
@@ -113,9 +121,11 @@ class Cutter:
         except ConnectionError:
             pieces, connection.unread = [], b""
             self.garbled.append(connection)
-        ages_s = (min(piece.age_s, _OLDEST_S) for piece in pieces)
+        ages_s = (min(age_s, _OLDEST_S) for age_s in connection.relay.ages_s(pieces, self._time))
         times = [self._time - int(age_s * STEPS_PER_S) / STEPS_PER_S for age_s in ages_s]
         feed = self._feed(connection, connection.sender, times[0] if times else self._time)
+        if not all(piece.is_sure for piece in pieces):
+            self._unsure.append(feed)
         return [Piece(feed, time, piece.data) for time, piece in zip(times, pieces, strict=True)]
 
     def _split(self, hub: Connection, frames: Array) -> None:
@@ -136,7 +146,7 @@ class Cutter:
         """What this node reads may be old, and only a clock that it knew before can tell."""
         receptions, flags = batch.receptions, batch.receptions["flags"]
         undated = self.intake.are_new(receptions["receiver"], self._thawed) | (flags & CLOCKED == 0)
-        flags[undated] = flags[undated] & ~np.uint8(CLOCKED | GPS_CLOCK) | BACKLOG
+        _undate(receptions, undated)
         self.intake.interrupted()
         return batch._replace(uptimes=batch.uptimes[:0])
 
@@ -147,3 +157,8 @@ class Cutter:
             receptions["lag_s"] += held_s
             receptions["flags"][receptions["lag_s"] > LIVE_S] |= BACKLOG
             receptions["server_time"] = self._time
+
+
+def _undate(receptions: Array, chosen: Array) -> None:
+    flags = receptions["flags"]
+    flags[chosen] = flags[chosen] & ~np.uint8(CLOCKED | GPS_CLOCK) | BACKLOG

@@ -1,6 +1,7 @@
 """Numbers the feeds: one for each receiver on each connection.
 
-A receiver that reconnects gets its old feed back, and with it its clock, allowance and quarantine.
+A receiver that reconnects gets an old feed back, and with it its clock and allowances. However fast
+it dials, it has no more feeds than it may have connections.
 """
 
 import secrets
@@ -9,6 +10,8 @@ from collections import defaultdict
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
 
 _FEED = np.dtype([("receiver", "i4"), ("connection", "u2"), ("open", "?")], align=True)
 
@@ -20,11 +23,21 @@ class Feeds:
         self._first_count = secrets.randbits(8)  # so that a restart is unlikely to repeat one
         self._counts: defaultdict[int, int] = defaultdict(int)
         self._by_receiver: defaultdict[int, list[int]] = defaultdict(list)
+        self._holders: dict[int, Connection] = {}  # of the open feeds
         self._used = 0
 
-    def open(self, receiver: int) -> int:
+    def of(self, receiver: int) -> list[int]:
+        return self._by_receiver.get(receiver, [])
+
+    def open(self, receiver: int, connection: Connection) -> int:
+        """Only at the limit does it take a feed from a connection that closed in the same sweep,
+        since their last and first frames are then recorded as one connection's."""
         known = self._by_receiver[receiver]
-        feed = next((each for each in known if not self.table["open"][each]), self._used)
+        free = [each for each in known if each not in self._holders]
+        if not free and len(known) >= CONNECTIONS_PER_SENDER:
+            free = [each for each in known if self._holders[each].closed]
+        feed = free[0] if free else self._used
+        self._holders[feed] = connection
         if feed == self._used:
             known.append(feed)
             self._used += 1
@@ -35,8 +48,11 @@ class Feeds:
         self.table[feed] = receiver, (self._ingest << 8 | count & 0xFF) & 0xFFFF, True
         return feed
 
-    def close(self, feed: int) -> None:
-        self.table["open"][feed] = False
+    def close(self, connection: Connection) -> None:
+        for feed in connection.feeds.values():
+            if self._holders.get(feed) is connection:
+                del self._holders[feed]
+                self.table["open"][feed] = False
 
     def all_open(self) -> tuple[Array, Array]:
         """The open feeds, and their receivers."""

@@ -37,6 +37,7 @@ class Gossip:
         feeds, receivers = self._cutter.feeds.all_open()
         for report in heard:
             self._compare(report, feeds, receivers, now)
+            self._cutter.quarantines.hear(report.quarantines, now)
         staying = [
             (each.sender, each)
             for each in self._feeders
@@ -57,6 +58,7 @@ class Gossip:
             as_bits(sending),
             receivers[chosen],
             stations,
+            self._cutter.quarantines.current,
         )
 
     def _sending(self, now: float) -> Array:

@@ -5,7 +5,7 @@ node with more than its share therefore sends some on. Time is counted in the re
 node has made, so its own freeze blames nobody.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Final, TypeVar
 
 import msgspec
@@ -13,14 +13,15 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.live.ingest.quarantines import Quarantine
 
-SUBJECT: Final = "ingest.reports"
+SUBJECT: Final = "ingest.reports.2"
 SPARE_FEEDERS: Final = 5
 """Above an even share, or an eighth of that share if it is more. A move costs a reconnection."""
 SETTLED_REPORTS: Final = 4
 """With the same nodes taking feeders, before any feeder is moved."""
 
-_FORMAT = "ingest-report/1"
+_FORMAT = "ingest-report/2"
 _GONE_REPORTS = 3
 _TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
 _CROWDED_REPORTS = 3  # by then the other nodes have said what became of them at the same time
@@ -38,6 +39,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     connected: Array  # a bit for each receiver that is sending to it, and has not been sent away
     described: Array  # some of the receivers that feed it and have another connection too
     stations: Array  # a STATION for each of those
+    quarantines: Sequence[Quarantine] = ()  # all that it knows of
 
 
 def encode_report(report: Report) -> bytes:

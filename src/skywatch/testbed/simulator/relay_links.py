@@ -7,21 +7,27 @@ from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import NamedTuple
 
 from skywatch.testbed.simulator.links import Link, Links
 from skywatch_feed.decoder import PIECE_S, whole_frames
 from skywatch_feed.feeder import ACK_S, ANSWER_S, WINDOW_PIECES
-from skywatch_feed.spool import Held
 from skywatch_feed.wire import PIECE_BYTES, Ack, Hello, Piece, Welcome, encode, split
 
 _TURNS = 20  # in each of which a share of the feeders send a piece
 _LAST_ACK_S = 15.0
 
 
+class _Held(NamedTuple):
+    number: int
+    time: float
+    data: bytes
+
+
 @dataclass
 class _Spool:
     heard: list[bytes] = field(default_factory=list)  # since the last piece
-    pieces: deque[Held] = field(default_factory=deque)
+    pieces: deque[_Held] = field(default_factory=deque)
     last: int = 0
     sent: int = 0  # the last piece on this connection
     owed_since: float | None = None  # an Ack, or before that the Welcome
@@ -62,7 +68,7 @@ class RelayLinks(Links):
     def _send(self, link: Link, spool: _Spool, now: float) -> None:
         for data in _in_pieces(spool.heard):
             spool.last += 1
-            spool.pieces.append(Held(spool.last, now, data))
+            spool.pieces.append(_Held(spool.last, now, data))
         spool.heard.clear()
         if link.number >= 0 and now - (spool.owed_since or now) > ANSWER_S:
             self._fail(link)

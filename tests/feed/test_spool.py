@@ -1,0 +1,150 @@
+import contextlib
+import errno
+import os
+import sqlite3
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+
+from skywatch_feed import spool as spooling
+from skywatch_feed.moments import Clock, Moment
+from skywatch_feed.spool import Spool, SpoolError
+from tests.core.intake.streams import beast, position
+
+PIECES = [beast(position(1, serial)) * 20 for serial in range(80)]
+
+
+def opened(folder, most_bytes=10**6):
+    return contextlib.closing(Spool(folder / "spool", most_bytes))
+
+
+def fill(folder, most_bytes=10**6):
+    with opened(folder, most_bytes) as spool:
+        for piece in PIECES:
+            assert spool.add(piece)
+            spool.save()
+
+
+def unpack_sample(folder):
+    """What 4e097ac left when it was killed, with the last 20 pieces in its write-ahead log."""
+    with tarfile.open(Path(__file__).with_name("spool-4e097ac.tar.xz")) as sample:
+        for member in sample:
+            (folder / member.name).write_bytes(sample.extractfile(member).read())
+
+
+def drain(spool, most=1000):
+    sent, number = [], 0
+    while len(sent) < most and (pieces := spool.after(number, 1)):
+        sent.append(pieces[0].data)
+        spool.recorded(number := pieces[0].number)
+    return sent
+
+
+@pytest.mark.parametrize("make", [fill, lambda folder: fill(folder, 80_000), unpack_sample])
+def test_a_restart_sends_what_is_not_recorded_in_order_and_leaves_nothing(tmp_path, make):
+    make(tmp_path)
+    with opened(tmp_path) as spool:
+        assert drain(spool, 33) == PIECES[:33]
+        spool.add(b"new")
+    with opened(tmp_path) as spool:
+        assert drain(spool) == [*PIECES[33:], b"new"] and not spool.bytes
+    assert not any(path.stat().st_size for path in tmp_path.iterdir())
+
+
+def test_a_flipped_bit_anywhere_costs_one_piece(tmp_path):
+    fill(tmp_path)
+    sound = (tmp_path / "spool").read_bytes()
+    for place in range(700):
+        damaged = bytearray(sound)
+        damaged[place] ^= 1 << place % 8
+        (tmp_path / "spool").write_bytes(damaged)
+        with opened(tmp_path) as spool:
+            sent = [piece.data for piece in spool.after(0, 100)]
+        assert len(sent) == len(PIECES) - 1 and set(sent) < set(PIECES)
+
+
+DAMAGE = {
+    "a block of zeros": (lambda data: data[:16384] + bytes(4096) + data[20480:], 70),
+    "its first block": (lambda data: bytes(4096) + data[4096:], 0),
+    "cut short": (lambda data: data[:20_000], 15),
+    "empty": (lambda _: b"", 0),
+    "all ones": (lambda data: b"\xff" * len(data), 0),
+}
+
+
+@pytest.mark.parametrize("make", [fill, unpack_sample])
+@pytest.mark.parametrize(("damage", "saved"), DAMAGE.values(), ids=DAMAGE)
+def test_a_damaged_spool_gives_what_it_can_and_goes_on(tmp_path, caplog, make, damage, saved):
+    make(tmp_path)
+    (tmp_path / "spool").write_bytes(left := damage((tmp_path / "spool").read_bytes()))
+    with opened(tmp_path) as spool:
+        spool.add(b"new")
+    with opened(tmp_path) as spool:
+        *old, new = drain(spool)
+        assert new == b"new" and not spool.bytes
+    whole = [piece for piece in old if piece in PIECES]
+    assert len(whole) >= saved and whole == [piece for piece in PIECES if piece in old]
+    assert whole == old or make is unpack_sample  # whose pieces have no checksums
+    assert "damaged" in caplog.text or not left
+
+
+def test_a_block_that_cannot_be_read_costs_only_its_pieces(tmp_path, monkeypatch):
+    def failing(file, size, start, read=os.pread):
+        if start == 8192:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(file, size, start)
+
+    fill(tmp_path)
+    monkeypatch.setattr(os, "pread", failing)
+    with opened(tmp_path) as spool:
+        assert 70 <= len(drain(spool)) < 80
+    assert len(list(tmp_path.glob("spool.damaged-*"))) == 1
+
+
+def test_on_a_full_disk_it_keeps_what_memory_holds_and_can_be_emptied(
+    tmp_path, monkeypatch, caplog
+):
+    def write(file, data, write=os.write):
+        if not (room := 10_000 - os.fstat(file).st_size):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return write(file, data[:room])
+
+    monkeypatch.setattr(spooling, "MOST_UNSAVED_BYTES", 10_000)
+    monkeypatch.setattr(os, "write", write)
+    with opened(tmp_path) as spool:
+        kept = [piece for piece in PIECES if (spool.add(piece), spool.save())[0]]
+        assert 30 < len(kept) < 50 and drain(spool) == kept
+        assert spool.add(b"new")
+    assert "cannot write the spool" in caplog.text and "damaged" not in caplog.text
+    with opened(tmp_path) as spool:
+        assert drain(spool) == [b"new"]
+
+
+def test_a_spool_has_a_limit_and_one_user_and_leaves_other_files_alone(tmp_path):
+    (tmp_path / "notes").write_text("not a spool, " * 20)
+    with opened(tmp_path, 10) as spool, contextlib.closing(sqlite3.connect(tmp_path / "old")) as db:
+        assert [spool.add(bytes(size)) for size in (6, 6, 4)] == [True, False, True]
+        db.executescript("pragma locking_mode = exclusive; create table pieces (number);")
+        for name in ("spool", "notes", "old"):
+            with pytest.raises(SpoolError, match="cannot use"):
+                Spool(tmp_path / name, 10)
+    assert (tmp_path / "notes").read_text() == "not a spool, " * 20
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+def test_a_step_of_the_wall_clock_changes_no_age(monkeypatch, step_s):
+    clock = Clock()
+    heard = clock.now()
+    monkeypatch.setattr(time, "time", lambda: heard.wall + step_s)
+    assert clock.age_s(heard, clock.now()) < 60
+
+
+@pytest.mark.parametrize(("off_s", "age_s"), [(100, 100), (-3600, 0)])
+def test_pieces_from_before_a_reboot_stay_as_far_apart_as_they_were(off_s, age_s):
+    newest = Moment(1, 500.0, time.time() - off_s)
+    clock, before_ntp = Clock(newest), Moment(1, 470.0, 0.0)
+    now = clock.now()
+    assert clock.age_s(newest, now) == pytest.approx(age_s, abs=20)
+    assert clock.age_s(before_ntp, now) - clock.age_s(newest, now) == pytest.approx(30)
