@@ -23,7 +23,7 @@ def aircraft(claim, true=None, by=(0, 1, 2), speed=30):
     return claim, true, by, speed
 
 
-def see(finder, second, traffic):
+def see(finder, second, traffic, standings=()):
     messages, receivers = np.zeros(len(traffic), SAMPLE), []
     for address, (claim, true, by, speed) in enumerate(traffic):
         message = messages[address]
@@ -35,6 +35,8 @@ def see(finder, second, traffic):
         if true:
             message["standing"], message["true_radius_m"] = SUSPECT | DOUBTED, 500
             message["true_x"], message["true_y"], message["true_z"] = point(true)
+    for message, standing in zip(messages, standings, strict=False):
+        message["standing"], message["true_radius_m"] = standing, np.inf
     copies = np.zeros(len(receivers), SAMPLED_COPY)
     copies["receiver"] = receivers
     finder.observe(Samples(messages, copies), SITES)
@@ -77,6 +79,23 @@ def test_a_spot_grows_to_hold_the_circle_and_ends_three_minutes_after_it():
 )
 def test_these_make_no_spot(traffic):
     assert ZoneKind.SPOT not in see(ZoneFinder(SITES), 0, traffic)["kind"]
+
+
+def test_doubted_gliders_make_no_spot_though_the_middles_of_their_hearers_differ():
+    finder, hearers = ZoneFinder(SITES), [(0, 1, 2), (1, 2, 3), (3, 4, 5)]
+    for second in range(60):
+        traffic = [aircraft((0, 0.1 * k), by=by) for k, by in enumerate(hearers)]
+        assert not len(see(finder, second, traffic, [DOUBTED] * 3))
+
+
+@pytest.mark.parametrize("apart", [False, True])
+def test_aircraft_that_no_clock_locates_are_apart_only_if_their_hearers_keep_saying_so(apart):
+    finder, hearers = ZoneFinder(SITES), [(0, 1, 2), (1, 2, 3), (3, 4, 5)]
+    for second in range(30):
+        turn = 0 if apart else second
+        traffic = [aircraft((0, 0.1 * k), by=hearers[(k + turn) % 3]) for k in range(3)]
+        zones = see(finder, second, traffic, [DOUBTED | SUSPECT, DOUBTED, DOUBTED])
+    assert holds(zones, ZoneKind.SPOT, (0, 0), 30) == apart
 
 
 def jumped(count, **how):

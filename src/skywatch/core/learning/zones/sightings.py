@@ -16,6 +16,7 @@ EARTH_M: Final = 6_371e3
 _FRESH_S: Final = 20.0
 _HEARD_WITHIN_M: Final = 150e3  # of the middle of its hearers, as a rule
 _DISPLACED_M: Final = 10e3
+_MOST_SAMPLES: Final = 16
 
 SIGHTING = np.dtype(
     [
@@ -23,6 +24,9 @@ SIGHTING = np.dtype(
         ("struck", "f8"),  # since when it has been suspect or has stayed where it jumped; or 0
         ("claim", "f8", 3),  # unit vectors from the Earth's centre
         ("place", "f8", 3),  # where it really is, as best known
+        ("heard", "f8", 3),  # the middle of its hearers, over its last `samples`
+        ("samples", "f4"),
+        ("error_m", "f4"),  # how far `place` may be from that of another aircraft beside it
         ("pair", "i8"),  # names its hearers for as long as they are just two; else negative
         ("aircraft", "u4"),
         ("speed_m_s", "f4"),
@@ -48,9 +52,13 @@ def note(sightings: Array, messages: Array, copies: Array, places: Array) -> Non
         sighting = sightings[row]
         if sighting.aircraft != message.aircraft or message.time - sighting.time > _FRESH_S:
             sighting.aircraft, sighting.struck, sighting.pair = message.aircraft, 0.0, pair
+            sighting.samples = 0
         if pair != sighting.pair or pair < 0:
             sighting.pair = -1 - int(message.aircraft)
-        _describe(sighting, message, middle)
+        sighting.samples = min(sighting.samples + 1, _MOST_SAMPLES)
+        for axis in range(3):
+            sighting.heard[axis] += (_unit(middle)[axis] - sighting.heard[axis]) / sighting.samples
+        _describe(sighting, message)
 
 
 @inner
@@ -66,20 +74,22 @@ def _hearers(copies: Array, places: Array) -> tuple[Point, int]:
 
 
 @inner
-def _describe(sighting: Record, message: Record, middle: Point) -> None:
+def _describe(sighting: Record, message: Record) -> None:
     claim = place = _unit((float(message.x), float(message.y), float(message.z)))
     struck, radius_m = message.standing & (SUSPECT | JUMPED), 0.0
     if struck and message.true_radius_m < _HEARD_WITHIN_M:
         true = float(message.true_x), float(message.true_y), float(message.true_z)
         place, radius_m = _unit(true), message.true_radius_m
     elif struck or message.standing & DOUBTED:
-        place, radius_m = _unit(middle), _HEARD_WITHIN_M
+        heard = sighting.heard
+        place, radius_m = _unit((heard[0], heard[1], heard[2])), _HEARD_WITHIN_M
     for axis in range(3):
         sighting.claim[axis], sighting.place[axis] = claim[axis], place[axis]
     sighting.time = message.time
     sighting.struck = (sighting.struck or message.time) if struck else 0.0
     sighting.doubted = message.standing & DOUBTED
     sighting.located = radius_m < _HEARD_WITHIN_M
+    sighting.error_m = radius_m if sighting.located else radius_m / math.sqrt(sighting.samples)
     sighting.displaced = EARTH_M * distance_m(claim, place) > radius_m + _DISPLACED_M
     velocity = float(message.velocity[0]), float(message.velocity[1]), float(message.velocity[2])
     sighting.speed_m_s = math.sqrt(dot(velocity, velocity))

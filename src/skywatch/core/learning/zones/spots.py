@@ -1,7 +1,8 @@
 """Places that several aircraft claim at once: a spoofer's false airport, or the circle round it.
 
 Honest aircraft gather too, at airports and in thermals. So only doubted aircraft make a spot, and
-unless they claim nearly one point, only those that are known to be somewhere else.
+unless they claim nearly one point, only those that are known to be somewhere else. A glider is
+doubted with no evidence against it, so one of them at least must be suspect or have jumped.
 """
 
 from typing import Final
@@ -35,7 +36,7 @@ def follow(spots: list[Circle], doubted: Array, now: float) -> list[Circle]:
         for sighting in displaced:
             _widen(spot, sighting["claim"])
             spot.until = now + _LASTS_S
-        if len(displaced) >= FEWEST_AIRCRAFT and not _are_scattered(displaced):
+        if len(displaced) >= FEWEST_AIRCRAFT and not _are_scattered(displaced, 0.0):
             spot.until = now
         spot.aircraft = max(int(near.sum()), FEWEST_AIRCRAFT)
         doubted = doubted.compress(~near)
@@ -60,18 +61,19 @@ def _find(doubted: Array, now: float) -> list[Circle]:
 def _is_spot(doubted: Array, seed: int, members: Array) -> bool:
     group = doubted[members]
     count, claims = independent(group), doubted["claim"]
-    if count < FEWEST_AIRCRAFT:
+    if count < FEWEST_AIRCRAFT or not group["struck"].any():
         return False
     around = within(claims, claims[seed], _SURROUNDINGS_M) & doubted["displaced"]
     stands_out = 2 * len(group) > around.sum()
     lingers = np.median(group["speed_m_s"]) < _SLOW_M_S or count >= _TOO_MANY_FOR_CHANCE
-    return bool(stands_out and lingers and _are_scattered(group))
+    return bool(stands_out and lingers and _are_scattered(group, group["error_m"]))
 
 
-def _are_scattered(group: Array) -> bool:
+def _are_scattered(group: Array, error_m: Array | float) -> bool:
     """Aircraft that only share an offset are as close together as their claims."""
-    places = group["place"][group["located"] | (group["located"].sum() < 2)]
-    return bool(_away_m(places, middle_of(places)).max() > 2 * _CIRCLE_M)
+    counted = group["located"] | (group["located"].sum() < 2)
+    away_m = _away_m(group["place"], middle_of(group["place"][counted])) - error_m
+    return bool(away_m[counted].max() > 2 * _CIRCLE_M)
 
 
 def _widen(spot: Circle, claim: Array) -> None:
