@@ -7,6 +7,7 @@ from skywatch.base.jit import Array
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.core.model.sites import make_sites
 from skywatch.offline.files.receivers import Receivers, write_receivers
+from skywatch.offline.files.recordings import FIRST_TIME
 from skywatch.offline.files.writer import recording_writer
 from skywatch.offline.importers.captures import read_capture
 from skywatch.offline.importers.merging import merge_captures
@@ -20,7 +21,7 @@ _out_option = click.option(
 )
 _start_option = click.option(
     "--start",
-    type=click.FloatRange(1, 9e9),
+    type=click.FloatRange(FIRST_TIME, 9e9),
     default=1e9,
     help="The Unix time at which it began. The files do not say, so the default is in 2001.",
 )

@@ -12,12 +12,12 @@ from tests.testbed.simulator.runs import SMALL, run
 
 LONG, SHORT = "8d40621d58c382d690c8ac2863a7", "5d484fdea248f5"
 CLEAN = (
-    f"receiver,server_time,clock,signal,frame\n7,100.5,{2**48 - 1},255,{LONG}\n3,101,,0,{SHORT}\n"
+    f"receiver,server_time,clock,signal,frame\n7,1000.5,{2**48 - 1},255,{LONG}\n3,1001,,0,{SHORT}\n"
 )
-EXPECTED = [(0, 1, 100.5, 2**48 - 1, 255, LONG), (1, 0, 101, 0, 0, SHORT)]
+EXPECTED = [(0, 1, 1000.5, 2**48 - 1, 255, LONG), (1, 0, 1001, 0, 0, SHORT)]
 COLUMNS = {
     "receiver": ["7", "3"],
-    "server_time": [100.5, 101],
+    "server_time": [1000.5, 1001],
     "clock": [2**48 - 1, None],
     "signal": [255, 0],
     "frame": [bytes.fromhex(LONG), bytes.fromhex(SHORT)],
@@ -98,10 +98,10 @@ def test_csv_reads_the_same_however_it_was_saved(tmp_path, text):
 @pytest.mark.parametrize(
     ("row", "warning"),
     [
-        (f"9,100.6,1,1,{LONG}", "row 3: receiver '9' is not in the list"),
-        (f"7,100.6,1,1,{LONG[:-1]}x", "row 3: frame"),
-        (f"7,100.6,1,1,{LONG[:-2]}", "row 3: frame"),
-        ("7,100.6,1,1,", "row 3: frame is empty"),
+        (f"9,1000.6,1,1,{LONG}", "row 3: receiver '9' is not in the list"),
+        (f"7,1000.6,1,1,{LONG[:-1]}x", "row 3: frame"),
+        (f"7,1000.6,1,1,{LONG[:-2]}", "row 3: frame"),
+        ("7,1000.6,1,1,", "row 3: frame is empty"),
     ],
 )
 def test_a_row_that_ingest_would_refuse_is_skipped_aloud(tmp_path, caplog, row, warning):
@@ -114,9 +114,10 @@ def test_a_row_that_ingest_would_refuse_is_skipped_aloud(tmp_path, caplog, row, 
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
-        (CLEAN.replace("101", "noon"), "row 3: server_time 'noon' is not a plain number"),
-        (CLEAN.replace("101", "1790000000000"), "row 3: server_time .* is not between"),
-        (CLEAN.replace("101", "5"), "row 3: server_time '5' is over .* before"),
+        (CLEAN.replace("1001", "noon"), "row 3: server_time 'noon' is not a plain number"),
+        (CLEAN.replace("1001", "1790000000000"), "row 3: server_time .* is not between"),
+        (CLEAN.replace("1000.5", "0.5"), "row 2: server_time '0.5' is not Unix seconds"),
+        (CLEAN.replace("1001", "5"), "row 3: server_time '5' is over .* before"),
         (CLEAN.replace(",,", ",2.81475E+14,"), "row 3: clock .* rounded by a spreadsheet"),
         (CLEAN.replace(",255,", ",-3.5,"), "row 2: signal '-3.5' is not between 0 and 255"),
         (CLEAN.replace("\n7", "\nx").replace("\n3", "\ny"), "no row of this file can be used"),

@@ -1,15 +1,18 @@
 import csv
+import gzip
 import json
 from dataclasses import replace
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+import zstandard
 from click.testing import CliRunner
 
 from skywatch.cli import main
 from skywatch.core.intake.records import FRAME
 from skywatch.offline.importers.captures import read_capture
+from skywatch.offline.importers.merging import merge_captures
 from skywatch.testbed.simulator.beast import encode
 from skywatch.testbed.simulator.earth import apart_m
 from skywatch.testbed.simulator.simulation import START
@@ -54,6 +57,24 @@ def test_a_text_capture_is_refused_and_leaves_no_recording(tmp_path):
     assert not list((tmp_path / "out").iterdir())
 
 
+@pytest.mark.parametrize(
+    ("pack", "cause"),
+    [
+        (gzip.compress, "compressed with gzip"),
+        (zstandard.compress, "compressed with zstd"),
+        (lambda _: np.random.default_rng(0).bytes(500_000), "is not Beast binary"),
+    ],
+)
+def test_a_compressed_capture_is_refused_and_so_is_any_other_noise(tmp_path, pack, cause):
+    frames = run(replace(SMALL, receivers=1, duration_s=5)).frames
+    (tmp_path / "capture").write_bytes(pack(encode(frames)[0].tobytes()))
+    arguments = ["import", "beast", str(tmp_path / "capture"), "--site", "0", "0", "0"]
+    result = CliRunner().invoke(main, [*arguments, "--out", str(tmp_path / "out")])
+
+    assert result.exit_code == 1 and cause in result.output
+    assert not list((tmp_path / "out").iterdir())
+
+
 def test_real_locards_messages_decode_to_their_positions_and_none_is_suspect(tmp_path):
     folder = real_data("locards")
     sets = sorted(folder.glob("set_*.csv"))
@@ -90,6 +111,47 @@ def test_captures_that_began_at_different_times_merge_into_one_recording(tmp_pat
     assert "suspect" not in {v["verdict"] for v in verdicts}
 
 
+def captures_of(folder, *clocks):
+    """Of the same 1,000 messages, 0.1 s apart. A clock gives seconds, or NaN while it is down."""
+    sent_s, frames = np.arange(1000) / 10, np.zeros(1000, FRAME)
+    frames["length"], frames["data"] = 14, np.random.default_rng(0).integers(1, 256, (1000, 14))
+    frames["data"][:, 0] = 17 << 3
+    paths = [folder / str(row) for row in range(len(clocks))]
+    for path, clock in zip(paths, clocks, strict=True):
+        heard = ~np.isnan(clock(sent_s))
+        own = frames[heard]
+        own["clock"] = clock(sent_s)[heard] * 12e6
+        path.write_bytes(encode(own)[0].tobytes())
+    merged = np.concatenate(
+        list(merge_captures(paths, lambda path: read_capture(path, 1e9, False)))
+    )
+    when = dict(zip(map(bytes, frames["data"]), sent_s, strict=True))
+    return np.array([when[bytes(data)] for data in merged["data"]]), merged["server_time"] - 1e9
+
+
+def down(from_s, until_s, resumes_at_s):
+    def clock(t):
+        return np.select([t < from_s, t >= until_s], [500 + t, resumes_at_s + t - until_s], np.nan)
+
+    return clock
+
+
+@pytest.mark.parametrize("place", [0, 2])
+@pytest.mark.parametrize("resumes_at_s", [1, 540], ids=["restarted", "stalled"])
+def test_the_other_captures_measure_how_long_one_was_down(tmp_path, resumes_at_s, place):
+    clocks = [down(10, 40, 540), down(70, 100, 1)]
+    clocks.insert(place, down(45, 50, resumes_at_s + 5))
+    sent_s, merged_s = captures_of(tmp_path, *clocks)
+
+    assert merged_s == pytest.approx(sent_s, abs=0.01)
+
+
+def test_captures_that_all_restarted_together_stay_together(tmp_path):
+    sent_s, merged_s = captures_of(tmp_path, down(40, 60, 1), down(40, 62, 1), down(40, 65, 1))
+
+    assert merged_s == pytest.approx(sent_s - 20.1 * (sent_s > 50), abs=0.01)
+
+
 def test_a_capture_that_shares_nothing_is_refused(tmp_path):
     arguments = ["import", "beast", "--out", str(tmp_path)]
     for seed in (1, 2):
@@ -98,4 +160,4 @@ def test_a_capture_that_shares_nothing_is_refused(tmp_path):
         arguments += [str(tmp_path / f"r{seed}"), "--site", "48", "10", "0"]
     result = CliRunner().invoke(main, arguments)
 
-    assert result.exit_code == 1 and "r2 shares 0 messages" in result.output
+    assert result.exit_code == 1 and "shares under 10 messages" in result.output

@@ -16,6 +16,9 @@ from skywatch.core.intake.records import FRAME
 from skywatch.offline.files.tables import Rows, is_parquet, is_text, read_csv, read_parquet
 
 COLUMNS = ("receiver", "server_time", "clock", "signal", "frame")
+FIRST_TIME = 600.0
+"""The engine takes a time of 0 to mean long ago."""
+
 _DISORDER_S = 10.0
 _ROUNDED_ROWS = 100
 _LAST_TIME = 1e10  # in the year 2286, so milliseconds are refused
@@ -125,6 +128,8 @@ def _frames(
             f"is over {_DISORDER_S:g} s before an earlier row; give rows and files in time order"
         )
         raise InputError(rows.describe(early, "server_time", cause))
+    cause = "is not Unix seconds; add the time at which the recording began"
+    rows.refuse(times < FIRST_TIME, "server_time", cause)
     return frames, usable, latest
 
 

@@ -1,0 +1,128 @@
+"""Finds when each capture's frames were heard, from the messages that the captures share.
+
+A capture's clock says nothing of how long a restart took. So each unbroken stretch of it is laid
+against the others by itself, beginning with a stretch that does not make the others skip.
+"""
+
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.lib.recfunctions import repack_fields
+from scipy.ndimage import median_filter
+
+from skywatch.base.errors import InputError
+from skywatch.base.jit import Array
+
+_FEWEST_SHARED = 10
+_SMOOTHED = 9  # shared messages, of which a few may be repeats that were paired wrongly
+_STRETCHES_APART_S = 1e9
+_SKIP_S, _DRIFT = 0.5, 2e-4
+_ANCHORS_TRIED = 3
+
+
+class Shift(NamedTuple):
+    """What to add to a capture's own times, at some `positions` in it."""
+
+    at: Array
+    by_s: Array
+
+
+class _Stretch(NamedTuple):
+    """Its DF17 frames that occur once in the capture, in their order."""
+
+    capture: int
+    messages: Array  # numbered across all captures
+    times: Array
+    positions: Array
+
+
+def positions(frames: Array) -> Array:
+    """Times, with the stretches so far apart that one's shift does not leak into the next."""
+    return np.asarray(frames["server_time"] + _STRETCHES_APART_S * frames["id"])
+
+
+def align(paths: Sequence[Path], captures: Iterable[Iterable[Array]]) -> list[Shift]:
+    """Each capture's shift. The first still begins when it did."""
+    if len(paths) == 1:
+        return [Shift(np.zeros(1), np.zeros(1))]
+    stretches, messages = _stretches([_squitters(chunks) for chunks in captures])
+    anchors = sorted(range(len(stretches)), key=lambda row: -len(stretches[row].times))
+    tries = [_lay(stretches, messages, anchor) for anchor in anchors[:_ANCHORS_TRIED]]
+    laid = min(tries, key=lambda laid: (-len(laid), _skips(laid)), default={})
+    shifts = []
+    for capture, path in enumerate(paths):
+        own = [laid[row] for row in sorted(laid) if stretches[row].capture == capture]
+        if not own:
+            raise InputError(
+                f"{path} shares under {_FEWEST_SHARED} messages with the other captures, too few "
+                "to tell when it was made; import it by itself"
+            )
+        shifts.append(Shift(*map(np.concatenate, zip(*own, strict=True))))
+    return [Shift(at, by_s - shifts[0].by_s[0]) for at, by_s in shifts]
+
+
+def _squitters(chunks: Iterable[Array]) -> tuple[Array, Array]:
+    """The bytes, times and stretches of the DF17 frames that occur once, in their order."""
+    rows = np.concatenate([frames[frames["data"][:, 0] >> 3 == 17] for frames in chunks])
+    frames = np.ascontiguousarray(rows["data"]).view("S14")[:, 0]
+    _, firsts, counts = np.unique(frames, return_index=True, return_counts=True)
+    once = np.sort(firsts[counts == 1])
+    return frames[once], repack_fields(rows[["server_time", "id"]][once])
+
+
+def _stretches(captures: list[tuple[Array, Array]]) -> tuple[list[_Stretch], int]:
+    """Those that are long enough to lay, and how many different messages there are."""
+    known, stretches = np.unique(np.concatenate([frames for frames, _ in captures])), []
+    for capture, (frames, rows) in enumerate(captures):
+        columns = known.searchsorted(frames), rows["server_time"].copy(), positions(rows)
+        starts = np.flatnonzero(np.diff(rows["id"])) + 1
+        for parts in zip(*(np.split(column, starts) for column in columns), strict=True):
+            if len(parts[0]) >= _FEWEST_SHARED:
+                stretches.append(_Stretch(capture, *parts))
+    return stretches, len(known)
+
+
+def _lay(stretches: list[_Stretch], messages: int, anchor: int) -> dict[int, Shift]:
+    """The shifts of all the stretches that can be reached from this one."""
+    heard_at, laid = np.full(messages, np.nan), dict[int, Shift]()
+    found: tuple[int, Shift] | None = anchor, Shift(stretches[anchor].positions[:1], np.zeros(1))
+    while found:
+        row, laid[row] = found
+        stretch = stretches[row]
+        moved = stretch.times + np.interp(stretch.positions, *laid[row])
+        new = np.isnan(heard_at[stretch.messages])
+        heard_at[stretch.messages[new]] = moved[new]
+        found = _best_shared(stretches, laid, heard_at) or _adjoining(stretches, laid)
+    return laid
+
+
+def _best_shared(
+    stretches: list[_Stretch], laid: dict[int, Shift], heard_at: Array
+) -> tuple[int, Shift] | None:
+    shared = {
+        row: np.flatnonzero(~np.isnan(heard_at[stretch.messages]))
+        for row, stretch in enumerate(stretches)
+        if row not in laid
+    }
+    row = max(shared, key=lambda row: len(shared[row]), default=None)
+    if row is None or len(shared[row]) < _FEWEST_SHARED:
+        return None
+    _, messages, times, at = stretches[row]
+    behind_s = (heard_at[messages] - times)[shared[row]]
+    return row, Shift(at[shared[row]], median_filter(behind_s, _SMOOTHED))
+
+
+def _adjoining(stretches: list[_Stretch], laid: dict[int, Shift]) -> tuple[int, Shift] | None:
+    """Where no other capture measures a gap, no time passes in it."""
+    for row, stretch in enumerate(stretches):
+        for beside, end in (row - 1, -1), (row + 1, 0):
+            if row not in laid and beside in laid and stretches[beside].capture == stretch.capture:
+                return row, Shift(stretch.positions[:1], laid[beside].by_s[[end]])
+    return None
+
+
+def _skips(laid: dict[int, Shift]) -> int:
+    """A clock that stalled makes each of the others seem to skip, if they are laid against it."""
+    return sum(bool(np.ptp(by_s) > _SKIP_S + _DRIFT * np.ptp(at)) for at, by_s in laid.values())
