@@ -16,7 +16,7 @@ from skywatch.formats.receptions import decode_batch
 from skywatch.live.ingest import door, peers, ports, recorder, sweep
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import Connection
-from skywatch.live.ingest.enquiry import HubState, ask_about, ask_about_all, ask_nodes
+from skywatch.live.ingest.enquiry import HubState, ask_nodes, receivers_in
 from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
 from tests.core.intake.streams import beast, hello, position, real_capture
 from tests.live.ingest.rig import Rig, until
@@ -25,6 +25,10 @@ from tests.support.cluster import uuid_of
 
 def messages(serials):
     return b"".join(beast(position(0x4CA000 + serial % 100, serial)) for serial in serials)
+
+
+async def ask_about(bus, receiver, nodes=1):
+    return receivers_in(await ask_nodes(bus, receiver, nodes)).get(receiver)
 
 
 async def closed(reader):
@@ -333,6 +337,7 @@ async def test_a_machine_that_was_slow_rests_before_it_asks_for_feeders(monkeypa
 
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
+    monkeypatch.setattr(peers, "MOST_FEEDERS", 4)
     monkeypatch.setattr(peers, "SETTLED_REPORTS", 1)
 
     async def feed(receiver):
@@ -442,11 +447,11 @@ async def test_one_uuid_at_two_stations_is_quarantined_but_not_two_connections(n
     async with Rig(nodes=2) as rig, asyncio.timeout(60):
         links = [await rig.connect(name, node) for name in ("r0", "r1") for node in nodes]
         bus, serial = rig.world.store().bus, 0
-        while not (state := await ask_about(bus, 1)) or not state.problem:
+        while not (state := await ask_about(bus, 1, 2)) or not state.problem:
             for (_, writer), address in zip(links, (1, 1, 2, 3), strict=True):
                 writer.write(beast(position(address, serial := serial + 1)))
             await asyncio.sleep(0.1)
-        states = await ask_about_all(bus)
+        states = receivers_in(await ask_nodes(bus))
         for _, writer in links:
             writer.close()
     assert "Two different stations" in states[1].problem and states[0].problem is None
@@ -536,7 +541,7 @@ async def test_a_quarantine_follows_its_receiver_to_another_node():
         await closed(reader)
         _, writer = await rig.connect("r0", 1)
         bus = rig.world.store().bus
-        while not (state := await ask_about(bus, 0)) or not state.problem:
+        while not (state := await ask_about(bus, 0, 2)) or not state.problem:
             await asyncio.sleep(0.1)
         writer.close()
     assert state.node == "ingest-1" and "far more positions" in state.problem
@@ -555,3 +560,15 @@ def test_a_hubs_socket_holds_a_sweeps_worth_and_its_strangers_are_read_at_once()
         hub.sendall(bytes(1_000_000))
         assert not feeders.sweep().behind and len(connection.unread) > sweep.EARNED_BYTES
         feeders.close(feeders)
+
+
+@pytest.mark.parametrize("dead", [0, 1])
+async def test_a_receivers_working_connection_answers_for_it_and_not_a_dead_one(dead):
+    async with Rig(nodes=2) as rig:
+        links = [await rig.connect("r0", index) for index in range(2)]
+        links[1 - dead][1].write(messages([1]))
+        await until(lambda: rig.serials(0) and rig.nodes[dead].facts.get("feeders"))
+        answers = await ask_nodes(rig.world.store().bus, 0, 2)
+        for _, writer in links:
+            writer.close()
+    assert len(answers) == 2 and receivers_in(answers)[0].node == f"ingest-{1 - dead}"

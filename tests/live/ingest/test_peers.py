@@ -5,13 +5,14 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from skywatch.live.ingest.peers import Peers, Report, as_bits
+from skywatch.live.ingest.peers import MOST_FEEDERS, Peers, Report, as_bits
 
 
 class Network:
-    def __init__(self, places, nodes=3, stubborn=False):
+    def __init__(self, places, nodes=3, stubborn=False, spooling=range(10_000)):
         """`places` has each connection's receiver and node."""
         self.places, self.moves = [list(place) for place in places], []
+        self._spooling = spooling
         self._peers, self._stubborn = [Peers(index) for index in range(nodes)], stubborn
 
     def run(self, seconds, full=(), slow=(), silent=()):
@@ -29,7 +30,9 @@ class Network:
             self.moves.append([])
             for index, peers in enumerate(self._peers):
                 peers.hear(reports)
-                for each in peers.to_send_on(own[index], slow=index in slow):
+                for each in peers.to_send_on(
+                    own[index], slow=index in slow, spooling=self._spooling
+                ):
                     self.moves[-1].append(self.places[each][0])
                     self.places[each][1] = (index + (not self._stubborn)) % len(self._peers)
         counts = Counter(at for _, at in self.places)
@@ -59,6 +62,7 @@ def test_a_node_is_not_ready_while_it_alone_has_a_receiver_that_feeds_twice(stub
     assert network._peers[0].is_parting
     network.run(seconds)
     assert not network._peers[0].is_parting
+    assert network._peers[0].unparted == stubborn
 
 
 def test_a_feeder_with_no_other_address_is_asked_once():
@@ -73,7 +77,7 @@ def test_nothing_moves_to_nodes_that_want_no_more_or_for_a_small_difference():
 
 
 def test_a_slow_machine_gives_up_its_feeders():
-    network = Network([(row, row % 3) for row in range(900)])
+    network = Network([(row, row % 3) for row in range(900)], spooling=())
     assert network.run(20, full=(0,), slow=(0,))[0] <= 5
 
 
@@ -101,7 +105,7 @@ def test_a_crowd_that_comes_to_both_nodes_at_once_is_not_sent_from_both():
     own = [(row, row) for row in range(300)]
     for peers in network._peers:
         peers.hear([])  # the other's last report is from before they came
-        assert peers.to_send_on(own, slow=False) == []
+        assert peers.to_send_on(own, slow=False, spooling=range(300)) == []
     assert network.run(10) == [300, 300]
 
 
@@ -109,3 +113,15 @@ def test_two_connections_that_stay_on_one_node_are_asked_again():
     network = Network([(7, 0), (7, 0)], stubborn=True)
     network.run(30)
     assert sum(map(len, network.moves)) == 3
+
+
+@pytest.mark.parametrize("nodes", [(0,), (0, 1)])
+def test_plain_beast_is_never_sent_on_by_a_node_that_can_bear_it(nodes):
+    network = Network([(row, node) for row in range(4000) for node in nodes], spooling=range(10))
+    network.run(30)
+    assert {row for rows in network.moves for row in rows} == set(range(10))
+
+
+def test_a_node_with_more_than_it_is_planned_for_sends_plain_beast_on():
+    network = Network([(row, 0) for row in range(9000)], spooling=())
+    assert max(network.run(30)) <= MOST_FEEDERS

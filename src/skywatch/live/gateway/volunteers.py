@@ -9,6 +9,7 @@ from typing import Any
 from aiohttp import web
 from prometheus_client import Gauge
 
+from skywatch.cluster.config import Role
 from skywatch.cluster.logs import CALIBRATION
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Registry
@@ -17,18 +18,24 @@ from skywatch.core.model.radios import ADVICE, RadioState
 from skywatch.history.models.parts import read_calibration
 from skywatch.history.models.versions import Versions
 from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, unauthorized
-from skywatch.live.ingest.enquiry import ReceiverState, ask_about, ask_about_all
+from skywatch.live.ingest.enquiry import ReceiverState, ask_nodes, receivers_in
 from skywatch.storage.log import Bus, Store, Trimmed
 
 SILENT_S = 60.0
 """A connected receiver that has sent no position for this long is not being used."""
 
 _COUNT_EVERY_S = 30.0
+_PAUSE_S = 10.0
 _SILENT = (
     "It is connected, but sends no aircraft's position. Unless its sky is empty, check the "
     "antenna, that its own map shows aircraft, and that it sends Beast output."
 )
+_PAUSED = "It has sent no position for {:.0f} s. Unless its sky is empty, check the feeder."
 _ABSENT = "It is not connected. Check that the feeder is running, and its address and UUID."
+_UNREACHED = (
+    "It is not connected to any node that answers, but part of the cluster does not just now. "
+    "Ask again in a minute."
+)
 
 routes = web.RouteTableDef()
 
@@ -63,21 +70,28 @@ async def receiver(request: web.Request) -> web.Response:
         await gateway.refresh_registry()
     if (row := registry.row_of(uuid)) is None:
         raise unauthorized("no receiver has that UUID")
+    nodes = _ingest_nodes(registry)
     async with gateway.patience():
-        while not (link := await ask_about(bus, row)) and gateway.feed.stalled():
+        while not (answers := await ask_nodes(bus, row, nodes)) and gateway.feed.stalled():
             await asyncio.sleep(0.1)  # the silence may be this gateway's own
-        status = describe(link, *(await request.app[CALIBRATED].of([row]))[0])
+        (state,) = await request.app[CALIBRATED].of([row])
+    status = describe(receivers_in(answers).get(row), *state, all_answered=len(answers) >= nodes)
     return json_response({"id": registry.receivers[row].id, **status})
 
 
 async def describe_all(registry: Registry, bus: Bus, calibration: Calibration) -> dict[str, Any]:
     """What `describe` says of each receiver that may feed, by its id."""
     rows = [row for row, receiver in enumerate(registry.receivers) if receiver.uuid_digest]
-    links, states = await ask_about_all(bus), await calibration.of(rows)
+    answers, states = await ask_nodes(bus), await calibration.of(rows)
+    links, all_answered = receivers_in(answers), len(answers) >= _ingest_nodes(registry)
     return {
-        registry.receivers[row].id: describe(links.get(row), *state)
+        registry.receivers[row].id: describe(links.get(row), *state, all_answered=all_answered)
         for row, state in zip(rows, states, strict=True)
     }
+
+
+def _ingest_nodes(registry: Registry) -> int:
+    return len(registry.layout.with_role(Role.INGEST)) if registry.layout else 1
 
 
 async def count_receivers(node: Node) -> None:
@@ -94,11 +108,13 @@ async def count_receivers(node: Node) -> None:
                 gauge.labels(*labels).set(count)
 
 
-def describe(link: ReceiverState | None, radio: RadioState, clock: ClockState) -> dict[str, Any]:
+def describe(
+    link: ReceiverState | None, radio: RadioState, clock: ClockState, *, all_answered: bool = True
+) -> dict[str, Any]:
     """Whether a receiver is `used` (yes, partly or no), and what its volunteer should `fix`."""
     fix: str | None
     if link is None:
-        used, state, fix = "no", "disconnected", _ABSENT
+        used, state, fix = "no", "disconnected", _ABSENT if all_answered else _UNREACHED
     elif link.problem:
         used, state, fix = "no", "quarantined", link.problem
     elif link.silent_s is None or link.silent_s > SILENT_S:
@@ -112,6 +128,8 @@ def describe(link: ReceiverState | None, radio: RadioState, clock: ClockState) -
     else:
         used, state = "yes", "calibrated" if clock >= ClockState.CALIBRATED else "connected"
         fix = clock.reason if clock == ClockState.RELOCATED else None
+        if link.silent_s > _PAUSE_S:
+            fix = _PAUSED.format(link.silent_s)
     return {
         "used": used,
         "fix": fix,

@@ -16,11 +16,8 @@ async def answer_enquiries(node: Node, feeders: Feeders, cutter: Cutter) -> None
         async for message in inbox:
             asked = message.subject.rpartition(".")[2]
             receivers = _receivers(node, cutter, None if asked == ALL else int(asked))
-            if asked == ALL or receivers:
-                state = NodeState(
-                    node.name, receivers, _hubs(feeders, cutter) if asked == ALL else {}
-                )
-                await node.store.bus.publish(message.reply, msgspec.msgpack.encode(state))
+            state = NodeState(node.name, receivers, _hubs(feeders, cutter) if asked == ALL else {})
+            await node.store.bus.publish(message.reply, msgspec.msgpack.encode(state))
 
 
 def _receivers(node: Node, cutter: Cutter, only: int | None) -> dict[int, ReceiverState]:

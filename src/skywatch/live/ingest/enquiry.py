@@ -1,6 +1,7 @@
 """Asking the ingest nodes about their feeders."""
 
 import asyncio
+import contextlib
 import math
 import secrets
 from typing import Final
@@ -31,27 +32,24 @@ class NodeState(msgspec.Struct, frozen=True):
     hubs: dict[str, HubState]
 
 
-async def ask_about(bus: Bus, receiver: int) -> ReceiverState | None:
-    """None if no node within reach has it connected."""
-    try:
-        answer = await bus.request(f"{SUBJECT}.{receiver}", b"", _WAIT_S)
-    except TimeoutError:
-        return None
-    return msgspec.msgpack.decode(answer, type=NodeState).receivers[receiver]
-
-
-async def ask_nodes(bus: Bus) -> list[NodeState]:
-    """Every node that answers in time."""
-    reply = f"reply.{secrets.token_hex(8)}"
+async def ask_nodes(
+    bus: Bus, receiver: int | None = None, nodes: float = math.inf
+) -> list[NodeState]:
+    """About one receiver, or all. It returns when that many have answered, or when time is up."""
+    reply, answers = f"reply.{secrets.token_hex(8)}", dict[str, NodeState]()
     async with bus.subscribe(reply) as inbox:
-        await bus.publish(f"{SUBJECT}.{ALL}", b"", reply=reply)
-        await asyncio.sleep(_WAIT_S)
-        return [msgspec.msgpack.decode(each.data, type=NodeState) for each in inbox.drain()]
+        await bus.publish(f"{SUBJECT}.{ALL if receiver is None else receiver}", b"", reply=reply)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_WAIT_S):
+                while len(answers) < nodes:
+                    answer = msgspec.msgpack.decode((await anext(inbox)).data, type=NodeState)
+                    answers[answer.node] = answer
+    return list(answers.values())
 
 
-async def ask_about_all(bus: Bus) -> dict[int, ReceiverState]:
+def receivers_in(answers: list[NodeState]) -> dict[int, ReceiverState]:
     """By row. Of a receiver's connections, one with a problem counts, or else the liveliest."""
-    states = [item for node in await ask_nodes(bus) for item in node.receivers.items()]
+    states = [item for node in answers for item in node.receivers.items()]
     return dict(sorted(states, key=lambda item: telling(item[1])))
 
 

@@ -43,7 +43,8 @@ class Gossip:
             for each in self._feeders
             if isinstance(each.sender, int) and not each.sent_away
         ]
-        spare = self.peers.to_send_on(staying, slow=health.slow)
+        spooling = {row for row, each in staying if each.relay}
+        spare = self.peers.to_send_on(staying, slow=health.slow, spooling=spooling)
         self._feeders.send_away(spare)
         SENT_ON.inc(len(spare))
         sending = self._sending(now)

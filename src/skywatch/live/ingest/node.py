@@ -167,6 +167,12 @@ class _Ingest:
 
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)
+        self._node.alarms.pop("unparted", None)
+        if unparted := self._gossip.peers.unparted:
+            self._node.alarms["unparted"] = (
+                f"{unparted:,} receivers keep both their connections on this node, "
+                "so its failure would cut them off"
+            )
         if lost := self._recorder.lost:
             self._node.alarms["held"] = (
                 f"{lost:,} files of unrecorded receptions were damaged or missing, "

@@ -1,11 +1,11 @@
 """What ingest nodes tell one another once a second, and what each makes of it.
 
 Feeders move when a node fails, and never back, so a few faults would leave them all on one node. A
-node with more than its share therefore sends some on. Time is counted in the reports that this
-node has made, so its own freeze blames nobody.
+node with more than its share therefore sends on those that lose nothing by it. Time is counted in
+the reports that this node has made, so its own freeze blames nobody.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import Final, TypeVar
 
 import msgspec
@@ -18,6 +18,9 @@ from skywatch.live.ingest.quarantines import Quarantine
 SUBJECT: Final = "ingest.reports.2"
 SPARE_FEEDERS: Final = 5
 """Above an even share, or an eighth of that share if it is more. A move costs a reconnection."""
+MOST_FEEDERS: Final = 4500
+"""As many as a node is planned for. Only beyond that is plain Beast sent on, since such a feeder
+drops what it hears while it dials again, or is meanwhile down to one connection."""
 SETTLED_REPORTS: Final = 4
 """With the same nodes taking feeders, before any feeder is moved."""
 
@@ -66,6 +69,7 @@ class Peers:
         self._twice: Array = np.zeros(0, np.int64)
         self._even = 0  # the last report at which this node had no more than its share
         self._exposed = False  # some receiver that feeds twice feeds only this node
+        self.unparted = 0  # receivers that have long had two connections here, and none elsewhere
 
     def hear(self, reports: Iterable[Report]) -> None:
         """Take what has been said since this node's last report."""
@@ -102,11 +106,13 @@ class Peers:
                 nodes[bits[receivers] > 0] = ingest
         return nodes
 
-    def to_send_on(self, connections: list[tuple[int, _C]], *, slow: bool) -> list[_C]:
+    def to_send_on(
+        self, connections: list[tuple[int, _C]], *, slow: bool, spooling: Container[int] = ()
+    ) -> list[_C]:
         """Of this node's connections, given oldest first with their receivers.
 
         A receiver with one is asked once, since it may know no other address.
-        A `slow` node has no share.
+        A `slow` node has no share. `spooling` receivers keep what they hear while they dial.
         """
         self._note_twice(np.array([row for row, _ in connections], np.int64))
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
@@ -122,7 +128,9 @@ class Peers:
         if excess <= max(SPARE_FEEDERS, share // 8):
             self._even = self._count
         elif slow or self._count - self._even >= _CROWDED_REPORTS:
-            rows = [row for row in self._movable(list(newest)) if row not in chosen]
+            must = slow or len(connections) - len(chosen) > MOST_FEEDERS
+            rows = self._movable([row for row in newest if must or row in spooling])
+            rows = [row for row in rows if row not in chosen]
             chosen |= {
                 row: newest[row] for row in rows[: min(excess, max(excess // 3, _FEWEST_MOVES))]
             }
@@ -133,6 +141,9 @@ class Peers:
         counts = np.bincount(receivers, minlength=len(self._twice))
         before = np.pad(self._twice, (0, len(counts) - len(self._twice)))
         shared = self.elsewhere(receivers) >= 0
+        recent = self._count - self._changed < _PARTED_REPORTS
+        together = (counts > 1) & (before >= _PARTED_REPORTS)
+        self.unparted = 0 if recent else len(np.unique(receivers[together[receivers] & ~shared]))
         counts[receivers] += shared
         self._twice = np.where((counts > 1) | (before >= _TWICE_REPORTS), before + 1, 0)
         self._exposed = bool((self._twice[receivers[~shared]] >= _TWICE_REPORTS).any())
