@@ -97,6 +97,8 @@ def test_a_dead_machine_is_replaced_at_another_address(fleet):
     fleet.running["m2"].stop(signal.SIGKILL)
     shutil.rmtree(fleet.folder / "m2")
     assert "m2: does not answer" in first.status()["problems"]
+    mistaken = "machines", "replace", fleet.address("m3", 5), "--out", fleet.folder / "m2"
+    assert "m3 is running" in first.run(*mistaken, check=False).stderr
     first.run("machines", "replace", fleet.address("m2", 5), "--out", fleet.folder / "m2")
     fleet.serve("m2")
     url = next(url for url in first.wait_ready()["api"] if "127.0.0.5" in url)

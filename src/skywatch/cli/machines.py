@@ -13,8 +13,10 @@ from skywatch.cli._paths import FOLDER
 from skywatch.cluster import edits, membership
 from skywatch.cluster.access import commit, config_now
 from skywatch.cluster.config import Config, Layout, Machine, Tls
+from skywatch.cluster.draining import is_running
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.planning.certificates import Authority
+from skywatch.cluster.supervision.control import read_status
 
 _machine_argument = click.argument("machine", type=MachineType(), metavar=MachineType.name)
 _out_option = click.option("--out", type=FOLDER, required=True, help="The new machine's folder.")
@@ -40,6 +42,12 @@ def add(machine: Machine, config: Config, out: Path) -> None:
 @_out_option
 def replace(machine: Machine, config: Config, out: Path) -> None:
     """Hand a dead machine's name and nodes to a new one. The old one must never start again."""
+    _require_another(config, machine.name)
+    if is_running(read_status(config), machine.name):
+        raise InputError(
+            f"{machine.name} is running, and `replace` is for a dead machine. To exchange a live "
+            "one, `add` the new one and then `remove` it"
+        )
     _enrol(machine, config, out, plan.with_replacement)
 
 

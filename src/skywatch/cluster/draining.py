@@ -6,7 +6,7 @@ from typing import Final
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Config, NodeSpec, Role
-from skywatch.cluster.health import DRAINED, NodeStatus, problems_of
+from skywatch.cluster.health import DRAINED, ClusterStatus, NodeStatus, problems_of
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.supervision.control import read_status
 from skywatch.formats.receptions import decode_header, unrecorded_parcels
@@ -34,9 +34,7 @@ async def wait_until_drained(config: Config, store: Store, machine: str, say: Sa
             break
         say(f"Waiting for {_state_of(answering or waiting)}")
         await asyncio.sleep(_LOOK_S)
-    is_up = any(each.name == machine and each.layout_version for each in status.machines)
-    if all(each.name != machine for each in status.machines):
-        raise SkywatchError(status.problems[0])  # it is this machine's supervisor that is silent
+    is_up = is_running(status, machine)
     if is_up or any([await _has_backlog(store, spec) for spec in specs]):
         raise SkywatchError(
             f"{machine} may hold receptions that are not yet recorded, and "
@@ -44,6 +42,14 @@ async def wait_until_drained(config: Config, store: Store, machine: str, say: Sa
             "or give them up with --lose-backlog"
         )
     say(f"{machine} does not answer, so it is taken for dead. Its logs name no backlog")
+
+
+def is_running(status: ClusterStatus, machine: str) -> bool:
+    """Raises SkywatchError if the supervisor that was asked did not answer, and so cannot tell."""
+    answered = {each.name for each in status.machines if each.layout_version}
+    if not answered:
+        raise SkywatchError(status.problems[0])
+    return machine in answered
 
 
 def _state_of(nodes: list[NodeStatus]) -> str:

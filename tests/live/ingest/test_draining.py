@@ -84,7 +84,7 @@ async def backlogged(monkeypatch):
 
 def wait_until_drained(rig, monkeypatch, health, is_up=True):
     def read_status(config):
-        machines = [MachineStatus(name="a", layout_version=is_up)]
+        machines = [MachineStatus(name=n, layout_version=n == "b" or is_up) for n in "ab"]
         return SimpleNamespace(
             machines=machines, nodes=[node_status(config, rig.specs[0], 1, health())]
         )
