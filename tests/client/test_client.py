@@ -6,14 +6,17 @@ import sys
 from contextlib import aclosing
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from skywatch.base.errors import FormatError
 from skywatch.cli.watch import describe
 from skywatch.client import Client, RefusedError
 from skywatch.formats.alerts import Alert, Delivery
+from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import WEST, change, late, verdict
-from tests.live.gateway.rig import WAIT_S, Rig
+from tests.live.gateway.rig import WAIT_S, Rig, until
 
 
 @pytest.fixture
@@ -149,3 +152,47 @@ def test_watch_names_the_flight():
     named = replace(change(1, "opened", WEST), callsign="KLM1023", altitude_ft=38_000)
     alert = Delivery(Alert.of(named, None), {"west": 1}).for_operator("west")
     assert "KLM1023  38,000 ft  claims 50.000,5.000" in describe(alert)
+
+
+async def test_it_keeps_its_start_though_another_program_acknowledges(rig, tmp_path):
+    gateway, troubles, cursor = await rig.gateway(), [], tmp_path / "cursor"
+    client = Client([url(gateway)], "west", on_trouble=troubles.append)
+    async with aclosing(client.alerts(cursor)) as alerts:
+        waiting = asyncio.ensure_future(anext(alerts))
+        await until(lambda: None in troubles)
+        waiting.cancel()
+        await asyncio.wait([waiting])
+    await incident(rig, 1)
+    await until(lambda: gateway.app[GATEWAY].alerts.last_seq("west") == 2)
+    await client.ack(1)
+    async with aclosing(client.alerts(cursor)) as alerts:
+        assert (await anext(alerts))["seq"] == 1
+
+
+@pytest.mark.parametrize(("in_file", "after"), [(1, 3), (3, 1)])
+async def test_it_starts_after_the_later_of_file_and_argument(rig, tmp_path, in_file, after):
+    cursor = tmp_path / "cursor"
+    cursor.write_text(json.dumps({"stream": "cafe0123/west", "last": str(in_file)}))
+    gateway = await rig.gateway()
+    await incident(rig, 1)
+    await incident(rig, 2)
+    await until(lambda: gateway.app[GATEWAY].alerts.last_seq("west") == 4)
+    async with aclosing(Client([url(gateway)], "west").alerts(cursor, after=after)) as alerts:
+        assert (await anext(alerts))["seq"] == 4
+
+
+@pytest.mark.parametrize("status", [200, 403, 404, 408])
+async def test_a_proxy_that_has_lost_its_gateway_ends_nothing(rig, status):
+    async def lost(_request):
+        return web.Response(status=status, text="no such service")
+
+    app = web.Application()
+    app.router.add_get("/{path:.*}", lost)
+    await incident(rig, 1)
+    async with TestServer(app) as proxy:
+        urls = [url(proxy), url(await rig.gateway())]
+        async with aclosing(Client(urls, "west").alerts(after=0)) as alerts:
+            assert (await anext(alerts))["seq"] == 1
+        assert (await Client(urls, "west").request("GET", "/v1/operator"))["id"] == "west"
+        with pytest.raises(RefusedError, match=url(proxy)):
+            await anext(Client(urls[:1], "west").alerts())

@@ -3,18 +3,21 @@ import pytest
 from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import edits
+from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import (
     FORMAT,
     Change,
     Operator,
     Receiver,
     Registry,
+    Webhook,
     pack_region,
     uuid_digest,
 )
 
 REGION = pack_region({"type": "Polygon", "coordinates": [[[0, 0], [1, 0], [1, 1], [0, 0]]]})
 NORTH, SOUTH = Operator("north", REGION), Operator("south", REGION)
+HOOK = "https://example.org/hook"
 
 
 def receiver(name, lat=50.0, uuid=None):
@@ -83,7 +86,7 @@ def test_a_token_is_stored_hashed_and_can_be_revoked(registry):
 
 def test_tokens_and_webhooks_do_not_return_with_an_operators_id(registry):
     commit(registry, edits.add_token, "north", "secret", 0.0)
-    commit(registry, edits.put_webhook, "north", edits.new_webhook("https://example.org/hook"))
+    commit(registry, edits.add_webhook, "north", HOOK, "secret", 0)
     commit(registry, edits.revoke_operators, ["north"])
     commit(registry, edits.put_operators, [NORTH])
     assert registry.operator_of("secret") is None
@@ -91,8 +94,8 @@ def test_tokens_and_webhooks_do_not_return_with_an_operators_id(registry):
 
 
 def test_a_new_limit_keeps_the_webhooks(registry):
-    webhook = edits.new_webhook("https://example.org/hook")
-    commit(registry, edits.put_webhook, "north", webhook)
+    webhook = Webhook(HOOK, "secret", since=7)
+    commit(registry, edits.add_webhook, "north", HOOK, "secret", 7)
     commit(registry, edits.from_files, FILES[0], [Operator("north", REGION, 5.0), SOUTH])
     assert registry.operators["north"] == Operator("north", REGION, 5.0, (webhook,))
 
@@ -102,5 +105,31 @@ def test_unknown_names_are_reported(registry):
         edits.add_token(registry, "east", "secret", 0.0)
     with pytest.raises(InputError, match="no receiver with the id 'z'"):
         edits.revoke_receivers(registry, ["z"])
-    with pytest.raises(InputError, match="not an http or https address"):
-        edits.new_webhook("example.org/hook")
+    for url in ("example.org/hook", "http://[::1/", "http://example.org:port/", f"{HOOK}\r"):
+        with pytest.raises(InputError, match="not an http or https address"):
+            edits.add_webhook(registry, "north", url, "secret", 0)
+
+
+def test_a_new_secret_keeps_a_webhooks_place_and_its_area_events(registry):
+    def add(secret, step, area_events=None):
+        commit(registry, edits.add_webhook, "north", HOOK, secret, step, area_events)
+        (hook,) = registry.operators["north"].webhooks
+        return hook.secret, hook.since, hook.area_events and hook.area_events_since
+
+    assert add("first", 3) == ("first", 3, False)
+    assert add("second", 5, True) == ("second", 3, 5)
+    commit(registry, edits.mark_gone, "north", registry.operators["north"].webhooks[0])
+    assert add("third", 7) == ("third", 3, 5)
+    assert not registry.operators["north"].webhooks[0].gone
+    assert add("fourth", 9, False) == ("fourth", 3, False)
+    commit(registry, edits.remove_webhook, "north", HOOK)
+    assert add("fifth", 11) == ("fifth", 11, False)
+
+
+def test_a_webhook_that_is_newer_than_a_backups_alerts_starts_where_those_end(registry):
+    registry.layout = Layout("old", 1, [1], [], [])
+    commit(registry, edits.add_webhook, "north", HOOK, "secret", 9, True)
+    commit(registry, edits.succeed, 6)
+    (hook,) = registry.operators["north"].webhooks
+    assert (hook.since, hook.area_events_since) == (6, 6)
+    assert [(each.cluster_id, each.step) for each in registry.predecessors] == [("old", 6)]

@@ -6,7 +6,7 @@ from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_table
 from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
-from skywatch.cluster.access import commit, current_registry
+from skywatch.cluster.access import commit, current_registry, withdraw
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Webhook
 from skywatch.live.delivery.operators import read_operators
@@ -47,4 +47,4 @@ def _shown(hook: Webhook) -> str:
 @config_option
 def revoke(ids: list[str], config: Config) -> None:
     """Revoke these operators, with their tokens and webhooks. Their alerts stay saved."""
-    commit(config, lambda registry: edits.revoke_operators(registry, ids))
+    withdraw(config, lambda registry: edits.revoke_operators(registry, ids))

@@ -5,7 +5,7 @@ import click
 from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_table
 from skywatch.cluster import edits
-from skywatch.cluster.access import commit, current_registry
+from skywatch.cluster.access import current_registry, withdraw
 from skywatch.cluster.config import Config
 
 
@@ -31,4 +31,4 @@ def list_(config: Config) -> None:
 @config_option
 def revoke(token: str, config: Config) -> None:
     """Revoke a token, given whole or by its id."""
-    commit(config, lambda registry: edits.revoke_token(registry, token))
+    withdraw(config, lambda registry: edits.revoke_token(registry, token))

@@ -1,8 +1,10 @@
+import asyncio
+
 import click
 
 from skywatch.cli._cluster import config_option
-from skywatch.cluster import edits
-from skywatch.cluster.access import commit
+from skywatch.cluster import edits, logs
+from skywatch.cluster.access import commit, connect, majority_answers, withdraw
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change
 
@@ -15,13 +17,22 @@ def command() -> None:
 @command.command()
 @click.argument("operator")
 @click.argument("url")
-@click.option("--area-events", is_flag=True, help="Also post when an area event opens or ends.")
+@click.option(
+    "--area-events/--no-area-events",
+    default=None,
+    help="Also post when an area event opens or ends. A known address keeps its setting.",
+)
 @config_option
-def add(operator: str, url: str, area_events: bool, config: Config) -> None:
+def add(operator: str, url: str, area_events: bool | None, config: Config) -> None:
     """Add an address, or give it a new secret. Prints the secret that signs its requests."""
-    webhook = edits.new_webhook(url, area_events)
-    commit(config, lambda registry: edits.put_webhook(registry, operator, webhook))
-    click.echo(webhook.secret)
+    secret, step = edits.new_webhook_secret(), asyncio.run(_last_step(config))
+    commit(config, lambda now: edits.add_webhook(now, operator, url, secret, step, area_events))
+    click.echo(secret)
+
+
+async def _last_step(config: Config) -> int:
+    async with connect(config) as (store, _registry), majority_answers(config):
+        return await (await store.log(logs.ALERTS)).last()
 
 
 @command.command()
@@ -30,7 +41,7 @@ def add(operator: str, url: str, area_events: bool, config: Config) -> None:
 @config_option
 def remove(operator: str, url: str, config: Config) -> None:
     """Stop posting to an address."""
-    commit(config, lambda registry: edits.remove_webhook(registry, operator, url))
+    withdraw(config, lambda registry: edits.remove_webhook(registry, operator, url))
 
 
 @command.command()

@@ -20,10 +20,20 @@ SILENCE_S = 1.5
 RETRY_S = 0.2
 REQUEST_S = 15.0
 _FIRST_PATIENCE, _RECOVERED_STATUSES = 2, 40
+_STREAM_HEADER = "Skywatch-Stream"
+_NO_GATEWAY = "the answer is not a gateway's"
+_FINAL_STATUSES = 400, 401, 410
 
 
 class RefusedError(SkywatchError):
     """A gateway gave an answer that trying again would not change."""
+
+
+class _Rejected(Exception):
+    """An answer that may be a proxy's, which has lost its gateway."""
+
+
+_FAILURES = aiohttp.ClientError, TimeoutError, _Rejected
 
 
 class _Stalls:
@@ -53,6 +63,11 @@ class _Cursor(msgspec.Struct, kw_only=True):
     format: Literal["cursor/1"] = "cursor/1"
     stream: str | None = None  # the cluster and operator that `last` belongs to
     last: str | None = None  # an event id
+
+    def headers(self) -> dict[str, str]:
+        """A restored cluster refuses an id that may be from before, unless its stream is named."""
+        resume = {"Last-Event-ID": self.last} if self.last else {}
+        return resume | {_STREAM_HEADER: self.stream or "unknown"}
 
 
 class Client:
@@ -86,20 +101,22 @@ class Client:
     async def alerts(
         self, cursor: Path | None = None, *, after: int | None = None
     ) -> AsyncGenerator[dict[str, Any], None]:
-        """Alerts in order: after the cursor file's, else after `after`, else after the last ack.
+        """Alerts in order, after the later of the cursor file's and `after`, or else the last ack.
 
         An alert counts as handled, and the file moves past it, when the next is asked for. So only
         an alert that was being handled when the program stopped is given again.
         """
-        position = _Cursor(last=None if after is None else str(after))
-        if cursor and cursor.exists():
-            position = _load(cursor)
+        position = _load(cursor) if cursor and cursor.exists() else _Cursor()
+        if after is not None:
+            position.last = str(max(after, int(position.last or 0)))
+        saved = None
         async with contextlib.aclosing(self._stream("/v1/alerts", position)) as events:
             async for event in events:
                 if event.kind == "alert":
                     yield event.data
-                    if cursor:
-                        write_private(cursor, msgspec.json.encode(position))
+                if cursor and position.stream and position.last != saved:
+                    write_private(cursor, msgspec.json.encode(position))
+                    saved = position.last
 
     async def ack(self, seq: int) -> None:
         """Move the operator's cursor on the cluster, where streams that bring none start."""
@@ -107,30 +124,40 @@ class Client:
 
     async def request(self, method: str, path: str, body: object = None) -> Any:
         """One JSON request, put to each gateway in turn until one answers it."""
+        refusal = None
         async with self._session(aiohttp.ClientTimeout(REQUEST_S, sock_connect=SILENCE_S)) as http:
             for url in self._urls:
                 try:
                     async with http.request(method, url + path, json=body) as response:
                         await _check(response)
-                        return await response.json(content_type=None)
-                except (aiohttp.ClientError, TimeoutError) as error:
-                    reason = _reason(url, error)
+                        return await _json(response)
+                except _FAILURES as error:
+                    reason, lasting = _reason(url, error)
+                    refusal = reason if lasting else refusal
                     self._demote(url)
+        if refusal:
+            raise RefusedError(refusal)
         raise SkywatchError(f"no gateway answered; last was {reason}")
 
     async def _stream(self, path: str, cursor: _Cursor) -> AsyncGenerator[Event, None]:
+        """It gives up on the addresses only if all of them refuse, and none has ever served it."""
         timeout, stalls = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S), _Stalls()
+        refusing, served = set(), False
         async with self._session(timeout) as http:
             for attempt in itertools.count(1):
-                url, headers = self._urls[0], {"Last-Event-ID": cursor.last} if cursor.last else {}
+                url = self._urls[0]
                 try:
-                    async with http.get(url + path, headers=headers) as response:
+                    async with http.get(url + path, headers=cursor.headers()) as response:
                         await _check(response)
                         async for event in self._until_stalled(response, cursor, stalls):
+                            served = True
                             yield event
                     reason = f"{url}: the stream ended or stalled"
-                except (aiohttp.ClientError, TimeoutError) as error:
-                    reason = _reason(url, error)
+                except _FAILURES as error:
+                    reason, lasting = _reason(url, error)
+                    refusing |= {url} if lasting else set()
+                    if not served and refusing == set(self._urls):
+                        raise RefusedError(reason) from error
                 self._demote(url)
                 self._note(reason)
                 yield Event("disconnected", cursor.last, msgspec.json.encode(reason))
@@ -140,22 +167,27 @@ class Client:
     async def _until_stalled(
         self, response: aiohttp.ClientResponse, cursor: _Cursor, stalls: _Stalls
     ) -> AsyncGenerator[Event, None]:
-        stream = response.headers.get("Skywatch-Stream")
+        stream = response.headers.get(_STREAM_HEADER)
+        if stream is None:
+            raise _Rejected(f"{response.url}: {_NO_GATEWAY}")
         if cursor.stream not in (None, stream):
             raise RefusedError(
                 f"the cursor is for {cursor.stream}, but this token reads {stream}. If the cluster "
                 "was restored from a backup, delete the cursor file"
             )
-        cursor.stream = stream
         async for event in read_events(response.content.iter_any()):
             cursor.last = event.id or cursor.last
             if event.kind == "comment":
                 stalled = delayed = event.raw == b"stalled"
-            else:
-                yield event
-                if event.kind != "status":
-                    continue
+            elif event.kind == "status":
                 stalled, delayed = event.data["stalled"], event.data["delayed"]
+            else:
+                stalled = delayed = False
+            if not stalled or (event.id and event.kind == "comment"):
+                cursor.stream = stream  # a gateway that has stalled may not have checked the id
+            yield event
+            if event.kind not in ("comment", "status"):
+                continue
             self._note("the cluster or this gateway is behind" if delayed else None)
             if stalls.should_leave(stalled):
                 return
@@ -175,23 +207,37 @@ class Client:
 
 async def _check(response: aiohttp.ClientResponse) -> None:
     if 400 <= response.status < 500 and response.status != 429:
-        raise RefusedError(f"{response.url}: {response.status} {(await response.text()).strip()}")
+        text = await response.text(errors="replace")
+        reason = f"{response.url}: {response.status} {text.strip()}"
+        raise RefusedError(reason) if response.status in _FINAL_STATUSES else _Rejected(reason)
     response.raise_for_status()
 
 
-def _reason(url: str, error: Exception) -> str:
-    if isinstance(error, aiohttp.ClientConnectorCertificateError):
-        advice = "if the cluster made its own certificates, give its tls/ca.pem as the CA"
-        raise RefusedError(f"cannot use {url}: {error.certificate_error}; {advice}") from error
-    if isinstance(error, aiohttp.ClientSSLError):
-        raise RefusedError(f"cannot use {url}: no TLS handshake ({error.os_error})") from error
+async def _json(response: aiohttp.ClientResponse) -> Any:
+    try:
+        return await response.json(content_type=None)
+    except ValueError:
+        raise _Rejected(f"{response.url}: {_NO_GATEWAY}") from None
+
+
+def _reason(url: str, error: Exception) -> tuple[str, bool]:
+    """In words, and whether trying that address again is unlikely to help."""
     if isinstance(error, aiohttp.InvalidURL | aiohttp.NonHttpUrlClientError):
         raise RefusedError(f"cannot use {url}: it is not an http:// or https:// address") from error
-    return f"{url}: {str(error) or 'timed out'}"
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        advice = "if the cluster made its own certificates, give its tls/ca.pem as the CA"
+        return f"cannot use {url}: {error.certificate_error}; {advice}", True
+    if isinstance(error, aiohttp.ClientSSLError):
+        return f"cannot use {url}: no TLS handshake ({error.os_error})", True
+    if isinstance(error, _Rejected):
+        return str(error), True
+    return f"{url}: {str(error) or 'timed out'}", False
 
 
 def _load(path: Path) -> _Cursor:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=_Cursor)
-    except msgspec.DecodeError as error:
+        cursor = msgspec.json.decode(path.read_bytes(), type=_Cursor)
+        int(cursor.last or 0)
+    except ValueError as error:
         raise FormatError(f"{path} is not a cursor file: {error}") from error
+    return cursor

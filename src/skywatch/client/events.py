@@ -27,4 +27,4 @@ async def read_events(chunks: AsyncIterable[bytes]) -> AsyncIterator[Event]:
             if b"event" in fields:
                 yield Event(fields[b"event"].decode(), fields[b"id"].decode(), fields[b"data"])
             elif b"" in fields:
-                yield Event("comment", None, fields[b""])
+                yield Event("comment", fields.get(b"id", b"").decode() or None, fields[b""])

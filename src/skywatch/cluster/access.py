@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator
 from typing import Final, Self
 
@@ -17,6 +18,8 @@ from skywatch.storage.log.access import Access, Server
 
 COMMAND_WAIT_S: Final = 30.0
 """Longer than the storage nodes need to elect new leaders."""
+LEASE_S: Final = 5.0
+"""A node serves operators for this long after it last proved that its registry was current."""
 
 
 def access_of(config: Config) -> Access:
@@ -61,6 +64,10 @@ class StoredRegistry(Registry):
             await self.read_through(await self._ledger.last())
             self._completed = self._begun
 
+    async def confirm(self) -> None:
+        """Catch up with every `edit` that has returned. It needs a majority, but no leader."""
+        await self.read_through(await self._ledger.last_of_majority(self.version))
+
     async def edit(self, propose: Proposal) -> Change:
         """Commit a change, working it out afresh if another was committed first."""
         while True:
@@ -70,6 +77,8 @@ class StoredRegistry(Registry):
                 return change
             with contextlib.suppress(Conflict):
                 number = await self._ledger.append(pack(FORMAT, change), after=version)
+                await self._ledger.last()  # a mark, so that `confirm` fetches no bulky record
+                await self._ledger.last_of_majority(number)
                 await self.read_through(number)
                 return change
 
@@ -135,3 +144,9 @@ def commit(config: Config, propose: Proposal) -> Registry:
             return registry
 
     return asyncio.run(run())
+
+
+def withdraw(config: Config, propose: Proposal) -> None:
+    """Commit a change that ends someone's access, and wait until no node can still grant it."""
+    commit(config, propose)
+    time.sleep(LEASE_S)

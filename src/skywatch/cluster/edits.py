@@ -16,6 +16,7 @@ from skywatch.cluster.registry import (
     Change,
     Hub,
     Operator,
+    Predecessor,
     Receiver,
     Registry,
     Token,
@@ -109,15 +110,35 @@ def revoke_token(registry: Registry, token_or_id: str) -> Change:
     return Change(tokens=[replace(token, revoked=True) for token in found])
 
 
-def new_webhook(url: str, area_events: bool = False) -> Webhook:
-    address = urllib.parse.urlsplit(url)
-    if address.scheme not in ("http", "https") or not address.hostname:
+def new_webhook_secret() -> str:
+    return f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}"
+
+
+def add_webhook(
+    registry: Registry, name: str, url: str, secret: str, step: int, area_events: bool | None = None
+) -> Change:
+    """What is new starts after that step of the alert log. A known address keeps its place, and
+    with `area_events` None, its setting too.
+    """
+    _require_address(url)
+    known = (hook for hook in operator_named(registry, name).webhooks if hook.url == url)
+    hook = replace(next(known, Webhook(url, secret, since=step)), secret=secret, gone=False)
+    if area_events not in (None, hook.area_events):
+        hook = replace(hook, area_events=area_events, area_events_since=step)
+    return _put_webhook(registry, name, hook)
+
+
+def _require_address(url: str) -> None:
+    try:
+        address = urllib.parse.urlsplit(url)
+        usable = address.scheme in ("http", "https") and address.hostname and address.port != 0
+    except ValueError:
+        usable = False
+    if not usable or not url.isprintable():
         raise InputError(f"{url!r} is not an http or https address")
-    secret = f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}"
-    return Webhook(url, secret, area_events=area_events)
 
 
-def put_webhook(registry: Registry, name: str, webhook: Webhook) -> Change:
+def _put_webhook(registry: Registry, name: str, webhook: Webhook) -> Change:
     operator = operator_named(registry, name)
     others = [hook for hook in operator.webhooks if hook.url != webhook.url]
     return Change(operators=[replace(operator, webhooks=(*others, webhook))])
@@ -135,7 +156,22 @@ def mark_gone(registry: Registry, name: str, webhook: Webhook) -> Change:
     """Unless it has been removed or added anew meanwhile."""
     if webhook not in registry.all_operators[name].webhooks:
         return Change()
-    return put_webhook(registry, name, replace(webhook, gone=True))
+    return _put_webhook(registry, name, replace(webhook, gone=True))
+
+
+def succeed(registry: Registry, step: int) -> Change:
+    """Carry on from a backup whose alert log ends with that step. Its registry may be newer."""
+
+    def within(hook: Webhook) -> Webhook:
+        starts = {name: getattr(hook, name) for name in ("since", "area_events_since")}
+        return replace(hook, **{name: at and min(at, step) for name, at in starts.items()})
+
+    assert registry.layout, "the first entry holds one"
+    operators = registry.operators.values()
+    return Change(
+        operators=[replace(each, webhooks=(*map(within, each.webhooks),)) for each in operators],
+        predecessors=[Predecessor(registry.layout.cluster_id, step, frozenset(registry.tokens))],
+    )
 
 
 def rearrange(registry: Registry, change: Callable[[Layout], Layout]) -> Change:

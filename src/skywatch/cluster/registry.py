@@ -43,6 +43,9 @@ class Webhook(msgspec.Struct, frozen=True):
     gone: bool = False  # it answered 410, and is sent nothing until it is added again
     area_events: bool = False
     """Posts them too. Off unless asked for: a handler written for alerts alone would fail."""
+    since: int | None = None
+    """It is posted the alerts after this step of the alert log. Earlier releases saved none."""
+    area_events_since: int | None = None
 
 
 class Operator(msgspec.Struct, frozen=True):
@@ -78,6 +81,14 @@ class Settings(msgspec.Struct, frozen=True):
     retention_days: float | None = None  # None keeps everything
 
 
+class Predecessor(msgspec.Struct, frozen=True):
+    """A cluster whose backup this one was restored from. It may have gone on after that backup."""
+
+    cluster_id: str
+    step: int  # the backup's last of the alert log; later alerts' numbers have been used again
+    tokens: frozenset[bytes]  # the digests of those in the backup
+
+
 class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     """One entry of the registry's log. Each item adds or replaces."""
 
@@ -89,10 +100,11 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     layout: Layout | None = None
     listed: dict[str, bytes | None] = {}  # see `Registry.listed`; None if it has left its file
     restored: bool | None = None  # see `Registry.restored`
+    predecessors: list[Predecessor] = []
 
 
 def uuid_digest(uuid: str) -> bytes:
-    return hashlib.sha256(uuid.lower().encode()).digest()
+    return hashlib.sha256(uuid.lower().encode(errors="replace")).digest()
 
 
 def source_digest(receiver_id: int) -> bytes:
@@ -117,6 +129,7 @@ class Registry:
         self.layout: Layout | None = None
         self.listed: dict[str, bytes | None] = {}  # a digest of each item in `up`'s last files
         self.restored = False  # from a backup, and not yet said to replace the cluster it came from
+        self.predecessors: list[Predecessor] = []  # oldest first
         self._rows: dict[bytes, int] = {}
         self._listeners: list[Callable[[Change], None]] = []
 
@@ -167,6 +180,7 @@ class Registry:
         self.listed.update(change.listed)
         if change.restored is not None:
             self.restored = change.restored
+        self.predecessors += change.predecessors
         self.version += 1
         for listener in self._listeners:
             listener(change)

@@ -8,10 +8,12 @@ from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 from prometheus_client import REGISTRY
 
+from skywatch.cluster import edits, lease
 from skywatch.cluster.logs import WEBHOOKS
 from skywatch.cluster.registry import Change, Webhook
 from skywatch.live.delivery import webhooks
 from skywatch.live.delivery.cursors import Cursors
+from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import WEST, change
 from tests.live.gateway.rig import Rig, Stream, until
 
@@ -164,3 +166,69 @@ async def test_an_area_event_is_posted_when_it_opens_and_ends_to_those_who_asked
     await until(lambda: 6 in endpoints.seqs("flaky"))
     assert {kind for *_, kind in endpoints.tries["flaky"]} == {"incident.opened", "incident.closed"}
     assert len({name for _, name, _ in endpoints.tries["good"]}) == len(endpoints.tries["good"])
+
+
+async def saved_step(rig, gateway, seq):
+    alerts = gateway.app[GATEWAY].alerts
+    await until(lambda: alerts.last_seq("west") == seq)
+    return alerts.number
+
+
+async def add_at(rig, hook, step):
+    await rig.registry.edit(lambda now: edits.add_webhook(now, "west", hook.url, SECRET, step))
+
+
+async def test_a_new_endpoint_starts_where_it_was_added_however_late_that_is_noticed(served):
+    rig, endpoints, hook = served
+    gateway = await rig.gateway()
+    await rig.edit(Change(restored=True))
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    await add_at(rig, hook("good"), await saved_step(rig, gateway, 1))
+    await rig.shards[0].say(changes=[change(1, "closed", WEST)])
+    await saved_step(rig, gateway, 2)
+    await rig.edit(Change(restored=False))
+    await until(lambda: endpoints.seqs("good"))
+    assert endpoints.seqs("good") == [2]
+
+
+async def test_an_endpoint_that_is_added_again_is_not_posted_the_time_between(served):
+    rig, endpoints, hook = served
+    gateway = await rig.gateway()
+    await add(rig, hook("good"))
+    await add(rig, hook("flaky"))
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    await add_at(rig, hook("good"), await saved_step(rig, gateway, 1))
+    await rig.shards[0].say(changes=[change(1, "closed", WEST)])
+    await until(lambda: endpoints.seqs("good"))
+    assert endpoints.seqs("good") == [2]
+
+
+async def test_a_poster_whose_registry_may_be_old_posts_nothing(served, monkeypatch):
+    rig, endpoints, hook = served
+    gateway = await rig.gateway()
+    await add(rig, hook("good"))
+    monkeypatch.setattr(lease, "LEASE_S", 0)
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    await saved_step(rig, gateway, 1)
+    await asyncio.sleep(1)
+    assert endpoints.seqs("good") == []
+    monkeypatch.setattr(lease, "LEASE_S", 30)
+    await until(lambda: endpoints.seqs("good") == [1])
+
+
+async def test_an_alert_in_a_backup_keeps_its_webhook_id_and_a_later_one_does_not(served):
+    rig, endpoints, hook = served
+    gateway = await rig.gateway()
+    await add_at(rig, hook("good"), 0)
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    step = await saved_step(rig, gateway, 1)
+    await rig.shards[0].say(changes=[change(1, "closed", WEST)])
+    await cursors_saved(rig, hook("good"), alert=2)
+    rig.dispatcher.cancel()
+    await rig.registry.edit(lambda registry: edits.succeed(registry, step))
+    rig.layout = replace(rig.layout, cluster_id="beef4567")
+    await add_at(rig, hook("flaky"), 0)
+    await rig.start_dispatcher("b")
+    await until(lambda: 2 in endpoints.seqs("flaky"))
+    before, after = ({seq: id for seq, id, _ in endpoints.tries[at]} for at in ("good", "flaky"))
+    assert before[1] == after[1] and before[2] != after[2]

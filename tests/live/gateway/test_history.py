@@ -44,7 +44,7 @@ async def test_a_closed_incident_keeps_its_story_and_is_found_by_callsign(rig, a
     page = await api.ask("get", "/v1/incidents/{incident}", incident=opened.incident)
     assert (page["why"], page["ending"], page["callsign"]) == ("It jumped.", "cleared", "DLH4AB")
     assert (page["largest_offset_km"], page["worst"]["lat"]) == (444.8, 54)
-    del page["alerts"]
+    del page["alerts"], page["delayed"]
     assert page in (await api.ask("get", "/v1/incidents"))["incidents"]
     for aircraft, found in [("dlh4ab ", [page]), ("000ABC", [page]), ("' OR 1 --", [])]:
         answer = await api.ask("get", "/v1/incidents", params={"aircraft": aircraft})

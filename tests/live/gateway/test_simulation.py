@@ -23,7 +23,7 @@ from skywatch.formats.tick import decode_tick
 from skywatch.live.delivery import area_events, excerpts, publisher, saved, steps, turn
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.delivery import shards as shard_reader
-from skywatch.live.gateway import feed, pages, streams, verdicts
+from skywatch.live.gateway import feed, pages, sending, streams, verdicts
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.node import open_gateway
@@ -148,7 +148,7 @@ class Response:
 
 @pytest.fixture(autouse=True)
 def no_sockets(monkeypatch):
-    monkeypatch.setattr(streams, "web", SimpleNamespace(**vars(web) | {"StreamResponse": Response}))
+    monkeypatch.setattr(sending, "web", SimpleNamespace(**vars(web) | {"StreamResponse": Response}))
 
 
 class Operator:
@@ -202,7 +202,8 @@ class Operator:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(2):
                     async for event in read_events(connection.received()):
-                        assert not event.id or int(event.id) > self.acked, "an ack was forgotten"
+                        start = event.id and int(event.id) - (event.kind == "alert")
+                        assert not event.id or start >= self.acked, "an ack was forgotten"
             connection.open = False
 
     def judge(self, ticks, deliveries):

@@ -16,7 +16,7 @@ from skywatch.core.engine.outcome import UNTOLD
 from skywatch.core.engine.tables import verdict_table
 from skywatch.live.delivery import publisher
 from skywatch.live.gateway import gateway as gateway_module
-from skywatch.live.gateway import node, streams
+from skywatch.live.gateway import node, resuming, sending
 from skywatch.live.gateway.encoding import verdict_objects
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.history import AlertTables
@@ -316,8 +316,8 @@ async def test_connections_that_send_nothing_or_too_little_are_closed(rig, monke
 
 
 async def test_event_ids_that_cannot_be_honoured_are_refused(rig, monkeypatch):
-    monkeypatch.setattr(streams, "KEEP_TICKS", 2)
-    monkeypatch.setattr(streams, "_CHECK_S", 30)
+    monkeypatch.setattr(resuming, "KEEP_TICKS", 2)
+    monkeypatch.setattr(sending, "CHECK_S", 30)
     gateway = await rig.gateway()
     await until(lambda: rig.shards[0].writer.last > 8)
     await (await rig.store.log(shard_log(0, 0))).trim(5)
@@ -341,7 +341,7 @@ async def test_revoking_a_token_ends_its_streams(rig):
 
 
 async def test_a_client_that_reads_nothing_is_dropped_and_holds_up_nobody(rig, monkeypatch):
-    monkeypatch.setattr(streams, "MAX_BLOCKED_S", 1.0)
+    monkeypatch.setattr(sending, "MAX_BLOCKED_S", 1.0)
     gateway = await rig.gateway()
     open_now = gateway.app[GATEWAY].streams
     idle = await gateway.get("/v1/verdicts", headers=bearer("west"))
@@ -360,5 +360,5 @@ async def test_a_stream_does_not_back_off_after_lost_packets(rig):
     gateway = await rig.gateway()
     await (await Stream.open(gateway, "verdicts")).next("status")
     (handler,) = gateway.server.runner.server.connections
-    option = socket.IPPROTO_TCP, streams._TCP_THIN_LINEAR_TIMEOUTS
+    option = socket.IPPROTO_TCP, sending._TCP_THIN_LINEAR_TIMEOUTS
     assert handler.transport.get_extra_info("socket").getsockopt(*option) == 1

@@ -15,7 +15,7 @@ import structlog
 
 from skywatch.base.packing import pack
 from skywatch.base.private import copy_folder
-from skywatch.cluster import logs
+from skywatch.cluster import edits, logs
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.cluster.config import Config, Layout, Machine, Role
 from skywatch.cluster.planning.plan import plan_successor
@@ -50,7 +50,9 @@ async def load_if_waiting(config: Config, store: Store) -> None:
         with SavedLogs.reading(folder) as saved:
             others = (name for name in saved.logs() if name != logs.REGISTRY)
             await asyncio.gather(*(_load_log(store, saved, name) for name in others))
-            await ledger.append(pack(FORMAT, _whole(saved.registry(), config.layout)), after=0)
+            registry = saved.registry()
+            registry.apply(edits.succeed(registry, saved.span(logs.ALERTS).stop - 1))
+            await ledger.append(pack(FORMAT, _whole(registry, config.layout)), after=0)
     await asyncio.to_thread(shutil.rmtree, folder)
 
 
@@ -92,4 +94,5 @@ def _whole(registry: Registry, layout: Layout) -> Change:
         layout=layout,
         listed=registry.listed,
         restored=True,
+        predecessors=registry.predecessors,
     )

@@ -8,9 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from skywatch.base.jit import Array
+from skywatch.core.engine.ordering import JUDGED_BY_S
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.formats.routes import Recipients, Routes
 from skywatch.formats.tick import Progress, SavedTick
+
+DELAYED_S: Final = 5.0 - JUDGED_BY_S
+"""With a watermark older than this, a verdict may be missing 5 s after its message."""
 
 _NOBODY = Recipients([], [0], np.zeros(0, "u4"))
 

@@ -16,7 +16,7 @@ _KEPT: Final = 64
 
 class Heartbeat(NamedTuple):
     step: int  # the alert log holds, up to this step,
-    through: float  # the alerts of every tick that was issued by this time
+    through: float  # the alerts of every tick that was issued by this time, less any undue lag
 
     async def send(self, bus: Bus) -> None:
         await bus.publish(_SUBJECT, pack(FORMAT, self))

@@ -5,7 +5,7 @@ import contextlib
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from itertools import islice
-from typing import Self
+from typing import NamedTuple, Self
 
 from skywatch.formats.alerts import Delivery, Notice
 from skywatch.formats.steps import decode_step
@@ -22,6 +22,19 @@ _SCAN_STEPS = 4096  # reading this many in a row takes about as long as two bise
 Fetch = Callable[[str, int], Awaitable[list[Delivery]]]
 
 
+class Counts(NamedTuple):
+    """Each operator's last alert and last notice, after some step."""
+
+    alerts: dict[str, int]
+    notices: dict[str, int]
+
+    def alert(self, operator: str) -> int:
+        return self.alerts.get(operator, 0)
+
+    def notice(self, operator: str) -> int:
+        return self.notices.get(operator, 0)
+
+
 class SavedAlerts:
     """Never ahead of the log, but it may be behind. `catch_up` ends that doubt."""
 
@@ -31,6 +44,7 @@ class SavedAlerts:
         self.time = time  # of the newest step
         self._recent: dict[str, deque[Delivery]] = defaultdict(lambda: deque(maxlen=RECENT_ALERTS))
         self._notices: dict[str, Notice] = {}  # each operator's newest
+        self._counts = {0: Counts({}, {})}
         self._grown = asyncio.Event()
 
     @classmethod
@@ -61,6 +75,13 @@ class SavedAlerts:
 
     def last_seq(self, operator: str) -> int:
         return self.state.seqs.get(operator, 0)
+
+    async def seqs_at(self, number: int) -> Counts:
+        """For the few steps that the registry names."""
+        if number not in self._counts:
+            step = decode_step((await self.log.get(number)).data)
+            self._counts[number] = Counts(step.seqs, step.notice_seqs)
+        return self._counts[number]
 
     def current(self, operator: str) -> dict[str, Incident]:
         """The operator's incidents that are open, or that closed in the last few minutes."""

@@ -10,7 +10,7 @@ from skywatch.cluster.node import Node
 from skywatch.formats.alerts import Delivery, Notice
 from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.delivery import heartbeat
-from skywatch.live.delivery.excerpts import Excerpt, Query
+from skywatch.live.delivery.excerpts import DELAYED_S, Excerpt, Query
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS, recover
 from skywatch.storage.log import Log, Writer
@@ -30,6 +30,7 @@ class Turn:
         self._unsaved: list[Delivery] = []
         self._notices: list[Notice] = []
         self._reached = [0.0]  # by shard, the time of the last tick taken
+        self._judged = [0.0]  # and how far its input had got by then
         self._moved = False  # whether the position differs from the saved one
         self._news, self._room = asyncio.Event(), asyncio.Event()
 
@@ -51,6 +52,7 @@ class Turn:
         while True:
             shards = range(len(self._position.numbers))
             self._reached = [min(self._reached) for _ in shards]
+            self._judged = [min(self._judged) for _ in shards]
             async with asyncio.TaskGroup() as group:
                 readers = [group.create_task(self._read_to_seal(shard)) for shard in shards]
             self._position = self._position.successor(readers[0].result())
@@ -75,6 +77,7 @@ class Turn:
         self._position.numbers[shard] = excerpt.last
         before = min(self._reached)
         self._reached[shard] = max(excerpt.watermark.issued, self._reached[shard])
+        self._judged[shard] = max(excerpt.watermark.now, self._judged[shard])
         if (through := min(self._reached)) and (excerpt.parts or int(through) > int(before)):
             self._notices += self._state.review(through)
         if self._unsaved or self._notices:
@@ -82,7 +85,8 @@ class Turn:
 
     async def _save(self, writer: Writer, time: float) -> None:
         while True:
-            now, through = self._node.now(), min(self._reached)
+            now = self._node.now()
+            through = min(*self._reached, min(self._judged) + DELAYED_S)
             if self._news.is_set() or (self._moved and now > time + POSITION_STEP_S):
                 await self._save_step(writer, time := max(time, now))
             await heartbeat.Heartbeat(writer.last, through).send(self._node.store.bus)

@@ -6,6 +6,7 @@ A message is posted until it is accepted, and only then the next. It can arrive 
 """
 
 import asyncio
+import contextlib
 import hashlib
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
@@ -20,13 +21,14 @@ import standardwebhooks
 from prometheus_client import Gauge
 
 from skywatch.cluster import edits
+from skywatch.cluster.lease import Lease
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Webhook
 from skywatch.formats.alerts import Delivery, Notice
 from skywatch.live.delivery.cursors import Cursors
-from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.delivery.posting import Endpoint
+from skywatch.live.delivery.saved import Counts, SavedAlerts
 
-ATTEMPT_S = 15.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.5, 60.0
 LONGEST_RETRY_AFTER_S = 3600.0
 FAILING_S = 2.0
@@ -45,12 +47,14 @@ class _Topic(NamedTuple):
     key: tuple[str, ...]  # sets its cursors and message ids apart
     last: Callable[[str], int]
     after: Callable[[str, int], Awaitable[Sequence[Delivery | Notice]]]
+    last_of: Callable[[Counts, str], int]
 
 
 class _Sender(NamedTuple):
     operator: str
     hook: Webhook
     topic: _Topic
+    since: int | None  # a step of the alert log
 
 
 class _Failure(NamedTuple):
@@ -61,9 +65,12 @@ class _Failure(NamedTuple):
 
 class Webhooks:
     def __init__(self, node: Node, alerts: SavedAlerts, cursors: Cursors) -> None:
-        self._node, self._cursors = node, cursors
-        self._alerts = _Topic((), alerts.last_seq, alerts.after)
-        self._events = _Topic(("area events",), alerts.last_notice, alerts.notices_after)
+        self._node, self._saved, self._cursors = node, alerts, cursors
+        self._alerts = _Topic((), alerts.last_seq, alerts.after, Counts.alert)
+        self._events = _Topic(
+            ("area events",), alerts.last_notice, alerts.notices_after, Counts.notice
+        )
+        self._lease = Lease(node, lambda: alerts.time)
         self._trying_since: dict[_Sender, float] = {}
 
     async def run(self) -> None:
@@ -71,6 +78,7 @@ class Webhooks:
         running: dict[_Sender, asyncio.Task[None]] = {}
         try:
             async with asyncio.TaskGroup() as group:
+                group.create_task(self._lease.keep())
                 while True:
                     wanted = self._wanted()
                     for gone in running.keys() - wanted:
@@ -90,8 +98,11 @@ class Webhooks:
         if self._node.registry.restored:
             return set()
         hooks = [(operator, hook) for operator, hook in self._hooks() if not hook.gone]
-        events = {_Sender(name, hook, self._events) for name, hook in hooks if hook.area_events}
-        return events | {_Sender(name, hook, self._alerts) for name, hook in hooks}
+        return {_Sender(name, hook, self._alerts, hook.since) for name, hook in hooks} | {
+            _Sender(name, hook, self._events, hook.area_events_since)
+            for name, hook in hooks
+            if hook.area_events
+        }
 
     def _report(self) -> None:
         node, hooks = self._node, self._hooks()
@@ -109,12 +120,11 @@ class Webhooks:
             node.facts.pop("webhooks", None)
 
     async def _send_all(self, sender: _Sender) -> None:
-        operator, hook, topic = sender
+        operator, hook, topic, _ = sender
         name = _digest(operator, hook.url, *topic.key)
-        first = topic.last(operator)  # a new endpoint is not sent the past
-        if (seq := await self._cursors.get(name)) is None:
-            await self._cursors.advance(name, seq := first)
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(ATTEMPT_S)) as http:
+        seq = await self._start(sender, await self._cursors.get(name))
+        await self._cursors.advance(name, seq)
+        async with contextlib.aclosing(Endpoint(hook.url)) as http:
             while True:
                 for message in await topic.after(operator, seq):
                     self._trying_since[sender] = self._node.now()
@@ -129,15 +139,28 @@ class Webhooks:
                     seq += 1
                 await self._cursors.advance(name, seq)
 
-    async def _send(
-        self, http: aiohttp.ClientSession, sender: _Sender, message: Delivery | Notice
-    ) -> bool:
+    async def _start(self, sender: _Sender, cursor: int | None) -> int:
+        """The address may have a cursor from before it was removed and added again."""
+        operator, _, topic, since = sender
+        if since is None:
+            return topic.last(operator) if cursor is None else cursor
+        return max(cursor or 0, topic.last_of(await self._saved.seqs_at(since), operator))
+
+    async def _message_id(self, sender: _Sender, seq: int) -> str:
+        """It names the cluster that saved the message, so a restore does not change it."""
+        operator, _, topic, _ = sender
+        origin = self._node.layout.cluster_id
+        for earlier in reversed(self._node.registry.predecessors):
+            if seq <= topic.last_of(await self._saved.seqs_at(earlier.step), operator):
+                origin = earlier.cluster_id
+        return f"msg_{_digest(origin, operator, *topic.key)}_{seq}"
+
+    async def _send(self, http: Endpoint, sender: _Sender, message: Delivery | Notice) -> bool:
         """Until it is accepted, or else the endpoint says that it is gone."""
-        operator, hook, topic = sender
-        sequence = _digest(self._node.layout.cluster_id, operator, *topic.key)
-        message_id, text = f"msg_{sequence}_{message.seqs[operator]}", _body(message, operator)
+        operator, text = sender.operator, _body(message, sender.operator)
+        message_id = await self._message_id(sender, message.seqs[operator])
         pause_s = FIRST_RETRY_S
-        while failure := await self._attempt(http, hook, message_id, text):
+        while failure := await self._attempt(http, sender, message_id, text):
             # The address stays out of the log, since it often holds a secret.
             self._node.log.warning("webhook failed", operator=operator, why=failure.why)
             if failure.gone:
@@ -147,8 +170,11 @@ class Webhooks:
         return True
 
     async def _attempt(
-        self, http: aiohttp.ClientSession, hook: Webhook, message_id: str, text: str
+        self, http: Endpoint, sender: _Sender, message_id: str, text: str
     ) -> _Failure | None:
+        while not (self._lease.held() and sender in self._wanted()):
+            await asyncio.sleep(_REGISTRY_POLL_S)
+        hook = sender.hook
         time = datetime.fromtimestamp(int(self._node.now()), UTC)
         try:
             headers = {
@@ -159,15 +185,13 @@ class Webhooks:
                     message_id, time, text
                 ),
             }
-            async with http.post(
-                hook.url, data=text, headers=headers, allow_redirects=False
-            ) as reply:
-                if 200 <= reply.status < 300:
-                    return None
-                wait_s = retry_after_s(reply.headers.get("Retry-After", ""), self._node.now())
-                return _Failure(f"status {reply.status}", reply.status == HTTPStatus.GONE, wait_s)
+            status, retry_after = await http.post(text, headers)
         except (aiohttp.ClientError, TimeoutError, ValueError) as error:
             return _Failure(type(error).__name__)
+        if 200 <= status < 300:
+            return None
+        wait_s = retry_after_s(retry_after, self._node.now())
+        return _Failure(f"status {status}", status == HTTPStatus.GONE, wait_s)
 
 
 def retry_after_s(header: str, now: float) -> float:

@@ -31,7 +31,8 @@ _HEADERS = {
     "X-Content-Type-Options": "nosniff",
     # The console fails over to other gateways. Any origin may ask, since there are no cookies.
     "Access-Control-Allow-Origin": "*",
-    "Access-Control-Allow-Headers": "Authorization, Content-Type, Last-Event-ID",
+    "Access-Control-Allow-Headers": "Authorization, Content-Type, Last-Event-ID, Skywatch-Stream",
+    "Access-Control-Expose-Headers": "Skywatch-Stream",
     "Access-Control-Allow-Methods": "GET, POST",
     "Access-Control-Max-Age": "3600",
     "Content-Security-Policy": "default-src 'self'; connect-src *; frame-ancestors 'none'",

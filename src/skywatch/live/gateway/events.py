@@ -9,7 +9,7 @@ from skywatch.formats.steps import Position
 KINDS: Final = (b"verdicts", b"late", b"lost")
 """The events that one tick can make, in the order in which they are sent."""
 _MARKS: Final = ("", "v", "l")  # by how many of those have been sent
-_ID = re.compile(r"(\w+)\.(\d{1,6})((?:\.\d{1,15}[vl]?)+)", re.ASCII)
+_ID = re.compile(r"(\w+)\.(\d{1,6})((?:\.\d{1,15}[vl]?)+)(?:~(\d{1,15}))?", re.ASCII)
 _CLUSTER_CHARACTERS = 4
 
 
@@ -22,11 +22,15 @@ class Place:
 
     The connection can break between the events of one tick. `v` marks a shard whose next tick has
     given its `verdicts` already, and `l` one whose next tick has given its `late` too.
+
+    A new stream starts from now, which its gateway may not have got to yet. Until it has, the id
+    ends in `~` and that time in milliseconds.
     """
 
-    def __init__(self, layout: Layout, position: Position) -> None:
+    def __init__(self, layout: Layout, position: Position, since: float = 0.0) -> None:
         self._cluster = layout.cluster_id[:_CLUSTER_CHARACTERS]
         self.position = position
+        self.since = since  # ticks that were issued before this are passed over
         self.kinds_sent: dict[int, int] = {}  # of the next tick, by shard
 
     @classmethod
@@ -35,7 +39,8 @@ class Place:
         if not (match := _ID.fullmatch(event_id)):
             return None
         generation, shards = int(match[2]), re.findall(r"(\d+)([vl]?)", match[3])
-        place = cls(layout, Position(generation, [int(number) for number, _ in shards]))
+        position = Position(generation, [int(number) for number, _ in shards])
+        place = cls(layout, position, int(match[4] or 0) / 1000)
         place.kinds_sent = {shard: _MARKS.index(m) for shard, (_, m) in enumerate(shards) if m}
         known = layout.shard_counts[generation : generation + 1] == [len(shards)]
         return place if known and match[1] == place._cluster else None
@@ -50,4 +55,5 @@ class Place:
         shards = [*map(str, self.position.numbers)]
         for shard, count in self.kinds_sent.items():
             shards[shard] += _MARKS[count]
-        return f"{self._cluster}.{self.position.generation}.{'.'.join(shards)}".encode()
+        since = f"~{round(self.since * 1000)}" if self.since else ""
+        return f"{self._cluster}.{self.position.generation}.{'.'.join(shards)}{since}".encode()

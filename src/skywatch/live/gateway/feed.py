@@ -11,11 +11,10 @@ from msgspec.structs import replace
 
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
-from skywatch.core.engine.ordering import JUDGED_BY_S
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.steps import Position
-from skywatch.live.delivery.excerpts import UNKNOWN, Part, Query, Watermark
+from skywatch.live.delivery.excerpts import DELAYED_S, UNKNOWN, Part, Query, Watermark
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.pages import Page, encode
@@ -23,8 +22,6 @@ from skywatch.live.gateway.pages import Page, encode
 LONGEST_ROUND_S: Final = 0.4
 """A round lasts as long as a tick, up to this. Each sends a status, which is due every second."""
 STALL_S: Final = 2.0
-DELAYED_S: Final = 5.0 - JUDGED_BY_S
-"""With more lag than this, a verdict may be missing 5 s after its message."""
 KEEP_S: Final = 12.0
 SEND_S: Final = 3.0
 """A page's JSON is kept this long. A client that is further behind is served from a backlog."""
@@ -133,6 +130,10 @@ class Feed:
             next((page.watermark for page in reversed(ring.pages) if page.last <= number), UNKNOWN)
             for ring, number in zip(self.rings, position.numbers, strict=True)
         ]
+
+    def issued(self) -> float:
+        """When the newest tick here was issued."""
+        return max(ring.issued for ring in self.rings)
 
     def silent_s(self) -> float:
         """For how long this gateway has had nothing new from the quietest shard."""

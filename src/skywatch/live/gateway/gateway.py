@@ -6,10 +6,12 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from typing import TypeVar
+from urllib.parse import quote
 
 import msgspec
 from aiohttp import web
 
+from skywatch.cluster.lease import Lease
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Operator
 from skywatch.live.delivery.cursors import Cursors
@@ -23,10 +25,11 @@ PATIENCE_S = 12.0
 """For an answer that needs storage. It outlasts an election."""
 BODY_S = 10.0
 """For a request's body to arrive."""
+STREAM_HEADER = "Skywatch-Stream"
 
 _ALERTS_STALL_S = 3.0
 _CUT_OFF_S = 1.0
-_REFRESH_S = 0.2
+_LOOK_S = 0.2
 
 _T = TypeVar("_T")
 
@@ -40,10 +43,19 @@ class Gateway:
     acks: Cursors
     marks: Marks
     rivals: Rivals
+    lease: Lease
     streams: Counter[str] = field(default_factory=Counter)  # open now, by operator
+
+    def stream_name(self, operator: str) -> str:
+        """What an operator's event ids belong to."""
+        return f"{self.node.layout.cluster_id}/{quote(operator)}"
 
     def alerts_stalled(self) -> bool:
         return self.node.now() - self.heartbeats.through() > _ALERTS_STALL_S
+
+    def alerts_delayed(self) -> bool:
+        """An alert is made with its verdict, so it may be held up whenever that may."""
+        return self.alerts_stalled() or self.feed.delayed()
 
     def cut_off(self) -> bool:
         """Whether storage is out of reach. Ticks must have stopped too, or it may just be busy."""
@@ -57,9 +69,9 @@ class Gateway:
         """
 
         async def give_up_if_cut_off() -> None:
-            await asyncio.sleep(_REFRESH_S)
+            await asyncio.sleep(_LOOK_S)
             while not self.cut_off():
-                await asyncio.sleep(_REFRESH_S)
+                await asyncio.sleep(_LOOK_S)
             if not limit.expired():
                 limit.reschedule(0)
 
@@ -74,19 +86,19 @@ class Gateway:
             watching.cancel()
 
     async def operator(self, request: web.Request) -> Operator:
-        """A token that is unknown here may have been made a moment ago, so ask before refusing."""
         token = bearer(request)
-        if not self.node.registry.operator_of(token):
-            await self.refresh_registry()
+        await self.confirm_registry()
+        return self.operator_of(token)
+
+    def operator_of(self, token: str) -> Operator:
+        """By this gateway's registry as it stands."""
         if operator := self.node.registry.operator_of(token):
             return operator
         raise unauthorized("the token is unknown or revoked")
 
-    async def refresh_registry(self) -> None:
-        """This costs a write. Callers wait to share one, so strangers cannot cause many."""
-        await asyncio.sleep(-self.node.now() % _REFRESH_S)
+    async def confirm_registry(self) -> None:
         async with self.patience():
-            await self.node.registry.refresh()
+            await self.lease.renew()
 
 
 GATEWAY = web.AppKey("gateway", Gateway)
@@ -104,15 +116,18 @@ def unauthorized(reason: str) -> web.HTTPException:
 
 
 async def read_body(request: web.Request, kind: type[_T]) -> _T:
+    """The token is checked again, since it may have been revoked while the body came."""
     try:
         async with asyncio.timeout(BODY_S):
-            return msgspec.json.decode(await request.read(), type=kind)
+            body = msgspec.json.decode(await request.read(), type=kind)
     except TimeoutError:
         raise web.HTTPRequestTimeout(text=f"the body took over {BODY_S:g} s") from None
     except RecursionError:
         raise web.HTTPBadRequest(text="bad body: it is nested too deeply") from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, web.RequestPayloadError) as error:
         raise web.HTTPBadRequest(text=f"bad body: {error}") from error
+    await request.app[GATEWAY].operator(request)
+    return body
 
 
 def read_query(request: web.Request, kind: type[_T]) -> _T:

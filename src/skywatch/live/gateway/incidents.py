@@ -48,7 +48,9 @@ async def incidents(request: web.Request) -> web.Response:
 @routes.get(INCIDENT)
 async def incident(request: web.Request) -> web.Response:
     gateway, operator, story, alerts = await find(request)
-    return json_response(summary(gateway, operator, story) | {"alerts": alerts})
+    return json_response(
+        summary(gateway, operator, story) | {"alerts": alerts, "delayed": gateway.alerts_delayed()}
+    )
 
 
 @routes.get(INCIDENT + "/evidence")
@@ -81,7 +83,7 @@ async def marks(request: web.Request) -> web.Response:
 
 
 def dated(gateway: Gateway) -> dict[str, Any]:
-    return {"time": gateway.node.now(), "delayed": gateway.alerts_stalled()}
+    return {"time": gateway.node.now(), "delayed": gateway.alerts_delayed()}
 
 
 def summary(gateway: Gateway, operator: str, story: Story) -> dict[str, Any]:

@@ -1,10 +1,14 @@
 """The gateway node."""
 
 import asyncio
+import logging
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.log import server_logger
 
 from skywatch.cluster.config import Role
+from skywatch.cluster.lease import Lease
 from skywatch.cluster.logs import ACKS, ALERTS, MARKS
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
@@ -50,6 +54,7 @@ async def run(node: Node) -> None:
 
 
 def make_runner(gateway: Gateway) -> web.AppRunner:
+    server_logger.addFilter(_without_the_request)
     return web.AppRunner(
         make_app(gateway),
         access_log=None,
@@ -57,6 +62,15 @@ def make_runner(gateway: Gateway) -> web.AppRunner:
         keepalive_timeout=IDLE_CONNECTION_S,
         shutdown_timeout=0.1,
     )
+
+
+def _without_the_request(record: logging.LogRecord) -> bool:
+    """aiohttp's errors quote the line that it could not parse, which may hold a token."""
+    error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, HttpProcessingError | web.RequestPayloadError):
+        record.msg, record.args = "a malformed request: %s", (type(error).__name__,)
+        record.exc_info = None
+    return True
 
 
 async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
@@ -71,5 +85,8 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     group.create_task(heartbeats.follow(store.bus))
     for following in (alerts.follow(), marks.follow(), rivals.watch(node, feed.lag_s)):
         group.create_task(following)
+    lease = Lease(node, lambda: max(feed.issued(), alerts.time))
+    group.create_task(lease.keep())
     await marks.loaded()
-    return Gateway(node, feed, alerts, heartbeats, Cursors(await store.ledger(ACKS)), marks, rivals)
+    acks = Cursors(await store.ledger(ACKS))
+    return Gateway(node, feed, alerts, heartbeats, acks, marks, rivals, lease)

@@ -26,7 +26,14 @@ paths:
       description: >
         Event `alert` holds an Alert with its `seq`, which is also the event id. Without
         Last-Event-ID the stream starts after the last acknowledged alert; 0 starts from the first.
-      parameters: [{ $ref: "#/components/parameters/LastEventId" }]
+      parameters:
+        - $ref: "#/components/parameters/LastEventId"
+        - name: Skywatch-Stream
+          in: header
+          description: >
+            That header of the stream which gave the id. A restored cluster then refuses an id
+            that it cannot have given.
+          schema: { type: string }
       responses:
         "200": { $ref: "#/components/responses/Stream" }
         default: { $ref: "#/components/responses/Error" }
@@ -113,8 +120,9 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Incident"
-                required: [alerts]
+                required: [alerts, delayed]
                 properties:
+                  delayed: { type: boolean, description: The answer may be out of date. }
                   alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/incidents/{incident}/evidence:

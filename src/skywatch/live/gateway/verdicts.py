@@ -8,9 +8,9 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from skywatch.live.delivery.excerpts import Watermark
+from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
 from skywatch.live.gateway.events import KINDS, Place, event
-from skywatch.live.gateway.feed import DELAYED_S, Feed
+from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.pages import Page, Share
 
 _STATUS_S = 0.05  # the least time between statuses, while a backlog is sent
@@ -39,9 +39,8 @@ class _Cursor:
 
 
 class VerdictStream:
-    def __init__(self, feed: Feed, operator: str, place: Place, since: float = 0.0) -> None:
-        """Ticks that were issued before `since` are passed over."""
-        self._feed, self._operator, self.place, self._since = feed, operator, place, since
+    def __init__(self, feed: Feed, operator: str, place: Place) -> None:
+        self._feed, self._operator, self.place, self._since = feed, operator, place, place.since
         self._cursors = [*map(_Cursor, feed.watermarks(place.position))]
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
@@ -61,12 +60,17 @@ class VerdictStream:
         """
         for shard, cursor in enumerate(self._cursors):
             self._refill(shard, cursor)
+        if self.place.since and self._least().issued >= self.place.since:
+            self.place.since = 0.0
         events = b"".join(self._among_statuses(self._events()))
         if all(cursor.successors for cursor in self._cursors):
             shards, watermark = self._cursors[0].successors, self._least()
             self.place.position = self.place.position.successor(shards)
             self._cursors = [_Cursor(watermark) for _ in range(shards)]
         return events
+
+    def stalled(self) -> bytes:
+        return self._status(stalled=True)
 
     async def pause(self) -> None:
         """Until the next poll."""
@@ -150,9 +154,9 @@ class VerdictStream:
             yield each
             self._since_status += len(each)
             if self._delayed and self._since_status > _STATUS_BYTES:
-                yield self.status()
+                yield self._status()
         if self._feed.now() >= self._status_due:
-            yield self.status()
+            yield self._status()
 
     def _least(self) -> Watermark:
         """What holds for every shard, of what has been sent."""
@@ -165,12 +169,12 @@ class VerdictStream:
             overdue=any(mark.overdue for mark in marks),
         )
 
-    def status(self, *, leaving: bool = False) -> bytes:
+    def _status(self, *, stalled: bool = False) -> bytes:
         """Counts from what this client has been sent, which may be less than the gateway has."""
         feed, now = self._feed, self._feed.now()
         sent = self._least()
         through = sent.now
-        lag_s, stalled = now - (through or self._opened), leaving or feed.stalled()
+        lag_s, stalled = now - (through or self._opened), stalled or feed.stalled()
         self._delayed = not through or abs(lag_s) > DELAYED_S or stalled or sent.overdue
         self._status_due, self._since_status = now + _STATUS_S, 0
         status = {

@@ -66,8 +66,7 @@ CALIBRATED = web.AppKey("calibration", Calibration)
 async def receiver(request: web.Request) -> web.Response:
     gateway, uuid = request.app[GATEWAY], bearer(request)
     registry, bus = gateway.node.registry, gateway.node.store.bus
-    if registry.row_of(uuid) is None:
-        await gateway.refresh_registry()
+    await gateway.confirm_registry()
     if (row := registry.row_of(uuid)) is None:
         raise unauthorized("no receiver has that UUID")
     nodes = _ingest_nodes(registry)
