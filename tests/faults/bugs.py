@@ -207,7 +207,7 @@ BUGS = {
     "cut-off gateways keep their clients": Bug(
         "cut-off gateways send clients on (speed)",
         "cut-gateway-machine",
-        "live/gateway/streams.py",
+        "live/gateway/sending.py",
         "return self._gateway.rivals.send_offs != self._send_offs or self._gateway.cut_off()",
         "return False",
     ),
@@ -217,7 +217,7 @@ BUGS = {
         "live/gateway/alerts.py",
         "        deliveries = []\n",
         "        deliveries = []\n        if self._seq == 0 and now < "
-        "self._served_at + 3:\n            return OK\n",
+        "self._served_at + 3:\n            return OK + b'\\n'\n",
     ),
     "gateways stay slow after a start": Bug(
         "on time (speed)",
@@ -232,7 +232,7 @@ BUGS = {
         "live/gateway/encoding.py",
         "    lines = io.BytesIO()\n",
         "    lines = io.BytesIO()\n    for each in outcomes: "
-        'each.verdicts["verdict"] = Verdict.CLEAN\n',
+        'each.verdicts["verdict"] = 1  # clean\n',
     ),
     "alerts name the wrong aircraft": Bug(
         "no false incident",
@@ -265,8 +265,8 @@ BUGS = {
     "acks are not kept": Bug(
         "each alert once",
         "crash-gateway",
-        "live/gateway/streams.py",
-        "await gateway.acks.advance(operator.id, body.seq)",
+        "live/gateway/seqs.py",
+        "await self._gateway.acks.advance(self._operator, seq)",
         "pass",
     ),
     "dispatchers skip a backlog": Bug(
@@ -307,7 +307,7 @@ BUGS = {
     "gateways queue for slow clients": Bug(
         "bounded memory",
         "stalled-clients",
-        "live/gateway/streams.py",
+        "live/gateway/sending.py",
         "await self.response.write(events)",
         "self._request.transport.set_write_buffer_limits(1 << 30); await "
         "self.response.write(events)",

@@ -55,11 +55,6 @@ class Operator(msgspec.Struct, frozen=True):
     webhooks: tuple[Webhook, ...] = ()
     revoked: bool = False
 
-    @property
-    def geometry(self) -> dict[str, Any]:
-        """The region as a GeoJSON Polygon or MultiPolygon, decoded afresh on each use."""
-        return msgspec.msgpack.decode(self.region, type=dict)
-
 
 def pack_region(geometry: dict[str, Any]) -> msgspec.Raw:
     """Every process holds every region. As Python lists they would take seven times the memory."""
@@ -137,6 +132,12 @@ class Registry:
     def operators(self) -> dict[str, Operator]:
         """Those that are not revoked."""
         return {name: each for name, each in self.all_operators.items() if not each.revoked}
+
+    @property
+    def limits_km(self) -> dict[str, float]:
+        """Of the operators that accept only a finer `clean` than the coarsest."""
+        limits = {name: each.resolution_km for name, each in self.operators.items()}
+        return {name: km for name, km in limits.items() if km < COARSEST_RESOLUTION_KM}
 
     def row_of(self, uuid: str) -> int | None:
         """The receiver that a feeder's UUID names, unless it is unknown or revoked."""

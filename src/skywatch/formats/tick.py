@@ -34,6 +34,15 @@ class Bookmark(msgspec.Struct, frozen=True, array_like=True):
     fresh: bool = False  # its state was not reached by running the entries before it
 
 
+class Terms(msgspec.Struct, frozen=True):
+    """The operators' settings under which a tick was routed. It is always shown under these."""
+
+    limits_km: dict[str, float]  # of those that accept only a finer `clean` than the coarsest
+    limits_from: int  # the first of the log's entries in a row that have these limits
+    regions: bytes  # a digest
+    rerouting: bool = False  # what follows a verdict may still be owed under earlier regions
+
+
 class Progress(msgspec.Struct, frozen=True):
     """Where a shard stands after a tick. The tick's input is what `consumed` has gained."""
 
@@ -46,6 +55,7 @@ class Progress(msgspec.Struct, frozen=True):
     partial_until: float = 0.0  # on the scale of `now`, as is the next
     overdue_until: float = 0.0
     engine: str = "2"  # the version that decided the tick; the first two did not say
+    terms: Terms | None = None  # those versions saved none
 
     @property
     def partial(self) -> bool:

@@ -9,6 +9,7 @@ from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster.registry import FORMAT, Change, Operator, pack_region
 from skywatch.core.engine.outcome import LOST
+from skywatch.formats.regions import region_json, region_polygons
 from skywatch.live.delivery import operators
 from skywatch.live.delivery.regions import Regions
 from tests.live.delivery.outcomes import EAST, NOWHERE, OPERATORS, WEST, outcome, verdict
@@ -79,8 +80,7 @@ def test_a_hole_across_the_antimeridian(read):
         ((-130, -9, 60, 70), [0, -120], [180, 70]),
         ((100, -60, 290, 60), [110, 180, -80], [10, -60]),
         ((-260, -60, -70, 60), [110, 180, -80], [10, -60]),
-        ((120, -60, -70, 60), [130, 180, -80], [10, -60]),
-        ((150, -60, -150, 60), [160, 180, -160], [10, 140]),
+        ((165, -30, -165, 30), [170, 180, -170], [10, 140]),
         ((350, -10, 10, 10), [0, -5], [180, 20]),
     ],
 )
@@ -89,18 +89,33 @@ def test_a_wide_box_is_the_same_whichever_way_it_winds(read, bounds, inside, out
     assert [lon for lon in inside + outside if sent_to(regions, lon, 0)] == inside
 
 
-def test_a_long_edge_that_is_read_the_short_way_is_reported_with_its_cure(read, caplog):
+def test_an_edge_that_could_go_either_way_is_refused_with_its_cure(read):
     def with_middle(lon):
         return [[-120, -60], [lon, -60], [120, -60], [120, 60], [lon, 60], [-120, 60]]
 
     for sure, inside in (with_middle(0), 0), (with_middle(180), 180), (ring(170, 0, -170, 9), 180):
         regions = read(feature("sure", [sure]))
         assert [lon for lon in (0, 180) if sent_to(regions, lon, 5)] == [inside]
-    assert not caplog.messages
-    assert sent_to(read(feature("wide", [ring(-120, -60, 120, 60)])), 180, 0) == ["wide"]
-    (warning,) = caplog.messages
-    assert "operator wide: the edge between longitudes -120 and 120 is read as crossing" in warning
-    assert "at 0 if it should not cross, or at 180" in warning
+    assert sent_to(read(feature("pacific", [ring(150, -60, -150, 60)])), 180, 0) == ["pacific"]
+    for west, east, winding in [(-120, 120, 1), (-120, 120, -1), (-70, 120, -1), (-150, 150, 1)]:
+        with pytest.raises(InputError, match=f"longitudes {west} and {east} could go either way"):
+            read(feature("wide", [ring(west, -60, east, 60)[::winding]]))
+
+
+def test_a_limit_that_is_text_is_refused_as_such(read):
+    operator = feature("a", [ring(0, 0, 1, 1)]) | {
+        "properties": {"id": "a", "resolution_km": "2.5"}
+    }
+    with pytest.raises(InputError, match="must be a number without quotes, not the text"):
+        read(operator)
+
+
+def test_a_region_is_read_in_pieces_and_comes_out_whole():
+    outer, hole = (shapely.Point(10, 50).buffer(r, quad_segs=1200) for r in (5, 1))
+    for shape in (outer - hole, shapely.MultiPolygon([outer - hole, shapely.box(0, 0, 1, 1)])):
+        geometry = json.loads(shapely.to_geojson(shape))
+        assert json.loads(region_json(pack_region(geometry))) == geometry
+        assert [*region_polygons(pack_region(geometry))] == [*shapely.get_parts(shape)]
 
 
 def test_a_detailed_region_stays_small_in_the_registry():

@@ -44,7 +44,7 @@ def verdict_table(*outcomes: Outcome) -> pa.Table:
             "after_seq": pa.array(seqs, mask=~late | (seqs == UNTOLD)),
             "revision": revision,
             "verdict": _VERDICT_NAMES.take(np.ascontiguousarray(rows["verdict"])),
-            "resolution_km": _nullable(np.ceil(rows["resolution_km"].astype(float) * 100) / 100),
+            "resolution_km": _nullable(stated_km(rows["resolution_km"])),
             "frame": _hex(frames),
             "time": rows["time"].round(3),
             "issued": issued[tick],
@@ -61,6 +61,12 @@ def verdict_table(*outcomes: Outcome) -> pa.Table:
             "outvoted": np.ascontiguousarray(rows["outvoted"]),
         }
     )
+
+
+def stated_km(resolution_km: Array) -> Array:
+    """A resolution as operators are told it."""
+    stated: Array = np.ceil(resolution_km.astype(float) * 100) / 100
+    return stated
 
 
 def altitudes_ft(bodies: Array) -> Array:

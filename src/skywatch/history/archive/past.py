@@ -2,18 +2,15 @@
 
 import asyncio
 import sys
-from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import aclosing
 from typing import Final, TypeVar
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from skywatch.cluster.config import Config, Role
-from skywatch.cluster.logs import shard_log
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import Batch
 from skywatch.formats.receptions import decode_aircraft
 from skywatch.formats.tick import Progress, decode_tick
@@ -46,17 +43,6 @@ class History:
 
     async def ledger(self, name: str) -> "Past":
         return self._pasts.setdefault(name, Past(self.archive, await self.store.ledger(name)))
-
-    async def verdicts(
-        self, shard_counts: Sequence[int], aircraft: int, since: float, until: float
-    ) -> pa.Table:
-        """One aircraft's verdicts that were issued from `since` up to `until`, in order."""
-        tables = [ticks_table([])]
-        for generation, count in enumerate(shard_counts):
-            log = await self.log(shard_log(generation, shard_of(np.array([aircraft]), count)[0]))
-            first, end = await log.first_issued(since), await log.first_issued(until)
-            tables += [each async for each in log.verdicts(first, end - 1, frozenset([aircraft]))]
-        return pa.concat_tables(tables, promote_options="default")
 
 
 class Past:

@@ -60,6 +60,7 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
     number: int
     outcome: Outcome
     routes: Routes
+    limits_km: dict[str, float] | None = None  # as in the tick's `Terms`, if it has any
 
 
 class Excerpt(msgspec.Struct, array_like=True):
@@ -79,7 +80,8 @@ class Excerpt(msgspec.Struct, array_like=True):
         self.last += 1
         wanted = {name for name, after in query.operators.items() if after < self.last}
         if cut := _incidents(tick) if query.incidents else _shares(tick, wanted):
-            self.parts.append(Part(self.last, *cut))
+            terms = tick.progress.terms
+            self.parts.append(Part(self.last, *cut, terms.limits_km if terms else None))
             self.size += size_of(cut[0])
 
 

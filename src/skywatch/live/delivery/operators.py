@@ -1,7 +1,6 @@
 """The operators' file: a GeoJSON FeatureCollection with one region for each operator."""
 
 import json
-import logging
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +15,9 @@ from skywatch.cluster.registry import COARSEST_RESOLUTION_KM, Operator, pack_reg
 MAX_ID_LENGTH = 100
 MAX_VERTICES = 1_000_000
 """In one file. Each costs every process 19 bytes."""
-_CONTINENT_DEGREES = 90.0
+_CONTINENT_DEGREES, _COUNTRY_DEGREES = 90.0, 30.0
 _PACIFIC_WEST, _PACIFIC_EAST = 100.0, -65.0
 _WORLD = shapely.box(-180, -90, 180, 90)
-_log = logging.getLogger(__name__)
 
 
 def read_operators(path: Path) -> list[Operator]:
@@ -35,7 +33,7 @@ def read_operators(path: Path) -> list[Operator]:
     for number, feature in enumerate(document["features"], 1):
         try:
             name, limit_km = _properties(feature)
-            shapes.setdefault(name, []).append(_shape(feature.get("geometry"), name))
+            shapes.setdefault(name, []).append(_shape(feature.get("geometry")))
             limits[name] = min(limit_km, limits.get(name, limit_km))
         except InputError as error:
             raise InputError(f"{path}: feature {number}: {error}") from error
@@ -60,18 +58,21 @@ def _properties(feature: Any) -> tuple[str, float]:
     limit_km = named.get("resolution_km")
     if limit_km is None:
         return name, COARSEST_RESOLUTION_KM
-    if type(limit_km) not in (int, float) or not 0 < limit_km <= COARSEST_RESOLUTION_KM:
+    if type(limit_km) not in (int, float):
+        found = f"the text {limit_km!r}" if isinstance(limit_km, str) else json.dumps(limit_km)
+        raise InputError(f"`resolution_km` must be a number without quotes, not {found:.60}")
+    if not 0 < limit_km <= COARSEST_RESOLUTION_KM:
         raise InputError(f"`resolution_km` must be above 0 and at most {COARSEST_RESOLUTION_KM:g}")
     return name, float(limit_km)
 
 
-def _shape(geometry: Any, operator: str) -> BaseGeometry:
+def _shape(geometry: Any) -> BaseGeometry:
     kind = geometry.get("type") if isinstance(geometry, dict) else None
     if kind not in ("Polygon", "MultiPolygon"):
         raise InputError(f"the geometry must be a Polygon or a MultiPolygon, not {kind}")
     try:
         polygons = [geometry["coordinates"]] if kind == "Polygon" else geometry["coordinates"]
-        areas = [[_inside(ring, operator) for ring in rings] for rings in polygons]
+        areas = [[_inside(ring) for ring in rings] for rings in polygons]
         shape = _polygons([outer - _polygons(holes) for outer, *holes in areas])
     except (KeyError, TypeError, ValueError, IndexError) as error:
         raise InputError(f"a {kind} needs rings of 3 or more [lon, lat] positions") from error
@@ -80,13 +81,12 @@ def _shape(geometry: Any, operator: str) -> BaseGeometry:
     return shape
 
 
-def _inside(ring: list[list[float]], operator: str) -> BaseGeometry:
+def _inside(ring: list[list[float]]) -> BaseGeometry:
     """What one ring encloses, within longitudes -180 to 180."""
     lon, lat = np.array([position[:2] for position in [*ring, ring[0]]], float).T
     if not ((np.abs(lat) <= 90) & (np.abs(lon) <= 360)).all():
         raise InputError("a position is off the globe; the order is [lon, lat], in degrees")
     if _crosses_antimeridian(lon, lat):
-        _warn_if_doubtful(lon, operator)
         lon = np.unwrap(lon, period=360)
         if abs(lon[-1] - lon[0]) > 180:  # the ring goes round a pole
             lon, lat = np.r_[lon, lon[-1], lon[0]], np.r_[lat, [np.copysign(90, lat.mean())] * 2]
@@ -98,12 +98,13 @@ def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
     """Whether edges that span over 180 degrees go the short way, as people who draw them mean.
 
     RFC 7946 reads them the long way. Winding cannot settle it, since files wind both ways. So the
-    short way is taken where it makes a plausible region, or the long way makes none.
+    short way is taken where the long way makes no region, and a ring that is plausible both ways
+    is refused.
     """
     steps = np.abs(np.diff(lon))
     if steps.max() <= 180:
         return False
-    if not shapely.LinearRing(np.c_[lon, lat]).is_simple:
+    if not (as_written := shapely.LinearRing(np.c_[lon, lat])).is_simple:
         return True
     longest = 360 - steps[steps > 180].min()  # of those edges, going the short way
     width, height = np.ptp(np.unwrap(lon, period=360)), np.ptp(lat)
@@ -111,19 +112,17 @@ def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
     if longest == 0 or sliver:  # the ring spans the map, or all but its margins
         return False
     pacific = (np.abs(lon) <= 180) & ((lon >= _PACIFIC_WEST) | (lon <= _PACIFIC_EAST))
-    return bool(longest <= _CONTINENT_DEGREES or pacific.all())
-
-
-def _warn_if_doubtful(lon: np.ndarray, operator: str) -> None:
-    """A box from -120 to 120 has the same corners as the Pacific, so say which was understood."""
-    for west, east in np.sort(np.c_[lon[:-1], lon[1:]]):
-        if 180 < east - west < 360 - _CONTINENT_DEGREES:
-            _log.warning(
-                f"Warning: operator {operator}: the edge between longitudes {west:g} and {east:g} "
-                "is read as crossing the antimeridian. To leave no doubt, give each such edge a "
-                f"vertex in its middle: at {(west + east) / 2:g} if it should not cross, or at 180."
-            )
-            return
+    if longest > _CONTINENT_DEGREES and not pacific.all():
+        return False
+    if longest <= (_COUNTRY_DEGREES if as_written.is_ccw else _CONTINENT_DEGREES):
+        return True
+    edge = np.flatnonzero(np.isclose(steps, 360 - longest))[0]
+    west, east = sorted(lon[edge : edge + 2])
+    raise InputError(
+        f"the edge between longitudes {west:g} and {east:g} could go either way round the globe. "
+        f"Give each such edge a vertex in its middle: at {(west + east) / 2:g} if it should not "
+        "cross the antimeridian, or at 180"
+    )
 
 
 def _polygons(shapes: list[BaseGeometry]) -> BaseGeometry:

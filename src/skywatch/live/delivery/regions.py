@@ -1,16 +1,18 @@
 """Which operators are sent each row of an outcome."""
 
+import hashlib
 from collections.abc import Collection
 from pathlib import Path
 from typing import Self
 
+import msgspec
 import numpy as np
 import shapely
-from shapely.geometry import shape
 
 from skywatch.base.jit import Array
 from skywatch.cluster.registry import Operator
 from skywatch.core.engine.outcome import Outcome
+from skywatch.formats.regions import region_polygons
 from skywatch.formats.routes import Recipients, Routes
 from skywatch.live.delivery.operators import read_operators
 
@@ -18,13 +20,33 @@ _PLACES = ("route_lat", "route_lon", "route_true_lat", "route_true_lon")
 _ROUTE = np.dtype([(name, "f4") for name in _PLACES])
 
 
+class _Region:
+    def __init__(self, packed: msgspec.Raw) -> None:
+        self.packed, self.polygons = packed, region_polygons(packed)
+        self.digest = hashlib.sha256(packed).digest()
+        self.bounds = shapely.bounds(self.polygons)
+        shapely.prepare(self.polygons)
+        for _ in range(2):  # GEOS builds its index at the second use, which would hold up a tick
+            shapely.intersects_xy(self.polygons, *self.bounds.T[:2])
+
+
 class Regions:
-    def __init__(self, operators: Collection[Operator]) -> None:
-        self._ids = [operator.id for operator in operators]
-        shapes = np.array([shape(operator.geometry) for operator in operators], object)
-        self._polygons, self._owners = shapely.get_parts(shapes, return_index=True)
-        shapely.prepare(self._polygons)
-        self._bounds = shapely.bounds(self._polygons).astype("f4").T[:, :, None].copy()
+    def __init__(self, operators: Collection[Operator], earlier: "Regions | None" = None) -> None:
+        """A large region is slow to build, so those that `earlier` has are taken from it."""
+        known = earlier._regions if earlier else {}
+        self._regions: dict[str, _Region] = {
+            each.id: old
+            if (old := known.get(each.id)) and old.packed == each.region
+            else _Region(each.region)
+            for each in operators
+        }
+        self._ids, regions = [*self._regions], self._regions.values()
+        self._polygons = np.concatenate([np.zeros(0, object), *(r.polygons for r in regions)])
+        self._owners = np.arange(len(regions)).repeat([len(r.polygons) for r in regions])
+        bounds = np.concatenate([np.zeros((0, 4)), *(r.bounds for r in regions)])
+        self._bounds = bounds.astype("f4").T[:, :, None].copy()
+        digests = sorted((name, region.digest) for name, region in self._regions.items())
+        self.digest = hashlib.sha256(msgspec.msgpack.encode(digests)).digest()[:8]
 
     @classmethod
     def read(cls, path: Path) -> Self:

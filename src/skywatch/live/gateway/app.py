@@ -44,6 +44,7 @@ def make_app(gateway: Gateway) -> web.Application:
     app[GATEWAY] = gateway
     app[volunteers.CALIBRATED] = volunteers.Calibration(gateway.node.store)
     app[replays.QUEUE] = replays.Queue()
+    app[picture.REGIONS] = picture.RegionTexts()
     app.cleanup_ctx.append(index.keep)
     for module in (streams, picture, incidents, replays, area_events, volunteers):
         app.add_routes(module.routes)

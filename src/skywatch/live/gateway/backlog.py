@@ -11,7 +11,8 @@ from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import Registry
 from skywatch.live.delivery.excerpts import Part, Query
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
-from skywatch.live.gateway.pages import Page, apply_limits, encode
+from skywatch.live.gateway.limits import limit_parts
+from skywatch.live.gateway.pages import Page, encode
 from skywatch.storage.log import Trimmed
 
 NEAR_TICKS: Final = 2 * READ_TICKS
@@ -43,7 +44,7 @@ class Backlog:
                 parts, after = parts + excerpt.parts, excerpt.last
             except Trimmed as trimmed:
                 after = trimmed.first - 1
-        apply_limits(parts, self._registry)
+        limit_parts(parts, self._registry)
         return parts
 
     def _leave(self, wanted: asyncio.Future[Page]) -> None:

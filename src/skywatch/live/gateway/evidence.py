@@ -1,27 +1,68 @@
 """An aircraft's verdicts round the start of its incident, with who did and did not hear it."""
 
-from collections.abc import Sequence
 from typing import Any
 
-from skywatch.history.archive.past import History
+import numpy as np
+
+from skywatch.cluster.logs import shard_log
+from skywatch.core.engine.ordering import JUDGED_BY_S
+from skywatch.core.engine.sharding import shard_of
+from skywatch.history.archive.past import History, Past
+from skywatch.live.gateway.gateway import Gateway
+from skywatch.live.gateway.limits import limit_rows
 
 BEFORE_S, AFTER_S = 30, 90
+BACKLOG_S = 120
+"""If an ingest node is behind at the end, its backlog is waited for this much longer."""
 
 
 async def read_evidence(
-    history: History, shard_counts: Sequence[int], aircraft: int, began: int
-) -> list[dict[str, Any]]:
-    """One sample for each second in which the aircraft had a verdict."""
-    table = await history.verdicts(shard_counts, aircraft, began - BEFORE_S, began + AFTER_S)
-    samples = {
-        int(row["time"]): {
-            "time": int(row["time"]),
-            "verdict": row["verdict"],
-            "heard": row["witnesses"],
-            "unexpected": row["unexpected"],
-            "missing": row["missing"],
-        }
-        for row in table.to_pylist()
-        if row["seq"] is not None and row["revision"] == 0 and not row["outvoted"]
+    gateway: Gateway, operator: str, aircraft: int, began: int
+) -> dict[str, Any]:
+    """One sample for each second in which a message was sent, however late it was judged."""
+    node, feed = gateway.node, gateway.feed
+    since, until = began - BEFORE_S, began + AFTER_S
+    history, judged_by = History(node.config, node.store), until + JUDGED_BY_S
+    # An idle shard gets past a time without committing a tick that shows it.
+    complete = feed.judged_through() >= judged_by and not feed.partial()
+    samples: dict[int, dict[str, Any]] = {}
+    partial = False
+    for generation, count in enumerate(node.newest_layout.shard_counts):
+        log = await history.log(shard_log(generation, shard_of(np.array([aircraft]), count)[0]))
+        last = await log.last_hint()
+        end, partial = await _reaching(log, judged_by, last)
+        if partial:
+            end, partial = await _reaching(log, judged_by + BACKLOG_S, last)
+        first = await log.first_issued(since)
+        rows = [
+            (row["tick"], row)
+            async for table in log.verdicts(first, min(end, last), frozenset([aircraft]))
+            for row in table.to_pylist()
+            if row["seq"] is not None and row["revision"] == 0 and not row["outvoted"]
+        ]
+        await limit_rows(rows, log, operator, node.registry)
+        samples |= {int(row["time"]): row for _, row in rows if since <= row["time"] < until}
+        if end <= last:
+            complete = True
+            break
+    return {
+        "samples": [_sample(second, row) for second, row in sorted(samples.items())],
+        "complete": complete,
+        "partial": partial,
     }
-    return [*samples.values()]
+
+
+async def _reaching(log: Past, time: float, last: int) -> tuple[int, bool]:
+    """The first entry whose watermark has reached that time, and whether it is `partial`."""
+    number = await log.first_where(lambda summary: summary.progress.now >= time)
+    return number, number <= last and (await log.progress_at(number)).partial
+
+
+def _sample(second: int, row: dict[str, Any]) -> dict[str, Any]:
+    return {
+        "time": second,
+        "verdict": row["verdict"],
+        "heard": row["witnesses"],
+        "unexpected": row["unexpected"],
+        "missing": row["missing"],
+    }

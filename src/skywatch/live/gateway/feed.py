@@ -135,6 +135,10 @@ class Feed:
         """When the newest tick here was issued."""
         return max(ring.issued for ring in self.rings)
 
+    def judged_through(self) -> float:
+        """The watermark of the slowest shard."""
+        return min(ring.now for ring in self.rings)
+
     def silent_s(self) -> float:
         """For how long this gateway has had nothing new from the quietest shard."""
         now = self.now()

@@ -3,8 +3,8 @@
 import math
 import sqlite3
 import zlib
-from collections.abc import Iterable, Sequence
-from typing import Annotated, Final, Literal, NamedTuple
+from collections.abc import Callable, Iterable, Sequence
+from typing import Annotated, Any, Final, Literal, NamedTuple
 
 import msgspec
 
@@ -13,27 +13,35 @@ from skywatch.formats.steps import decode_step
 from skywatch.live.delivery.stories import Story
 from skywatch.storage.log import Entry
 
-FILE: Final = "history-1.sqlite"
+FILE: Final = "history-2.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
+ANY_FILE: Final = "history-*.sqlite*"
 
-_TABLES = """
+_SCHEMA = """
+-- With no shared memory, a bad disk gives errors and not signals.
+PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
-CREATE TABLE IF NOT EXISTS progress (one INTEGER PRIMARY KEY, step, checksum);
-CREATE TABLE IF NOT EXISTS alerts (id INTEGER PRIMARY KEY, alert);
-CREATE TABLE IF NOT EXISTS incidents (incident PRIMARY KEY, opened, worst) WITHOUT ROWID;
+PRAGMA cell_size_check = ON;
+-- Each row ends with its own checksum. `total` is the sum of those of all the other tables.
+CREATE TABLE IF NOT EXISTS progress (one INTEGER PRIMARY KEY, step, checksum, total, crc);
+CREATE TABLE IF NOT EXISTS alerts (id INTEGER PRIMARY KEY, alert, crc);
+CREATE TABLE IF NOT EXISTS incidents (incident PRIMARY KEY, opened, worst, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS sent (
-    operator, seq, time, incident, alert, PRIMARY KEY (operator, seq)
+    operator, seq, time, incident, alert, crc, PRIMARY KEY (operator, seq)
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS sent_by_time ON sent (operator, time);
 CREATE INDEX IF NOT EXISTS sent_by_incident ON sent (incident, operator, time);
 -- An incident's labels are its address, and every callsign and area event that it has had.
-CREATE TABLE IF NOT EXISTS labels (label, incident, PRIMARY KEY (label, incident)) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS events (event PRIMARY KEY, summary) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS labels (
+    label, incident, crc, PRIMARY KEY (label, incident)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS events (event PRIMARY KEY, summary, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS noticed (
-    operator, time, event, PRIMARY KEY (operator, time, event)
+    operator, time, event, crc, PRIMARY KEY (operator, time, event)
 ) WITHOUT ROWID;
 """
+_TABLES = "alerts", "incidents", "sent", "labels", "events", "noticed"
 
 _Time = Annotated[float, msgspec.Meta(ge=0)]
 _encode = msgspec.msgpack.Encoder().encode
@@ -55,26 +63,55 @@ class Search(Window):
     area_event: str | None = None
 
 
+class Damaged(Exception):
+    """The file does not hold what was written to it."""
+
+
 class _Row(NamedTuple):
     time: float
     name: str
-    alert: int
+    alert: int = 0
+
+
+def _sound(row: Sequence[Any] | None) -> Sequence[Any]:
+    """A row that must exist, without its checksum."""
+    if row is None or zlib.crc32(_encode(row[:-1])) != row[-1]:
+        raise Damaged("a row is missing or changed")
+    return row[:-1]
 
 
 class AlertTables:
-    """A copy of the alert log, so it may be deleted at any time. For one thread at a time."""
+    """A copy of the alert log, so it may be deleted at any time. For one thread at a time.
+
+    `audit` checks all of it, and each row is checked again whenever it is read.
+    """
 
     def __init__(self, path: str) -> None:
         self._db = sqlite3.connect(path)
-        self._db.executescript(_TABLES)
+        self._total = 0
+        try:
+            self._db.executescript(_SCHEMA)
+        except Exception:
+            self.close()
+            raise
+
+    def audit(self) -> None:
+        """Call this before adding to a file that has been used before."""
+        db = self._db
+        if db.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+            raise Damaged("its structure is broken")
+        rows = (row for table in _TABLES for row in db.execute(f"SELECT * FROM {table}"))
+        self._total = sum(row[-1] for row in rows if _sound(row))
+        if self._total != self._progress()[2]:
+            raise Damaged("rows are missing")
 
     def close(self) -> None:
         self._db.close()
 
     def progress(self) -> tuple[int, int]:
         """The last step taken in, and its checksum."""
-        row = self._db.execute("SELECT step, checksum FROM progress").fetchone()
-        return (row[0], row[1]) if row else (0, 0)
+        step, checksum, _ = self._progress()
+        return step, checksum
 
     def add(self, entries: Sequence[Entry]) -> None:
         with self._db:
@@ -83,25 +120,25 @@ class AlertTables:
                     self._add_alert(delivery, step.time)
                 for notice in step.notices:
                     self._add_notice(notice, step.time)
-            last = entries[-1].number, zlib.crc32(entries[-1].data)
-            self._db.execute("REPLACE INTO progress VALUES (1, ?, ?)", last)
+            row = 1, entries[-1].number, zlib.crc32(entries[-1].data), self._total
+            self._write("REPLACE INTO progress", row)
 
     def after(self, operator: str, seq: int, limit: int) -> list[Delivery]:
-        rows = self._db.execute(
-            "SELECT seq, alerts.alert FROM sent JOIN alerts ON id = sent.alert"
-            " WHERE operator = ? AND seq > ? ORDER BY seq LIMIT ?",
-            (operator, seq, limit),
-        )
-        return [Delivery(_alert(data), {operator: number}) for number, data in rows]
+        """There must be one."""
+        query = "SELECT * FROM sent WHERE operator = ? AND seq > ? ORDER BY seq LIMIT ?"
+        rows = [*map(_sound, self._db.execute(query, (operator, seq, limit)))]
+        if [row[1] for row in rows] != [*range(seq + 1, seq + 1 + max(len(rows), 1))]:
+            raise Damaged("alerts are missing")
+        return [Delivery(self._alert(alert), {operator: number}) for _, number, *_, alert in rows]
 
     def incident(self, operator: str, name: str) -> tuple[Story, list[Alert]] | None:
         """With the alerts that this operator was sent of it, if there were any."""
         rows = self._db.execute(
-            "SELECT alerts.alert FROM sent INDEXED BY sent_by_incident"
-            " JOIN alerts ON id = sent.alert WHERE incident = ? AND operator = ? ORDER BY seq",
+            "SELECT * FROM sent INDEXED BY sent_by_incident"
+            " WHERE incident = ? AND operator = ? ORDER BY seq",
             (name, operator),
         )
-        alerts = [_alert(data) for (data,) in rows]
+        alerts = [self._alert(_sound(row)[-1]) for row in rows]
         return (self._story(name, alerts[-1]), alerts) if alerts else None
 
     def incidents(self, operator: str, search: Search) -> tuple[list[Story], float | None]:
@@ -113,25 +150,31 @@ class AlertTables:
                 ["SELECT incident FROM labels WHERE label = ?"] * len(labels)
             )
             source = f"({found}) CROSS JOIN sent INDEXED BY sent_by_incident USING (incident)"
-        rows, more = self._page(
-            f"SELECT time, incident, alert FROM {source}", labels, operator, search
-        )
+        select = f"SELECT sent.* FROM {source}"
+        rows, more = self._page(select, labels, operator, search, lambda row: _Row(*row[2:]))
         last = {row.name: row.alert for row in sorted(rows, key=lambda row: row.alert)}
         names = dict.fromkeys(row.name for row in rows)
         return [self._story(name, self._alert(last[name])) for name in names], more
 
     def event(self, name: str) -> AreaEvent | None:
         """As its last notice left it."""
-        row = self._db.execute("SELECT summary FROM events WHERE event = ?", (name,)).fetchone()
-        return _event(row[0]) if row else None
+        row = self._db.execute("SELECT * FROM events WHERE event = ?", (name,)).fetchone()
+        return _event(_sound(row)[1]) if row else None
 
     def events(self, operator: str, window: Window) -> tuple[list[AreaEvent], float | None]:
         """Those that opened or ended in the window, and the time to go on from."""
-        rows, more = self._page("SELECT time, event, 0 FROM noticed", [], operator, window)
+        rows, more = self._page(
+            "SELECT * FROM noticed", [], operator, window, lambda row: _Row(*row[1:])
+        )
         return [*filter(None, map(self.event, dict.fromkeys(row.name for row in rows)))], more
 
     def _page(
-        self, select: str, values: Iterable[str], operator: str, window: Window
+        self,
+        select: str,
+        values: Iterable[str],
+        operator: str,
+        window: Window,
+        shaped: Callable[[Sequence[Any]], _Row],
     ) -> tuple[list[_Row], float | None]:
         """A page ends between two times, so that going on from a time misses and repeats none."""
         newest = window.order == "newest"
@@ -141,45 +184,64 @@ class AlertTables:
             (*values, operator, window.since or 0.0, window.until),
         )
         rows: list[_Row] = []
-        for row in map(_Row._make, cursor):
+        for row in map(shaped, map(_sound, cursor)):
             if len(rows) >= window.limit and row.time != rows[-1].time:
                 return rows, rows[-1].time if newest else row.time
             rows.append(row)
         return rows, None
 
-    def _alert(self, row: int) -> Alert:
-        return _alert(
-            self._db.execute("SELECT alert FROM alerts WHERE id = ?", (row,)).fetchone()[0]
-        )
+    def _progress(self) -> Sequence[int]:
+        row = self._db.execute("SELECT * FROM progress").fetchone()
+        return _sound(row)[1:] if row else (0, 0, 0)
+
+    def _alert(self, number: int) -> Alert:
+        row = self._db.execute("SELECT * FROM alerts WHERE id = ?", (number,)).fetchone()
+        return _alert(_sound(row)[1])
+
+    def _incident(self, name: str) -> Sequence[Any]:
+        query = "SELECT * FROM incidents WHERE incident = ?"
+        return _sound(self._db.execute(query, (name,)).fetchone())
 
     def _story(self, name: str, latest: Alert) -> Story:
-        query = "SELECT opened, worst FROM incidents WHERE incident = ?"
-        opened, worst = self._db.execute(query, (name,)).fetchone()
+        _, opened, worst = self._incident(name)
         return Story(self._alert(opened), latest, self._alert(worst) if worst != opened else None)
 
     def _add_alert(self, delivery: Delivery, time: float) -> None:
-        db, alert, name = self._db, delivery.alert, delivery.alert.incident
-        row = db.execute("INSERT INTO alerts (alert) VALUES (?)", (_encode(alert),)).lastrowid
-        db.execute("INSERT OR IGNORE INTO incidents VALUES (?, ?, ?)", (name, row, row))
+        alert, name = delivery.alert, delivery.alert.incident
+        (number,) = self._db.execute("SELECT ifnull(max(id), 0) + 1 FROM alerts").fetchone()
+        self._insert("alerts", number, _encode(alert))
+        self._insert("incidents", name, number, number)
         if alert.state == "updated":
             story = self._story(name, alert)
             story.take(alert)
             if story.worst is alert:
-                db.execute("UPDATE incidents SET worst = ? WHERE incident = ?", (row, name))
-        sent = ((operator, seq, time, name, row) for operator, seq in delivery.seqs.items())
-        db.executemany("INSERT INTO sent VALUES (?, ?, ?, ?, ?)", sent)
-        labels = filter(None, (alert.aircraft, alert.callsign, alert.area_event))
-        db.executemany(
-            "INSERT OR IGNORE INTO labels VALUES (?, ?)", ((each.lower(), name) for each in labels)
-        )
+                self._replace("incidents", "incident", name, self._incident(name)[1], number)
+        for operator, seq in delivery.seqs.items():
+            self._insert("sent", operator, seq, time, name, number)
+        for label in filter(None, (alert.aircraft, alert.callsign, alert.area_event)):
+            self._insert("labels", label.lower(), name)
 
     def _add_notice(self, notice: Notice, time: float) -> None:
-        db, event, name = self._db, notice.event, notice.event.area_event
-        db.execute("REPLACE INTO events VALUES (?, ?)", (name, _encode(event)))
-        noticed = ((operator, time, name) for operator in notice.seqs)
-        db.executemany("INSERT OR IGNORE INTO noticed VALUES (?, ?, ?)", noticed)
+        event, name = notice.event, notice.event.area_event
+        self._replace("events", "event", name, _encode(event))
+        for operator in notice.seqs:
+            self._insert("noticed", operator, time, name)
         if event.merged_into:
-            db.execute(
-                "INSERT OR IGNORE INTO labels SELECT ?, incident FROM labels WHERE label = ?",
-                (event.merged_into, name),
-            )
+            rows = self._db.execute("SELECT * FROM labels WHERE label = ?", (name,)).fetchall()
+            for _, incident in map(_sound, rows):
+                self._insert("labels", event.merged_into, incident)
+
+    def _replace(self, table: str, key: str, *row: object) -> None:
+        old = f"FROM {table} WHERE {key} = ?"
+        self._total -= sum(crc for (crc,) in self._db.execute(f"SELECT crc {old}", row[:1]))
+        self._db.execute(f"DELETE {old}", row[:1])
+        self._insert(table, *row)
+
+    def _insert(self, table: str, *row: object) -> None:
+        """Unless a row has that key."""
+        self._total += self._write(f"INSERT OR IGNORE INTO {table}", row)
+
+    def _write(self, verb: str, row: Sequence[object]) -> int:
+        """The row's checksum, or 0 if it was not written."""
+        crc = zlib.crc32(_encode(row))
+        return crc * self._db.execute(f"{verb} VALUES (?{', ?' * len(row)})", (*row, crc)).rowcount

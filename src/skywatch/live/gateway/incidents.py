@@ -1,15 +1,16 @@
 """`/v1/incidents`: current and past incidents, and people's marks on them."""
 
+import contextlib
+from collections.abc import AsyncIterator
 from typing import Any
 
 from aiohttp import web
 
 from skywatch.formats.alerts import Alert
-from skywatch.history.archive.past import History
 from skywatch.history.archive.sources import Unavailable
 from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway import geojson
-from skywatch.live.gateway.evidence import AFTER_S, read_evidence
+from skywatch.live.gateway.evidence import read_evidence
 from skywatch.live.gateway.gateway import (
     GATEWAY,
     Gateway,
@@ -55,17 +56,10 @@ async def incident(request: web.Request) -> web.Response:
 
 @routes.get(INCIDENT + "/evidence")
 async def evidence(request: web.Request) -> web.Response:
-    gateway, _, story, _ = await find(request)
-    opened = story.opened
-    node, began = gateway.node, _began(opened.incident)
-    complete = node.now() > began + AFTER_S and not gateway.feed.stalled()
-    history, aircraft = History(node.config, node.store), int(opened.aircraft, 16)
-    try:
-        async with gateway.patience():
-            samples = await read_evidence(history, node.newest_layout.shard_counts, aircraft, began)
-    except Unavailable as error:
-        raise web.HTTPServiceUnavailable(text=str(error)) from error
-    return json_response({"samples": samples, "complete": complete})
+    gateway, operator, story, _ = await find(request)
+    aircraft, began = int(story.opened.aircraft, 16), _began(story.opened.incident)
+    async with reading_the_past(gateway):
+        return json_response(await read_evidence(gateway, operator, aircraft, began))
 
 
 @routes.post("/v1/marks")
@@ -80,6 +74,15 @@ async def marks(request: web.Request) -> web.Response:
             raise web.HTTPNotFound(text=f"{min(unknown)} is not one of the current incidents")
         await gateway.marks.put(operator, marking, gateway.node.now())
     return json_response(marking)
+
+
+@contextlib.asynccontextmanager
+async def reading_the_past(gateway: Gateway) -> AsyncIterator[None]:
+    try:
+        async with gateway.patience():
+            yield
+    except Unavailable as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
 
 
 def dated(gateway: Gateway) -> dict[str, Any]:

@@ -10,14 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
 import structlog
 from aiohttp import web
 
 from skywatch.formats.alerts import Delivery
 from skywatch.live.delivery.saved import BATCH_ALERTS, SavedAlerts
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.history import FILE, AlertTables
+from skywatch.live.gateway.history import ANY_FILE, FILE, AlertTables, Damaged
 from skywatch.storage.log import Entry
 from skywatch.storage.log.hedging import first_answer
 
@@ -25,13 +24,9 @@ _BATCH_ENTRIES, _BATCH_BYTES = 4096, 1 << 20
 _BEHIND_STEPS = 100
 _LOOK_UP_S = 0.5
 _SEARCHES = 2  # at once; more would crowd out the reading that builds the tables
-_DAMAGE = (sqlite3.DatabaseError, msgspec.DecodeError)
+_DAMAGE = (Damaged, sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 
 _T = TypeVar("_T")
-
-
-class _Unusable(Exception):
-    """The file is damaged, or is a copy of some other log."""
 
 
 class Index:
@@ -77,6 +72,7 @@ class Index:
 
     async def run(self) -> None:
         with self._thread:
+            self._thread.submit(self._delete_files, spare=FILE)  # those of earlier releases
             while True:
                 try:
                     await self._use_file()
@@ -86,26 +82,28 @@ class Index:
                     self._thread.submit(self._delete_files)
                 await asyncio.sleep(1)  # the disk may be full
 
-    def _delete_files(self) -> None:
+    def _delete_files(self, spare: str | None = None) -> None:
         """Runs on the tables' thread, so after their closing, which deletes some of these."""
-        for path in self._path.parent.glob(f"{FILE}*"):
-            path.unlink()
+        for path in self._path.parent.glob(ANY_FILE):
+            if not (spare and path.name.startswith(spare)):
+                path.unlink()
 
     async def _use_file(self) -> None:
         self._history = await self._call(lambda: AlertTables(str(self._path)))
         try:
+            await self._call(self._history.audit)
             number, checksum = await self._call(self._history.progress)
             if number and (
                 number > await self._log.last()
                 or checksum != zlib.crc32((await self._log.get(number)).data)
             ):
-                raise _Unusable("it is not a copy of this cluster's alert log")
+                raise Damaged("it is not a copy of this cluster's alert log")
             self._damaged.clear()
             await self._reach(number)
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._follow(number + 1 if number else await self._log.first()))
                 await self._damaged.wait()
-                raise _Unusable("a query met damage")
+                raise Damaged("a query met damage")
         finally:
             self._number = -1
             self._thread.submit(self._history.close)

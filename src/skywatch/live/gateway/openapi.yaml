@@ -136,10 +136,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [samples, complete]
+                required: [samples, complete, partial]
                 properties:
                   samples: { type: array, items: { $ref: "#/components/schemas/Sample" } }
                   complete: { type: boolean, description: No more samples will come. }
+                  partial:
+                    type: boolean
+                    description: What only one ingest node heard is left out, as it came too late.
         default: { $ref: "#/components/responses/Error" }
   /v1/incidents/{incident}/replay:
     parameters: [{ $ref: "#/components/parameters/Incident" }]

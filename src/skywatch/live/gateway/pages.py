@@ -8,9 +8,10 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from skywatch.cluster.registry import COARSEST_RESOLUTION_KM, Registry
+from skywatch.cluster.registry import Registry
 from skywatch.live.delivery.excerpts import Excerpt, Part, Query
-from skywatch.live.gateway.encoding import apply_limit, verdict_objects
+from skywatch.live.gateway.encoding import verdict_objects
+from skywatch.live.gateway.limits import limit_parts
 
 TURN_VERDICTS: Final = 8000
 """Encoded in one turn of the event loop, in about 15 ms. A tick may take it past this.
@@ -39,17 +40,10 @@ class Page:
         return self.query.operators.get(operator, self.last) <= after
 
 
-def apply_limits(parts: Sequence[Part], registry: Registry) -> None:
-    for part in parts:
-        for name, span in part.routes.verdicts.spans():
-            if (limit_km := registry.all_operators[name].resolution_km) < COARSEST_RESOLUTION_KM:
-                apply_limit(part.outcome.verdicts[span], limit_km)
-
-
 async def encode(pages: Sequence[Page], registry: Registry) -> None:
     """Fill in their shares."""
     for turn in _turns(pages):
-        apply_limits([part for _, part in turn], registry)
+        limit_parts([part for _, part in turn], registry)
         objects, start = verdict_objects([part.outcome for _, part in turn]), 0
         for page, part in turn:
             assert page.shares is not None

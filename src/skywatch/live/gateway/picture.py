@@ -1,7 +1,7 @@
 """`GET /v1/operator` and `GET /v1/traffic`: the region, and what is flying in it now."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 import msgspec
@@ -9,29 +9,60 @@ import numpy as np
 from aiohttp import web
 
 from skywatch.base.records import join
+from skywatch.cluster.registry import Operator
 from skywatch.core.engine.outcome import VERDICT, Outcome, with_verdicts
+from skywatch.formats.regions import region_json
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.encoding import verdict_objects
 from skywatch.live.gateway.gateway import GATEWAY, json_response
 
 STANDS_S = 10.0
 """A verdict stands this long, unless a later one replaces it."""
+_CHUNK_BYTES = 256 << 10
 
 routes = web.RouteTableDef()
+
+
+class RegionTexts:
+    """Each operator's region as JSON, made once and away from the event loop."""
+
+    def __init__(self) -> None:
+        self._made: dict[str, tuple[msgspec.Raw, bytes]] = {}
+        self._making = asyncio.Lock()
+
+    async def of(self, own: Operator) -> bytes:
+        if not self._has(own):
+            async with self._making:
+                if not self._has(own):
+                    self._made[own.id] = (
+                        own.region,
+                        await asyncio.to_thread(region_json, own.region),
+                    )
+        return self._made[own.id][1]
+
+    def _has(self, own: Operator) -> bool:
+        return own.id in self._made and self._made[own.id][0] is own.region
+
+
+REGIONS = web.AppKey("regions", RegionTexts)
 
 
 @routes.get("/v1/operator")
 async def operator(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     own = await gateway.operator(request)
-    return json_response(
-        {
-            "id": own.id,
-            "region": own.geometry,
-            "resolution_km": own.resolution_km,
-            "gateways": gateway.node.config.api_urls,
-        }
-    )
+    region = memoryview(await request.app[REGIONS].of(own))
+    rest = {"id": own.id, "resolution_km": own.resolution_km}
+
+    async def body() -> AsyncIterator[bytes | memoryview]:
+        yield msgspec.json.encode(rest | {"gateways": gateway.node.config.api_urls})[:-1]
+        yield b',"region":'
+        for start in range(0, len(region), _CHUNK_BYTES):
+            yield region[start : start + _CHUNK_BYTES]
+            await asyncio.sleep(0)
+        yield b"}"
+
+    return web.Response(body=body(), content_type="application/json")
 
 
 @routes.get(r"/v1/traffic{geojson:(\.geojson)?}")

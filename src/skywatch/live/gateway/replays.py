@@ -5,13 +5,17 @@ import contextlib
 import sys
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
+from typing import Any
 
 import msgspec
 import structlog
 from aiohttp import web
 
-from skywatch.live.gateway.gateway import json_response, read_body
-from skywatch.live.gateway.incidents import INCIDENT, find
+from skywatch.history.archive.past import History
+from skywatch.history.replay.choosing import find_all
+from skywatch.live.gateway.gateway import Gateway, json_response, read_body
+from skywatch.live.gateway.incidents import INCIDENT, find, reading_the_past
+from skywatch.live.gateway.limits import limit_rows
 
 REPLAY_S = 120.0
 AT_ONCE = 2
@@ -60,7 +64,23 @@ async def replay(request: web.Request) -> web.Response:
     if not output:
         reason = "the replay could not run; the gateway's log says why"
         raise web.HTTPServiceUnavailable(text=reason)
-    return json_response({"identical": identical, "verdict": msgspec.Raw(output)})
+    async with reading_the_past(gateway):
+        verdict = await _as_sent(gateway, operator, verdict_id, msgspec.json.decode(output))
+    return json_response({"identical": identical, "verdict": verdict})
+
+
+async def _as_sent(
+    gateway: Gateway, operator: str, verdict_id: str, verdict: dict[str, Any]
+) -> dict[str, Any]:
+    if verdict.get("verdict") == "clean":
+        node = gateway.node
+        history = History(node.config, node.store)
+        found = await find_all(history, node.newest_layout.shard_counts, [verdict_id])
+        if not (stored := found[verdict_id]):
+            raise web.HTTPServiceUnavailable(text="this gateway cannot find that verdict now")
+        log = await history.log(stored.shard.log)
+        await limit_rows([(stored.tick, verdict)], log, operator, node.registry)
+    return verdict
 
 
 async def run_replay(folder: str, verdict_id: str) -> tuple[bool, bytes]:

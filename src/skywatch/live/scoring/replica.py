@@ -21,7 +21,7 @@ from skywatch.core.model.model import ENGINE_VERSION, Model
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark, Progress, SavedTick, encode_tick
 from skywatch.history.models.parts import Models
-from skywatch.live.delivery.regions import Regions
+from skywatch.live.delivery.routing import Routing
 from skywatch.live.scoring.agreement import agree, everyone
 from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.pacer import Slice, TickInput
@@ -100,7 +100,7 @@ class Replica:
         return self._announced
 
     async def decide(
-        self, writer: Writer, due: TickInput, clock: float, regions: Regions
+        self, writer: Writer, due: TickInput, clock: float, routing: Routing
     ) -> tuple[SavedTick, Training]:
         """Run a new tick and commit it."""
         self.dirty = True
@@ -108,12 +108,12 @@ class Replica:
 
         def work() -> tuple[SavedTick, Training, bytes]:
             outcome, training = self._run(due.slices, model, progress)
-            tick = SavedTick(progress, outcome, regions.route(outcome))
+            tick = routing.tick(progress, outcome)
             return tick, training, encode_tick(tick)
 
         tick, training, entry = await asyncio.to_thread(work)
         await writer.append(entry)
-        self._reach(progress)
+        self._reach(tick.progress)
         return tick, training
 
     def _run(

@@ -23,7 +23,7 @@ from skywatch.core.intake.records import RECEPTION, UPTIME, Batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.live.delivery.publisher import Publisher
-from skywatch.live.delivery.regions import Regions
+from skywatch.live.delivery.routing import Routing
 from skywatch.live.scoring import checkpoints, handover, recovery
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.replica import Replica
@@ -56,7 +56,7 @@ class Scorer:
         self._node, self._shard = node, shard
         self._standby = Standby(node, shard, log)
         self._leading: Replica | None = None
-        self._regions, self._regions_version = Regions([]), -1
+        self._routing = Routing(node.registry, log)
 
     async def run(self) -> None:
         self._node.ready(self._problem)
@@ -91,6 +91,7 @@ class Scorer:
                 following.cancel()
                 node.way.claim(False)
                 self._leading = None
+                self._routing.end_turn()
 
     def _lag_s(self) -> float:
         """A standby that is caught up with an idle writer has an old tick, but no lag."""
@@ -138,27 +139,20 @@ class Scorer:
             tasks.create_task(checkpointer.run())
             while True:
                 inputs.include(each.index for each in node.newest_layout.with_role(Role.INGEST))
+                await self._routing.prepare(replica.number, replica.progress)
                 due = await inputs.step(node.now)
                 node.way.claim(node.now() - due.now > LATE_S)
                 recent = not replica.dirty and due.now < replica.progress.now + IDLE_TICK_S
                 if recent and replica.can_skip(due):
                     publisher.idle(replica.progress_after(due, node.now()))
                 else:
-                    regions = self._current_regions()
-                    tick, training = await replica.decide(writer, due, node.now(), regions)
+                    tick, training = await replica.decide(writer, due, node.now(), self._routing)
                     publisher.add(writer.last, tick)
                     _count(tick.outcome.verdicts)
                     sites = len(replica.models.current.model.clocks)
                     await sender.send(due.now, sites, training, replica.engine.listening.spans)
                 await checkpointer.between_ticks()
                 await handover.stop_if_warned(node.store.bus, warnings)
-
-    def _current_regions(self) -> Regions:
-        registry = self._node.registry
-        if self._regions_version != registry.version:
-            self._regions = Regions(list(registry.operators.values()))
-            self._regions_version = registry.version
-        return self._regions
 
 
 def _count(verdicts: Array) -> None:

@@ -1,0 +1,94 @@
+"""Keeps a shard's writer routing by the registry's regions and limits, as those change.
+
+New regions are built beside the ticks, which go on under the old ones meanwhile. Who was sent the
+verdicts before a change is read from the log, so a successor finds the same.
+"""
+
+import asyncio
+from typing import Final
+
+from msgspec.structs import replace
+
+from skywatch.cluster.registry import Registry
+from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.silence import LOST_S
+from skywatch.core.intake.records import TICK_S
+from skywatch.formats.tick import Progress, SavedTick, Terms, decode_progress, decode_tick
+from skywatch.live.delivery.regions import Regions
+from skywatch.live.delivery.rerouting import Rerouting, Sent
+from skywatch.storage.log import Log
+from skywatch.storage.log.search import bisect_log
+
+FOLLOWS_S: Final = 2 * LOST_S
+"""By the shard's watermark, a verdict's revisions and its `lost` come within this."""
+_WAIT_S: Final = 0.1  # small regions are ready sooner, and so hold from the very next tick
+
+
+class Routing:
+    def __init__(self, registry: Registry, log: Log) -> None:
+        self._registry, self._log, self._regions = registry, log, Regions([])
+        self._version = -1
+        self._limits_km: dict[str, float] = {}
+        self._building: asyncio.Task[tuple[Regions, Sent, int]] | None = None
+        self._rerouting: Rerouting | None = None
+        self._rerouting_until = 0.0
+        self._number = 0
+        self._terms: Terms | None = None
+
+    def end_turn(self) -> None:
+        """Another writer may add ticks now."""
+        if self._building:
+            self._building.cancel()
+        self._version, self._building, self._rerouting = -1, None, None
+
+    async def prepare(self, number: int, progress: Progress) -> None:
+        """Call this before each tick, even one that is skipped, with the log's last entry."""
+        self._number, self._terms = number, progress.terms if number else None
+        if self._version != self._registry.version and not self._building:
+            first, self._version = self._version < 0, self._registry.version
+            self._limits_km = self._registry.limits_km
+            self._building = asyncio.create_task(self._build(progress, first))
+            await asyncio.wait([self._building], timeout=None if first else _WAIT_S)
+        if self._building and self._building.done():
+            (self._regions, sent, read), self._building = self._building.result(), None
+            if read:
+                await self._read(sent, read + 1, number)
+                self._rerouting = await asyncio.to_thread(Rerouting, sent)
+                self._rerouting_until = progress.now + FOLLOWS_S
+
+    def tick(self, progress: Progress, outcome: Outcome) -> SavedTick:
+        routes = self._regions.route(outcome)
+        if self._rerouting:
+            routes = self._rerouting.correct(outcome, routes)
+        if progress.now > self._rerouting_until:
+            self._rerouting = None
+        last = self._terms
+        same = last and last.limits_km == self._limits_km
+        since = last.limits_from if last and same else self._number + 1
+        terms = Terms(self._limits_km, since, self._regions.digest, bool(self._rerouting))
+        return SavedTick(replace(progress, terms=terms), outcome, routes)
+
+    async def _build(self, at: Progress, first: bool) -> tuple[Regions, Sent, int]:
+        """The regions, and if they may differ from those of the last ticks, what those sent."""
+        operators, terms, sent = [*self._registry.operators.values()], self._terms, Sent()
+        regions = await asyncio.to_thread(Regions, operators, self._regions)
+        if first:
+            changed = terms and (terms.rerouting or terms.regions != regions.digest)
+        else:
+            changed = regions.digest != self._regions.digest
+        if not changed or not (last := self._number):
+            return regions, sent, 0
+        oldest = max(await self._log.first(), last - 2 * round(FOLLOWS_S / TICK_S))
+        since = at.now - FOLLOWS_S
+        start = await bisect_log(
+            self._log.get, oldest, last, lambda data: decode_progress(data).now >= since
+        )
+        await self._read(sent, start, last)
+        return regions, sent, last
+
+    async def _read(self, sent: Sent, first: int, last: int) -> None:
+        if first <= last:
+            async for entry in self._log.read(first, last):
+                tick = decode_tick(entry.data)
+                sent.add(tick.outcome, tick.routes)
+                await asyncio.sleep(0)

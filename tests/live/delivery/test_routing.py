@@ -1,0 +1,100 @@
+"""What a shard's writer does when regions and limits change."""
+
+import asyncio
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from skywatch.cluster.registry import Change, Registry
+from skywatch.formats.tick import Bookmark, Progress, encode_tick
+from skywatch.live.delivery import regions, routing
+from skywatch.live.delivery.routing import FOLLOWS_S, Routing
+from tests.live.delivery.outcomes import BEGAN, EAST, OPERATORS, WEST, lost, outcome, verdict
+from tests.storage.log.fake import World
+
+OWN, OTHER = OPERATORS
+SWAPPED = [replace(OWN, region=OTHER.region), replace(OTHER, region=OWN.region)]
+
+
+class Writer:
+    async def start(self):
+        self.registry, self.log = Registry(), await World(0).store("a").log("shard-0-0")
+        self.registry.apply(Change(operators=OPERATORS))
+        self.writer = await self.log.take_over()
+        self.progress = Progress(BEGAN, BEGAN, {}, 1, Bookmark(0, 0))
+        self.fail_over()
+        return self
+
+    def fail_over(self):
+        self.routing = Routing(self.registry, self.log)
+
+    async def tick(self, verdicts=(), gone=(), after_s=1.0):
+        """Each operator's rows of the verdicts, and of the lost."""
+        await self.routing.prepare(self.writer.last, self.progress)
+        progress = replace(self.progress, now=self.progress.now + after_s, terms=None)
+        tick = self.routing.tick(progress, outcome(verdicts, gone=gone))
+        await self.writer.append(encode_tick(tick))
+        self.progress = tick.progress
+        return [
+            {name: each.of(name).tolist() for name in each.operators}
+            for each in (tick.routes.verdicts, tick.routes.lost)
+        ]
+
+
+@pytest.fixture
+async def writer(monkeypatch):
+    monkeypatch.setattr(routing, "_WAIT_S", 30)
+    return await Writer().start()
+
+
+def revision(aircraft, at, seq):
+    row = verdict(aircraft, at, seq=seq)
+    row["revision"] = 1
+    return row
+
+
+@pytest.mark.parametrize("failover", ["none", "at the change", "after it"])
+async def test_revisions_and_lost_follow_their_verdicts_across_a_change(writer, failover):
+    await writer.tick([verdict(1, WEST), verdict(2, WEST), verdict(3, (0, 0))])
+    writer.registry.apply(Change(operators=SWAPPED))
+    if failover == "at the change":
+        writer.fail_over()
+    assert await writer.tick([verdict(2, WEST, seq=2)]) == [{"east": [0]}, {}]
+    if failover == "after it":
+        writer.fail_over()
+    revisions = [revision(2, WEST, 1), revision(2, WEST, 2), revision(3, EAST, 1)]
+    assert await writer.tick(revisions) == [{"west": [0], "east": [1]}, {}]
+    gone = [lost(1, WEST), lost(2, WEST)]
+    assert await writer.tick(gone=gone, after_s=3600) == [{}, {"west": [0], "east": [1]}]
+    await writer.tick(after_s=FOLLOWS_S)
+    assert not writer.progress.terms.rerouting
+
+
+async def test_only_a_changed_region_is_built_and_ticks_go_on_meanwhile(writer, monkeypatch):
+    await writer.tick()
+    built, done, build = [], threading.Event(), regions.region_polygons
+
+    def slowly(packed):
+        built.append(packed)
+        assert done.wait(30)
+        return build(packed)
+
+    monkeypatch.setattr(regions, "region_polygons", slowly)
+    monkeypatch.setattr(routing, "_WAIT_S", 0)
+    writer.registry.apply(Change(operators=SWAPPED[:1]))
+    for _ in range(3):
+        assert await writer.tick([verdict(1, EAST)]) == [{"east": [0]}, {}]
+    done.set()
+    while "west" not in (await writer.tick([verdict(1, EAST)]))[0]:
+        await asyncio.sleep(0.01)
+    assert built == [OTHER.region]
+
+
+async def test_each_tick_has_the_limits_that_it_was_made_under(writer):
+    found = []
+    for limit_km in (100, 100, 5, 5, 100):
+        writer.registry.apply(Change(operators=[replace(OWN, resolution_km=limit_km)]))
+        await writer.tick()
+        found.append((writer.progress.terms.limits_km, writer.progress.terms.limits_from))
+    assert found == [({}, 1), ({}, 1), ({"west": 5}, 3), ({"west": 5}, 3), ({}, 5)]

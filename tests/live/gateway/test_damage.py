@@ -1,0 +1,91 @@
+"""Whatever happens to a gateway's index, it gives the right answers or is found to be damaged."""
+
+import contextlib
+import random
+import sqlite3
+
+import pytest
+
+from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
+from skywatch.formats.steps import Position, Step, encode_step
+from skywatch.live.gateway import index
+from skywatch.live.gateway.gateway import GATEWAY
+from skywatch.live.gateway.history import FILE, AlertTables, Damaged, Search, Window
+from skywatch.storage.log import Entry
+from tests.live.delivery.outcomes import BEGAN, WEST, change
+from tests.live.gateway.rig import until
+from tests.live.gateway.test_streams import open_incidents
+
+INCIDENTS = 12
+
+
+def entries():
+    for n in range(1, INCIDENTS + 1):
+        told = [change(n, state, WEST, at=(51, 5)) for state in ("opened", "updated", "closed")]
+        sent = [Delivery(Alert.of(c, "area"), {"west": 3 * n - 2 + i}) for i, c in enumerate(told)]
+        place = {"struck_lat": 50.0, "struck_lon": 5.0, "struck_radius_km": 9.0}
+        times = {"issued": 1.0, "spoofed_from": 1.0, "spoofed_until": 1.0}
+        event = AreaEvent(area_event="area", state="opened", incident_count=n, **place, **times)
+        notices = [Notice(event, {"west": n})]
+        yield Entry(n, encode_step(Step(float(n), Position(0, [0]), sent, {}, None, notices)), 0)
+
+
+def answers(tables):
+    return (
+        tables.progress(),
+        tables.after("west", 0, 500),
+        [tables.incident("west", f"{n:06x}-{BEGAN}") for n in range(1, INCIDENTS + 1)],
+        [tables.incidents("west", s) for s in (Search(), Search(aircraft="000002"))],
+        tables.incidents("west", Search(area_event="area")),
+        tables.events("west", Window()),
+    )
+
+
+@pytest.fixture
+def filled(tmp_path):
+    with contextlib.closing(AlertTables(str(tmp_path / FILE))) as tables:
+        tables.add([*entries()])
+        return tmp_path / FILE, answers(tables)
+
+
+def test_no_flipped_bit_passes_the_audit_and_changes_an_answer(filled):
+    path, right = filled
+    sound, rng, found = path.read_bytes(), random.Random(0), 0
+    for place in rng.sample([place for place, byte in enumerate(sound) if byte], 600):
+        harmed = bytearray(sound)
+        harmed[place] ^= 1 << rng.randrange(8)
+        path.write_bytes(harmed)
+        try:
+            with contextlib.closing(AlertTables(str(path))) as tables:
+                tables.audit()
+                assert answers(tables) == right, place
+        except index._DAMAGE:
+            found += 1
+    assert found > 500
+
+
+@pytest.mark.parametrize("table", ["alerts", "incidents", "sent", "labels", "events", "noticed"])
+def test_the_audit_misses_no_lost_row(filled, table):
+    with contextlib.closing(sqlite3.connect(filled[0])) as db, db:
+        db.execute(f"DELETE FROM {table} WHERE crc = (SELECT max(crc) FROM {table})")
+    with contextlib.closing(AlertTables(str(filled[0]))) as tables, pytest.raises(Damaged):
+        tables.audit()
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        "UPDATE alerts SET alert = (SELECT alert FROM alerts WHERE id = 4) WHERE id = 1",
+        "UPDATE sent SET alert = 2 WHERE seq = 1",
+        "DELETE FROM sent WHERE seq = 1",
+        "DELETE FROM sent",
+    ],
+)
+async def test_damage_after_the_audit_changes_no_alert(rig, harm):
+    gateway = await rig.gateway()
+    await open_incidents(rig, 1, 2)
+    await until(lambda: gateway.app[GATEWAY].alerts.last_seq("west") == 4)
+    kept = gateway.app[index.INDEX]
+    right = await kept.ask(lambda tables: tables.after("west", 0, 9))
+    await kept.ask(lambda tables: tables._db.executescript(harm))
+    assert await kept.ask(lambda tables: tables.after("west", 0, 9)) == right

@@ -1,0 +1,87 @@
+"""A verdict reads the same wherever and whenever it is shown, and evidence is not cut short."""
+
+import json
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from skywatch.core.engine.tables import verdict_table
+from skywatch.formats.tick import Terms
+from skywatch.live.gateway import picture, replays
+from skywatch.live.gateway.evidence import AFTER_S
+from tests.live.delivery.outcomes import WEST, change, outcome, verdict
+from tests.live.gateway.rig import Stream, make_tick
+from tests.live.gateway.test_queries import Api
+
+EVIDENCE = "/v1/incidents/{incident}/evidence"
+
+
+@pytest.fixture
+async def api(rig):
+    api = await Api.of(await rig.gateway())
+    for shard in rig.shards:
+        shard.paused = True
+        await shard.say()
+    return api
+
+
+async def commit(rig, decided, limits_km=None, **progress):
+    """On both shards, since only the aircraft's own is read."""
+    for shard in rig.shards:
+        tick, terms = make_tick(decided), Terms(limits_km or {}, shard.writer.last + 1, b"")
+        await shard.commit(replace(tick, progress=replace(tick.progress, terms=terms, **progress)))
+
+
+async def test_a_verdict_is_always_shown_under_the_limit_that_it_was_made_under(
+    rig, api, monkeypatch
+):
+    now = int(time.time()) + 1
+    start = f"cafe.0.{rig.shards[0].writer.last}.{rig.shards[1].writer.last}"
+    opened = change(1, "opened", WEST, began=now, issued=now)
+    strict = outcome([verdict(1, WEST, time=now - 2)], [opened], issued=now)
+    await commit(rig, strict, {"west": 1})
+    await commit(rig, outcome([verdict(1, WEST, seq=2, time=now - 1)], issued=now))
+    await (await Stream.open(api.gateway, "alerts", 0)).next("alert")
+
+    async def run_replay(_folder, _verdict_id):
+        return True, json.dumps(verdict_table(strict).to_pylist()[0]).encode()
+
+    monkeypatch.setattr(replays, "run_replay", run_replay)
+    for limit_km in (100, 0.5):
+        await rig.set_operator("west", resolution_km=limit_km)
+        evidence = await api.ask("get", EVIDENCE, incident=opened.incident)
+        stream, streamed = await Stream.open(api.gateway, "verdicts", start), {}
+        while len(streamed) < 2:
+            streamed |= {each["seq"]: each for each in (await stream.next("verdicts")).data}
+        for shown in (evidence["samples"], [streamed[1], streamed[2]]):
+            assert [each["verdict"] for each in shown] == ["insufficient_coverage", "clean"]
+        path, body = "/v1/incidents/{incident}/replay", {"verdict_id": opened.verdict_id}
+        replayed = await api.ask("post", path, incident=opened.incident, json=body)
+        assert replayed == {"identical": True, "verdict": streamed[1]}
+
+
+@pytest.mark.parametrize("partial_s", [0, 40], ids=["a slow scorer", "a slow ingest node"])
+async def test_evidence_waits_for_verdicts_that_are_delayed(rig, api, partial_s):
+    began = int(time.time()) + 1
+    opened, end = change(1, "opened", WEST, began=began, issued=began), began + AFTER_S
+    await commit(rig, outcome([], [opened], issued=began))
+    await (await Stream.open(api.gateway, "alerts", 0)).next("alert")
+    behind = {"now": end + 10, "partial_until": end + partial_s} if partial_s else {"now": began}
+    await commit(rig, outcome(issued=end + 20), **behind)
+    assert not (await api.ask("get", EVIDENCE, incident=opened.incident))["complete"]
+    await commit(
+        rig, outcome([verdict(1, WEST, time=at) for at in (end - 1, end)], issued=end + 200)
+    )
+    found = await api.ask("get", EVIDENCE, incident=opened.incident)
+    assert ([each["time"] for each in found["samples"]], found["complete"]) == ([end - 1], True)
+
+
+async def test_a_region_is_made_into_json_once(rig, api, monkeypatch):
+    made, make = [], picture.region_json
+    monkeypatch.setattr(picture, "region_json", lambda region: made.append(1) or make(region))
+    answers = [await api.ask("get", "/v1/operator") for _ in range(3)]
+    await rig.set_operator("west", region=rig.registry.operators["east"].region)
+    answers.append(await api.ask("get", "/v1/operator"))
+    assert [each["region"]["coordinates"][0][0][0] for each in answers] == [10, 10, 10, 20]
+    assert len(made) == 2
