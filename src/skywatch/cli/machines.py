@@ -13,10 +13,10 @@ from skywatch.cli._paths import FOLDER
 from skywatch.cluster import edits, membership
 from skywatch.cluster.access import commit, config_now
 from skywatch.cluster.config import Config, Layout, Machine, Tls
-from skywatch.cluster.draining import is_running
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.supervision.control import read_status
+from skywatch.live.ingest.draining import is_running, wait_until_drained
 
 _machine_argument = click.argument("machine", type=MachineType(), metavar=MachineType.name)
 _out_option = click.option("--out", type=FOLDER, required=True, help="The new machine's folder.")
@@ -65,7 +65,8 @@ def remove(name: str, config: Config, lose_backlog: bool) -> None:
     If this is interrupted, run it again.
     """
     _require_another(config, name)
-    asyncio.run(membership.remove_machine(config, name, _say, lose_backlog=lose_backlog))
+    drain = None if lose_backlog else wait_until_drained
+    asyncio.run(membership.remove_machine(config, name, _say, drain))
     click.echo(f"{name} is removed. `skywatch status` lists the addresses that are left.")
 
 

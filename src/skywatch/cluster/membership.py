@@ -1,25 +1,28 @@
 """Removing a machine, and spreading replicas. Either carries on if it is run again."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from typing import Final
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster import edits
 from skywatch.cluster.access import access_of, config_now, connect
 from skywatch.cluster.config import Config, Layout, Role
-from skywatch.cluster.draining import wait_until_drained
 from skywatch.cluster.health import problems_of
 from skywatch.cluster.planning import plan
 from skywatch.cluster.supervision.control import read_status
+from skywatch.storage.log import Store
 from skywatch.storage.log.server import moving
 from skywatch.storage.log.server.moving import Say
 
 _LOOK_S: Final = 1.0
 _KEEPING_DATA: Final = (Role.STORAGE, Role.KEEPER, Role.ARCHIVER)
 
+Drain = Callable[[Config, Store, str, Say], Awaitable[None]]
+"""Returns once the named machine holds nothing that is unrecorded."""
 
-async def remove_machine(config: Config, name: str, say: Say, *, lose_backlog: bool) -> None:
+
+async def remove_machine(config: Config, name: str, say: Say, drain: Drain | None) -> None:
     """It drains, its nodes go to the others, then its replicas, and only then is it dropped."""
     async with connect(config) as (store, registry):
 
@@ -33,8 +36,8 @@ async def remove_machine(config: Config, name: str, say: Say, *, lose_backlog: b
                 raise SkywatchError(f"the other machines must be well first: {'; '.join(problems)}")
             say(f"Sending the feeders of {name} to the other machines")
             await rearrange(plan.with_leaver)
-            if not lose_backlog:
-                await wait_until_drained(config_now(config, registry), store, name, say)
+            if drain:
+                await drain(config_now(config, registry), store, name, say)
             say(f"Handing the nodes of {name} to the other machines")
             await rearrange(plan.relieved)
         await moving.vacate(store.links, name, say)

@@ -8,12 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster import draining
 from skywatch.cluster.health import DRAINED, MachineStatus, NodeHealth, node_status
 from skywatch.cluster.registry import Change
 from skywatch.cluster.supervision.processes import INGEST_GRACE_S
+from skywatch.live.ingest import draining, recorder
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest import recorder
 from skywatch.live.ingest.holding import Holding
 from tests.core.intake.streams import beast
 from tests.live.ingest.rig import Rig, until
