@@ -3,6 +3,7 @@ import uuid
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_table
@@ -35,9 +36,16 @@ def add(hub: str, file: Path, config: Config) -> None:
 
     def propose(registry: Registry) -> Change:
         hubs = edits.put_hub(registry, hub, secret, uuids).hubs
-        return Change(receivers=edits.put_receivers(registry, receivers).receivers, hubs=hubs)
+        return replace(edits.from_hubs_file(registry, hub, receivers), hubs=hubs)
 
-    if commit(config, propose).hub_of(secret) is not None:
+    registry = commit(config, propose)
+    if withdrawn := [each.id for each in receivers if registry.is_withdrawn(each.uuid_digest)]:
+        click.echo(
+            f"Not taken from {hub}, as their UUIDs in this file were revoked or replaced: "
+            f"{', '.join(withdrawn)}. `receivers add` enrols a UUID again.",
+            err=True,
+        )
+    if registry.hub_of(secret) is not None:
         click.echo(secret)
 
 

@@ -56,6 +56,16 @@ def revoke_receivers(registry: Registry, ids: Collection[str]) -> Change:
     return Change(receivers=_receiver_rows(registry, (), ids))
 
 
+def from_hubs_file(registry: Registry, hub: str, receivers: Sequence[Receiver]) -> Change:
+    """The whole file is given again for each change, so it must undo no command.
+
+    Only rows that have changed since the last time apply, and none with a withdrawn UUID.
+    """
+    changed, _, listed = _differences(registry, f"hub {hub!r}:", receivers)
+    allowed = [each for each in changed if not registry.is_withdrawn(each.uuid_digest)]
+    return replace(put_receivers(registry, allowed), listed=listed)
+
+
 def put_hub(registry: Registry, name: str, uuid: str, receivers: Iterable[str]) -> Change:
     """Enrol a hub for the receivers with these UUIDs. One that is enrolled keeps its own UUID."""
     digests: dict[bytes, bytes] = {}

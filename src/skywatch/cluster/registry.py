@@ -122,10 +122,11 @@ class Registry:
         self.tokens: dict[bytes, Token] = {}
         self.settings = Settings()
         self.layout: Layout | None = None
-        self.listed: dict[str, bytes | None] = {}  # a digest of each item in `up`'s last files
+        self.listed: dict[str, bytes | None] = {}  # a digest of each item in the last files
         self.restored = False  # from a backup, and not yet said to replace the cluster it came from
         self.predecessors: list[Predecessor] = []  # oldest first
         self._rows: dict[bytes, int] = {}
+        self._ever_enrolled: set[bytes] = set()
         self._listeners: list[Callable[[Change], None]] = []
 
     @property
@@ -142,6 +143,10 @@ class Registry:
     def row_of(self, uuid: str) -> int | None:
         """The receiver that a feeder's UUID names, unless it is unknown or revoked."""
         return self._rows.get(uuid_digest(uuid))
+
+    def is_withdrawn(self, digest: bytes | None) -> bool:
+        """Whether this UUID was a receiver's, and has since been revoked or replaced."""
+        return digest in self._ever_enrolled and digest not in self._rows
 
     def hub_of(self, uuid: str) -> str | None:
         digest = uuid_digest(uuid)
@@ -195,6 +200,7 @@ class Registry:
         self.receivers[row] = receiver
         if receiver.uuid_digest is not None:
             self._rows[receiver.uuid_digest] = row
+            self._ever_enrolled.add(receiver.uuid_digest)
 
 
 Proposal = Callable[[Registry], Change]

@@ -526,11 +526,13 @@ async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted(
             await asyncio.sleep(0.25)
         await until(lambda: len(rig.receptions()) == 4)
         (node,) = await ask_nodes(rig.world.store().bus)
+        rig.registry.apply(edits.put_hub(rig.registry, "north", uuid_of("hub"), uuids[:1]))
+        (shortened,) = await ask_nodes(rig.world.store().bus)
         rig.registry.apply(edits.revoke_hubs(rig.registry, ["north"]))
         await closed(reader)
     assert (rig.serials(1), rig.serials(2)) == ([1, 2, 3], [1])
     assert node.hubs == {"north": HubState(2, {uuid_of("r3")[:8]: 1})}
-    assert set(node.receivers) == {1, 2}
+    assert set(node.receivers) == {1, 2} and set(shortened.receivers) == {1}
 
 
 async def test_a_quarantine_follows_its_receiver_to_another_node():

@@ -75,7 +75,7 @@ class Cutter:
         for records in batch:
             records["receiver"] = self.feeds.table["receiver"][records["receiver"]]
         for connection in filter(_IS_CLOSED, sweep.changed):
-            self.feeds.close(connection)
+            self.feeds.close(connection, connection.feeds)
         return batch
 
     def _parse(self, sweep: Sweep) -> Array:

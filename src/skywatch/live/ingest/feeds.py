@@ -6,6 +6,7 @@ it dials, it has no more feeds than it may have connections.
 
 import secrets
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -48,8 +49,8 @@ class Feeds:
         self.table[feed] = receiver, (self._ingest << 8 | count & 0xFF) & 0xFFFF, True
         return feed
 
-    def close(self, connection: Connection) -> None:
-        for feed in connection.feeds.values():
+    def close(self, connection: Connection, receivers: Iterable[int]) -> None:
+        for feed in map(connection.feeds.pop, list(receivers)):
             if self._holders.get(feed) is connection:
                 del self._holders[feed]
                 self.table["open"][feed] = False

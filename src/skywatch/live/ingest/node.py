@@ -311,3 +311,8 @@ class _Ingest:
         """A receiver's row changes only when its UUID does."""
         senders = {*change.receivers, *(hub.id for hub in change.hubs if not hub.uuid_digest)}
         self._feeders.close(each for each in self._feeders if each.sender in senders)
+        registry = self._node.registry
+        for hub in (each for each in self._feeders if each.is_hub):
+            listed = set(registry.hubs[str(hub.sender)].receivers.values())
+            gone = [row for row in hub.feeds if registry.receivers[row].uuid_digest not in listed]
+            self._cutter.feeds.close(hub, gone)

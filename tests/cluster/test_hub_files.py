@@ -1,0 +1,40 @@
+"""A hub's whole list is given again for each change to it."""
+
+import pytest
+
+from skywatch.cluster import edits
+from skywatch.cluster.registry import Receiver, Registry, uuid_digest
+
+
+def receiver(name, uuid, lat=60.0):
+    return Receiver(name, lat, 25.0, 0.0, uuid_digest(uuid))
+
+
+FILE = [receiver("revoked", "a"), receiver("leaked", "b"), receiver("moved", "c")]
+
+
+@pytest.fixture
+def registry():
+    registry = Registry()
+    registry.apply(edits.from_hubs_file(registry, "north", FILE))
+    registry.apply(edits.revoke_receivers(registry, ["revoked"]))
+    corrected = [receiver("leaked", "b2"), receiver("moved", "c", 61.0)]
+    registry.apply(edits.put_receivers(registry, corrected))
+    return registry
+
+
+def test_the_file_with_one_more_row_undoes_no_command(registry):
+    registry.apply(edits.from_hubs_file(registry, "north", [*FILE, receiver("new", "d")]))
+    assert [uuid for uuid in ("a", "b", "b2", "d") if registry.row_of(uuid) is not None] == [
+        "b2",
+        "d",
+    ]
+    assert registry.receivers[registry.row_of("c")].lat == 61.0
+
+
+@pytest.mark.parametrize("hub", ["north", "south"])
+def test_a_changed_row_applies_unless_its_uuid_was_withdrawn(registry, hub):
+    rows = [receiver("revoked", "a", 59.0), receiver("moved", "c2", 59.0)]
+    registry.apply(edits.from_hubs_file(registry, hub, rows))
+    assert registry.row_of("a") is None
+    assert registry.receivers[registry.row_of("c2")].lat == 59.0
