@@ -1,14 +1,22 @@
 import asyncio
 import time
+from contextlib import asynccontextmanager
 
 import pytest
 
 from skywatch.cluster.clock import SLEW_S_PER_S, Clock
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks, MachineStatus
+from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.supervision import timekeeper
 from skywatch.cluster.supervision.survey import alarms_of
+from tests.storage.log.traffic import background, until
+
+
+@pytest.fixture(autouse=True)
+def quick_readings(monkeypatch):
+    monkeypatch.setattr(timekeeper, "EVERY_S", 0.01)
 
 
 def moved_by(clock, errors_s, elapsed_s):
@@ -36,9 +44,10 @@ class Others:
     """Machines whose wall and cluster clocks lead ours by these amounts."""
 
     def __init__(self, **leads):
-        self.leads = leads
+        self.leads, self.asked = leads, 0
 
     async def ask_machine(self, machine, _path, _kind):
+        self.asked += 1
         if machine.name not in self.leads:
             return None
         wall, cluster = self.leads[machine.name]
@@ -51,25 +60,71 @@ def keeper_among(folder, others):
     return timekeeper.Timekeeper(lambda: config, others)
 
 
+@asynccontextmanager
+async def keeping(keeper, reached=0.0):
+    """Once it has set the time."""
+    async with background(keeper.keep(lambda _folder: asyncio.sleep(0, reached))):
+        await until(lambda: keeper.read().cluster)
+        yield keeper
+
+
+def lead_s(keeper):
+    return keeper.read().cluster - time.time()
+
+
 async def test_a_machine_with_a_wrong_clock_joins_on_cluster_time_and_raises_an_alarm(tmp_path):
     keeper = keeper_among(tmp_path, Others(b=(-300, -300)))
-    await keeper.set()
-    clocks = keeper.read()
+    async with keeping(keeper):
+        clocks = keeper.read()
     skew_s = clocks.wall - clocks.cluster
     assert skew_s == pytest.approx(300, abs=1)
     (alarm,) = alarms_of(MachineStatus(name="a", clock_skew_s=skew_s))
     assert "from cluster time" in alarm
 
 
-async def test_two_new_machines_that_disagree_wait_for_the_third(tmp_path):
-    others = Others(b=(300, None))
+async def test_two_new_machines_wait_for_the_logs_and_so_for_the_third(tmp_path):
+    others, reached = Others(b=(300, None)), asyncio.Future()
     keeper = keeper_among(tmp_path, others)
-    setting = asyncio.create_task(keeper.set())
-    await asyncio.sleep(0.1)
-    assert keeper.read().cluster is None
-    others.leads["c"] = (300, None)
-    await setting
-    assert keeper.read().cluster - time.time() == pytest.approx(300, abs=1)
+    async with background(keeper.keep(lambda _folder: reached)):
+        await asyncio.sleep(0.3)
+        assert keeper.read().cluster is None
+        others.leads["c"] = (300, None)
+        reached.set_result(0.0)
+        await until(lambda: keeper.read().cluster)
+    assert lead_s(keeper) == pytest.approx(300, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("walls", "reached", "start"),
+    [([0, 0], 3600, 3600), ([3600], 3500, 3600), ([-3600], -60, 0), ([3600], -60, 0)],
+)
+async def test_time_starts_again_no_earlier_than_the_logs(tmp_path, walls, reached, start):
+    others = Others(**{name: (wall, None) for name, wall in zip("bc", walls, strict=False)})
+    async with keeping(keeper_among(tmp_path, others), time.time() + reached) as keeper:
+        assert lead_s(keeper) == pytest.approx(start, abs=5)
+
+
+@pytest.mark.parametrize(
+    ("leads", "step_s"),
+    [
+        ({"b": (30, 30), "c": (30, 30)}, 30),  # this machine was paused
+        ({"b": (30, 30), "c": (30, 1e-9)}, 30),  # and so was another
+        ({"b": (-3600, 30), "c": (-3600, 30)}, 30),  # while cluster time was ahead
+        ({"b": (30, 30), "c": (0, 1e-9)}, 0),  # one machine leapt ahead
+        ({"b": (30, 30)}, 0),
+        ({"b": (30, 1e-9), "c": (30, 1e-9)}, 0),  # only wall clocks were stepped
+    ],
+)
+async def test_a_machine_steps_to_the_time_that_a_majority_bear_out(tmp_path, leads, step_s):
+    others = Others(b=(0, 1e-9))
+    async with keeping(keeper_among(tmp_path, others)) as keeper:
+        others.leads, asked = leads, others.asked
+        await until(lambda: others.asked > asked + 10)
+        assert lead_s(keeper) == pytest.approx(step_s, abs=1)
+
+
+def test_certificates_are_valid_on_a_clock_that_starts_at_1970():
+    assert Authority.create("test").certificate.not_valid_before_utc.timestamp() == 0
 
 
 async def test_a_slow_first_answer_does_not_set_the_time(tmp_path):
@@ -82,6 +137,6 @@ async def test_a_slow_first_answer_does_not_set_the_time(tmp_path):
             return await super().ask_machine(*question)
 
     keeper = keeper_among(tmp_path, Shaking(b=(0, 100)))
-    await keeper.set()
-    clocks = keeper.read()
+    async with keeping(keeper):
+        clocks = keeper.read()
     assert clocks.cluster - clocks.wall == pytest.approx(100, abs=0.1)

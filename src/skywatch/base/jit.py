@@ -4,10 +4,13 @@ Fast-math stays off, so LLVM neither fuses nor reorders floating-point operation
 verdict path takes its transcendental functions from `skywatch.base.exact`, not from libm.
 """
 
+import contextlib
 import functools
 import hashlib
+import io
 import re
-from collections.abc import Callable
+import zlib
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeAlias, TypeVar, cast
 
@@ -55,11 +58,45 @@ def _cached(function: _F, **options: bool) -> _F:
 
 
 class _Cache(caching.FunctionCache):  # type: ignore[misc]
-    """Numba's own sets up the whole compiler before it loads, which doubles a node's start."""
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        self._cache_file.__class__ = _SealedFiles
 
     def load_overload(self, signature: Any, context: Any) -> Any:
+        """Numba's own sets up the whole compiler before it loads, which doubles a node's start."""
         rtsys.initialize(context)
         return self._load_overload(signature, context)
+
+    def save_overload(self, signature: Any, compiled: Any) -> None:
+        with contextlib.suppress(OSError):  # a full disk
+            super().save_overload(signature, compiled)
+
+
+class _SealedFiles(caching.IndexDataCacheFile):  # type: ignore[misc]
+    """Each file ends with its checksum, which pickle ignores. A damaged one is a miss."""
+
+    def _load_index(self) -> Any:
+        return super()._load_index() if _is_sealed(self._index_path) else {}
+
+    def _load_data(self, name: str) -> Any:
+        return super()._load_data(name) if _is_sealed(self._data_path(name)) else None
+
+    @contextlib.contextmanager
+    def _open_for_write(self, path: str) -> Iterator[io.BytesIO]:
+        yield (content := io.BytesIO())
+        with super()._open_for_write(path) as file:
+            file.write(content.getvalue() + _seal(content.getvalue()))
+
+
+def _seal(content: bytes) -> bytes:
+    return b"seal" + zlib.crc32(content).to_bytes(4)
+
+
+def _is_sealed(path: str) -> bool:
+    with contextlib.suppress(OSError):
+        data = Path(path).read_bytes()
+        return data[-8:] == _seal(data[:-8])
+    return False
 
 
 @functools.cache

@@ -12,11 +12,11 @@ import pyarrow as pa
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import FILE
 from skywatch.cli._progress import progress_bar
-from skywatch.cluster.access import connect, majority_answers
+from skywatch.cluster.access import majority_answers
 from skywatch.cluster.config import Config
 from skywatch.cluster.logs import ALERTS
 from skywatch.cluster.registry import Registry
-from skywatch.cluster.supervision.stopped import storage_running
+from skywatch.cluster.supervision.stopped import reading
 from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.alerts import Delivery, Notice, alert_table, event_table
 from skywatch.history.archive import export
@@ -121,9 +121,9 @@ def _period(since: float, until: float) -> Period:
 
 @contextlib.asynccontextmanager
 async def _stored(config: Config) -> AsyncIterator[tuple[History, export.Extent, Registry]]:
-    async with storage_running(config), connect(config) as (store, registry):
+    async with reading(config) as (config, store, registry):
         async with majority_answers(config):
-            extent = await export.extent_of(store, registry.layout or config.layout)
+            extent = await export.extent_of(store, config.layout)
             await registry.refresh()
         yield History(config, store), extent, registry
 
@@ -155,7 +155,7 @@ async def _write_verdicts(config: Config, out: Path, period: Period) -> int:
 
 
 async def _read_alerts(config: Config) -> tuple[list[Delivery], list[Notice]]:
-    async with storage_running(config), connect(config) as (store, _):
+    async with reading(config) as (_, store, _):
         async with majority_answers(config):
             last = await (await store.log(ALERTS)).last()
         return await export.alerts(store, last)

@@ -9,9 +9,8 @@ import msgspec
 
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import EXISTING_FILE
-from skywatch.cluster.access import connect
 from skywatch.cluster.config import Config
-from skywatch.cluster.supervision.stopped import storage_running
+from skywatch.cluster.supervision.stopped import reading
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.verdicts import NOT_IN_API
@@ -53,9 +52,8 @@ async def _replay(
     config: Config, verdict_ids: tuple[str, ...], sample: int | None, old_pythons: Sequence[Path]
 ) -> list[str]:
     async with contextlib.AsyncExitStack() as stack:
-        await stack.enter_async_context(storage_running(config))
-        store, registry = await stack.enter_async_context(connect(config))
-        history, counts = History(config, store), (registry.layout or config.layout).shard_counts
+        config, store, _ = await stack.enter_async_context(reading(config))
+        history, counts = History(config, store), config.layout.shard_counts
         if sample:
             used = await choosing.engines_used(history, counts)
         else:

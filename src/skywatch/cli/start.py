@@ -22,15 +22,17 @@ def command(name: str, config: Config, trust_disk: bool) -> None:
     node = config.layout.node(name)
     if node not in config.local_nodes:
         raise InputError(f"{name} runs on {node.machine}: start it there")
+    if trust_disk and node.role is not Role.STORAGE:
+        raise InputError("--trust-disk is for storage nodes")
+    answer = ask(config, "POST", f"/start/{name}", _TIMEOUT_S)
     if trust_disk:
-        _trust(config, node)
-    click.echo(ask(config, "POST", f"/start/{name}", _TIMEOUT_S))
+        _trust(config, node, pid=int(answer.split()[-1]))
+    click.echo(answer)
 
 
-def _trust(config: Config, node: NodeSpec) -> None:
+def _trust(config: Config, node: NodeSpec, pid: int) -> None:
     from skywatch.storage.log.server.gate import trust  # slow to import, and rarely needed
 
     data_dir = config.data_dir(node)
-    if node.role is not Role.STORAGE or data_dir is None:
-        raise InputError("--trust-disk is for storage nodes")
-    trust(data_dir)
+    assert data_dir
+    trust(data_dir, pid)

@@ -1,9 +1,11 @@
-"""Cluster time: Unix seconds that never step, and that one machine's wrong clock cannot move.
+"""Cluster time: Unix seconds that never go back, and that one machine's wrong clock cannot move.
 
 It is the machine's uptime plus an offset. The machine's supervisor steers the offset and shares it
 through a small mapped file, so all of a machine's nodes agree, also across their own restarts.
 """
 
+import asyncio
+import math
 import mmap
 import statistics
 import time
@@ -30,8 +32,19 @@ class Clock:
     def now(self) -> float:
         return uptime() + self._offset[0]
 
+    @property
+    def is_set(self) -> bool:
+        return not math.isnan(self._offset[0])
+
+    def unset(self) -> None:
+        self._offset[0] = math.nan
+
+    async def wait_until_set(self) -> None:
+        while not self.is_set:
+            await asyncio.sleep(0.05)
+
     def adopt(self, now: float) -> None:
-        """Set the time outright. Only for use before any node runs."""
+        """Once nodes run, only ever a later time."""
         self._offset[0] = now - uptime()
 
     def steer(self, errors_s: Sequence[float], elapsed_s: float) -> None:

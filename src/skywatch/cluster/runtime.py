@@ -43,14 +43,16 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
             tasks.create_task(hurry_elections(store.links, spec.machine))
         registry = await StoredRegistry.open(store)
         await registry.read_through(1)
-        way = RightOfWay.on_machine(config.folder)
-        node = Node(config, spec, store, registry, _log, Clock(config.folder).now, way=way)
+        way, clock = RightOfWay.on_machine(config.folder), Clock(config.folder)
+        node = Node(config, spec, store, registry, _log, clock.now, way=way)
         _learn_servers(node)
         registry.on_change(lambda _change: _learn_servers(node))
         tasks.create_task((await _serve_probes(node)).serve_forever())
         tasks.create_task(registry.follow())
         tasks.create_task(_end_the_start(node, starting))
         tasks.create_task(_give_memory_back())
+        if spec.role is not Role.KEEPER:  # setting the time needs storage, which may need mending
+            await clock.wait_until_set()
         await role.run(node)
         raise RuntimeError("the role returned")
 

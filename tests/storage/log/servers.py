@@ -18,6 +18,7 @@ import pytest
 
 from skywatch.cluster.planning.ports import is_free
 from skywatch.storage.log import Access, Server, Store
+from skywatch.storage.log.server.gate import trust
 
 _CLAIMS = []
 _SERVE = """
@@ -78,6 +79,10 @@ class Servers:
                 access = self.access._replace(listen=self.access.server(machine).host)
                 pickle.dump((access, machine, self.data_dir(machine)), process.stdin)
             self.processes[machine] = process
+
+    def trust(self, *machines):
+        for machine in machines:
+            trust(self.data_dir(machine), self.processes[machine].pid)
 
     def kill(self, *machines):
         processes = [self.processes.pop(machine) for machine in machines]

@@ -16,7 +16,7 @@ from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.system import raft_states
 from skywatch.storage.log.server import elections
 from skywatch.storage.log.server.disk import SET_ASIDE, Disk
-from skywatch.storage.log.server.gate import pass_gate, trust
+from skywatch.storage.log.server.gate import pass_gate
 from tests.storage.log.servers import Servers
 from tests.storage.log.traffic import background, supervise, traffic, until
 
@@ -117,9 +117,8 @@ async def test_a_replica_that_started_without_a_leader_to_copy_from_is_brought_b
             (servers.folder / f"{machine}.log").unlink()
         for block in servers.data_dir("a").glob("jetstream/skywatch/streams/*/msgs/*"):
             block.unlink()  # as if it had only just begun to copy them
-        for machine in "ab":
-            trust(servers.data_dir(machine))
         servers.start("a", "b")
+        servers.trust("a", "b")
         await until(lambda: servers.said("a", "Route connection created"))
         await asyncio.sleep(0.5)  # its groups start once there is a route, and elect after 4 s
         servers.kill("b")
@@ -203,10 +202,20 @@ async def test_two_servers_start_on_the_administrators_word(servers):
     async with traffic(servers) as flow:
         await flow.write(5)
         servers.kill("b", "c")
-        trust(servers.data_dir("b"))
         servers.start("b")
+        servers.trust("b")
         await flow.write(5)
         await flow.check("ab")
+
+
+async def test_the_word_given_to_a_running_server_lets_no_later_start_in(servers):
+    await servers.healthy()
+    servers.trust("b")
+    servers.kill("b", "c")
+    (servers.folder / "b.log").unlink()
+    servers.start("b")
+    await until(lambda: servers.said("b", "storage is waiting") or servers.said("b", "word"))
+    assert servers.said("b", "waiting for c to answer")
 
 
 @pytest.mark.parametrize("offset", [50_000, 14], ids=["in a record", "in the server's own fields"])

@@ -14,7 +14,7 @@ from skywatch.base.private import write_private
 from skywatch.cluster.config import Machine, Tls
 
 LIFETIME: Final = datetime.timedelta(days=3650)
-_BACKDATING: Final = datetime.timedelta(days=1)  # for machines whose clocks are behind
+_VALID_FROM: Final = datetime.datetime(1970, 1, 1)  # where a clock with a dead battery may start
 _AUTHORITY_KEY: Final = "ca-key.pem"
 _PEM: Final = serialization.Encoding.PEM
 
@@ -87,6 +87,6 @@ def _draft(
         subject_name=subject,
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
-        not_valid_before=now - _BACKDATING,
+        not_valid_before=_VALID_FROM,
         not_valid_after=now + LIFETIME,
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)

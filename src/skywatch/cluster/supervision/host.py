@@ -84,8 +84,8 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:
                 supervisor.start_role(Role.STORAGE)
                 tasks.create_task(_watch(survey))
-                await asyncio.gather(compile_roles(config.folder), timekeeper.set())
-                tasks.create_task(timekeeper.steer())
+                tasks.create_task(timekeeper.keep())
+                await compile_roles(config.folder)
                 for role in Role:  # they load their code while storage elects its leaders
                     supervisor.start_role(role)
                 tasks.create_task(_announce(survey, RightOfWay.on_machine(config.folder)))

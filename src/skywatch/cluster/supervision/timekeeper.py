@@ -2,21 +2,43 @@
 
 import asyncio
 import statistics
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Final
 
-from skywatch.cluster.clock import SKEW_ALARM_S, Clock, uptime
+from skywatch.base.children import dying_with_parent
+from skywatch.cluster.clock import Clock, uptime
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks
 from skywatch.cluster.supervision.peers import Supervisors
 
-EVERY_S: Final = 1.0
-STEERS_PER_READING: Final = 10  # a reading asks every machine, and clocks drift slowly
-WAIT_FOR_UMPIRE_S: Final = 30.0
+EVERY_S: Final = 2.0
 EXCHANGES: Final = 5
 GOOD_ROUND_TRIP_S: Final = 0.005
 LONGEST_ROUND_TRIP_S: Final = 0.5
+LEAST_STEP_S: Final = LONGEST_ROUND_TRIP_S / 2  # which a reading can be out by
+_POLL_S: Final = 0.1
+
+
+async def time_in_logs(folder: Path) -> float:
+    """Waits for a majority of storage."""
+    while True:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-P", "-m", "skywatch.formats.reached", folder),
+            stdout=asyncio.subprocess.PIPE,
+            process_group=0,  # Ctrl-C is for the supervisor
+            preexec_fn=dying_with_parent(),
+        )
+        try:
+            output, _ = await process.communicate()
+        finally:
+            if process.returncode is None:
+                process.kill()
+        if not process.returncode:
+            return float(output.splitlines()[-1])
+        await asyncio.sleep(EVERY_S)
 
 
 class Timekeeper:
@@ -24,33 +46,50 @@ class Timekeeper:
         self._config = config
         self._peers = peers
         self._clock = Clock(config().folder)
-        self._is_set = False
+        self._clock.unset()
 
     def read(self) -> Clocks:
-        return Clocks(time.time(), self._clock.now() if self._is_set else None)
+        return Clocks(time.time(), self._clock.now() if self._clock.is_set else None)
 
-    async def set(self) -> None:
-        """Take the time of machines that are running already, or else agree on one."""
-        began = uptime()
+    async def keep(self, in_logs: Callable[[Path], Awaitable[float]] = time_in_logs) -> None:
+        await self._set(in_logs)
         while True:
             offsets = await self._offsets()
-            running = [each.cluster for each in offsets if each.cluster is not None]
-            walls = [each.wall for each in offsets]
-            agreed = len(walls) > 2 or (len(walls) == 2 and abs(walls[0] - walls[1]) < SKEW_ALARM_S)
-            waited = len(walls) == 2 and uptime() - began > WAIT_FOR_UMPIRE_S
-            if running or agreed or waited or self._config().machine is None:
-                self._clock.adopt(uptime() + statistics.median_low(running or walls))
-                self._is_set = True
-                return
-            await asyncio.sleep(EVERY_S / 4)
+            self._catch_up(offsets)
+            own = self._clock.now() - uptime()
+            self._clock.steer([each.wall - own for each in offsets], EVERY_S)
+            await asyncio.sleep(EVERY_S)
 
-    async def steer(self) -> None:
-        while True:
-            offsets = await self._offsets()
-            for _ in range(STEERS_PER_READING):
-                await asyncio.sleep(EVERY_S)
-                own = self._clock.now() - uptime()
-                self._clock.steer([each.wall - own for each in offsets], EVERY_S)
+    async def _set(self, in_logs: Callable[[Path], Awaitable[float]]) -> None:
+        """Take the time of machines that are running already, or else start it again."""
+        reached: asyncio.Future[float] | None = None
+        try:
+            while not self._clock.is_set:
+                offsets = await self._offsets()
+                if running := [each.cluster for each in offsets if each.cluster is not None]:
+                    self._clock.adopt(uptime() + statistics.median_low(running))
+                    self._catch_up(offsets)
+                    return
+                reached = reached or asyncio.ensure_future(in_logs(self._config().folder))
+                if reached.done() and (len(offsets) > 1 or self._config().machine is None):
+                    walls = [uptime() + each.wall for each in offsets]
+                    self._clock.adopt(_starting_time(walls, reached.result()))
+                await asyncio.sleep(_POLL_S)
+        finally:
+            if reached:
+                reached.cancel()
+
+    def _catch_up(self, offsets: list[Clocks]) -> None:
+        """A machine that was paused steps to a time that another has, and a majority bear out."""
+        own, *others = offsets
+        now = self._clock.now() - uptime()
+        running = [(own.wall, now), *((each.wall, each.cluster) for each in others if each.cluster)]
+        latest = sorted(map(max, running), reverse=True)
+        majority = len(self._config().layout.machines) // 2 + 1
+        if len(running) >= majority:
+            target = min(max(cluster for _, cluster in running), latest[majority - 1])
+            if target > now + LEAST_STEP_S:
+                self._clock.adopt(uptime() + target)
 
     async def _offsets(self) -> list[Clocks]:
         """The clocks of every machine that answers, this one's too, less this one's uptime."""
@@ -71,3 +110,9 @@ class Timekeeper:
             if best_trip_s < GOOD_ROUND_TRIP_S:
                 break
         return best
+
+
+def _starting_time(walls: list[float], reached: float) -> float:
+    """Never before the logs. Of two clocks the earlier is safer: time can only slew back."""
+    possible = walls if len(walls) > 2 else [wall for wall in walls if wall >= reached]
+    return max(statistics.median_low(possible or walls), reached)

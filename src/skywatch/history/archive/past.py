@@ -9,12 +9,11 @@ from typing import Final, TypeVar
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import Config
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import Batch
 from skywatch.formats.receptions import decode_aircraft
 from skywatch.formats.tick import Progress, decode_tick
-from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.opening import Archive, Opened, Query
 from skywatch.history.archive.sources import Sources
 from skywatch.history.archive.tables.entries import Row, Summary, summarize, summary_of
@@ -32,10 +31,7 @@ class History:
     """Stands in for a Store, for reading. What neither has any more raises Trimmed."""
 
     def __init__(self, config: Config, store: Store) -> None:
-        archivers = config.layout.with_role(Role.ARCHIVER)
-        paths = (config.data_dir(node) for node in archivers if node in config.local_nodes)
-        sources = Sources(store.bus, [Folder(path) for path in paths if path], lambda: archivers)
-        self.store, self.archive = store, Archive(store, sources)
+        self.store, self.archive = store, Archive(store, Sources.of_cluster(config, store.bus))
         self._pasts: dict[str, Past] = {}
 
     async def log(self, name: str) -> "Past":

@@ -8,10 +8,10 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial
-from typing import Final, TypeAlias, TypeVar
+from typing import Final, Self, TypeAlias, TypeVar
 
 from skywatch.base.errors import FormatError, SkywatchError
-from skywatch.cluster.config import NodeSpec
+from skywatch.cluster.config import Config, NodeSpec, Role
 from skywatch.history.archive.catalogue import number_of
 from skywatch.history.archive.folder import MANIFEST, Folder
 from skywatch.history.archive.manifest import (
@@ -49,6 +49,12 @@ class Sources:
         self._patience_s = patience_s
         self._remotes: dict[tuple[str, str], Remote] = {}
         self._files = asyncio.Semaphore(_FILES_AT_ONCE)
+
+    @classmethod
+    def of_cluster(cls, config: Config, bus: Bus) -> Self:
+        archivers = config.layout.with_role(Role.ARCHIVER)
+        paths = (config.data_dir(node) for node in archivers if node in config.local_nodes)
+        return cls(bus, [Folder(path) for path in paths if path], lambda: archivers)
 
     def remote(self, archiver: NodeSpec) -> Remote:
         key = archiver.name, archiver.machine

@@ -10,13 +10,12 @@ import contextlib
 from pathlib import Path
 from typing import Final
 
-from msgspec.structs import replace
-
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster import logs
-from skywatch.cluster.access import connect, majority_answers
+from skywatch.cluster.access import majority_answers
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import Config
+from skywatch.cluster.supervision.stopped import reading
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.sources import Sources, Unavailable
 from skywatch.history.archive.tables.entries import Row
@@ -28,8 +27,8 @@ ROUNDS: Final = 20
 
 
 async def back_up(config: Config, folder: Path) -> None:
-    async with connect(config) as (store, registry):
-        await copy_cluster(replace(config, layout=registry.layout or config.layout), store, folder)
+    async with reading(config) as (config, store, _registry):
+        await copy_cluster(config, store, folder)
 
 
 async def copy_cluster(config: Config, store: Store, folder: Path) -> None:
@@ -42,11 +41,7 @@ async def copy_cluster(config: Config, store: Store, folder: Path) -> None:
                     break
         else:
             raise SkywatchError("the logs are trimmed faster than they can be copied")
-        archivers = config.layout.with_role(Role.ARCHIVER)
-        sources, archive = (
-            Sources(store.bus, [], lambda: archivers),
-            Folder(folder / ARCHIVE_FOLDER),
-        )
+        sources, archive = Sources.of_cluster(config, store.bus), Folder(folder / ARCHIVE_FOLDER)
         for listed in listed_in(saved):
             await _copy_segment(sources, archive, listed, spans)
             await asyncio.to_thread(_keep_what_was_held, saved, earlier, archive, listed)

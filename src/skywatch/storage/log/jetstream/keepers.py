@@ -17,3 +17,8 @@ async def ask_keeper(bus: Bus, machine: str) -> list[str]:
         answer = await bus.request(f"{KEEPER_SUBJECT}.{machine}", b"", _ANSWER_S)
         return msgspec.json.decode(answer, type=list[str])
     return []
+
+
+async def is_fit_to_lead(bus: Bus, machine: str, lane: str) -> bool:
+    """A damaged replica would pass its gaps on, and a server that copies has no room to spare."""
+    return not any(each == COPYING or lane in each for each in await ask_keeper(bus, machine))

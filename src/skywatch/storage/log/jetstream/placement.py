@@ -11,7 +11,7 @@ from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
 from skywatch.storage.log.bus import Bus
-from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper
+from skywatch.storage.log.jetstream.keepers import is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import call
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.lane import Lane
@@ -139,16 +139,11 @@ class Placer:
         await hand_over(self._links, lane.name, target)
 
     async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
-        """A replica counts as current while it still copies records, but would refuse to lead.
-
-        One that is damaged would pass its gaps on to any replica that is being mended. And a
-        server that copies other lanes has its link and its disk full.
-        """
+        """A replica counts as current while it still copies records, but would refuse to lead."""
         steady = {name for name, link in self._links.all.items() if link.steady}
         if target not in steady or source not in steady | self._links.slow:
             return False
-        problems = await ask_keeper(self._bus, target)
-        if COPYING in problems or any(lane.name in problem for problem in problems):
+        if not await is_fit_to_lead(self._bus, target, lane.name):
             return False
         head = await lane.fetch(source, None, 1)
         await asyncio.sleep(_SECOND_LOOK_S)

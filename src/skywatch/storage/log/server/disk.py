@@ -1,6 +1,5 @@
 """What a stopped server's folder holds. Only this and `files` know how JetStream stores things."""
 
-import json
 import shutil
 import time
 from contextlib import suppress
@@ -58,6 +57,22 @@ class Disk:
         """The lanes noted, and META if it is."""
         return sorted(note.name for note in self._notes.glob("*"))
 
+    def remove_unusable_files(self) -> None:
+        """Set aside what cannot be read, and terms that would leave no room for an election.
+
+        What is left is like a disk that has forgotten something, which the gate allows for.
+        """
+        stores = [(group, _lane_of(group)) for group in self._groups.glob("*")]
+        for store, name in stores + [(lane, lane.name) for lane in self._lanes.glob("*")]:
+            unread = files.blocks(store)[:-_CHECKED_BLOCKS] if store.name == name != META else []
+            for path in set(filter(Path.is_file, store.rglob("*"))).difference(unread):
+                if not files.is_readable(path):
+                    self._move_aside(store.name, path)
+                    if name:
+                        self.note_damage(name)
+            if files.has_wild_term(store):
+                self._move_aside(store.name, store / files.TERM_FILE)
+
     def inspect(self) -> list[str]:
         """What is damaged, as far as a quick look shows.
 
@@ -85,21 +100,34 @@ class Disk:
 
     def set_aside(self, lane: str) -> Path:
         """Move a replica to where the server will not find it, so that it copies a new one."""
-        target = self.folder / SET_ASIDE / f"{lane}-{time.time_ns()}"
-        target.mkdir(parents=True)
         # The Raft log goes first: without it, even a replica left half moved has no say.
         groups = [group for group in self._groups.glob("*") if _lane_of(group) == lane]
-        for folder in [*groups, *self._lanes.glob(lane)]:
-            folder.rename(target / folder.name)
+        target = self._move_aside(lane, *groups, *self._lanes.glob(lane))
         (self._notes / lane).unlink(missing_ok=True)
+        return target
+
+    def set_aside_nameless(self) -> None:
+        """Groups that the server would refuse, and that no longer say whose they are."""
+        refused = (group for group in self._groups.glob("*") if not files.snapshots_check(group))
+        if nameless := [group for group in refused if not _lane_of(group)]:
+            for lane in {lane.name for lane in self._lanes.glob("*")} - set(self.lanes().values()):
+                self.note_damage(lane)
+            self._move_aside("nameless", *nameless)
+
+    def _move_aside(self, name: str, *paths: Path) -> Path:
+        target = self.folder / SET_ASIDE / f"{name}-{time.time_ns()}"
+        target.mkdir(parents=True)
+        for path in paths:
+            _log.warning("setting aside", path=str(path), to=str(target))
+            path.rename(target / path.name)
         return target
 
 
 def _lane_of(group: Path) -> str | None:
     if group.name == META:
         return META
-    with suppress(OSError, ValueError, KeyError):
-        return str(json.loads((group / "meta.inf").read_bytes())["metadata"]["stream"])
+    with suppress(OSError, FormatError, KeyError):
+        return str(files.metadata(group)["metadata"]["stream"])
     return None
 
 

@@ -3,16 +3,22 @@
 A lane's records and a Raft group's log are each a *store*: a folder of blocks of messages.
 """
 
+import errno
 import json
 import struct
 import time
 from collections.abc import Iterable, Iterator
 from hashlib import sha256
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
+from skywatch.base.errors import FormatError
 from skywatch.base.private import write_private
 
+TERM_FILE: Final = "tav.idx"
+
+_MOST_ELECTIONS: Final = 1 << 32  # with no entry between them
+_BAD_SECTOR: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # the last two are ext4's and XFS's
 _MESSAGE: Final = struct.Struct("<IQQH")  # length, sequence, time, subject length
 _HASHED_FIELDS: Final = slice(4, 20)  # sequence and time
 _HASH_BYTES: Final = 8
@@ -45,6 +51,30 @@ def write_tombstone(store: Path, sequence: int) -> None:
     header = _MESSAGE.pack(_MESSAGE.size + _HASH_BYTES, sequence | _TOMBSTONE, time.time_ns(), 0)
     block = store / "msgs" / f"{number}.blk"
     write_private(block, header + _message_seal(block, header))
+
+
+def is_readable(path: Path) -> bool:
+    try:
+        path.read_bytes()
+    except OSError as error:
+        if error.errno not in _BAD_SECTOR:
+            raise
+        return False
+    return True
+
+
+def metadata(store: Path) -> Any:
+    data = (store / "meta.inf").read_bytes()
+    if _seal(store.name, data).hex().encode() != (store / "meta.sum").read_bytes():
+        raise FormatError(f"{store}: meta.inf does not match its checksum")
+    return json.loads(data)
+
+
+def has_wild_term(group: Path) -> bool:
+    """The file has no checksum. Its peers would adopt any term, even the last one that there is."""
+    path = group / TERM_FILE
+    term = int.from_bytes(path.read_bytes()[:8], "little") if path.exists() else 0
+    return term > _MOST_ELECTIONS and term > position(group).term + _MOST_ELECTIONS
 
 
 def snapshots_check(group: Path) -> bool:

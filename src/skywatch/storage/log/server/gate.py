@@ -5,6 +5,7 @@ a running server would send its greeting.
 """
 
 import asyncio
+import os
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -12,6 +13,7 @@ from typing import Final, NamedTuple
 import msgspec
 import structlog
 
+from skywatch.base.private import write_private
 from skywatch.storage.log.access import REPLICAS, SYSTEM, Access, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.lanes import NatsLane
@@ -40,13 +42,25 @@ class AtStart(NamedTuple):
     lanes: dict[str, str]  # by Raft group
 
 
-def trust(data_dir: Path) -> None:
-    """The administrator's word that this disk is not an old copy. Good for one start."""
-    data_dir.mkdir(parents=True, exist_ok=True)
-    (data_dir / _TRUST_FILE).touch()
+def trust(data_dir: Path, pid: int) -> None:
+    """The administrator's word, to this one process, that its disk is not an old copy."""
+    write_private(data_dir / _TRUST_FILE, _identity(pid))
+
+
+def _is_trusted(data_dir: Path) -> bool:
+    with suppress(OSError):
+        return (data_dir / _TRUST_FILE).read_bytes() == _identity(os.getpid())
+    return False
+
+
+def _identity(pid: int) -> bytes:
+    """No other process has it, in this boot or another."""
+    began = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]
+    return b"%d %b %b" % (pid, began, Path("/proc/sys/kernel/random/boot_id").read_bytes())
 
 
 async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
+    disk.remove_unusable_files()
     positions, damaged = disk.positions(), disk.inspect()
     mine = Report(False, positions)
 
@@ -61,9 +75,11 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> None:
     try:
         running_peers = await _wait(access, machine, disk, mine)
         disk.finish_purges()
-        if META in damaged:  # once admitted, the others are known to hold all that it did
+        # Once admitted, the others are known to hold all that these did.
+        disk.set_aside_nameless()
+        if META in damaged:
             disk.set_aside(META)
-            damaged.remove(META)
+        damaged = [name for name in {*damaged, *disk.damaged()} if name != META]
         if damaged and running_peers >= REPLICAS - 1:  # or else the keeper sees to it later
             async with Store.connect(access) as store:
                 await asyncio.gather(*(_mend(store.links, name, machine, disk) for name in damaged))
@@ -75,7 +91,7 @@ async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> int:
     """Returns how many of the other servers are running."""
     admission, said = Admission(machine), None
     peers = [server for server in access.servers if server.machine != machine]
-    while not (disk.folder / _TRUST_FILE).exists():
+    while not _is_trusted(disk.folder):
         answers = await asyncio.gather(*(_report_of(access, peer) for peer in peers))
         reports = {peer.machine: report for peer, report in zip(peers, answers, strict=True)}
         obstacle = admission.obstacle(reports | {machine: mine})
@@ -91,7 +107,6 @@ async def _wait(access: Access, machine: str, disk: Disk, mine: Report) -> int:
             said = obstacle
         await asyncio.sleep(_LOOK_S)
     _log.warning("storage joins on the administrator's word")
-    (disk.folder / _TRUST_FILE).unlink()
     return 0
 
 

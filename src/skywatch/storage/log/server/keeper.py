@@ -20,7 +20,7 @@ from nats.aio.client import Client
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.health import lane_groups
-from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT
+from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT, is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
 from skywatch.storage.log.jetstream.placement import Group, group_of, hand_over
 from skywatch.storage.log.jetstream.system import ask_server
@@ -35,6 +35,7 @@ RESTART_FILE: Final = "restart-wanted"  # tells the supervisor that this exit is
 _URGENT_BYTES: Final = 256 << 20  # checked at full speed after a start, before reporting health
 _SCRUB_BYTES_PER_S: Final = 10 << 20
 _SCRUB_EVERY_S: Final = 24 * 3600
+_LANES_AT_ONCE: Final = 8  # proving that one is damaged is mostly waiting
 _LOOK_S: Final = 1.0
 _BUSY_BYTES: Final = 16 << 10
 _MUTE_LOOKS: Final = 40  # 10 s or more; a replica that is current serves reads within 2 s
@@ -64,6 +65,7 @@ class _Keeper:
         self._written_bytes = 0
         self._system: Client | None = None
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
+        self._looking = False  # at replicas that are not stuck, so more damage may show soon
         self._complaints = ""  # from the server's own health check
         self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
 
@@ -123,11 +125,13 @@ class _Keeper:
                     await asyncio.sleep(_LOOK_S)
 
     async def _give_up_damaged(self) -> None:
-        """No replica can catch up from a damaged leader, and its mending waits until all have."""
+        """No replica can be copied from a damaged leader, and its mending waits until all are."""
         for name in self._disk.damaged():
             group = await group_of(links := self._store.links, name)
-            if group and group.leader == self._machine and group.behind and group.current:
-                await hand_over(links, name, min(group.current))
+            for heir in sorted(group.current) if group and group.leader == self._machine else []:
+                if await is_fit_to_lead(self._store.bus, heir, name):
+                    await hand_over(links, name, heir)
+                    break
 
     def _is_busy(self) -> bool:
         """Whether the server has written much since it was last asked."""
@@ -194,7 +198,9 @@ class _Keeper:
 
     async def _can_mend(self) -> bool:
         links, damaged = self._store.links, self._disk.damaged()
-        if not (damaged or self._stuck()) or not all(link.linked for link in links.all.values()):
+        if self._looking or not (damaged or self._stuck()):
+            return False
+        if not all(link.linked for link in links.all.values()):
             return False
         # The restart must not cost any lane its majority.
         groups = await lane_groups(links)
@@ -209,24 +215,32 @@ class _Keeper:
         return bool(self._stuck())
 
     async def _check_all(self, server: psutil.Process) -> None:
-        read_bytes = 0
+        read_bytes, done, at_once = 0, set[str](), asyncio.Semaphore(_LANES_AT_ONCE)
+        pacing = asyncio.Lock()
         self._mute_looks.clear()
 
         async def pace(size: int) -> None:
             nonlocal read_bytes
             read_bytes += size
             await self._give_way()
-            if read_bytes > _URGENT_BYTES:
+            if read_bytes > _URGENT_BYTES and not self._disk.damaged():  # mending waits for it
                 if self._checked != server:
                     self._complaints, self._checked = await self._ask_complaints(), server
-                await asyncio.sleep(size / _SCRUB_BYTES_PER_S)
+                async with pacing:
+                    await asyncio.sleep(size / _SCRUB_BYTES_PER_S)
 
-        done: set[str] = set()
-        while (groups := await lane_groups(self._store.links)) is None or groups.keys() - done:
-            for name, group in (groups or {}).items():
+        async def check(name: str, group: Group | None) -> None:
+            async with at_once:
                 if name not in done and await self._check(name, group, pace):
                     done.add(name)
+
+        while (groups := await lane_groups(self._store.links)) is None or groups.keys() - done:
+            lanes = (groups or {}).items()
+            current = {name for name, group in lanes if group and self._machine not in group.behind}
+            self._looking = bool(current - done - set(self._stuck()))
+            await asyncio.gather(*(check(name, group) for name, group in lanes))
             await asyncio.sleep(_LOOK_S / 4)
+        self._looking = False
         self._checked = server
         await asyncio.sleep(_SCRUB_EVERY_S)
 

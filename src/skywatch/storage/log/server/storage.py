@@ -12,6 +12,7 @@ from typing import Any, Final, NoReturn
 import msgspec
 import structlog
 
+from skywatch.base.private import write_private
 from skywatch.storage.log.access import ACCOUNT, SYSTEM, Access, address, home_tag
 from skywatch.storage.log.bus import MESSAGE_BYTES
 from skywatch.storage.log.server.disk import Disk
@@ -36,7 +37,7 @@ async def serve(access: Access, machine: str, data_dir: Path) -> NoReturn:
     data_dir.mkdir(parents=True, exist_ok=True)
     disk = Disk(data_dir)
     await pass_gate(access, machine, disk)
-    (data_dir / PID_FILE).write_text(str(os.getpid()))
+    write_private(data_dir / PID_FILE, b"%d" % os.getpid())
     os.chdir(data_dir)  # by which the keeper knows that the pid is this server's
     with tempfile.TemporaryFile(buffering=0) as config:  # nameless, as it holds the password
         config.write(msgspec.json.encode(configuration(access, machine, disk)))
