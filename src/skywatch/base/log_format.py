@@ -1,11 +1,24 @@
 """Structured logs: one JSON object a line, or aligned text at a terminal."""
 
+import contextlib
 import logging
 import sys
+from typing import TextIO, cast
 
 import structlog
 from structlog import processors
 from structlog.typing import Processor
+
+
+class _StandardError:
+    """A full disk or a closed pipe costs the line, and not the task that logged it."""
+
+    def write(self, line: str) -> None:
+        with contextlib.suppress(OSError):
+            print(line, end="", file=sys.stderr, flush=True)
+
+    def flush(self) -> None:
+        pass
 
 
 def configure_logging(**context: str) -> None:
@@ -22,7 +35,7 @@ def configure_logging(**context: str) -> None:
     structlog.configure(
         processors=[*common, render],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=structlog.WriteLoggerFactory(cast(TextIO, _StandardError())),
     )
     structlog.contextvars.bind_contextvars(**context)
     handler = logging.StreamHandler()
