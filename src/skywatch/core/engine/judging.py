@@ -130,7 +130,7 @@ def _convict_jump(track: Record, old: Record, message: Record, reason: int) -> N
     if reason == Reason.JUMP.value and 1e3 * standing.resolution_km(old, old.motion.time) > jump_m:
         reason, radius_m = Reason.LEAP.value, radius_m + jump_m
     standing.convict(track, reason, claim.time, track.began)
-    truth.offer(track.truth, claim, there, radius_m)
+    truth.offer(track, claim, there, radius_m)
 
 
 @inner

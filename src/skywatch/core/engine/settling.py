@@ -2,6 +2,7 @@
 
 import math
 
+from skywatch.base.geo import to_point
 from skywatch.base.jit import Record, inner
 from skywatch.core.engine import examining, grouping, sampling, standing
 from skywatch.core.engine.context import Output, Reason, Tick, Work
@@ -55,21 +56,35 @@ def _weigh_fingerprint(
 ) -> None:
     """Arrival times that confirm the claim overrule the fingerprint, which is far coarser.
 
-    Two clocks are enough for that, as a place 100 km away would hardly suit them as well. A clean
-    twin track overrules it too: this one is then more likely an echo of it than a spoof.
+    Two clocks are enough for that, if the place that it prefers would not suit them as well. A
+    clean twin track overrules it too: this one is then more likely an echo of it than a spoof.
     """
     time, finding = message.claim.time, track.fingerprint.finding
     by_timing_km = standing.timing_resolution_km(track, time)
     fingerprint.absorb(track.fingerprint, message.claim, work.heard, count, tick.crowd)
-    verified, unlocated = by_timing_km < _VERIFIED_KM, standing.is_unlocated(track, time)
+    verified = by_timing_km < _VERIFIED_KM
+    unlocated = standing.is_unlocated(track, time) or standing.is_crawling(track)
     if fingerprint.assess(
         track.fingerprint, verified, unlocated, tick.crowd, tick.spans, tick.scratch
     ):
         against = finding.suspect or (finding.doubt and standing.is_crawling(track))
         echo = other.clean_since and other.motion.time > time
-        if against and by_timing_km == math.inf and not echo and not steady.is_backed(track, time):
+        if (
+            against
+            and by_timing_km == math.inf
+            and not echo
+            and not _is_backed(track, message, tick)
+        ):
             standing.convict(track, Reason.FINGERPRINT.value, time, track.fingerprint.tally.start)
         elif not warned:
             sampling.send_tally(message, track, out)
     if verified:
         fingerprint.note_verified(track.fingerprint)
+
+
+@inner
+def _is_backed(track: Record, message: Record, tick: Tick) -> bool:
+    """Whether arrival times rule out the place that the fingerprint prefers."""
+    finding, claim = track.fingerprint.finding, message.claim
+    rival = to_point(finding.true_lat, finding.true_lon, claim.alt_m)
+    return steady.rules_out(track, claim, rival, tick.clocks)

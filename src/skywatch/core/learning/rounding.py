@@ -11,6 +11,7 @@ from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner, kernel
 
 _SLACK: Final = 0.2  # of a sigma or a share
+_DIRECTION_SLACK: Final = 2.0**-3
 _LINE_SLACK_M: Final = 12.0
 _RATE_SLACK_M_S: Final = 1.5
 _OFFSET_STEP_S: Final = 2.0**-27  # 2.2 m
@@ -33,6 +34,10 @@ def round_clocks(clocks: Array, last: Array) -> None:
             clock.noise_m = _near(clock.noise_m, old.noise_m)
             clock.bias_m = _near(bias_m, old.bias_m)
             clock.wander_m_s = _near(clock.wander_m_s, old.wander_m_s)
+            clock.unseen_m = _near(clock.unseen_m, old.unseen_m)
+            clock.hidden_m = _near(clock.hidden_m, old.hidden_m)
+            clock.taught_east = _within(clock.taught_east, old.taught_east, _DIRECTION_SLACK)
+            clock.taught_north = _within(clock.taught_north, old.taught_north, _DIRECTION_SLACK)
 
 
 @inner

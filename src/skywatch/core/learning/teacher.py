@@ -25,7 +25,7 @@ class Calibrator:
     """Clocks, radios and zones, once a second."""
 
     def __init__(self, model: Model) -> None:
-        self._clocks = ClockCalibrator(model.sites)
+        self._clocks = ClockCalibrator(model.sites, model.clocks)
         self._radios = RadioCalibrator(model.sites, model.radios)
         self._zones = ZoneFinder(model.sites)
         self.due = 0.0

@@ -4,6 +4,7 @@ from enum import IntEnum
 
 import numpy as np
 
+from skywatch.base.exact import sin_cos
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
 
@@ -55,6 +56,10 @@ _REASONS = {
 
 _SAMPLED_WHOLLY = 8000  # receivers
 
+SECTORS = 32
+BEARINGS = np.array([sin_cos(360.0 * sector / SECTORS) for sector in range(SECTORS)])
+"""East and north of the middle of each sector of the compass."""
+
 CLOCK = np.dtype(
     [
         ("reading_s", "f8"),  # a reading of the receiver's clock
@@ -64,12 +69,20 @@ CLOCK = np.dtype(
         ("x", "f8"),  # the site that fits the traffic, ECEF metres
         ("y", "f8"),
         ("z", "f8"),
+        ("strangers", "i8"),  # the `peer_bit` of receivers that it has not been compared with
+        ("untried", "u4"),  # a bit for each sector from which no aircraft has confirmed it
+        ("site_m", "f4"),  # one sigma each way, of a site that was rounded or fitted
+        ("unseen_m", "f4"),  # one sigma, of a wrong site that the tried sectors would not show
+        ("taught_east", "f4"),  # the mean direction to the aircraft that it is learned from
+        ("taught_north", "f4"),
+        ("hidden_m", "f4"),  # an offset that they could all have, and still agree
         ("noise_m", "f4"),  # one sigma, independent from copy to copy
         ("bias_m", "f4"),  # one sigma, lasting
         ("wander_m_s", "f4"),  # growth of that sigma since `vouched`
         ("island", "i4"),  # clocks compare only within an island; 0 means unusable
         ("share", "f4"),  # the share of this receiver's copies that calibration wants
-        ("state", "u4"),  # ClockState; wide enough to leave no padding, since models are hashed
+        ("fitted", "u2"),  # 1 if the site was
+        ("state", "u2"),  # ClockState; wide enough to leave no padding, since models are hashed
     ],
     align=True,
 )
@@ -84,6 +97,12 @@ def unknown_clocks(count: int) -> Array:
     clocks = np.zeros(count, CLOCK)
     clocks["share"] = first_share(count)
     return clocks
+
+
+@inner
+def peer_bit(receiver: int) -> int:
+    """Receivers share bits, which matters only where so many are in reach that no tie is weak."""
+    return 1 << receiver % 61
 
 
 @inner

@@ -23,6 +23,7 @@ class RadioState(IntEnum):
     UNCORROBORATED = 5
     SWAPPED = 6
     DUPLICATE = 7
+    MIRRORED = 8
 
 
 ADVICE: Final = {
@@ -42,6 +43,9 @@ ADVICE: Final = {
     "are around the site with the two exchanged. Correct them in the receivers file.",
     RadioState.DUPLICATE: "It sends the same radio's frames as another receiver, so only that one "
     "counts. Give each radio one UUID, even if it feeds two addresses.",
+    RadioState.MIRRORED: "Its latitude or longitude seems to have the wrong sign: the aircraft "
+    "that it hears are around the site with a sign changed. South and west are negative. "
+    "Correct them in the receivers file.",
 }
 """What each state means, in words for the receiver's volunteer."""
 

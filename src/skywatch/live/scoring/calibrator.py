@@ -85,7 +85,8 @@ class _Student:
                 await asyncio.sleep(_GATHER_S)
                 if notes := receiver.drain(len(self.model.sites.ids)):
                     await asyncio.to_thread(self._study, notes)
-                if notes and receiver.now >= self._calibrator.due:
+                # Samples that name new sites are no use until the cells that list them are adopted.
+                if (notes or self._has_new_cells()) and receiver.now >= self._calibrator.due:
                     offered = self._offered
                     self.model = await asyncio.to_thread(self._revise, offered, receiver.now)
                     self.cells, self.made = offered.number if offered else self.cells, receiver.now
@@ -95,6 +96,9 @@ class _Student:
                     self._node.facts["set_aside"] = " ".join(lines) or 0
                     self.rounds += 1
                     self.revised.set()
+
+    def _has_new_cells(self) -> bool:
+        return self._offered is not None and self._offered.number != self.cells
 
     def _study(self, notes: list[tuple[Training, Array]]) -> None:
         for training, spans in notes:

@@ -60,7 +60,7 @@ def backers(ranges: Array, count: int, radius_m: float) -> int:
 def _agree(a: Record, b: Record, radius_m: float) -> bool:
     """Whether two ranges differ by no more than noise and an offset of `radius_m` would explain."""
     east, north, apart_m = a.east - b.east, a.north - b.north, a.residual_m - b.residual_m
-    noise_m2, offset_m2 = 1.0 / a.weight + 1.0 / b.weight, radius_m * radius_m
+    noise_m2, offset_m2 = rg.apart_m2(a, b), radius_m * radius_m
     return bool(apart_m * apart_m < 9.0 * noise_m2 + offset_m2 * (east * east + north * north))
 
 

@@ -49,7 +49,7 @@ def _descend(
         scale = min(1.0, _MAX_STEP_M / (step_m + 1.0))
         place = moved(moved(place, east, east_m * scale), north, north_m * scale)
         if step_m < 200.0:
-            in_sight = abs(ranges[0].range_m - ranges[0].residual_m) < _MAX_RANGE_M
+            in_sight = ranges[0].distance_m < _MAX_RANGE_M
             if in_sight and chi2 < 8.0 + 3.0 * (count - 3):
                 return place, 2.5 * math.sqrt(rg.blur_m2(sums) * max(1.0, chi2 / (count - 3)))
             break

@@ -9,7 +9,7 @@ import math
 from typing import TypeAlias
 
 from skywatch.base.geo import Point, dot, east_north_up, moved
-from skywatch.base.jit import Record, inner
+from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.position import cpr, motion
 from skywatch.core.engine.timing import ranges as rg
 
@@ -28,7 +28,7 @@ FREE_M2 = 3e4**2
 _MIDDLE_S, _EITHER_WAY_S = 0.9, 0.9  # the honest range of latency, 0 to 1.8 s
 _NAVIGATION_M = 150.0
 _BEYOND_DECLARED_M = 400.0
-_NEWTON_STEPS = 5
+_NEWTON_STEPS, _EXACT_STEPS = 5, 4
 
 
 @inner
@@ -46,6 +46,28 @@ def disc_of(track: Record, place: Point) -> Disc:
 
 
 @inner
+def near_claim(track: Record, place: Point) -> Disc:
+    """The places that are too near the claim for it to be called spoofing."""
+    speed, (east, north, _) = motion.velocity(track.motion), east_north_up(place)
+    least_m = least_error_m(track.allowed_m)
+    return -LATENCY_S * dot(speed, east), -LATENCY_S * dot(speed, north), least_m
+
+
+@inner
+def aim_within(ranges: Array, count: int, place: Point, height_m: float, radius_m: float) -> None:
+    """After `aim`, draw the straight lines at the place within `radius_m` that fits best.
+
+    Offsets are still from `place`. Lines drawn there fail once the error is as large as a range.
+    """
+    east, north, _ = east_north_up(place)
+    for _ in range(_EXACT_STEPS):
+        east_m, north_m, _ = best_in((0.0, 0.0, radius_m), rg.total(ranges, count)[0])
+        rg.aim(ranges, count, moved(moved(place, east, east_m), north, north_m), height_m)
+        for entry in ranges[:count]:
+            entry.residual_m += entry.east * east_m + entry.north * north_m
+
+
+@inner
 def least_error_m(allowed_m: float) -> float:
     """The smallest error that is spoofing, in an aircraft that declares this much."""
     return max(LEAST_ERROR_M, allowed_m + _BEYOND_DECLARED_M)
@@ -58,8 +80,11 @@ def variance_m2(allowed_m: float) -> float:
 
 @inner
 def height_error_m(body: int) -> float:
-    """One sigma. Pressure altitude is not height, and the scale of GNSS heights is disputed."""
-    return 350.0 if is_barometric(body) else 3000.0
+    """One sigma, widened since every message repeats the error.
+
+    Pressure altitude is not height, the scale of GNSS heights is disputed, and some send neither.
+    """
+    return 600.0 if is_barometric(body) else 4000.0
 
 
 @inner

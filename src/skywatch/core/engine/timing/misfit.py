@@ -86,7 +86,7 @@ def gap(ranges: Array, count: int, east_m: float, north_m: float) -> tuple[float
             top_m, top = residual_m, entry
         if residual_m < bottom_m:
             bottom_m, bottom = residual_m, entry
-    echo_m = _ECHO_M + 3.0 * math.sqrt(1.0 / top.weight + 1.0 / bottom.weight)
+    echo_m = _ECHO_M + 3.0 * math.sqrt(rg.apart_m2(top, bottom))
     roughest_m = math.sqrt(max(top.variance_m2, bottom.variance_m2))
     least_m = echo_m + _MISPLACED_SIGMAS * roughest_m * (roughest_m > _ROUGH_M)
     baseline_m = distance_m((top.x, top.y, top.z), (bottom.x, bottom.y, bottom.z))
@@ -177,7 +177,7 @@ def on_vouched_clocks(
     """Whether the clocks vouched for since the run began contradict the claim, and widely so."""
     fresh = 0
     for index in range(count):
-        if ranges[index].vouched > run.since + _TIME_ERROR_S:
+        if ranges[index].clock.vouched > run.since + _TIME_ERROR_S:
             rg.swap(ranges, index, fresh)
             fresh += 1
     if fresh < 2:

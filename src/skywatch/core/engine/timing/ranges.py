@@ -1,9 +1,10 @@
 """One message's arrival times as ranges, and how well a place explains them.
 
 A range is a copy's arrival time times the speed of light: the distance flown, plus one unknown
-that all copies share (when the message was sent). Fits are linear in a small horizontal offset
-from the place tested. They are kept as `Sums`, which add up over messages and from which any one
-receiver can be taken out exactly.
+that all copies share (when the message was sent). The error of the height is shared too, so it is
+a second unknown, with a prior. Fits are linear in a small horizontal offset from the place
+tested. They are kept as `Sums`, which add up over messages and from which any one receiver can
+be taken out exactly.
 """
 
 import math
@@ -12,19 +13,22 @@ from typing import TypeAlias
 import numpy as np
 
 from skywatch.base.cache import LINE, prefetch
-from skywatch.base.geo import Point, dot, east_north_up, minus
-from skywatch.base.jit import Array, inner
-from skywatch.core.model.clocks import arrival_m, variance_m2
+from skywatch.base.geo import Point, dot, east_north_up, minus, moved, to_lat_lon, to_point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.model.clocks import CLOCK, arrival_m, variance_m2
 
 MAX_RANGES = 16
 """More copies than this add cost but hardly any accuracy."""
 
 RANGE = np.dtype(
     [
-        *((name, "f8") for name in ("x", "y", "z", "range_m", "variance_m2", "vouched")),
-        *((name, "f8") for name in ("east", "north", "up", "residual_m", "weight")),  # by `aim`
+        *((name, "f8") for name in ("x", "y", "z", "range_m", "variance_m2")),
+        *((name, "f8") for name in ("east", "north", "up", "distance_m")),  # by `aim`
+        *((name, "f8") for name in ("residual_m", "weight")),
+        ("tilt_m", "f8"),  # what one sigma of height adds to it
         ("rival_chi2", "f8"),  # left by another place, without this range
         ("receiver", "i8"),
+        ("clock", CLOCK),
     ],
     align=True,
 )
@@ -32,12 +36,14 @@ RANGE = np.dtype(
 Sums: TypeAlias = tuple[float, float, float, float, float, float, float]
 """Information (east-east, east-north, north-north), pull (east, north), chi-square, freedom."""
 
-Centre: TypeAlias = tuple[float, float, float, float]
-"""Total weight, and the weighted means of east, north and residual."""
+Centre: TypeAlias = tuple[float, float, float, float, float, float, float, float, float]
+"""Total weight, and the weighted means of east, north, residual and tilt. Then the precision of
+the height, and the slopes of east, north and residual against tilt."""
 
 _FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
 _DRIFT_SHARE = 0.03  # over a few seconds
 _OUTLIER_CHI2 = 30.0
+_KNOWN_HEIGHT_M, _HIGHEST_M = 1000.0, 18_000.0
 _HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
 """Further than this from when it was vouched for, a clock may be out by more than it states."""
 
@@ -71,7 +77,7 @@ def load(
         entry = ranges[loaded]
         entry.x, entry.y, entry.z, entry.range_m = clock.x, clock.y, clock.z, range_m - origin_m
         entry.variance_m2 = variance_m2(clock, time) + _FLOOR_M2
-        entry.vouched, entry.receiver = clock.vouched, copy.receiver
+        entry.clock, entry.receiver = clock, copy.receiver
         loaded += 1
     return loaded
 
@@ -86,10 +92,39 @@ def aim(ranges: Array, count: int, place: Point, height_m: float) -> None:
         distance_m = math.sqrt(dot(sight, sight)) + 1e-3
         per_m = 1.0 / distance_m
         entry.east, entry.north = dot(sight, east) * per_m, dot(sight, north) * per_m
-        entry.residual_m = entry.range_m - distance_m
+        entry.distance_m, entry.residual_m = distance_m, entry.range_m - distance_m
         entry.up = dot(sight, up) * per_m
-        tilt_m = entry.up * height_m
-        entry.weight = 1.0 / (entry.variance_m2 + tilt_m * tilt_m)
+        entry.tilt_m, entry.weight = entry.up * height_m, 1.0 / entry.variance_m2
+
+
+@inner
+def aim_at_height(ranges: Array, count: int, place: Point, height_m: float) -> Point:
+    """As `aim`, but a height too vague for a straight line is found first. Returns the place."""
+    aim(ranges, count, place, height_m)
+    if height_m > _KNOWN_HEIGHT_M:
+        lat, lon = to_lat_lon(place)
+        ground, up = to_point(lat, lon, 0.0), east_north_up(place)[2]
+        for _ in range(3):
+            alt_m = dot(minus(place, ground), up) + height_m * total(ranges, count)[1][8]
+            place = moved(ground, up, min(max(alt_m, 0.0), _HIGHEST_M))
+            aim(ranges, count, place, height_m)
+    return place
+
+
+@inner
+def typical_m(ranges: Array, count: int) -> float:
+    """The harmonic mean of the aimed distances. A straight line holds over a small part of it."""
+    nearness = 0.0
+    for entry in ranges[:count]:
+        nearness += 1.0 / entry.distance_m
+    return count / nearness
+
+
+@inner
+def apart_m2(a: Record, b: Record) -> float:
+    """The variance of the difference between two aimed ranges."""
+    tilt_m = a.tilt_m - b.tilt_m
+    return float(1.0 / a.weight + 1.0 / b.weight + tilt_m * tilt_m)
 
 
 @inner
@@ -97,31 +132,45 @@ def loosen(ranges: Array, count: int, offset_m: float) -> None:
     """After `aim`, allow for an offset this large: a straight line misses it, and it drifts."""
     drift_m = _DRIFT_SHARE * offset_m
     for entry in ranges[:count]:
-        bend_m = offset_m * offset_m / (4.0 * (entry.range_m - entry.residual_m + offset_m))
+        bend_m = offset_m * offset_m / (4.0 * (entry.distance_m + offset_m))
         entry.weight = 1.0 / (1.0 / entry.weight + bend_m * bend_m + drift_m * drift_m)
 
 
 @inner
 def total(ranges: Array, count: int) -> tuple[Sums, Centre]:
-    weight = east = north = residual_m = 0.0
+    weight = east = north = residual_m = tilt_m = 0.0
     for index in range(count):
         entry = ranges[index]
         weight += entry.weight
         east += entry.weight * entry.east
         north += entry.weight * entry.north
         residual_m += entry.weight * entry.residual_m
-    centre = weight, east / weight, north / weight, residual_m / weight
-    sums = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0, -1.0)
+        tilt_m += entry.weight * entry.tilt_m
+    east, north = east / weight, north / weight
+    residual_m, tilt_m = residual_m / weight, tilt_m / weight
+    sums, tt, et, nt, rt = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0), 1.0, 0.0, 0.0, 0.0
     for index in range(count):
-        sums = add(sums, _term(ranges, index, centre, ranges[index].weight), 1.0)
-    return sums, centre
+        entry = ranges[index]
+        e, n, r = entry.east - east, entry.north - north, entry.residual_m - residual_m
+        sums = add(sums, _term(e, n, r, entry.weight), 1.0)
+        pull = entry.weight * (entry.tilt_m - tilt_m)
+        tt += pull * (entry.tilt_m - tilt_m)
+        et, nt, rt = et + pull * e, nt + pull * n, rt + pull * r
+    centre = weight, east, north, residual_m, tilt_m, tt, et / tt, nt / tt, rt / tt
+    return add(sums, _term(et, nt, rt, 1.0 / tt), -1.0), centre
 
 
 @inner
 def share(ranges: Array, index: int, centre: Centre) -> Sums:
     """What the total would lose without this range."""
-    weight = ranges[index].weight
-    return _term(ranges, index, centre, weight * centre[0] / (centre[0] - weight))
+    entry = ranges[index]
+    tilt_m = entry.tilt_m - centre[4]
+    return _term(
+        entry.east - centre[1] - centre[6] * tilt_m,
+        entry.north - centre[2] - centre[7] * tilt_m,
+        entry.residual_m - centre[3] - centre[8] * tilt_m,
+        1.0 / (1.0 / entry.weight - 1.0 / centre[0] - tilt_m * tilt_m / centre[5]),
+    )
 
 
 @inner
@@ -203,10 +252,7 @@ def swap(ranges: Array, a: int, b: int) -> None:
 
 
 @inner
-def _term(ranges: Array, index: int, centre: Centre, weight: float) -> Sums:
-    entry = ranges[index]
-    east, north = entry.east - centre[1], entry.north - centre[2]
-    residual_m = entry.residual_m - centre[3]
+def _term(east: float, north: float, residual_m: float, weight: float) -> Sums:
     return (
         weight * east * east,
         weight * east * north,

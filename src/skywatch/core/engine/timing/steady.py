@@ -2,15 +2,16 @@
 
 import math
 
+from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Reason
-from skywatch.core.engine.timing import dissent, height, honest, misfit, truth, window
+from skywatch.core.engine.timing import dissent, doubts, height, honest, misfit, truth, window
 from skywatch.core.engine.timing import ranges as rg
 from skywatch.core.engine.timing.misfit import Grounds
 
 _DISPUTE_S = 30.0
 _BACKED_S = 60.0
-_WAVERING = 0.6  # a case that sinks only this far is kept, as thin coverage makes it waver
+_TOLD_APART_M, _TOLD_APART_GAPS = 3000.0, 10.0
 _SURE_M, _FAIRLY_SURE_M = 450.0, 900.0
 _BEYOND_SEAM = 2.0
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
@@ -31,11 +32,15 @@ def is_disputed(track: Record, time: float) -> bool:
 
 
 @inner
-def is_backed(track: Record, time: float) -> bool:
-    """Whether all the clocks that have lately timed it agree with the claim, however few."""
-    backers, others = window.sides(track.window)
-    recent = time - track.window.time < _BACKED_S and not is_disputed(track, time)
-    return bool(recent and backers >= 2 and not others and not track.misfit.since)
+def rules_out(track: Record, claim: Record, rival: Point, clocks: Array) -> bool:
+    """Whether the clocks that have lately timed it, however few, fit the claim far better."""
+    point = claim.x, claim.y, claim.z
+    if claim.time - track.window.time > _BACKED_S:
+        return False
+    if _TOLD_APART_GAPS * track.window.blind_m > distance_m(point, rival):
+        return False
+    least_m = max(_TOLD_APART_M, _TOLD_APART_GAPS * track.misfit.peak_m)
+    return window.parting_m(track.window, clocks, point, rival) > least_m
 
 
 @inner
@@ -46,27 +51,28 @@ def weigh(
     if count < 2:
         return Reason.NONE.value
     time, height_m = claim.time, honest.height_error_m(body)
-    place = honest.likeliest_place(track, claim)
-    rg.aim(ranges, count, place, height_m)
+    place = rg.aim_at_height(ranges, count, honest.likeliest_place(track, claim), height_m)
     too_high_m = 0.0
     if track.allowed_m:
+        honest.aim_within(ranges, count, place, height_m, honest.least_error_m(track.allowed_m))
         rg.loosen(ranges, count, track.allowed_m)
     elif honest.is_barometric(body):
         too_high_m = height.weigh(track, ranges, count, time)
     count = dissent.screen(track.dissent, ranges, count, honest.variance_m2(track.allowed_m), time)
     if too_high_m:
         track.misfit_m = too_high_m
-        truth.offer(track.truth, claim, place, honest.LEAST_ERROR_M)
+        truth.offer(track, claim, place, honest.LEAST_ERROR_M)
         return Reason.HEIGHT.value
     if count < 2:
         return Reason.NONE.value
+    blind_m = doubts.allow_for(ranges, count)
     disc, sums = honest.disc_of(track, place), rg.total(ranges, count)[0]
     east_m, north_m, chi2 = honest.best_in(disc, sums)
     step_s = max(time - track.window.time, 0.0)
-    window.absorb(track.window, ranges, count, time, chi2)
-    together = _assess(track, disc, time)
+    window.absorb(track.window, ranges, count, time, chi2, blind_m)
+    together = _assess(track, disc, honest.near_claim(track, place), time)
     if not misfit.contradicts(sums, chi2):
-        misfit.shorten(track.misfit, step_s, count > 3 or together < _WAVERING)
+        misfit.shorten(track.misfit, step_s, count > 3 or together < window.WAVERING)
         return Reason.NONE.value
     gap_m, wide = misfit.gap(ranges, count, east_m, north_m)
     misfit.extend(track.misfit, time, step_s, gap_m, wide)
@@ -81,10 +87,9 @@ def weigh(
 
 
 @inner
-def _assess(track: Record, disc: honest.Disc, time: float) -> float:
+def _assess(track: Record, disc: honest.Disc, near: honest.Disc, time: float) -> float:
     """Bring the track's conclusions up to date. Returns the case of all its receivers together."""
-    least_m = honest.least_error_m(track.allowed_m)
-    together, track.timing_against, resolution_m = window.assess(track.window, disc, least_m)
+    together, track.timing_against, resolution_m = window.assess(track.window, disc, near)
     if max(together, track.timing_against) >= 1.0:
         track.disputed = time
     # A straight-line fit explains a gross misfit by a fraction of the error behind it.

@@ -6,14 +6,17 @@ import numpy as np
 
 from skywatch.base.geo import Point, east_north_up, minus, moved
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.position import motion
 from skywatch.core.engine.timing import fix, window
 
 TRUTH = np.dtype(
-    [(name, "f8") for name in ("time", "dx", "dy", "dz", "radius_m")], align=True
+    [(name, "f8") for name in ("time", "dx", "dy", "dz", "radius_m", "parting_m_s")], align=True
 )  # where the crowd put the aircraft, less where it claimed to be; time 0 if it has not
 
 LINEAR_M = 3000.0
 """Up to this offset, the window's straight-line fit is exact enough."""
+
+_AIRCRAFT_M_S = 300.0
 
 
 @inner
@@ -36,22 +39,26 @@ def locate(
     if small and window_radius_m < min(radius_m, LINEAR_M):
         east, north, _ = east_north_up(place)
         found, radius_m = moved(moved(place, east, east_m), north, north_m), window_radius_m
-    offer(truth, claim, found, radius_m)
+    offer(track, claim, found, radius_m)
     return agreeing
 
 
 @inner
-def offer(truth: Record, claim: Record, found: Point, radius_m: float) -> None:
+def offer(track: Record, claim: Record, found: Point, radius_m: float) -> None:
     """Take this place if it is sharper than what is known."""
+    truth = track.truth
     if radius_m < radius_at(truth, claim.time):
+        unsure_m_s = math.sqrt(track.motion.speed_m2_s2)
+        truth.parting_m_s = _AIRCRAFT_M_S + motion.ground_speed_m_s(track.motion) + unsure_m_s
         truth.time, truth.radius_m = claim.time, radius_m
         truth.dx, truth.dy, truth.dz = minus(found, (claim.x, claim.y, claim.z))
 
 
 @inner
 def radius_at(truth: Record, time: float) -> float:
-    """The truth is kept relative to the claim, and the two may part at an aircraft's speed."""
-    return float(truth.radius_m + 300.0 * abs(time - truth.time)) if truth.time else math.inf
+    """The truth is kept relative to the claim, and the aircraft may be flying the other way."""
+    grown_m = truth.parting_m_s * abs(time - truth.time)
+    return float(truth.radius_m + grown_m) if truth.time else math.inf
 
 
 @inner

@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 
+from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.timing import honest
 from skywatch.core.engine.timing import ranges as rg
@@ -19,6 +20,8 @@ _LINKS = 10
 WINDOW = np.dtype(
     [
         ("time", "f8"),
+        ("range_m", "f4"),  # typical of its latest message
+        ("blind_m", "f4"),  # the error that its clocks could have been taught
         ("sums", "f8", (1 + _LINKS, 7)),  # the total, then each receiver's share
         ("receivers", "i4", 1 + _LINKS),  # plus one, so that 0 is a free row
         ("backs_s", "f4", 1 + _LINKS),  # for how much longer each counts as backing the claim
@@ -27,21 +30,31 @@ WINDOW = np.dtype(
 )
 
 MEMORY_S = 3.0
+WAVERING = 0.6
+"""A case that sinks only this far is kept, as thin coverage makes it waver."""
 _LASTING_SHARE = 0.35  # of a range's error variance: the part that averaging cannot remove
 _LOUDEST_CHI2 = 40.0  # a message counts for at most this much for each degree of freedom
 _BACKING_S = 10.0
 _GROSS_CHI2 = 14.0
 _SHIFTED_CHI2 = 14.0
+_BEYOND_CHI2 = (
+    2.5  # for an error to be over the least that is called spoofing, and not only seem so
+)
 
 
 @inner
-def absorb(window: Record, ranges: Array, count: int, time: float, honest_chi2: float) -> None:
+def absorb(
+    window: Record, ranges: Array, count: int, time: float, honest_chi2: float, blind_m: float
+) -> None:
     """Add a message, which leaves `honest_chi2` at the honest place that fits it best."""
     sums, centre = rg.total(ranges, count)
     step_s, fits = max(time - window.time, 0.0), honest_chi2 < 8.0 + 3.0 * sums[6]
     fade = 1.0 / (1.0 + step_s / (2.0 * MEMORY_S))
     fade *= fade if fits else 0.7 * fade  # so that a misfit soon outweighs the past
     window.time = max(window.time, time)
+    newness = sums[6] / (sums[6] + fade * window.sums[0, 6])
+    window.range_m += newness * (rg.typical_m(ranges, count) - window.range_m)
+    window.blind_m += newness * (blind_m - window.blind_m)
     for row in range(1 + _LINKS):
         window.backs_s[row] -= step_s
         for column in range(7):
@@ -74,14 +87,16 @@ def forget(window: Record) -> None:
 
 
 @inner
-def assess(window: Record, disc: honest.Disc, least_m: float) -> tuple[float, float, float]:
+def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float, float, float]:
     """The case against the claim (1 is decisive) of all receivers, and of all but any one.
 
-    Last comes the error that they rule out, also without any one.
+    Last comes the error that they rule out, also without any one. An honest aircraft is in `disc`,
+    and one that is `near` its claim is too little out to be called spoofed.
     """
     inflation = _inflation(window)
+    near = near[0], near[1], max(near[2], min(_unbent_m(window.blind_m, window.range_m), 1e6))
     whole = _row(window, 0)
-    together = _case(whole, inflation, disc, least_m)[0]
+    together = _case(whole, inflation, disc, near)[0]
     against, resolution_m = math.inf, 0.0
     for row in range(1, 1 + _LINKS):
         if not window.receivers[row]:
@@ -89,9 +104,19 @@ def assess(window: Record, disc: honest.Disc, least_m: float) -> tuple[float, fl
         sums = rg.add(whole, _row(window, row), -1.0)
         if sums[6] < 0.9:
             return together, 0.0, math.inf
-        case, seen_m = _case(sums, inflation, disc, least_m)
+        case, seen_m = _case(sums, inflation, disc, near)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
-    return together, against, resolution_m
+    return together, against, _unbent_m(max(resolution_m, window.blind_m), window.range_m)
+
+
+@inner
+def _unbent_m(seen_m: float, range_m: float) -> float:
+    """The largest error that a straight line at the claim could take for one of `seen_m`.
+
+    Arrival times change ever less with distance, so even an endless error looks like `range_m`.
+    """
+    left = 1.0 - 2.0 * seen_m / range_m
+    return seen_m / left if left > 0.0 else math.inf
 
 
 @inner
@@ -105,8 +130,32 @@ def sides(window: Record) -> tuple[int, int]:
 
 
 @inner
+def parting_m(window: Record, clocks: Array, claim: Point, rival: Point) -> float:
+    """The most by which two of its clocks would disagree, if the aircraft were at `rival`."""
+    most_m = 0.0
+    for row in range(1, 1 + _LINKS):
+        for other in range(1, row if _is_present(window, row) else 0):
+            one, two = clocks[window.receivers[row] - 1], clocks[window.receivers[other] - 1]
+            if _is_present(window, other) and one.island == two.island:
+                apart_m = _further_m(one, claim, rival) - _further_m(two, claim, rival)
+                most_m = max(most_m, abs(apart_m))
+    return most_m
+
+
+@inner
+def _is_present(window: Record, row: int) -> bool:
+    return bool(window.backs_s[row] > 0.0 or window.sums[row, 6] > 0.1)
+
+
+@inner
+def _further_m(clock: Record, claim: Point, rival: Point) -> float:
+    site = clock.x, clock.y, clock.z
+    return distance_m(site, rival) - distance_m(site, claim)
+
+
+@inner
 def _case(
-    sums: rg.Sums, inflation: float, disc: honest.Disc, least_m: float
+    sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc
 ) -> tuple[float, float]:
     """Either the claim is clearly shifted, and far enough to matter, or nothing near it fits."""
     east, north, free_chi2 = rg.solve(sums, FREE_M2)
@@ -116,10 +165,11 @@ def _case(
     inside = from_middle_m2 < disc[2] * disc[2]
     honest_chi2 = free_chi2 if inside else honest.best_in(disc, sums)[2]
     shifted = (honest_chi2 - free_chi2) / (_SHIFTED_CHI2 * scatter)
-    shifted = min(shifted, offset_m2 / (least_m * least_m))
     gross_chi2 = _GROSS_CHI2 * (sums[6] + 1.0)
-    if honest_chi2 > gross_chi2:  # good clocks see a small error so clearly that it seems gross
-        honest_chi2 = min(honest_chi2, honest.best_in((0.0, 0.0, least_m), sums)[2])
+    if shifted > WAVERING or honest_chi2 > gross_chi2:  # good clocks see a small error clearly
+        near_chi2 = honest.best_in(near, sums)[2]
+        shifted = min(shifted, (near_chi2 - free_chi2) / (_BEYOND_CHI2 * scatter))
+        honest_chi2 = min(honest_chi2, near_chi2)
     case = max(shifted, honest_chi2 / gross_chi2)
     return case, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
 

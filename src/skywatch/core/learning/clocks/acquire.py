@@ -21,7 +21,14 @@ from skywatch.core.learning.clocks.history import (
     recall,
     take_marks,
 )
-from skywatch.core.learning.clocks.line import FEWEST_MARKS, MARK, MAX_MARKS, Line, fit_line
+from skywatch.core.learning.clocks.line import (
+    FEWEST_MARKS,
+    MARK,
+    MAX_MARKS,
+    Line,
+    fit_line,
+    fit_site,
+)
 from skywatch.core.learning.clocks.tracks import (
     MAX_NOISE_M,
     USUAL_NOISE_M,
@@ -138,7 +145,10 @@ def _try_fit(
     if len(marks) < FEWEST_MARKS * (1 + resite):
         _postpone(track, now, resite)
         return False
-    line = fit_line(marks, point_of(track), track.alt_m, resite, work)
+    if resite:
+        line = fit_site(marks, point_of(track), track.alt_m, work)
+    else:
+        line = fit_line(marks, point_of(track), track.alt_m, False, work)
     if not _is_sound(line, len(marks)) or (resite and not _has_moved(track, line)):
         _postpone(track, now, resite or not line.noise_m2 < MAX_NOISE_M**2)
         return False

@@ -6,12 +6,12 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.samples import Training
-from skywatch.core.learning.clocks import islands
+from skywatch.core.learning.clocks import islands, vantage
 from skywatch.core.learning.clocks.acquire import acquire, new_scratch
 from skywatch.core.learning.clocks.adjust import SEARCH, TERM, UNKNOWN, adjust
 from skywatch.core.learning.clocks.health import age, report
 from skywatch.core.learning.clocks.offsets import Surveyor
-from skywatch.core.learning.clocks.tracks import TRACK, new_tracks
+from skywatch.core.learning.clocks.tracks import TRACK, keep_sites, new_tracks
 from skywatch.core.learning.clocks.watch import watch
 from skywatch.core.learning.clocks.window import DISORDER_S, capacity, empty_window, store
 from skywatch.core.learning.rounding import round_clocks
@@ -21,21 +21,23 @@ from skywatch.core.model.sites import Sites
 _REBASE_EVERY_S: Final = 86_400.0
 _SPLIT_EVERY_S: Final = 20.0
 _LONGEST_SILENCE_S: Final = 12.0  # a large island's rates can be 12 m/s out
+_NO_CLOCKS: Final = np.zeros(0, CLOCK)
 
 
 class ClockCalibrator:
-    """Pure and deterministic. It keeps nothing that half a minute of traffic cannot restore."""
+    """Pure and deterministic. Of the `earlier` clocks it takes only the sites that were fitted."""
 
-    def __init__(self, sites: Sites) -> None:
+    def __init__(self, sites: Sites, earlier: Array = _NO_CLOCKS) -> None:
         self._tracks: Array = np.zeros(0, TRACK)
         self._published: float | None = None
-        self._clocks = np.zeros(0, CLOCK)  # as last published
+        self._clocks = earlier  # as last published
         self._unrebased_s = 0.0
-        self._split_at = -np.inf
+        self._split_at = self._forget_at = -np.inf
         self._oldest = self._newest = 0.0  # when the samples in use were sent
         self._open_window(len(sites.ids))
         self._surveyor = Surveyor(len(sites.ids))
         self.add_sites(sites)
+        keep_sites(self._tracks, earlier)
 
     def add_sites(self, sites: Sites) -> None:
         """Take the whole list of sites, which may have grown."""
@@ -58,6 +60,9 @@ class ClockCalibrator:
         self._published = now
         self._rebase(elapsed_s)
         self._surveyor.survey(self._window, self._tracks, now)
+        if now >= self._forget_at:
+            vantage.forget_older(self._tracks["vantage"])
+            self._forget_at = now + vantage.GENERATION_S
         self._follow()
         due = np.zeros(len(self._tracks), np.bool_)
         age(self._tracks, now, elapsed_s, due)
@@ -85,6 +90,7 @@ class ClockCalibrator:
             shares = self._tracks["share"]
             self._tracks, self._oldest = new_tracks(self._places, 0), newest - DISORDER_S
             self._tracks["share"] = shares
+            keep_sites(self._tracks, self._clocks)
             self._surveyor.restart()
         self._newest = newest
 

@@ -5,6 +5,7 @@ from typing import Final
 
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.learning.clocks import vantage
 from skywatch.core.learning.clocks.tracks import (
     FRESH_S,
     MAX_NOISE_M,
@@ -80,6 +81,7 @@ def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
         clock.state = track.state = state.value
         clock.share = track.share
         clock.x, clock.y, clock.z = point_of(track)
+        clock.site_m, clock.fitted = math.sqrt(track.site_m2 / 2.0), track.fitted
         if ClockState.CALIBRATED.value <= state.value <= ClockState.COASTING.value:
             _describe(track, now, clock)
         track.prompted, track.borders = 0, False
@@ -118,5 +120,6 @@ def _describe(track: Record, now: float, clock: Record) -> None:
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
     lasting_m2 += track.site_m2 / 2.0
     clock.bias_m = math.sqrt(lasting_m2 + track.seam_m**2 + _LEAST_BIAS_M**2)
+    vantage.describe(track.vantage, math.sqrt(track.noise_m2), clock)
     coasted_s = now - clock.vouched + FRESH_S
     clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + track.wander_m2_s3 * coasted_s / 3.0)

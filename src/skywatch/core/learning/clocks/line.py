@@ -25,6 +25,8 @@ MAX_MARKS: Final = 64
 _TRIALS: Final = 24
 _MAX_RATE_M_S: Final = 500e-6 * LIGHT_M_S  # between two clocks
 _SQUASH: Final = 1.00673949674  # equatorial over polar radius, squared
+_AMONG_AIRCRAFT_M: Final = 250e3
+_FAR_BETTER: Final = 9.0  # in variance
 _FAR: Final = 3.5  # sigmas
 
 MARK = np.dtype(
@@ -59,7 +61,7 @@ class Line(NamedTuple):
 def fit_line(marks: Array, site: Point, alt_m: float, resite: bool, work: Array) -> Line:
     """Start from a robust guess, then reweight. With `resite` this is Gauss-Newton in the site."""
     if resite:
-        site = _on_ground(_first_guess(marks, site), alt_m)
+        site = _on_ground(site, alt_m)
     _range_from(marks, site)
     offset_m, rate_m_s = _least_median(marks, work)
     noise_m2 = math.inf
@@ -80,12 +82,19 @@ def fit_line(marks: Array, site: Point, alt_m: float, resite: bool, work: Array)
 
 
 @inner
-def _first_guess(marks: Array, site: Point) -> Point:
-    """The present site, unless that is far from the middle of the aircraft heard."""
+def fit_site(marks: Array, site: Point, alt_m: float, work: Array) -> Line:
+    """Search from the present site. One that is found from elsewhere must fit far better.
+
+    Aircraft on one airway fit a site's mirror image just as well.
+    """
     middle = (0.0, 0.0, 0.0)
     for mark in marks:
         middle = moved(middle, point_of(mark), 1.0 / len(marks))
-    return site if distance_m(site, middle) < 250e3 else middle
+    near = fit_line(marks, site, alt_m, True, work)
+    if distance_m(site, middle) < _AMONG_AIRCRAFT_M:
+        return near
+    far = fit_line(marks, middle, alt_m, True, work)
+    return near if near.noise_m2 < _FAR_BETTER * far.noise_m2 else far
 
 
 @inner

@@ -8,8 +8,9 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.geo import LIGHT_M_S
+from skywatch.base.geo import EQUATOR_RADIUS_M, LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.learning.clocks.vantage import VANTAGE
 from skywatch.core.model.clocks import first_share
 
 VOUCHERS: Final = 3
@@ -32,7 +33,7 @@ TRACK = np.dtype(
         # The line, as in CLOCK, and its covariance at the Unix time `anchored`.
         *((name, "f8") for name in ("reading_s", "island_s", "rate", "anchored", "x", "y", "z")),
         ("alt_m", "f8"),
-        ("site_m2", "f8"),  # the variance of a site that was fitted
+        ("site_m2", "f8"),  # the variance of a site that was rounded or fitted
         ("offset_m2", "f8"),
         ("cross_m2_s", "f8"),
         ("rate_m2_s2", "f8"),
@@ -43,8 +44,10 @@ TRACK = np.dtype(
         ("island", "i8"),  # 0 without a line; larger islands have lower numbers
         ("link", "i8"),  # parent in a forest of the clocks that have lately agreed
         ("beside", "i8"),  # a member of the tree that it last agreed with
+        ("fitted", "?"),  # its site is
         ("seasoned", "?"),  # its line is older than the forest
         # Its health.
+        ("vantage", VANTAGE),
         ("vouched", "f8", VOUCHERS),  # when each of `vouchers` last agreed, latest first
         ("vouchers", "u4", VOUCHERS),
         ("accuser", "u4"),  # the last aircraft that disagreed
@@ -86,10 +89,27 @@ def new_tracks(places: Array, first: int) -> Array:
     tracks = np.zeros(len(places), TRACK)
     for name in ("x", "y", "z", "alt_m"):
         tracks[name] = places[name]
+    tracks["site_m2"] = _rounding_m2(places)
     tracks["link"] = tracks["beside"] = first + np.arange(len(places))
     tracks["share"], tracks["wander_m2_s3"] = first_share(first + len(places)), WANDER_M2_S3
     tracks["since"] = tracks["heard"] = tracks["vouched"] = tracks["due"] = -np.inf
     return tracks
+
+
+def _rounding_m2(places: Array) -> Array:
+    """Volunteers round their sites for privacy. Three decimals are as good as most exact ones."""
+    hundredths = 100.0 * np.stack([places["lat"], places["lon"]])
+    rounded = (np.abs(hundredths - hundredths.round()) < 1e-5).all(axis=0)
+    step_m = math.radians(0.01) * EQUATOR_RADIUS_M
+    return np.asarray(rounded * step_m**2 / 12.0 * (1.0 + np.cos(np.radians(places["lat"])) ** 2))
+
+
+def keep_sites(tracks: Array, clocks: Array) -> None:
+    """Take over the sites that traffic has confirmed. An outage moves no antenna."""
+    rows = np.flatnonzero(clocks["fitted"])
+    for axis in "xyz":
+        tracks[axis][rows] = clocks[axis][rows]
+    tracks["site_m2"][rows], tracks["fitted"][rows] = 2.0 * clocks["site_m"][rows] ** 2, True
 
 
 @inner
@@ -147,7 +167,7 @@ def note_move(track: Record, shift_m: float, site_m2: float) -> None:
     """One change of site mends a wrong entry. Another soon after means that the site moves."""
     if shift_m * shift_m > 16.0 * (site_m2 + track.site_m2):  # else it only sharpens the last
         track.moves = 2.0 * MOVING if track.moves > 0.15 else 1.0
-    track.site_m2 = site_m2
+    track.site_m2, track.fitted = site_m2, True
 
 
 @inner

@@ -5,6 +5,7 @@ from typing import Final
 
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.learning.clocks import vantage
 from skywatch.core.learning.clocks.adjust import add_terms
 from skywatch.core.learning.clocks.collusion import note_dissent
 from skywatch.core.learning.clocks.consensus import (
@@ -110,6 +111,7 @@ def _judge(
             _vouch(track, message)
         _sound_alarm(track, message.time)
     link(tracks, witnesses)
+    vantage.note(tracks, witnesses, not fit.loose)
 
 
 @inner

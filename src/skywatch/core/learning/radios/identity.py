@@ -4,6 +4,7 @@ These tests read every sampled copy, hearsay too, so a receiver that they set as
 itself once it is mended.
 """
 
+import itertools
 import math
 from typing import Final
 
@@ -15,8 +16,10 @@ from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
 from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 
-_SWAP_SURE, _SWAP_MOST = 3.0, 12.0
-_FAR_APART_M: Final = 1500e3  # then one aircraft near the swapped site is no coincidence
+_SLIPS: Final = 7  # ways to write a site wrongly: exchanged or not, and with either sign of each
+_EXCHANGED: Final = 3  # the first of them in which it is
+_SLIP_SURE, _SLIP_MOST = 3.0, 12.0
+_FAR_APART_M: Final = 1500e3  # then one aircraft near the other site is no coincidence
 _RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
 _MOST_COMPARED: Final = 16  # copies of one message, each with every other
 _TWIN_SURE, _TWIN_MOST = 12.0, 20.0
@@ -24,11 +27,12 @@ _TWIN_SURE, _TWIN_MOST = 12.0, 20.0
 IDENTITY: Final = np.dtype(
     [
         ("listed", "f8", 3),
-        ("swapped", "f8", 3),  # the site with latitude and longitude exchanged
+        ("meant", "f8", (_SLIPS, 3)),  # the sites that a slip of the pen would turn into that
         ("reach_m", "f8"),  # what the site's height adds to the horizon
         ("counted", "i8"),  # a bit for each aircraft that has lately spoken to the site
         ("counted_at", "f8"),
-        ("swap_case", "f4"),
+        ("slip_case", "f4"),
+        ("slip_state", "i4"),  # the `RadioState` that the case is for
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
         ("last_signal", "i4"),
@@ -41,14 +45,22 @@ IDENTITY: Final = np.dtype(
 def start(places: Array, radios: Array) -> Array:
     """A saved finding stands until traffic contradicts it, but a twin has to be found again."""
     rows = np.zeros(len(places), IDENTITY)
-    lat = np.where(np.abs(places["lon"]) <= 90, places["lon"], np.nan)
-    swapped = make_sites([""] * len(places), np.nan_to_num(lat), places["lat"], places["alt_m"])
-    for axis, name in enumerate("xyz"):
-        rows["listed"][:, axis] = places[name]
-        rows["swapped"][:, axis] = np.where(np.isnan(lat), places[name], swapped.places[name])
+    lat, lon = places["lat"], places["lon"]
+    exchanged = np.where(np.abs(lon) <= 90, (lon, lat), (lat, lon))
+    writings = itertools.product(((lat, lon), exchanged), (1, -1), (1, -1))
+    rows["listed"], *meant = (
+        _points(north * pair[0], east * pair[1], places["alt_m"]) for pair, north, east in writings
+    )
+    rows["meant"] = np.stack(meant, axis=1)
     rows["reach_m"] = 4120 * np.sqrt(np.maximum(places["alt_m"], 0.0)) + 50e3
-    rows["swap_case"] = _SWAP_SURE * (radios["state"] == RadioState.SWAPPED)
+    slipped = np.isin(radios["state"], (RadioState.SWAPPED, RadioState.MIRRORED))
+    rows["slip_case"], rows["slip_state"] = _SLIP_SURE * slipped, radios["state"] * slipped
     return rows
+
+
+def _points(lat: Array, lon: Array, alt_m: Array) -> Array:
+    places = make_sites([""] * len(lat), lat, lon, alt_m).places
+    return np.column_stack([places[axis] for axis in "xyz"])
 
 
 @kernel
@@ -59,7 +71,7 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
             row = rows[copy.receiver]
             if len(own) <= _MOST_COMPARED:
                 _compare_copies(row, copy, own)
-            if row.swap_case <= -_SWAP_MOST:  # settled for good, since a row's site never changes
+            if row.slip_case <= -_SLIP_MOST:  # settled for good, since a row's site never changes
                 continue
             if abs(message.time - row.counted_at) > _RECOUNT_S:
                 row.counted, row.counted_at = 0, message.time
@@ -70,17 +82,35 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
 
 @inner
 def _compare_sites(row: Record, message: Record, zones: Array) -> None:
-    """An aircraft counts if only one of the two sites could have heard it."""
+    """An aircraft speaks for another site only if it is out of reach of the listed one.
+
+    It speaks for the listed one by being nearer, so that later spoofing cannot unseat a site that
+    stands close to its mirror image.
+    """
     claim = float(message.x), float(message.y), float(message.z)
     listed = row.listed[0], row.listed[1], row.listed[2]
-    swapped = row.swapped[0], row.swapped[1], row.swapped[2]
+    slip = 0
+    for other in range(1, _SLIPS):
+        if distance_m(claim, _meant(row, other)) < distance_m(claim, _meant(row, slip)):
+            slip = other
+    meant = _meant(row, slip)
     reach_m = row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
-    lean = int(distance_m(claim, swapped) < reach_m) - int(distance_m(claim, listed) < reach_m)
+    listed_m, meant_m = distance_m(claim, listed), distance_m(claim, meant)
+    lean = int(meant_m < reach_m) - int(listed_m < reach_m) - int(listed_m <= min(meant_m, reach_m))
     if lean > 0 and zone_at(zones, ZoneKind.SPOT.value, claim, message.time) != NO_ZONE:
         return
-    weight = _SWAP_SURE if distance_m(listed, swapped) > _FAR_APART_M else 1.0
-    case = row.swap_case + weight * (lean if lean > 0 else 2.0 * lean)
-    row.swap_case = min(max(case, -_SWAP_MOST), _SWAP_MOST)
+    weight = _SLIP_SURE if distance_m(listed, meant) > _FAR_APART_M else 1.0
+    case = row.slip_case + weight * lean
+    row.slip_case = min(max(case, -_SLIP_MOST), _SLIP_MOST)
+    if lean > 0:
+        row.slip_state = (
+            RadioState.MIRRORED.value if slip < _EXCHANGED else RadioState.SWAPPED.value
+        )
+
+
+@inner
+def _meant(row: Record, slip: int) -> Point:
+    return row.meant[slip, 0], row.meant[slip, 1], row.meant[slip, 2]
 
 
 @inner
@@ -115,8 +145,8 @@ def end_round(rows: Array, radios: Array) -> None:
         row, state = rows[receiver], 0
         if row.twin_case >= _TWIN_SURE * _bar(row, RadioState.DUPLICATE.value):
             state = RadioState.DUPLICATE.value
-        if row.swap_case >= _SWAP_SURE * _bar(row, RadioState.SWAPPED.value):
-            state = RadioState.SWAPPED.value
+        if row.slip_case >= _SLIP_SURE * _bar(row, row.slip_state):
+            state = row.slip_state
         row.state = state
         radios[receiver].state = state or radios[receiver].state
 

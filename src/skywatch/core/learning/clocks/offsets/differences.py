@@ -17,12 +17,15 @@ _MOST_PAIRS: Final = 6000
 _SHORTEST_RUN_S: Final = 0.8  # of one aircraft, to show how the clocks' rates differ
 _TOGETHER_S: Final = 2.0
 _MAX_RATE_M_S: Final = 500e-6 * LIGHT_M_S
+_OLDEST_S: Final = 1.8  # an honest position
+_SITE_SIGMAS: Final = 2.0
 _TELLING: Final = 0.25  # metres of difference for each metre of offset
 
 _PAIR = np.dtype(
     [
         ("reading_s", "f8"),  # at the first of the two receivers
         ("lead_m", "f8"),  # by how much their readings differ more than their ranges
+        ("lag_m_s", "f8"),  # what each second of its position's age adds to that
         ("claim", "f8", 3),
         ("sight", "f8", (3, 2)),  # range, and its east and north parts, from each receiver
         ("pair", "i8"),
@@ -36,6 +39,7 @@ class Differences(NamedTuple):
     """Axes are the difference, then its two aircraft, then its two receivers."""
 
     miss_m: Array  # 0 if both claims are true
+    excess_m: Array  # of that, over what old positions and known errors of sites can explain
     range_m: Array
     east_m: Array  # of the line from receiver to claim
     north_m: Array
@@ -71,7 +75,12 @@ def observed(window: Window, tracks: Array, members: Array, now: float) -> Traff
     rows, miss_m = rows[usable], miss_m[usable]
     range_m, east_m, north_m = np.moveaxis(pairs["sight"][rows], 2, 0)
     receivers = np.column_stack(np.divmod(pair[rows[:, 0]], len(tracks)))
-    found = Differences(miss_m, range_m, east_m, north_m, aircraft[rows], receivers)
+    lag_m = pairs["lag_m_s"][rows] * [_OLDEST_S, -_OLDEST_S]
+    aged_m = miss_m.clip(lag_m.clip(max=0).sum(axis=1), lag_m.clip(min=0).sum(axis=1))
+    turns = sum(np.diff(part / range_m, axis=1)[:, 0] ** 2 for part in (east_m, north_m))
+    sites_m = np.sqrt((turns * tracks["site_m2"][receivers] / 2.0).sum(axis=1))
+    excess_m = (np.abs(miss_m - aged_m) - _SITE_SIGMAS * sites_m).clip(min=0)
+    found = Differences(miss_m, excess_m, range_m, east_m, north_m, aircraft[rows], receivers)
     telling = np.hypot(*(twice(part / range_m) for part in (east_m, north_m))) > _TELLING
     return Traffic(found.only(telling), addresses, pairs["claim"][first])
 
@@ -132,6 +141,9 @@ def _describe(pair: Record, window: Window, tracks: Array, serial: int, other: i
         line = minus(claim, point_of(tracks[two.receiver if side else one.receiver]))
         pair.sight[0, side] = math.sqrt(dot(line, line)) + 1e-3
         pair.sight[1, side], pair.sight[2, side] = dot(line, east), dot(line, north)
+    east_m, north_m, range_m = pair.sight[1], pair.sight[2], pair.sight[0]
+    pair.lag_m_s = message.east_m_s * (east_m[0] / range_m[0] - east_m[1] / range_m[1])
+    pair.lag_m_s += message.north_m_s * (north_m[0] / range_m[0] - north_m[1] / range_m[1])
     pair.claim[0], pair.claim[1], pair.claim[2] = claim
     pair.reading_s, pair.aircraft = one.reading_s, message.aircraft
     pair.lead_m = (one.reading_s - two.reading_s) * LIGHT_M_S - pair.sight[0, 0] + pair.sight[0, 1]

@@ -11,7 +11,8 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.learning.clocks.offsets.differences import Differences, Traffic, twice
 
-_TOLERANCE_M: Final = 350.0  # for the latency and height errors of two honest aircraft
+_TOLERANCE_M: Final = 350.0  # for the usual latency and height errors of two honest aircraft
+_EXCESS_M: Final = 150.0
 _LEAST_M: Final = 400.0  # the clocks' own fits allow every claim this much
 _LARGEST_M: Final = 300e3
 _MOST_RATE_ERROR: Final = 0.001
@@ -36,7 +37,7 @@ def is_enough(traffic: Traffic) -> bool:
 
 
 def is_honest(traffic: Traffic) -> bool:
-    return bool(np.mean(np.abs(traffic.differences.miss_m) < _TOLERANCE_M) > _HONEST_SHARE)
+    return bool(np.mean(_is_excused(traffic.differences)) > _HONEST_SHARE)
 
 
 def is_misscaled(traffic: Traffic) -> bool:
@@ -58,7 +59,7 @@ def is_misscaled(traffic: Traffic) -> bool:
 
 def no_offset(traffic: Traffic) -> Offsets:
     found, count = traffic.differences, len(traffic.addresses)
-    known = _borne_out(found, np.abs(found.miss_m) < _TOLERANCE_M, count)
+    known = _borne_out(found, _is_excused(found), count)
     return Offsets(np.zeros((count, 2)), known)
 
 
@@ -78,9 +79,14 @@ def shared_offset(traffic: Traffic) -> Offsets | None:
     return Offsets(field_m * shifted[:, None], known)
 
 
+def _is_excused(found: Differences) -> Array:
+    """Which differences honest claims could have."""
+    return np.asarray((np.abs(found.miss_m) < _TOLERANCE_M) | (found.excess_m < _EXCESS_M))
+
+
 def _convinces(found: Differences, fits: Array) -> bool:
     """The gain must survive leaving out any one receiver, whose site may simply be wrong."""
-    gain = 1.0 * fits - (np.abs(found.miss_m) < _TOLERANCE_M)
+    gain = 1.0 * fits - _is_excused(found)
     most = np.bincount(found.receivers.ravel(), gain.repeat(2)).max()
     return bool(fits.mean() > 0.5 and gain.sum() - most > max(0.05 * len(fits), 5.0))
 

@@ -1,0 +1,85 @@
+"""Errors that clocks can have although aircraft vouch for them.
+
+The calibrator publishes what its aircraft were placed to show. What they were not depends on the
+aircraft that is being judged, so it is worked out here, for ranges that are already aimed.
+"""
+
+import math
+
+from skywatch.base.exact import atan2_degrees
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.model.clocks import BEARINGS, SECTORS, peer_bit
+
+_HALF_SECTOR = math.pi / SECTORS
+_SEAM_M = 3000.0  # one sigma, between clocks that only a third one ties together
+_WELL_TAUGHT_M = 1500.0  # a smaller hidden offset is mostly the teachers' own honest errors
+_LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
+
+
+@inner
+def allow_for(ranges: Array, count: int) -> float:
+    """Lower the weights of doubtful ranges.
+
+    Returns the error that they would miss, if the aircraft that taught the clocks all had it too.
+    """
+    present, sharpness, east, north, taught_east, taught_north = 0, 0.0, 0.0, 0.0, 0.0, 0.0
+    for entry in ranges[:count]:
+        clock = entry.clock
+        present |= peer_bit(entry.receiver)
+        sharpness += 1.0 / (clock.hidden_m * clock.hidden_m + 1.0)
+        east, north = east + entry.east, north + entry.north
+        taught_east, taught_north = (
+            taught_east + clock.taught_east,
+            taught_north + clock.taught_north,
+        )
+    hidden_m = math.sqrt(count / sharpness)
+    bent_m, seen, taught = 0.5 * max(hidden_m - _WELL_TAUGHT_M, 0.0), 1e-15, 0.0
+    for entry in ranges[:count]:
+        clock = entry.clock
+        e, n = entry.east - east / count, entry.north - north / count
+        te, tn = clock.taught_east - taught_east / count, clock.taught_north - taught_north / count
+        seen, taught = seen + e * e + n * n, taught + te * te + tn * tn
+        # Away from the teachers, their offset no longer looks like any offset of this aircraft.
+        doubt_m2 = bent_m * bent_m * min(_square(te, tn), _square(te - e, tn - n))
+        doubt_m2 += _site_m2(entry)
+        if clock.strangers & present and not _is_known_to_most(entry, ranges[:count]):
+            doubt_m2 += _SEAM_M * _SEAM_M
+        entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * doubt_m2)
+    return hidden_m * math.sqrt(min(taught / seen, 1.0))
+
+
+@inner
+def _site_m2(entry: Record) -> float:
+    """A wrong site shows only as far as this direction differs from those that it was tried in."""
+    clock = entry.clock
+    usual = _square(entry.east - clock.taught_east, entry.north - clock.taught_north)
+    untried_m = clock.unseen_m * _from_tried(clock.untried, entry.east, entry.north)
+    return float(clock.site_m * clock.site_m * usual + untried_m * untried_m)
+
+
+@inner
+def _from_tried(untried: int, east: float, north: float) -> float:
+    """How far this direction is from the nearest sector that was tried, as unit vectors."""
+    own = math.floor(atan2_degrees(east, north) * SECTORS / 360.0 + 0.5)
+    for step in range(SECTORS):
+        sector = (own + (step + 1) // 2 * (1 if step % 2 else -1)) % SECTORS
+        if not untried >> sector & 1:
+            apart = math.sqrt(_square(east - BEARINGS[sector, 0], north - BEARINGS[sector, 1]))
+            return max(apart - _HALF_SECTOR, 0.0) if step else 0.0
+    return 1.0
+
+
+@inner
+def _is_known_to_most(entry: Record, ranges: Array) -> bool:
+    """Clocks that were each compared with most of the others are tied by no one receiver."""
+    known = 0
+    for other in ranges:
+        strange = entry.clock.strangers & peer_bit(other.receiver)
+        strange |= other.clock.strangers & peer_bit(entry.receiver)
+        known += not strange and other.receiver != entry.receiver
+    return 2 * known >= len(ranges)
+
+
+@inner
+def _square(east: float, north: float) -> float:
+    return east * east + north * north

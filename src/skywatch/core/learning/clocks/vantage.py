@@ -1,0 +1,110 @@
+"""What the aircraft that vouch for a clock were placed to show, and so what they were not.
+
+Agreement proves little in a geometry that would hide the error:
+
+| error                               | hides in             | unless aircraft have been seen |
+| ----------------------------------- | -------------------- | ------------------------------ |
+| a wrong site                        | the clock's offset   | in that direction from it |
+| a wrong site between two groups     | one group's clocks   | by both groups at once |
+| an offset that the aircraft share   | every clock's offset | far apart |
+
+Each clock is published with these three limits, and the engine draws no conclusion beyond them.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.model.clocks import BEARINGS, SECTORS, peer_bit
+
+VANTAGE = np.dtype(
+    [
+        # Bits for what it has confirmed an honest claim with: in this minute, and in the last.
+        ("sectors", "i8", 2),
+        ("peers", "i8", 2),
+        ("east", "f8"),  # running mean of the direction to its vouchers
+        ("north", "f8"),
+        *((name, "f8") for name in ("ee", "en", "nn")),  # what they show of a shared offset
+        ("copies", "f8"),  # behind those means
+    ],
+    align=True,
+)
+
+GENERATION_S: Final = 60.0
+
+_MEMORY: Final = 64.0  # copies
+_LEVEL: Final = 0.7  # a steeper line of sight says little of the site
+_UNNOTICED_M: Final = 150.0  # a misfit between aircraft that passes for their own errors
+_UNNOTICED_SIGMAS: Final = 2.0  # and one that was learned as noise
+_MOST_HIDDEN_M: Final = 1e6
+_UNTRIED_SITE_M: Final = 2000.0  # one sigma
+_LEAST_NOISE_M: Final = 50.0
+
+
+@inner
+def note(tracks: Array, witnesses: Array, honest: bool) -> None:
+    """Take in those that `confirm` one message. It is `honest` if they bear out its very claim."""
+    count, peers, east, north, ee, en, nn = 0, 0, 0.0, 0.0, 0.0, 0.0, 0.0
+    for witness in witnesses:
+        if witness.agrees:
+            vantage = tracks[witness.receiver].vantage
+            vantage.copies = min(vantage.copies + 1.0, _MEMORY)
+            vantage.east += (witness.east - vantage.east) / vantage.copies
+            vantage.north += (witness.north - vantage.north) / vantage.copies
+            de, dn = witness.east - vantage.east, witness.north - vantage.north
+            count, east, north = count + 1, east + de, north + dn
+            ee, en, nn = ee + de * de, en + de * dn, nn + dn * dn
+            peers |= peer_bit(witness.receiver) * witness.confirms
+    if count < 2:
+        return
+    # What all the receivers see alike passes for the time of sending.
+    ee, en, nn = ee - east * east / count, en - east * north / count, nn - north * north / count
+    for witness in witnesses:
+        vantage = tracks[witness.receiver].vantage
+        if witness.agrees:
+            vantage.ee += (ee / (count - 1) - vantage.ee) / vantage.copies
+            vantage.en += (en / (count - 1) - vantage.en) / vantage.copies
+            vantage.nn += (nn / (count - 1) - vantage.nn) / vantage.copies
+        if witness.confirms and honest:
+            vantage.peers[0] |= peers
+            if witness.east**2 + witness.north**2 > _LEVEL**2:
+                turns = math.atan2(witness.east, witness.north) / math.tau
+                vantage.sectors[0] |= 1 << math.floor(turns * SECTORS + 0.5) % SECTORS
+
+
+def forget_older(vantages: Array) -> None:
+    """Call this once in each `GENERATION_S`."""
+    for name in ("sectors", "peers"):
+        vantages[name][:, 1] = vantages[name][:, 0]
+        vantages[name][:, 0] = 0
+
+
+@inner
+def describe(vantage: Record, noise_m: float, clock: Record) -> None:
+    clock.untried = ~(vantage.sectors[0] | vantage.sectors[1]) & (1 << SECTORS) - 1
+    clock.strangers = ~(vantage.peers[0] | vantage.peers[1])
+    clock.taught_east, clock.taught_north = vantage.east, vantage.north
+    unnoticed_m = math.hypot(_UNNOTICED_M, _UNNOTICED_SIGMAS * noise_m)
+    spread = _least_spread(vantage.ee, vantage.en, vantage.nn)
+    clock.hidden_m = min(unnoticed_m / spread, _MOST_HIDDEN_M)
+    clock.unseen_m = min(max(noise_m, _LEAST_NOISE_M) / _width(clock.untried), _UNTRIED_SITE_M)
+
+
+@inner
+def _width(untried: int) -> float:
+    """The spread of the tried directions, across the way in which they differ least."""
+    tried, east, north, ee, en, nn = 1e-9, 0.0, 0.0, 0.0, 0.0, 0.0
+    for sector in range(SECTORS):
+        if not untried >> sector & 1:
+            e, n = BEARINGS[sector, 0], BEARINGS[sector, 1]
+            tried, east, north = tried + 1.0, east + e, north + n
+            ee, en, nn = ee + e * e, en + e * n, nn + n * n
+    east, north = east / tried, north / tried
+    return _least_spread(ee / tried - east**2, en / tried - east * north, nn / tried - north**2)
+
+
+@inner
+def _least_spread(ee: float, en: float, nn: float) -> float:
+    return math.sqrt(max(0.5 * (ee + nn) - math.hypot(0.5 * (ee - nn), en), 1e-12))

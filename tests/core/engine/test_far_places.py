@@ -1,0 +1,87 @@
+"""What arrival times can tell apart, where a straight-line fit at the claim does not hold."""
+
+import math
+
+import numpy as np
+import pytest
+
+from tests.finds.verdicts import harness as h
+
+
+def towards(bearing, km):
+    return km * math.sin(math.radians(bearing)), km * math.cos(math.radians(bearing))
+
+
+def alerted(result):
+    return {alert["aircraft"] for alert in result.opened()}
+
+
+@pytest.mark.parametrize("rural", [0, 4])
+def test_one_town_cannot_confirm_how_far_away_an_aircraft_is(rural):
+    sky = h.Sky(1, 160)
+    sky.add_receivers(12, 2)
+    sky.add_receivers(rural, 150)
+    sky.add_traffic(40, 200)
+    victims = []
+    for bearing in sky.random.uniform(0, 360, 16):
+        course = h.straight(*towards(bearing, 150), bearing, 150, at=130)
+        claim = h.shifted(course, h.step(*towards(bearing, -130)))
+        victims.append(sky.add_flight(course, claim=claim, start=100, alt_m=6000))
+    verdicts = h.score(sky).of(*victims)
+    assert len(verdicts) > 1000 and not h.clean(verdicts)
+
+
+def test_two_clocks_that_stand_together_do_not_overrule_the_crowd():
+    sky = h.Sky(1, 180)
+    sky.add_receivers(30, 350)
+    sky.remove_clocks()
+    for east in (0.0, 0.05):
+        sky.add_receiver(east, 0).range_km = 380
+    sky.add_traffic(50, 300)
+    victims = sky.add_traffic(10, 120, start=120)
+    for victim in victims:
+        victim.claim = h.shifted(victim.course, h.step(*towards(sky.random.uniform(0, 360), 300)))
+    assert alerted(h.score(sky)) == {victim.name for victim in victims}
+
+
+def test_a_declared_error_as_large_as_the_ranges_is_allowed_and_a_larger_one_is_not():
+    sky = h.Sky(1, 200)
+    sky.add_receivers(8, 10)
+    sky.add_traffic(30, 40)
+    flights = sky.add_traffic(25, 10, type_code=18, start=50)
+    for flight, km in zip(flights, [9.5] * 24 + [25], strict=True):
+        offset = h.step(*towards(sky.random.uniform(0, 360), km))
+        flight.claim, flight.alt_m = h.shifted(flight.course, offset), 3000
+    assert alerted(h.score(sky)) == {flights[-1].name}
+
+
+def test_the_least_error_is_measured_from_the_claim():
+    sky = h.Sky(1, 120)
+    sky.add_receivers(30, 350)
+    sky.add_traffic(60, 300)
+    for ahead_km in [0.64] * 8 + [0.85]:
+        course = h.straight(*sky.random.uniform(-150, 150, 2), 0, 240, at=90)
+        claim = h.shifted(course, h.step(0, ahead_km))
+        furthest = sky.add_flight(course, claim=claim, age_s=0.0, start=40)
+    assert alerted(h.score(sky)) == {furthest.name}
+
+
+def test_the_true_radius_holds_an_aircraft_whose_claim_flies_the_other_way():
+    sky = h.Sky(1, 100)
+    sky.add_receivers(30, 400)
+    sky.add_traffic(70, 350)
+    victims = []
+    for east, north in sky.random.uniform(-250, 250, (10, 2)):
+        real, false = (h.straight(east + 20 * n, north, 180 * n, 240, at=50) for n in (0, 1))
+        victims.append(
+            sky.add_flight(real, claim=lambda t, a=real, b=false: np.where(t < 50, a(t), b(t)))
+        )
+    result = h.score(sky)
+    sent = {row["id"]: row["sent"] for row in result.verdicts + result.late}
+    inside = [
+        h.distance_km(real.lat, real.lon, alert["true_lat"], alert["true_lon"])
+        < alert["true_radius_km"] + 0.02
+        for alert in result.alerts_of(*victims)
+        if alert["true_lat"] is not None and (real := sent[alert["verdict_id"]])
+    ]
+    assert len(inside) >= 10 and np.mean(inside) >= 0.95

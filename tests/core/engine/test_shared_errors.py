@@ -1,0 +1,152 @@
+"""Errors that many ranges share, and that no number of messages averages away.
+
+The skies come from a generator that uses none of Skywatch's code, and go through `skywatch score`.
+"""
+
+import numpy as np
+import pytest
+
+from tests.finds.verdicts import harness as h
+
+
+def assert_no_incident(sky, clean_share=0.5):
+    result = h.score(sky)
+    assert [result.describe(alert) for alert in result.opened()] == []
+    assert len(h.clean(result.verdicts)) > clean_share * len(result.verdicts)
+    return result
+
+
+def add_stack(sky, north_km, count, low_m, high_m):
+    for _ in range(count):
+        east, north = sky.random.uniform(-30, 30, 2)
+        course = h.circle(east, north_km + north, 8, 120, sky.random.uniform(0, 7))
+        sky.add_flight(course, alt_m=sky.random.uniform(low_m, high_m))
+
+
+def misplace(receiver, km):
+    receiver.listed = receiver.lat + km / h.KM_PER_DEGREE, receiver.lon
+
+
+def test_warm_air_over_a_city_opens_no_incident():
+    sky = h.Sky(10, 300)
+    sky.add_receivers(30, 30)
+    for flight in sky.add_traffic(60, 70):
+        flight.alt_m = sky.random.uniform(10_000, 12_000)
+        flight.alt_error_m = lambda _, alt_m=flight.alt_m: -0.08 * alt_m
+    assert_no_incident(sky)
+
+
+def test_an_aircraft_with_no_altitude_is_judged_by_its_position_alone():
+    sky = h.Sky(1, 150)
+    sky.add_receivers(30, 100)
+    sky.add_traffic(40, 100)
+    *blank, spoofed = sky.add_traffic(13, 50, start=40, has_altitude=False)
+    spoofed.claim = h.shifted(spoofed.course, h.step(3, 0))
+    for flight in (*blank, spoofed):
+        flight.alt_m = sky.random.uniform(12_000, 13_700)
+    result = h.score(sky)
+    assert [alert["aircraft"] for alert in result.opened()] == [spoofed.name]
+    assert len(h.clean(result.of(*blank))) > 0.9 * len(result.of(*blank))
+
+
+def test_sites_rounded_to_two_decimals_open_no_incident():
+    sky = h.Sky(4, 300)
+    sky.add_receivers(90, 1200)
+    sky.add_traffic(180, 1200)
+    for receiver in sky.receivers:
+        receiver.listed = round(receiver.lat, 2), round(receiver.lon, 2)
+    assert_no_incident(sky)
+
+
+@pytest.mark.parametrize("km", [1.2, 3.0])
+def test_a_clock_is_not_trusted_away_from_the_traffic_that_hid_its_wrong_site(km):
+    sky = h.Sky(1, 300)
+    misplace(sky.add_receiver(0, 0), km)
+    sky.add_receiver(40, -60)
+    for _ in range(6):
+        sky.add_receiver(sky.random.uniform(-150, 150), sky.random.uniform(120, 300))
+    add_stack(sky, 170, 8, 5000, 8000)
+    sky.add_flight(h.straight(0, 8, 180, 70, at=60), start=60, alt_m=700)
+    assert_no_incident(sky)
+
+
+@pytest.mark.parametrize("km", [1.2, 3.0])
+def test_two_groups_of_clocks_that_one_wrong_site_ties_together_convict_nobody(km):
+    sky = h.Sky(1, 300)
+    bridge = sky.add_receiver(0, 0)
+    bridge.range_km = 380
+    misplace(bridge, km)
+    for side in (-1, 1):
+        for _ in range(4):
+            sky.add_receiver(sky.random.uniform(-100, 100), side * sky.random.uniform(180, 280))
+        add_stack(sky, side * 220, 6, 4000, 6000)
+    sky.add_flight(h.straight(0, 8, 90, 230, at=60), start=90, alt_m=11_000)
+    assert_no_incident(sky)
+
+
+def test_old_positions_on_an_airway_off_a_coast_open_no_incident():
+    sky = h.Sky(1, 140)
+    for _ in range(24):
+        sky.add_receiver(250 + sky.random.uniform(-10, 10), sky.random.uniform(-200, 200))
+    for number in range(20):
+        course = h.straight(0, sky.random.uniform(-60, 60), 180 * (number % 2), 240, at=40)
+        alt_m, age_s = sky.random.uniform(9000, 12_000), sky.random.uniform(1.2, 1.75)
+        sky.add_flight(course, alt_m=alt_m, age_s=age_s)
+    assert_no_incident(sky, clean_share=0.2)
+
+
+def test_one_airway_moves_no_site_to_its_mirror_image():
+    sky = h.Sky(2, 420)
+    for _ in range(10):
+        sky.add_receiver(sky.random.uniform(-120, 120), sky.random.uniform(-300, 300))
+    corners = [(east, north) for east in (-265, 265) for north in (-110, 110)]
+    for east, north in corners * 3:
+        far = sky.add_receiver(
+            *(sky.random.uniform((-20, -40), (20, 40)) + np.array((east, north)))
+        )
+        far.range_km, far.noise_ns = 400, 300
+    for number in range(20):
+        course = h.straight(0, sky.random.uniform(-400, 400), 180 * (number % 2), 240, at=180)
+        sky.add_flight(course, alt_m=sky.random.uniform(9000, 12_000))
+    for east, north in corners:
+        sky.add_flight(h.straight(1.1 * east, north, 0, 70, at=360), start=360, alt_m=900)
+    assert_no_incident(sky)
+
+
+def test_sites_with_a_wrong_sign_are_named_and_accuse_nobody():
+    sky = h.Sky(1, 60, lat=40.0, lon=-100.0)
+    sky.add_receivers(15, 250)
+    sky.add_traffic(30, 250)
+    for north_km, signs in ((700, (1, -1)), (-700, (-1, 1))):
+        for east, north in sky.random.uniform(-60, 60, (3, 2)):
+            remote = sky.add_receiver(east, north_km + north)
+            remote.listed = signs[0] * remote.lat, signs[1] * remote.lon
+        for flight in sky.add_traffic(10, 120):
+            flight.course = h.shifted(flight.course, h.step(0, north_km))
+    output = " ".join(assert_no_incident(sky, clean_share=0.3).output.split())
+    assert "6 of 21 receivers set aside (rx15," in output and "wrong sign" in output
+
+
+def test_a_group_that_taught_the_clocks_its_offset_is_not_confirmed_by_them():
+    sky = h.Sky(1, 100)
+    sky.add_receivers(20, 200)
+    for number in range(8):
+        course = h.straight(*sky.random.uniform(-2, 2, 2), 90, 220, at=120)
+        sky.add_flight(course, claim=h.shifted(course, h.step(0, 150)), alt_m=9000 + 300 * number)
+    newcomer = sky.add_flight(h.straight(0, 100, 0, 220, at=60), start=60)
+    result = h.score(sky)
+    assert all(row["resolution_km"] >= 50 for row in h.clean(result.verdicts))
+    assert result.of(newcomer) and not result.alerts_of(newcomer)
+
+
+def test_clocks_that_follow_a_slow_drag_of_a_stack_say_how_far_they_could_be_out():
+    sky = h.Sky(1, 1200)
+    sky.add_receivers(5, 200)
+    for number in range(20):
+        sky.add_flight(h.circle(*sky.random.uniform(-170, 170, 2), 50, 230, number), end=100)
+    for number in range(6):
+        course = h.circle(*sky.random.uniform(-8, 8, 2), 6, 110, number)
+        claim = h.shifted(course, lambda t: (0.004 * np.maximum(t - 120, 0), 0 * t))
+        sky.add_flight(course, claim=claim, alt_m=5000 + 300 * number)
+    clean = h.clean(h.score(sky).verdicts)
+    assert clean and all(row["sent"].error_km < 2 * row["resolution_km"] for row in clean)
