@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from tests.finds.field import harness as field
 from tests.finds.verdicts import harness as h
 
 
@@ -85,3 +86,29 @@ def test_the_true_radius_holds_an_aircraft_whose_claim_flies_the_other_way():
         if alert["true_lat"] is not None and (real := sent[alert["verdict_id"]])
     ]
     assert len(inside) >= 10 and np.mean(inside) >= 0.95
+
+
+def test_clocks_acquit_an_aircraft_that_is_heard_through_a_duct(tmp_path):
+    """The signal follows the Earth's curve, and so comes a few hundred metres late."""
+
+    def far_off(number):
+        east_m, north_m = 750e3 * math.cos(number / 40), 650e3 * math.sin(number / 40)
+        return lambda t: field.moved((48, 10, 10_000), east_m, north_m + 120 * (t - 300))
+
+    sky, duct = field.Sky(seed=1), field.Sky(seed=1)
+    claim = far_off(-4)
+    sky.flights.append(
+        field.Flight(0x4C0000, sky.route(60), lambda t: claim(t) if t > 120 else None)
+    )
+    duct.receivers = sorted(sky.receivers, key=lambda receiver: -receiver.place[1])[:6]
+    duct.flights = [field.Flight(0x4B0000 + number, far_off(number)) for number in range(20)]
+    copies = sky.copies(300)
+    for copy in duct.copies(300, heard=0.5, reach_m=2e6):
+        if copy.sent_s > 120:
+            ends = duct.flights[copy.frame[3]].true(copy.sent_s), copy.receiver.place
+            longer_m = math.dist(*map(field.point, ends)) ** 3 / 24 / 6.371e6**2
+            copies.append(copy._replace(clock=copy.clock + round(longer_m / 25)))
+    recording = field.recording(sorted(copies, key=lambda copy: copy.seen_s))
+    assert [alert["aircraft"] for alert in field.score(tmp_path, sky, recording).opened] == [
+        "4c0000"
+    ]

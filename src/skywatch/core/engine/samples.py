@@ -19,6 +19,8 @@ JUMPED: Final = 4
 """Its track began with a jump within the last minute, has lasted, and has not been cleared."""
 VERIFIED: Final = 8
 """Arrival times confirm its claim."""
+HEIGHTLESS: Final = 16
+"""It sent no pressure altitude, so the height of its claim may be kilometres out."""
 
 SAMPLE = np.dtype(
     [

@@ -6,7 +6,8 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import standing
 from skywatch.core.engine.context import Output
 from skywatch.core.engine.position import motion
-from skywatch.core.engine.samples import DOUBTED, JUMPED, SUSPECT, VERIFIED
+from skywatch.core.engine.samples import DOUBTED, HEIGHTLESS, JUMPED, SUSPECT, VERIFIED
+from skywatch.core.engine.timing.honest import is_barometric
 from skywatch.core.engine.timing.truth import radius_at
 from skywatch.core.intake.records import HEARSAY
 
@@ -117,6 +118,7 @@ def _describe(sample: Record, message: Record, tracks: Array, which: int, warned
     doubted = suspect or (warned and unproven) or standing.is_doubted(track, time)
     verified = standing.timing_resolution_km(track, time) < _VERIFIED_KM and not doubted
     sample.standing = DOUBTED * doubted + SUSPECT * suspect + JUMPED * jumped + VERIFIED * verified
+    sample.standing += HEIGHTLESS * (not is_barometric(message.body))
     truth = track.truth
     place = claim.x + truth.dx, claim.y + truth.dy, claim.z + truth.dz
     radius_m = radius_at(truth, time) if suspect else math.inf

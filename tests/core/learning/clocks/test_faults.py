@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.model.clocks import ClockState
 from tests.core.learning.clocks.world import World
 
@@ -108,6 +109,19 @@ def test_a_misplaced_site_is_found(error_m):
     assert states(world) == {ClockState.RELOCATED}
     assert (world.clocks["state"][~SICK] == ClockState.CALIBRATED).all()
     assert world.site_errors_m().max() < 120
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_site_that_was_found_outlasts_an_outage(restarted):
+    world = World(22, misplace_m=np.outer(SICK, [0.6, 0.8]) * 1200)
+    world.run(45)
+    if restarted:
+        world.calibrator = ClockCalibrator(world.sites(), world.clocks)
+    world.hearing = 0
+    world.run(20)
+    world.hearing = 0.5
+    assert all(world.site_errors_m().max() < 120 for _ in world.seconds(8))
+    assert states(world) == {ClockState.RELOCATED}
 
 
 def test_a_site_moved_once_is_found_again(world):

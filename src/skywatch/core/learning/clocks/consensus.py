@@ -22,7 +22,6 @@ FIXING: Final = 3
 
 _HONEST_M: Final = 60.0
 _LATENCY_S: Final = 0.35  # an honest position is this stale or early, one sigma
-_HEIGHT_M: Final = 250.0  # claimed heights are barometric
 _LOOSE_M: Final = 2_000.0
 _FREE_M: Final = 20_000.0  # a position that came from the clocks tells nothing more about them
 _LINEAR_M: Final = 5_000.0  # beyond this the straight-line model of the error fails
@@ -98,7 +97,7 @@ def sight(
     line = minus(point_of(message), point_of(site))
     range_m = math.sqrt(dot(line, line)) + 1e-6
     scale = 1.0 / range_m
-    height_m = dot(line, axes[2]) * scale * _HEIGHT_M
+    height_m = dot(line, axes[2]) * scale * message.height_m
     return range_m, dot(line, axes[0]) * scale, dot(line, axes[1]) * scale, height_m * height_m
 
 

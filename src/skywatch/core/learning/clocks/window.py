@@ -7,7 +7,7 @@ import numpy as np
 
 from skywatch.base.geo import Point, dot, east_north_up
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.engine.samples import DOUBTED, SUSPECT
+from skywatch.core.engine.samples import DOUBTED, HEIGHTLESS, SUSPECT
 from skywatch.core.intake.records import HEARSAY
 
 MAX_COPIES: Final = 16
@@ -18,6 +18,7 @@ DISORDER_S: Final = 3.0
 
 _COPIES_PER_RECEIVER: Final = 256
 _LOCATED_M: Final = 30_000.0
+_BAROMETRIC_M, _HEIGHTLESS_M = 250.0, 4000.0
 
 
 class Basis(IntEnum):
@@ -36,6 +37,7 @@ MESSAGE = np.dtype(
         *((name, "f4") for name in ("claim_x", "claim_y", "claim_z")),
         ("east_m_s", "f4"),
         ("north_m_s", "f4"),
+        ("height_m", "f4"),  # one sigma
         ("aircraft", "u4"),
         ("count", "u1"),
         ("basis", "u1"),
@@ -152,6 +154,7 @@ def _store_message(window: Window, sample: Record, count: int) -> None:
         message.x, message.y, message.z = sample.true_x, sample.true_y, sample.true_z
     message.first, message.count = cursor.copies, count
     message.aircraft = sample.aircraft
+    message.height_m = _HEIGHTLESS_M if sample.standing & HEIGHTLESS else _BAROMETRIC_M
     east, north, _ = east_north_up(point_of(message))
     velocity = sample.velocity[0], sample.velocity[1], sample.velocity[2]
     message.east_m_s, message.north_m_s = dot(velocity, east), dot(velocity, north)

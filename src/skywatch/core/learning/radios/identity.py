@@ -46,8 +46,8 @@ def start(places: Array, radios: Array) -> Array:
     """A saved finding stands until traffic contradicts it, but a twin has to be found again."""
     rows = np.zeros(len(places), IDENTITY)
     lat, lon = places["lat"], places["lon"]
-    exchanged = np.where(np.abs(lon) <= 90, (lon, lat), (lat, lon))
-    writings = itertools.product(((lat, lon), exchanged), (1, -1), (1, -1))
+    pairs = np.array([lat, lon]), np.where(np.abs(lon) <= 90, (lon, lat), (lat, lon))
+    writings = itertools.product(pairs, (1, -1), (1, -1))
     rows["listed"], *meant = (
         _points(north * pair[0], east * pair[1], places["alt_m"]) for pair, north, east in writings
     )
