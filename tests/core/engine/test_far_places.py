@@ -77,15 +77,13 @@ def test_the_true_radius_holds_an_aircraft_whose_claim_flies_the_other_way():
         victims.append(
             sky.add_flight(real, claim=lambda t, a=real, b=false: np.where(t < 50, a(t), b(t)))
         )
-    result = h.score(sky)
-    sent = {row["id"]: row["sent"] for row in result.verdicts + result.late}
     inside = [
-        h.distance_km(real.lat, real.lon, alert["true_lat"], alert["true_lon"])
-        < alert["true_radius_km"] + 0.02
-        for alert in result.alerts_of(*victims)
-        if alert["true_lat"] is not None and (real := sent[alert["verdict_id"]])
+        h.distance_km(row["sent"].lat, row["sent"].lon, row["true_lat"], row["true_lon"])
+        < row["true_radius_km"] + 0.02
+        for row in h.score(sky).of(*victims)
+        if row["true_lat"] is not None
     ]
-    assert len(inside) >= 10 and np.mean(inside) >= 0.95
+    assert len(inside) > 500 and np.mean(inside) >= 0.95
 
 
 def test_clocks_acquit_an_aircraft_that_is_heard_through_a_duct(tmp_path):
