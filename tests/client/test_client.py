@@ -1,5 +1,6 @@
 import asyncio
 import json
+import math
 import os
 import signal
 import sys
@@ -12,7 +13,8 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import FormatError
 from skywatch.cli.watch import describe
-from skywatch.client import Client, RefusedError
+from skywatch.client import Client, RefusedError, statuses
+from skywatch.client.events import Event
 from skywatch.formats.alerts import Alert, Delivery
 from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import WEST, change, late, verdict
@@ -196,3 +198,40 @@ async def test_a_proxy_that_has_lost_its_gateway_ends_nothing(rig, status):
         assert (await Client(urls, "west").request("GET", "/v1/operator"))["id"] == "west"
         with pytest.raises(RefusedError, match=url(proxy)):
             await anext(Client(urls[:1], "west").alerts())
+
+
+async def test_one_gateways_bad_tls_ends_nothing(rig):
+    good = url(await rig.gateway())
+    await incident(rig, 1)
+    async with aclosing(Client([good.replace("http", "https"), good], "west").alerts()) as alerts:
+        assert (await anext(alerts))["seq"] == 1
+    with pytest.raises(RefusedError, match="no TLS handshake"):
+        await anext(Client([good.replace("http", "https")], "west").alerts())
+
+
+def test_a_status_that_was_held_on_its_way_is_delayed(monkeypatch):
+    def received(sent_at, at):
+        monkeypatch.setattr(statuses, "monotonic", lambda: at)
+        raw = json.dumps({"delayed": False, "lag_s": 0.1, "time": 5000 + sent_at}).encode()
+        return dating.dated(Event("status", "id", raw)).data
+
+    monkeypatch.setattr(statuses, "monotonic", lambda: 0.0)
+    dating = statuses.Dating()
+    found = [received(*times) for times in [(0, 0.1), (1, 1.5), (2, 9.1), (10, 10.2)]]
+    assert [each["delayed"] for each in found] == [False, False, True, False]
+    assert found[2]["lag_s"] == pytest.approx(7, abs=0.1)
+
+
+@pytest.mark.parametrize(("within_s", "first"), [(math.inf, 1), (1, 2)])
+async def test_a_stream_that_wants_only_the_present_skips_an_outage(rig, within_s, first):
+    gateway = await rig.gateway()
+    async with aclosing(Client([url(gateway)], "west").verdicts(within_s=within_s)) as events:
+        await until_kind(events, "status")
+        drop(gateway)
+        await until_kind(events, "disconnected")
+        await rig.shards[0].say([verdict(1, WEST, seq=1)])
+        await asyncio.sleep(2)
+        waiting = asyncio.ensure_future(until_kind(events, "verdicts"))
+        await until(lambda: gateway.app[GATEWAY].streams["west"] or waiting.done())
+        await rig.shards[0].say([verdict(1, WEST, seq=2)])
+        assert (await waiting).data[0]["seq"] == first

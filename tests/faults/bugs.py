@@ -307,10 +307,9 @@ BUGS = {
     "gateways queue for slow clients": Bug(
         "bounded memory",
         "stalled-clients",
-        "live/gateway/sending.py",
-        "await self.response.write(events)",
-        "self._request.transport.set_write_buffer_limits(1 << 30); await "
-        "self.response.write(events)",
+        "live/gateway/line.py",
+        "await self._response.write(events)",
+        "self._transport.set_write_buffer_limits(1 << 30); await self._response.write(events)",
     ),
 }
 

@@ -4,7 +4,7 @@ import click
 
 from skywatch.cli._operator import with_client
 from skywatch.client import Client
-from skywatch.client.asterix import live_blocks
+from skywatch.client.asterix import MAX_AGE_S, live_blocks
 
 
 @click.command()
@@ -24,5 +24,5 @@ async def command(client: Client, host: str, port: int, sac: int, sic: int) -> N
     sender, _ = await loop.create_datagram_endpoint(
         asyncio.DatagramProtocol, remote_addr=(host, port)
     )
-    async for block in live_blocks(client.verdicts(), sac, sic):
+    async for block in live_blocks(client.verdicts(within_s=MAX_AGE_S), sac, sic):
         sender.sendto(block)

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import ssl
 from collections.abc import AsyncGenerator, Callable, Sequence
 from pathlib import Path
+from time import monotonic
 from typing import Any, Literal
 
 import aiohttp
@@ -14,12 +16,12 @@ import msgspec
 from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.base.private import write_private
 from skywatch.client.events import Event, read_events
+from skywatch.client.statuses import Dating, Stalls
 
 SILENCE_S = 1.5
 """A gateway speaks several times a second, so one silent for this long is frozen or unreachable."""
 RETRY_S = 0.2
 REQUEST_S = 15.0
-_FIRST_PATIENCE, _RECOVERED_STATUSES = 2, 40
 _STREAM_HEADER = "Skywatch-Stream"
 _NO_GATEWAY = "the answer is not a gateway's"
 _FINAL_STATUSES = 400, 401, 410
@@ -34,29 +36,6 @@ class _Rejected(Exception):
 
 
 _FAILURES = aiohttp.ClientError, TimeoutError, _Rejected
-
-
-class _Stalls:
-    """When to leave a stalled gateway. If moving did not help, it stays longer each time.
-
-    Otherwise a stall of the whole cluster would set every client circling the gateways, and
-    resuming them all would keep the gateways stalled.
-    """
-
-    def __init__(self) -> None:
-        self._stalled = self._healthy = 0
-        self._patience = _FIRST_PATIENCE
-
-    def should_leave(self, stalled: bool) -> bool:
-        """Call this for each status, of which there are two to five a second."""
-        self._stalled = self._stalled + 1 if stalled else 0
-        self._healthy = 0 if stalled else self._healthy + 1
-        if self._healthy >= _RECOVERED_STATUSES:
-            self._patience = _FIRST_PATIENCE
-        if self._stalled <= self._patience:
-            return False
-        self._stalled, self._patience = 0, min(3 * self._patience, _RECOVERED_STATUSES)
-        return True
 
 
 class _Cursor(msgspec.Struct, kw_only=True):
@@ -91,12 +70,15 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._tls = ssl.create_default_context(cafile=ca) if ca else True
 
-    def verdicts(self, after: str | None = None) -> AsyncGenerator[Event, None]:
+    def verdicts(
+        self, after: str | None = None, *, within_s: float = math.inf
+    ) -> AsyncGenerator[Event, None]:
         """`verdicts`, `late`, `lost` and `status` events, from now or from after an event id.
 
         A `disconnected` event, whose data is the reason, marks each move to another gateway.
+        A stream that falls more than `within_s` behind skips what it has missed, and starts anew.
         """
-        return self._stream("/v1/verdicts", _Cursor(last=after))
+        return self._stream("/v1/verdicts", _Cursor(last=after), within_s)
 
     async def alerts(
         self, cursor: Path | None = None, *, after: int | None = None
@@ -139,19 +121,27 @@ class Client:
             raise RefusedError(refusal)
         raise SkywatchError(f"no gateway answered; last was {reason}")
 
-    async def _stream(self, path: str, cursor: _Cursor) -> AsyncGenerator[Event, None]:
+    async def _stream(
+        self, path: str, cursor: _Cursor, within_s: float = math.inf
+    ) -> AsyncGenerator[Event, None]:
         """It gives up on the addresses only if all of them refuse, and none has ever served it."""
-        timeout, stalls = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S), _Stalls()
-        refusing, served = set(), False
+        timeout, stalls = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S), Stalls()
+        refusing, served, reached = set(), False, monotonic()
         async with self._session(timeout) as http:
             for attempt in itertools.count(1):
-                url = self._urls[0]
+                url, opened = self._urls[0], monotonic()
+                if opened - reached > within_s:
+                    cursor.last = None
                 try:
                     async with http.get(url + path, headers=cursor.headers()) as response:
                         await _check(response)
                         async for event in self._until_stalled(response, cursor, stalls):
                             served = True
                             yield event
+                            if event.kind == "status":
+                                reached = monotonic() - event.data["lag_s"]
+                                if monotonic() - max(reached, opened) > within_s:
+                                    break
                     reason = f"{url}: the stream ended or stalled"
                 except _FAILURES as error:
                     reason, lasting = _reason(url, error)
@@ -165,7 +155,7 @@ class Client:
                     await asyncio.sleep(RETRY_S)
 
     async def _until_stalled(
-        self, response: aiohttp.ClientResponse, cursor: _Cursor, stalls: _Stalls
+        self, response: aiohttp.ClientResponse, cursor: _Cursor, stalls: Stalls
     ) -> AsyncGenerator[Event, None]:
         stream = response.headers.get(_STREAM_HEADER)
         if stream is None:
@@ -175,7 +165,9 @@ class Client:
                 f"the cursor is for {cursor.stream}, but this token reads {stream}. If the cluster "
                 "was restored from a backup, delete the cursor file"
             )
-        async for event in read_events(response.content.iter_any()):
+        dating = Dating()
+        async for sent in read_events(response.content.iter_any()):
+            event = dating.dated(sent) if sent.kind == "status" else sent
             cursor.last = event.id or cursor.last
             if event.kind == "comment":
                 stalled = delayed = event.raw == b"stalled"

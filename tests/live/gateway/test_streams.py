@@ -16,7 +16,7 @@ from skywatch.core.engine.outcome import UNTOLD
 from skywatch.core.engine.tables import verdict_table
 from skywatch.live.delivery import publisher
 from skywatch.live.gateway import gateway as gateway_module
-from skywatch.live.gateway import node, resuming, sending
+from skywatch.live.gateway import line, node, resuming, sending
 from skywatch.live.gateway.encoding import verdict_objects
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.history import AlertTables
@@ -341,7 +341,7 @@ async def test_revoking_a_token_ends_its_streams(rig):
 
 
 async def test_a_client_that_reads_nothing_is_dropped_and_holds_up_nobody(rig, monkeypatch):
-    monkeypatch.setattr(sending, "MAX_BLOCKED_S", 1.0)
+    monkeypatch.setattr(line, "MAX_BLOCKED_S", 1.0)
     gateway = await rig.gateway()
     open_now = gateway.app[GATEWAY].streams
     idle = await gateway.get("/v1/verdicts", headers=bearer("west"))
@@ -360,5 +360,41 @@ async def test_a_stream_does_not_back_off_after_lost_packets(rig):
     gateway = await rig.gateway()
     await (await Stream.open(gateway, "verdicts")).next("status")
     (handler,) = gateway.server.runner.server.connections
-    option = socket.IPPROTO_TCP, sending._TCP_THIN_LINEAR_TIMEOUTS
+    option = socket.IPPROTO_TCP, line._TCP_THIN_LINEAR_TIMEOUTS
     assert handler.transport.get_extra_info("socket").getsockopt(*option) == 1
+
+
+async def deaf_stream(gateway, name):
+    """With the least receive buffer, so that what is not read waits at the gateway."""
+    client = socket.socket()
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+    client.connect((gateway.host, gateway.port))
+    client.sendall(f"GET /v1/{name} HTTP/1.0\r\nAuthorization: Bearer west\r\n\r\n".encode())
+    await until(lambda: gateway.app[GATEWAY].streams["west"])
+    return client
+
+
+async def test_an_alert_stream_that_is_not_read_is_dropped_though_it_fills_no_buffer(
+    rig, monkeypatch
+):
+    monkeypatch.setattr(line, "MAX_BLOCKED_S", 1.0)
+    gateway = await rig.gateway()
+    with await deaf_stream(gateway, "alerts"):
+        await open_incidents(rig, *range(8))
+        await until(lambda: not gateway.app[GATEWAY].streams["west"])
+
+
+async def test_a_status_that_must_wait_in_the_gateways_buffers_says_delayed(rig):
+    with await deaf_stream(await rig.gateway(), "verdicts") as client:
+        await rig.shards[0].say([verdict(address, WEST) for address in range(20)])
+        stuck = time.time()
+        await asyncio.sleep(5)
+        read_at = time.time()
+        reader, writer = await asyncio.open_connection(sock=client)
+        statuses = []
+        while not statuses or statuses[-1]["time"] < read_at:
+            if (text := await reader.readline()).startswith(b'data: {"delayed"'):
+                statuses.append(json.loads(text[6:]))
+        writer.close()
+    waited = [each["delayed"] for each in statuses if stuck + 3 < each["time"] < read_at]
+    assert waited and all(waited)

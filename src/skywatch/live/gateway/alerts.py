@@ -6,6 +6,7 @@ from typing import Final
 import msgspec
 
 from skywatch.formats.alerts import Delivery
+from skywatch.live.delivery.excerpts import DELAYED_S
 from skywatch.live.delivery.saved import Fetch
 from skywatch.live.gateway.events import event
 from skywatch.live.gateway.gateway import Gateway
@@ -33,7 +34,7 @@ class AlertStream:
         if self._upcoming:
             self._upcoming.cancel()
 
-    def poll(self) -> bytes:
+    def poll(self, behind_s: float) -> bytes:
         """A comment, and any alerts that are ready."""
         assert self._upcoming
         gateway, now = self._gateway, self._gateway.node.now()
@@ -44,7 +45,8 @@ class AlertStream:
             self._upcoming = self._fetch()
         if deliveries or self._seq >= gateway.alerts.last_seq(self._operator):
             self._served_at = now
-        stalled = now - self._served_at > FETCH_S or gateway.alerts_delayed()
+        waiting = now - self._served_at > FETCH_S or behind_s > DELAYED_S
+        stalled = waiting or gateway.alerts_delayed()
         start, self._start = self._start, b""
         comment = STALLED if stalled else OK
         return b"".join([comment, start, b"\n", *map(self._event, deliveries)])

@@ -6,31 +6,27 @@ So a client still learns of an outage, and one whose access was revoked learns n
 
 import asyncio
 import contextlib
-import socket
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Protocol
 
 from aiohttp import web
-from prometheus_client import Counter, Gauge
+from prometheus_client import Gauge
 
 from skywatch.live.gateway.alerts import HEARTBEAT_S
 from skywatch.live.gateway.gateway import GATEWAY, STREAM_HEADER, bearer
+from skywatch.live.gateway.line import Line
 from skywatch.storage.log import Trimmed
 
 MAX_STREAMS = 256
 """For each operator, on each gateway."""
-MAX_BLOCKED_S = 60.0
-"""A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
 CHECK_S = 0.5
 """A refusal that takes longer ends the stream instead, and the client's next try is told why."""
-_TCP_THIN_LINEAR_TIMEOUTS = 16
 
 _STREAMS = Gauge("skywatch_streams", "Streams that are open", ["path"])
-_BYTES = Counter("skywatch_stream_bytes", "Bytes sent on streams")
 
 
 class Stream(Protocol):
-    def poll(self) -> bytes: ...
+    def poll(self, behind_s: float) -> bytes: ...
     def stalled(self) -> bytes: ...
     async def pause(self) -> None: ...
 
@@ -64,7 +60,6 @@ class Sender:
                 await asyncio.wait([settling], timeout=0 if self._should_move() else CHECK_S)
                 if settling.done():
                     settling.result()
-                _tune(self._request)
                 # If the log is trimmed under the stream, the client's resume gets a 410.
                 with contextlib.suppress(ConnectionError, Trimmed, web.HTTPException):
                     await self.response.prepare(self._request)
@@ -80,36 +75,24 @@ class Sender:
         await settle()
 
     async def _send_all(self, stream: Stream, settling: asyncio.Task[None]) -> None:
-        gateway = self._gateway
+        gateway, line = self._gateway, Line(self._request, self.response)
         while not self._should_move():
             gateway.operator_of(self._token)
             if not settling.done():
-                await self._send(stream.stalled())
+                await line.send(stream.stalled())
                 await asyncio.wait([settling], timeout=HEARTBEAT_S)
             elif not gateway.lease.held():
-                await self._send(stream.stalled())
+                await line.send(stream.stalled())
                 await asyncio.sleep(HEARTBEAT_S)
             else:
                 settling.result()
-                await self._send(stream.poll())
+                await line.send(stream.poll(line.behind_s()))
                 await stream.pause()
-        await self._send(stream.stalled())
+        await line.send(stream.stalled())
 
     def _should_move(self) -> bool:
         """Whether the client would do better at another gateway."""
         return self._gateway.rivals.send_offs != self._send_offs or self._gateway.cut_off()
-
-    async def _send(self, events: bytes) -> None:
-        if not events:
-            return
-        _BYTES.inc(len(events))
-        try:
-            async with asyncio.timeout(MAX_BLOCKED_S):
-                await self.response.write(events)
-        except TimeoutError:
-            if self._request.transport:
-                self._request.transport.abort()
-            raise ConnectionResetError from None
 
     @contextlib.contextmanager
     def _counted(self) -> Iterator[None]:
@@ -122,15 +105,3 @@ class Sender:
                 yield
         finally:
             streams[self._operator] -= 1
-
-
-def _tune(request: web.Request) -> None:
-    """TCP doubles its wait with each loss in a row, so three would silence a stream for 1.4 s.
-
-    And a thin stream never fills our own buffers, so only the kernel can tell that it is not read.
-    """
-    options = {_TCP_THIN_LINEAR_TIMEOUTS: 1, socket.TCP_USER_TIMEOUT: round(1000 * MAX_BLOCKED_S)}
-    if request.transport and (connection := request.transport.get_extra_info("socket")):
-        for option, value in options.items():
-            with contextlib.suppress(OSError):  # closed already, or a sandbox's kernel
-                connection.setsockopt(socket.IPPROTO_TCP, option, value)

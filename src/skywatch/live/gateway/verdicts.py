@@ -45,6 +45,7 @@ class VerdictStream:
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
         self._since_status = 0  # bytes
+        self._behind_s = 0.0
         feed.following[operator] += 1
 
     def close(self) -> None:
@@ -53,11 +54,13 @@ class VerdictStream:
             if cursor.wanted and not cursor.wanted.cancel():
                 cursor.wanted.exception()
 
-    def poll(self) -> bytes:
+    def poll(self, behind_s: float) -> bytes:
         """Whole events: all that is new, up to a limit, and a status if one is due.
 
-        Raises `Trimmed` if the log no longer holds what comes next.
+        They will wait `behind_s` on their way. Raises `Trimmed` if the log no longer holds what
+        comes next.
         """
+        self._behind_s = behind_s
         for shard, cursor in enumerate(self._cursors):
             self._refill(shard, cursor)
         if self.place.since and self._least().issued >= self.place.since:
@@ -174,7 +177,7 @@ class VerdictStream:
         feed, now = self._feed, self._feed.now()
         sent = self._least()
         through = sent.now
-        lag_s, stalled = now - (through or self._opened), stalled or feed.stalled()
+        lag_s, stalled = now + self._behind_s - (through or self._opened), stalled or feed.stalled()
         self._delayed = not through or abs(lag_s) > DELAYED_S or stalled or sent.overdue
         self._status_due, self._since_status = now + _STATUS_S, 0
         status = {

@@ -1,0 +1,53 @@
+"""What a client makes of a stream's signs of life."""
+
+import math
+from time import monotonic
+
+import msgspec
+
+from skywatch.client.events import Event
+
+LATE_S = 2.0
+"""A status that took this much longer than the quickest no longer shows that all is on time."""
+_DRIFT = 0.002  # of the cluster's clock from ours, at most
+_FIRST_PATIENCE, _RECOVERED_STATUSES = 2, 40
+
+
+class Dating:
+    """For one connection. A proxy or a slow line can hold a status long after it was true."""
+
+    def __init__(self) -> None:
+        self._ahead_s = -math.inf  # the cluster's clock minus ours, by the quickest status
+        self._last = monotonic()
+
+    def dated(self, event: Event) -> Event:
+        status, now = event.data, monotonic()
+        drifted_s, self._last = _DRIFT * (now - self._last), now
+        self._ahead_s = max(self._ahead_s - drifted_s, status["time"] - now)
+        if (age_s := now + self._ahead_s - status["time"]) <= LATE_S:
+            return event
+        late = {"delayed": True, "lag_s": round(max(status["lag_s"], age_s), 3)}
+        return event._replace(raw=msgspec.json.encode(status | late))
+
+
+class Stalls:
+    """When to leave a stalled gateway. If moving did not help, it stays longer each time.
+
+    Otherwise a stall of the whole cluster would set every client circling the gateways, and
+    resuming them all would keep the gateways stalled.
+    """
+
+    def __init__(self) -> None:
+        self._stalled = self._healthy = 0
+        self._patience = _FIRST_PATIENCE
+
+    def should_leave(self, stalled: bool) -> bool:
+        """Call this for each status, of which there are two to five a second."""
+        self._stalled = self._stalled + 1 if stalled else 0
+        self._healthy = 0 if stalled else self._healthy + 1
+        if self._healthy >= _RECOVERED_STATUSES:
+            self._patience = _FIRST_PATIENCE
+        if self._stalled <= self._patience:
+            return False
+        self._stalled, self._patience = 0, min(3 * self._patience, _RECOVERED_STATUSES)
+        return True

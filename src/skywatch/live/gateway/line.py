@@ -1,0 +1,69 @@
+"""The connection that a stream is written to, and how far behind its client is."""
+
+import asyncio
+import contextlib
+import fcntl
+import socket
+import sys
+import termios
+from collections import deque
+from typing import Final
+
+from aiohttp import web
+from prometheus_client import Counter
+
+MAX_BLOCKED_S = 60.0
+"""A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
+_FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
+_TCP_THIN_LINEAR_TIMEOUTS: Final = 16
+
+_BYTES = Counter("skywatch_stream_bytes", "Bytes sent on streams")
+
+
+class Line:
+    def __init__(self, request: web.Request, response: web.StreamResponse) -> None:
+        self._transport, self._response = request.transport, response
+        self._socket = self._transport and self._transport.get_extra_info("socket")
+        self._clock = asyncio.get_running_loop().time
+        self._writes: deque[tuple[float, int]] = deque()  # when, and the bytes written by its end
+        self._written, self._blocked_s = 0, 0.0
+        # TCP doubles its wait with each loss in a row, so three would silence a stream for 1.4 s.
+        self._set(_TCP_THIN_LINEAR_TIMEOUTS, 1)
+        # A thin stream never fills our buffers, so only the kernel can tell that it is not read.
+        self._set(socket.TCP_USER_TIMEOUT, round(1000 * MAX_BLOCKED_S))
+
+    async def send(self, events: bytes) -> None:
+        if not events:
+            return
+        _BYTES.inc(len(events))
+        self._written += len(events) + _FRAMING_BYTES
+        self._writes.append((began := self._clock(), self._written))
+        try:
+            async with asyncio.timeout(MAX_BLOCKED_S):
+                await self._response.write(events)
+        except TimeoutError:
+            if self._transport:
+                self._transport.abort()
+            raise ConnectionResetError from None
+        self._blocked_s = self._clock() - began
+
+    def behind_s(self) -> float:
+        """How long what is written waits: buffers here can hold many seconds of a stream."""
+        taken = self._written - self._queued_bytes()
+        while self._writes and self._writes[0][1] <= taken:
+            self._writes.popleft()
+        return max(self._clock() - self._writes[0][0] if self._writes else 0.0, self._blocked_s)
+
+    def _queued_bytes(self) -> int:
+        """Those that the other end has not acknowledged."""
+        if self._transport and self._socket:
+            with contextlib.suppress(OSError, ValueError):  # closed already
+                unacknowledged = fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
+                unsent = self._transport.get_write_buffer_size()
+                return unsent + int.from_bytes(unacknowledged, sys.byteorder)
+        return 0
+
+    def _set(self, option: int, value: int) -> None:
+        if self._socket:
+            with contextlib.suppress(OSError):  # closed already, or a sandbox's kernel
+                self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
