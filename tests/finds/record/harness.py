@@ -24,6 +24,7 @@ import traceback
 import uuid
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, field
+from itertools import permutations
 from pathlib import Path
 from typing import Any, ClassVar, NoReturn, TextIO
 from urllib.parse import urlsplit
@@ -38,6 +39,12 @@ SKYWATCH = str(Path(sys.executable).with_name("skywatch"))
 LAT, LON = 50.0, 8.0
 KM_PER_DEGREE = 111.2
 REGIONS = {"all": (-25.0, 40.0), "west": (-25.0, LON), "east": (LON, 40.0)}  # by longitude
+CUTS: dict[str, Callable[[bool, bool], bool]] = {  # by whether the sender and receiver are targets
+    "cut": lambda sender, receiver: sender or receiver,
+    "mute": lambda sender, _: sender,
+    "deaf": lambda _, receiver: receiver,
+    "link": lambda sender, receiver: sender and receiver,
+}
 _RECEIVERS_PER_PROCESS = 1200
 
 
@@ -66,13 +73,14 @@ class Receiver:
     clocked: bool = True
     flush_s: float = 0.05
     delay_s: float = 0.01
+    jumps: Sequence[tuple[float, float]] = ()  # when its counter jumps, and by how many seconds
 
 
 @dataclass
 class Fault:
     """`target` is a node's name or a machine's; several may be joined by `+`."""
 
-    kind: str  # pause, kill, stop (SIGTERM), or cut (a machine from its peers)
+    kind: str  # pause, stutter, kill, stop (SIGTERM), reshard (to `target` shards), or of `CUTS`
     target: str
     at: float
     seconds: float
@@ -240,6 +248,8 @@ class Sky:
                 "sent": flight.times,
                 "frame": [row.tobytes().hex() for row in frames[-1]],
                 "error_km": np.hypot(*(flight.claim - flight.true).T),
+                "claim_lat": lat,
+                "claim_lon": lon,
             }
             tables.append(pa.table(columns))
             message, column = np.nonzero(flight.heard)
@@ -282,6 +292,8 @@ class Sky:
         message = np.append(message, np.full(others, -1))[order]
         level = np.append(level, np.full(others, 60, np.uint8))[order]
         counted_s = rng.uniform(1e3, 1e5) + heard * (1 + rng.normal(0, 2e-6))
+        for at, seconds in receiver.jumps:
+            counted_s[heard >= at] += seconds
         clock = (12e6 * (counted_s + rng.normal(0, 5e-8, len(heard)))).astype(np.int64)
         clock *= receiver.clocked
         head = np.tile(np.array([0x1A, 0x33], np.uint8), (len(heard), 1))
@@ -422,9 +434,7 @@ class _Client(threading.Thread):
     def run(self) -> None:
         while not self.done:
             with contextlib.suppress(OSError, http.client.HTTPException):
-                self._follow(
-                    urlsplit(self.cluster.api[self.gateway % len(self.cluster.api)]).netloc
-                )
+                self._follow()
             self.gateway, self.well_since = self.gateway + 1, np.inf
             time.sleep(0.05)
 
@@ -432,11 +442,8 @@ class _Client(threading.Thread):
         self.done = True
         self.join()
 
-    def _follow(self, address: str) -> None:
-        link = http.client.HTTPConnection(address, timeout=1.5)
-        if self.cluster.tls:
-            link = http.client.HTTPSConnection(address, timeout=1.5, context=self.cluster.tls)
-        with contextlib.closing(link):
+    def _follow(self) -> None:
+        with contextlib.closing(self.cluster.connect(self.gateway, 1.5)) as link:
             headers = {"Authorization": f"Bearer {self.token}"}
             headers |= {"Last-Event-ID": self.last_id} if self.last_id else {}
             link.request("GET", f"/v1/{self.route}", headers=headers)
@@ -468,6 +475,8 @@ class Cluster:
     """`skywatch up`, on loopback."""
 
     tls: ssl.SSLContext | None = None
+    outside = "127.0.0.1"  # where the nodes reach this process
+    start = np.inf  # of feeding
 
     def __init__(self, folder: Path) -> None:
         self.folder, self.dir = folder, folder / "cluster"
@@ -514,6 +523,12 @@ class Cluster:
             self._tokens[operator] = self.must("token", operator).strip()
         return self._tokens[operator]
 
+    def connect(self, gateway: int, timeout_s: float) -> http.client.HTTPConnection:
+        address = urlsplit(self.api[gateway % len(self.api)]).netloc
+        if self.tls:
+            return http.client.HTTPSConnection(address, timeout=timeout_s, context=self.tls)
+        return http.client.HTTPConnection(address, timeout=timeout_s)
+
     def look(self) -> bool:
         """Whether `status` passes. Notes the nodes' pids."""
         result = self.command("status", "--json")
@@ -542,10 +557,21 @@ class Cluster:
 
     def harm(self, fault: Fault) -> list[str]:
         """Returns once it is repaired, with the names of the nodes that it touched."""
+        if fault.kind == "reshard":
+            self.must("reshard", fault.target)
+            time.sleep(fault.seconds)
+            self.look()
+            return []
         if not (nodes := self.named(fault.target)):
             raise SetupError(f"no node or machine is named {fault.target}")
-        if fault.kind == "cut":
-            self.cut(fault.target, fault.seconds)
+        if fault.kind in CUTS:
+            self.cut(fault)
+        elif fault.kind == "stutter":
+            until = time.time() + fault.seconds
+            while time.time() < until:
+                for number, seconds in ((signal.SIGSTOP, 1.4), (signal.SIGCONT, 0.8)):
+                    self.signal(nodes, number)
+                    time.sleep(seconds)
         elif fault.kind == "pause":
             self.signal(nodes, signal.SIGSTOP)
             try:
@@ -564,7 +590,7 @@ class Cluster:
             time.sleep(0.1)
         self.command("start", node["name"], machine=node["machine"])
 
-    def cut(self, machine: str, seconds: float) -> None:
+    def cut(self, fault: Fault) -> None:
         raise SetupError("only `Machines` can be cut")
 
     def close(self) -> None:
@@ -584,6 +610,7 @@ class Machines(Cluster):
     """
 
     HOSTS: ClassVar = {f"m{i}": f"10.16.0.{i}" for i in (1, 2, 3)}
+    outside = "10.16.0.9"
 
     def __init__(self, folder: Path, cores: Sequence[str] = ()) -> None:
         super().__init__(folder)
@@ -625,15 +652,18 @@ class Machines(Cluster):
         inside = ["nsenter", "-t", str(self._pids[machine]), "-n"] if machine else []
         subprocess.run([*inside, "ip", *words.split()], check=True)
 
-    def cut(self, machine: str, seconds: float) -> None:
-        """Packets between it and its peers vanish. Feeders and clients still reach all three."""
-        paths = [(a, b) for a in self.HOSTS for b in self.HOSTS if a != b and machine in (a, b)]
+    def cut(self, fault: Fault) -> None:
+        """Packets between machines vanish. Feeders and clients still reach all three."""
+        targets, drops = fault.target.split("+"), CUTS[fault.kind]
+        paths = [
+            (a, b) for a, b in permutations(self.HOSTS, 2) if drops(a in targets, b in targets)
+        ]
         for a, b in paths:
             self._ip(
                 a,
                 f"neighbour replace {self.HOSTS[b]} dev eth0 lladdr 02:00:00:00:00:01 nud permanent",
             )
-        time.sleep(seconds)
+        time.sleep(fault.seconds)
         for a, b in paths:
             self._ip(a, f"neighbour del {self.HOSTS[b]} dev eth0")
 
@@ -670,8 +700,12 @@ def record(
     replays: int = 0,
     quiet_s: float = 6.0,
     patience_s: float = 120.0,
+    beside: Callable[[Cluster], contextlib.AbstractContextManager[Any]] | None = None,
 ) -> Record:
-    """Run the plan, wait until the streams have been well for `quiet_s`, export, and stop."""
+    """Run the plan, wait until the streams have been well for `quiet_s`, export, and stop.
+
+    `beside` is entered before feeding begins, and left after the exports.
+    """
     streams, running, done = sky.write(folder), cluster(folder), list[dict[str, Any]]()
     with contextlib.ExitStack() as stack:
         stack.callback(running.close)
@@ -686,7 +720,9 @@ def record(
             for route in ("verdicts", "alerts")
             for path in [folder / f"{route}-{operator}-{gateway}.jsonl"]
         ]
-        start = time.time() + 2.0
+        if beside:
+            stack.enter_context(beside(running))
+        start = running.start = time.time() + 2.0
         feeding, parts = [], 1 + len(streams) // _RECEIVERS_PER_PROCESS
         for part in range(parts):
             arguments = sky, streams, range(part, len(streams), parts), running.feed, start, folder
