@@ -106,7 +106,8 @@ def test_copies_up_to_ten_minutes_late_get_no_verdict_of_their_own(end_s, path, 
 
 
 def test_a_frozen_positions_late_repeats_are_not_taken_for_copies():
-    stage = Stage().fly(0, 30, frozen, frozen).fly(35, 60, frozen, frozen)
+    others = range(3, 8)
+    stage = Stage().fly(0, 30, frozen, frozen, others).fly(35, 60, frozen, frozen, others)
     verdicts = hold(stage, 20, 40, 50, frozen, frozen).run()
     assert [round(v["time"] - T0, 1) for v in late(verdicts)] == np.arange(30, 35, 0.5).tolist()
 

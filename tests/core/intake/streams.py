@@ -51,7 +51,7 @@ def flushed(heard, every_s=0.05):
 def frames_of(server_time, clock, data=None, receiver=0, addresses=None):
     """In the order that the server saw them. Each `id` is the frame's place in the arguments.
 
-    By default they are positions from eight aircraft in turn.
+    By default they are positions from eight aircraft in turn, each unlike its aircraft's last.
     """
     frames = np.zeros(len(server_time), FRAME)
     frames["id"], frames["server_time"], frames["clock"] = range(len(frames)), server_time, clock
@@ -60,8 +60,8 @@ def frames_of(server_time, clock, data=None, receiver=0, addresses=None):
         frames["data"][:, : len(data)] = list(data)
     else:
         addresses = 0x4CA000 + frames["id"] % 8 if addresses is None else addresses
-        distinct, each = np.unique(np.broadcast_to(addresses, len(frames)), return_inverse=True)
-        frames["data"] = np.array([list(position(address)) for address in distinct.tolist()])[each]
+        kinds, each = np.unique(addresses * 64 + frames["id"] % 61, return_inverse=True)
+        frames["data"] = np.array([list(position(*divmod(k, 64))) for k in kinds.tolist()])[each]
     return frames[np.argsort(server_time, kind="stable")]
 
 

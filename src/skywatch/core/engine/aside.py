@@ -108,8 +108,7 @@ def _answer(
         verdict = verdicts.begin(message, sky.copies, kind, math.nan, out)
         verdict.seq, verdict.outvoted = aircraft.next_seq, True
         verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
-        entry = work.entries[0]
-        chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, message.turn, tick.now, entry)
+        chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, tick.now, work.entries[0])
         aircraft.next_seq += 1
         aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
     message.role = Role.ANSWERED.value

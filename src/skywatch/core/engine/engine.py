@@ -13,6 +13,7 @@ from skywatch.core.engine.context import Tick, feeds_of, new_output, new_work
 from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.panel import new_scratch
 from skywatch.core.engine.grouping import group
+from skywatch.core.engine.identity.marks import MOST_AT_ONCE
 from skywatch.core.engine.listening import Listening
 from skywatch.core.engine.naming import vote
 from skywatch.core.engine.outcome import Outcome
@@ -20,14 +21,15 @@ from skywatch.core.engine.resuming import take_up
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.samples import Samples, Training
 from skywatch.core.engine.snapshot import Keep, Snapshot
-from skywatch.core.engine.state import MAX_COPIES
+from skywatch.core.engine.state import MAX_COPIES, SETTLE_S
 from skywatch.core.engine.visit import visit
 from skywatch.core.engine.wording import describe
-from skywatch.core.intake.records import EXCESS, Batch
+from skywatch.core.intake.records import BACKLOG, EXCESS, Batch
 from skywatch.core.model.model import ENGINE_VERSION, Model
 
 _LEAST_GROWTH = 64  # messages
 _CROWDED = 32  # open messages of one aircraft, as in a flood
+_MOSTLY = 0.5
 _SHRINK_AFTER_TICKS = 300
 
 
@@ -39,7 +41,7 @@ class Engine:
     def __init__(self) -> None:
         self.listening = Listening()
         self._roster = Roster()
-        self._oversized_ticks = 0
+        self._oversized_ticks, self._now = 0, 0.0
         self._model: Model | None = None
         self._scratch = new_scratch()
         self._work = new_work(0)
@@ -54,6 +56,7 @@ class Engine:
         `issued` is the wall clock.
         """
         self._use(model)
+        self._now = now
         self.listening.update(batch.uptimes, len(model.clocks))
         tick = Tick(
             float(now), float(issued), model.sites.places, model.clocks, self._feeds,
@@ -81,7 +84,7 @@ class Engine:
         return self._roster.open_messages
 
     def snapshot(self) -> Snapshot:
-        return snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans)
+        return snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans, self._now)
 
     @classmethod
     def restore(cls, parts: Iterable[Snapshot], keep: Keep = _everything) -> Self:
@@ -116,14 +119,19 @@ class Engine:
     def _group(self, receptions: Array, tick: Tick) -> None:
         if (excess := receptions["flags"] & EXCESS).any():
             receptions = receptions.compress(excess == 0)
-        roster, cursors, done = self._roster, self._work.cursors, 0
+        roster, done = self._roster, 0
         slots, count = roster.slots_for(receptions["head"]), len(receptions)
         sampled = roster.sky.aircraft["open"][slots[::64]]
-        if sampled.sum() > _CROWDED * len(sampled):  # so that each long list is fetched once
+        late = receptions["server_time"][::64] - receptions["lag_s"][::64] < tick.now - SETTLE_S
+        late |= receptions["flags"][::64] & BACKLOG != 0
+        # So that each long list of messages, or each page of history, is fetched once.
+        if sampled.sum() > _CROWDED * len(sampled) or late.sum() > _MOSTLY * len(late):
             order = np.argsort(slots, kind="stable")
             receptions, slots = receptions.take(order), slots[order]
-        while (done := group(roster.sky, receptions, slots, done, tick, cursors)) < count:
+        while (done := group(roster.sky, receptions, slots, done, tick, self._work)) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
+            if roster.sky.spare_marks[0] < MOST_AT_ONCE:
+                roster.sweep_marks(tick.now)
 
     def _name(self, squitters: Array, now: float) -> None:
         order = np.lexsort([squitters[name] for name in ("body", "receiver", "server_time")])

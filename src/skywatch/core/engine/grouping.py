@@ -7,10 +7,11 @@ import math
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine import dating, pools
-from skywatch.core.engine.context import BLOCK, Tick
-from skywatch.core.engine.matching import SURPLUS, match
+from skywatch.core.engine.context import BLOCK, Tick, Work
+from skywatch.core.engine.history import chains
+from skywatch.core.engine.identity.matching import match, own_copy
+from skywatch.core.engine.identity.repeats import SURPLUS
 from skywatch.core.engine.ordering import GATHERING_S
-from skywatch.core.engine.repeats import raise_turn
 from skywatch.core.engine.state import (
     BLANK_MESSAGE,
     MAX_COPIES,
@@ -21,20 +22,21 @@ from skywatch.core.engine.state import (
 )
 from skywatch.core.engine.warming import warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
-from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, TURN
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
 
 _SLIGHT_S = 0.05  # a message in line with three witnesses needs no visit for less
 
 
 @kernel
-def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, cursors: Array) -> int:
+def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, work: Work) -> int:
     """Take in receptions from the `first` on. Returns the row at which room or rows ran out."""
     feeds = tick.feeds
+    chains.close_pages(work.opened)
     for row in range(first, len(receptions)):
         if not pools.has_room(sky):
             return row
         if row % BLOCK == 0:
-            warm_receptions(sky, receptions[row:], slots[row : row + BLOCK], cursors)
+            warm_receptions(sky, receptions[row:], slots[row : row + BLOCK], work.cursors)
         reception = receptions[row]
         if is_marker(reception.clock):
             continue  # a relayed result, not a transmission
@@ -44,18 +46,17 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, cur
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
         sent, spread_s = dating.sent_at(reception, feeds)
         aircraft = sky.aircraft[slots[row]]
-        index, held, turn, has_equal = match(aircraft, sky, reception, sent, spread_s, tick)
+        index, moment, repeat = match(aircraft, sky, reception, sent, spread_s, tick, work)
         if index == SURPLUS:
             continue
         if index == NONE:
             index = _open(aircraft, sky, reception, tick.now)
+            sky.messages[index].moment, sky.messages[index].repeat = moment, repeat
         message = sky.messages[index]
-        if turn > 1 or has_equal:
-            message.has_equal |= has_equal
-            raise_turn(aircraft, message, turn)
+        held = own_copy(message, sky.copies, reception) != NONE
         wanted = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < MAX_COPIES:
-            _join(message, sky, reception, flags % TURN + TURN * (turn - 1))
+            _join(message, sky, reception, flags)
             message.share = max(message.share, share)
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time

@@ -34,6 +34,8 @@ def issue_late(
 
     verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)
     aircraft.late_verdicts += 1
+    if not outvoted:
+        aircraft.last_heard = max(aircraft.last_heard, min(claim.time, message.first_seen))
     verdict.late, verdict.late_number, verdict.outvoted = True, aircraft.late_verdicts, outvoted
     verdict.seq = UNTOLD if misdated else hindsight.after_seq(gap)
     verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
@@ -43,4 +45,4 @@ def issue_late(
         incidents.follow(aircraft.incident, verdict, offset_km, Reason.JUMP.value, tick.issued, out)
     elif kind == Verdict.SUSPECT.value:  # the suspects either side opened its incident
         verdict.incident = aircraft.incident.began
-    chains.remember(sky, aircraft, chain, verdict, message.turn, tick.now, work.entries[0])
+    chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])

@@ -127,8 +127,6 @@ def fix_time(sky: Sky, aircraft: Record, message: Record, open_: Array, tick: Ti
             elif rough:
                 claim.time = later.claim.time
     claim.time = max(claim.time, aircraft.last_time + 0.001)
-    if message.spread_s < UNKNOWN_AGE_S:
-        aircraft.last_dated = claim.time
 
 
 @inner

@@ -10,6 +10,7 @@ import numpy as np
 
 from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.identity.marks import MOST_AT_ONCE
 from skywatch.core.engine.state import MAX_COPIES, NONE, Sky
 
 _SMALLEST: Final = 8
@@ -35,7 +36,8 @@ def unused_rows(sky: Sky) -> int:
 @inner
 def has_room(sky: Sky) -> bool:
     """For one more reception, whatever it needs."""
-    return bool(sky.spare_messages[0] and unused_rows(sky) >= MAX_COPIES)
+    markable = sky.spare_marks[0] >= MOST_AT_ONCE
+    return bool(sky.spare_messages[0] and unused_rows(sky) >= MAX_COPIES and markable)
 
 
 @inner

@@ -9,7 +9,8 @@ Messages keep their order of arrival unless the copies prove another. There are 
 A clock can jump, and a slow or young track can seem to run backwards. So lone copies need two signs
 that agree, unless one receiver heard both or their track is steady.
 
-A message from a backlog that no clock dates has only a latest possible time.
+A message from a backlog that no clock dates has only a latest possible time. It takes a `seq` only
+with proof that it follows the last numbered message.
 """
 
 import math
@@ -31,6 +32,7 @@ _CLEAR_S = 0.15  # less is lost in the noise of a time or a place
 _FAR_S = 0.25
 _STILL_GOING_S = 2.0  # an aircraft judged this lately is being heard live
 _WAITING_S = 5.0  # the same, allowing for later messages that are waiting after a gap
+_ONE_SWEEP_S = 1e-4
 _TWIN_S = 0.25  # a message this close to the last is another aircraft's, with the same address
 _LATENCY_S = 1.5  # how far back an honest position may step
 _NEXT_COUNTS = 1 << 36  # a minute or more on any real counter, which a random one seldom hits
@@ -87,14 +89,14 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
 
 
 @inner
-def is_passed(aircraft: Record, message: Record) -> bool:
+def is_passed(aircraft: Record, message: Record, copies: Array) -> bool:
     """Whether a later message seems to have its `seq`. A mistake costs only a late verdict."""
     apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
+    if message.spread_s >= UNKNOWN_AGE_S:
+        return bool(aircraft.next_seq > 1 and not _is_shown_next(aircraft, message, copies))
     plausible = apart_s > -SETTLE_S and not lead_s < -_WAITING_S  # or the counter has restarted
     if plausible and _follows(message.stamp, aircraft.last_stamp):
         return False
-    if message.spread_s >= UNKNOWN_AGE_S:
-        return _is_old(lead_s, message.claim.time - aircraft.last_dated)
     spread_s = message.spread_s + aircraft.last_spread_s
     rough = _is_rough(apart_s, spread_s)
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
@@ -120,6 +122,22 @@ def is_passed(aircraft: Record, message: Record) -> bool:
 
 
 @inner
+def note_last_copies(aircraft: Record, message: Record, copies: Array) -> None:
+    aircraft.last_count = min(message.count, len(aircraft.last_copies))
+    for place in range(aircraft.last_count):
+        aircraft.last_copies[place] = copies[message.copies + place]
+
+
+@inner
+def note_further_copy(aircraft: Record, reception: Record) -> None:
+    """Of the last numbered message, which is closed. What follows it in its stream came later."""
+    copy = aircraft.last_copies[min(aircraft.last_count, len(aircraft.last_copies) - 1)]
+    aircraft.last_count = min(aircraft.last_count + 1, len(aircraft.last_copies))
+    copy.id, copy.receiver, copy.connection = reception.id, reception.receiver, reception.connection
+    copy.heard, copy.lag_s = reception.server_time, 0.0
+
+
+@inner
 def is_after_last(aircraft: Record, message: Record) -> bool:
     """Whether its time or its place puts it clearly after the last numbered message."""
     apart_s = message.claim.time - aircraft.last_time
@@ -129,14 +147,21 @@ def is_after_last(aircraft: Record, message: Record) -> bool:
 
 
 @inner
-def _is_old(lead_s: float, room_s: float) -> bool:
-    """For a message of unknown age, which came `room_s` after the aircraft was last heard live.
+def _is_shown_next(aircraft: Record, message: Record, copies: Array) -> bool:
+    """For a message of unknown age. Its place counts only within a backlog: aircraft circle."""
+    for copy in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
+        for last in aircraft.last_copies[: aircraft.last_count]:
+            if (copy.receiver, copy.connection) == (last.receiver, last.connection):
+                return _came_before(last, copy)
+    just_ahead = aircraft.last_spread_s >= UNKNOWN_AGE_S and _FAR_S < message.lead_s < _WAITING_S
+    return just_ahead or _follows(message.stamp, aircraft.last_stamp)
 
-    One further ahead than the aircraft could have flown by then is from before a turn.
-    """
-    if math.isnan(lead_s):
-        return room_s < _STILL_GOING_S
-    return lead_s < -_CLEAR_S or lead_s > 1.2 * room_s + _STILL_GOING_S
+
+@inner
+def _came_before(copy: Record, other: Record) -> bool:
+    """On one connection. Ids follow commits, and a large backlog's come after the next sweep's."""
+    later_s = other.heard + other.lag_s - (copy.heard + copy.lag_s)
+    return bool(later_s > 0.0 if abs(later_s) > _ONE_SWEEP_S else copy.id < other.id)
 
 
 @inner
@@ -152,7 +177,7 @@ def _by_one_receiver(
         for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
             if own.receiver == others.receiver:
                 counted_s = others.reading_s - own.reading_s
-                one_stream, sooner = own.connection == others.connection, own.id < others.id
+                one_stream, sooner = own.connection == others.connection, _came_before(own, others)
                 if abs(counted_s - apart_s) < slack_s:
                     weight = 2 if one_stream and sooner == (counted_s > 0.0) else 1
                     before += weight * (counted_s > 0.0)

@@ -6,7 +6,6 @@ from skywatch.base.jit import Array, kernel
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.history.pages import ENTRY
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.engine.position import cpr
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.state import NONE, Sky
 
@@ -30,10 +29,9 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
         aircraft.late_verdicts = max(aircraft.late_verdicts, verdict.late_number)
         chain = chains.DOUBTFUL if verdict.outvoted else chains.LATE
         if not (verdict.late or verdict.outvoted):
-            chain, route, body = chains.NUMBERED, aircraft.route, np.int64(verdict.body)
+            chain, route = chains.NUMBERED, aircraft.route
             aircraft.last_seq, aircraft.last_issued, aircraft.lost = verdict.seq, issued, False
-            aircraft.last_time = aircraft.last_dated = aircraft.last_heard = verdict.time
-            aircraft.last_body[cpr.is_odd(int(body))] = body
+            aircraft.last_time = aircraft.last_heard = verdict.time
             route.lat, route.lon = verdict.route_lat, verdict.route_lon
             route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
-        chains.remember(sky, aircraft, chain, verdict, 1, issued, entries[0])
+        chains.remember(sky, aircraft, chain, verdict, issued, entries[0])

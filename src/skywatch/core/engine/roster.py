@@ -8,6 +8,7 @@ from skywatch.core.engine import pools
 from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.departed import Departed
 from skywatch.core.engine.history.pages import FEWEST_ENTRIES, PAGE
+from skywatch.core.engine.identity import marks
 from skywatch.core.engine.incidents import LEAST_OFFSET_KM
 from skywatch.core.engine.ledger import LEDGER
 from skywatch.core.engine.state import AIRCRAFT, GONE, MESSAGE, NONE, ROUTE, Sky
@@ -16,7 +17,7 @@ from skywatch.core.engine.track_state import TRACK
 _ENTRY = np.dtype([("address", "i4"), ("slot", "i4")], align=True)
 _BLANK_AIRCRAFT, _BLANK_TRACK = np.zeros(1, AIRCRAFT), np.zeros(1, TRACK)
 _BLANK_AIRCRAFT["newest"], _BLANK_AIRCRAFT["pages"], _BLANK_AIRCRAFT["lost"] = NONE, NONE, True
-_BLANK_AIRCRAFT["last_stamp"]["receiver"] = _BLANK_AIRCRAFT["last_stamps"]["receiver"] = NONE
+_BLANK_AIRCRAFT["last_stamp"]["receiver"] = NONE
 for _name in ROUTE.names or ():
     _BLANK_AIRCRAFT["route"][_name] = np.nan
 _SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking
@@ -24,6 +25,7 @@ _SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking
 
 class Roster:
     def __init__(self) -> None:
+        table, spare_marks = marks.table_of(np.zeros(0, marks.MARK))
         self.sky = Sky(
             aircraft=np.zeros(0, AIRCRAFT),
             tracks=np.zeros((0, 2), TRACK),
@@ -35,6 +37,8 @@ class Roster:
             spare_pages=np.zeros(1, np.int32),
             spare_messages=np.zeros(1, np.int32),
             spare_copies=pools.no_spare_copies(),
+            marks=table,
+            spare_marks=spare_marks,
         )
         self._index = np.full(1, NONE, _ENTRY)  # open addressing
         self._present = 0
@@ -98,6 +102,12 @@ class Roster:
         if pools.unused_rows(sky) < copy_rows:
             self.sky = self.sky._replace(copies=_extended(sky.copies, copy_rows + len(sky.copies)))
 
+    def sweep_marks(self, now: float, more: Array | None = None) -> None:
+        """Drop those that have lapsed, add these, and make room."""
+        kept = marks.current(self.sky.marks, now)
+        table, spare = marks.table_of(kept if more is None else np.concatenate([kept, more]))
+        self.sky = self.sky._replace(marks=table, spare_marks=spare)
+
     def reserve_pages(self, pages: int) -> None:
         if self.sky.spare_pages[0] < pages:
             pool, spare = _grown(self.sky.pages, self.sky.spare_pages, pages)
@@ -125,7 +135,7 @@ class Roster:
         recent = ledger[ledger["last_time"] > 0]
         slots = self.admit(recent["aircraft"])
         aircraft = self.sky.aircraft
-        for name in ("last_time", "last_dated", "last_heard", "last_judged"):
+        for name in ("last_time", "last_heard", "last_judged"):
             aircraft[name][slots] = recent["last_time"]
         aircraft["last_issued"][slots] = recent["last_issued"]
         aircraft["last_seq"][slots] = recent["next_seq"] - 1

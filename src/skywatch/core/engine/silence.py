@@ -45,7 +45,8 @@ def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
         incidents.abandon(aircraft, address, out)
     if aircraft.open:
         return math.inf
-    if now < aircraft.last_judged + chains.KEPT_S:
-        return float(aircraft.last_judged + chains.KEPT_S)
+    remembered_until = max(aircraft.last_judged + chains.KEPT_S, aircraft.registered_until)
+    if now < remembered_until:
+        return float(remembered_until)
     chains.forget(sky, aircraft)
     return GONE

@@ -9,6 +9,7 @@ from skywatch.base.jit import Array, kernel
 from skywatch.base.records import runs
 from skywatch.core.engine import pools
 from skywatch.core.engine.history.pages import PAGE
+from skywatch.core.engine.identity import marks
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.state import MESSAGE, NONE, Sky
 
@@ -28,9 +29,10 @@ class Snapshot(NamedTuple):
     messages: Array  # each aircraft's in turn, newest first
     copies: Array  # each message's in turn, in order of arrival
     pages: Array  # each aircraft's chains in turn, newest first
+    marks: Array  # in the order of their keys
 
 
-def take(roster: Roster, engine: str, spans: Array) -> Snapshot:
+def take(roster: Roster, engine: str, spans: Array, now: float) -> Snapshot:
     sky = roster.sky
     slots = np.flatnonzero(sky.addresses != NONE)
     messages = np.zeros(roster.open_messages, MESSAGE)
@@ -41,9 +43,10 @@ def take(roster: Roster, engine: str, spans: Array) -> Snapshot:
     has_track = sky.tracks["generation"][slots] != 0
     rows, columns = np.nonzero(has_track)
     tracks = np.take(sky.tracks.reshape(-1), 2 * slots[rows] + columns)
+    kept = marks.current(sky.marks, now)
     return Snapshot(
         engine, roster.ledger(), roster.departed.rows(), spans.copy(), aircraft, sky.due[slots],
-        has_track, tracks, messages, copies, pages,
+        has_track, tracks, messages, copies, pages, kept.take(np.argsort(kept["key"])),
     )  # fmt: skip
 
 
@@ -58,6 +61,7 @@ def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
     copies = snapshot.copies[np.repeat(kept_messages, snapshot.messages["count"])]
     slots = roster.admit(snapshot.ledger["aircraft"][kept])
     roster.reserve(len(messages), pools.most_rows(len(messages), len(copies)))
+    roster.sweep_marks(0.0, snapshot.marks.compress(keep(marks.addresses_of(snapshot.marks))))
     sky = roster.sky
     sky.aircraft[slots], sky.due[slots] = snapshot.aircraft[kept], snapshot.due[kept]
     rows, columns = np.nonzero(snapshot.has_track[kept])

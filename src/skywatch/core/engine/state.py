@@ -11,7 +11,7 @@ import numpy as np
 
 from skywatch.base.cache import whole_lines
 from skywatch.base.jit import Array, inner
-from skywatch.core.engine.copies import CLAIM
+from skywatch.core.engine.copies import CLAIM, COPY
 from skywatch.core.engine.history.pages import CURSOR
 from skywatch.core.engine.track_state import INCIDENT, SHARING, STILL, STRAYS
 
@@ -32,15 +32,14 @@ SURE_S: Final = 0.2
 
 
 class Role(IntEnum):
-    """What an open message is waiting for. `triage` explains the middle four."""
+    """What an open message is waiting for. `triage` explains the middle three."""
 
     UNSORTED = 0
     IN_LINE = 1
-    COPY = 2
-    PASSED = 3
-    CONTESTED = 4
-    ANSWERED = 5  # it has its late or outvoted verdict
-    CLOSED = 6
+    PASSED = 2
+    CONTESTED = 3
+    ANSWERED = 4  # it has its late or outvoted verdict
+    CLOSED = 5
 
 
 ROUTE = np.dtype([(name, "f4") for name in ("lat", "lon", "true_lat", "true_lon")], align=True)
@@ -78,7 +77,7 @@ MESSAGE = whole_lines(
         ("corroborated", "?"),  # it has a second witness
         ("judged", "?"),  # it has a seq in its own right
         ("clocked", "?"),  # a steady counter dates it
-        ("has_equal", "?"),  # another message with its bytes has been open beside it
+        ("repeat", "?"),  # another message had its bytes
         ("claim", CLAIM),  # all but the time is NaN until it fits a track or is decoded
         ("witness", "i4"),  # the first and the second
         ("second", "i4"),
@@ -88,7 +87,6 @@ MESSAGE = whole_lines(
         ("verdict", "u1"),
         ("count_judged", "u2"),
         ("hurried", "?"),  # it followed its track's last sooner than a transponder can
-        ("turn", "u1"),  # at least this many messages had its bytes
         ("prompt", "?"),  # some copy of it is no backlog
         ("generation", "u4"),  # of that track
         ("seq", "u4"),
@@ -98,7 +96,6 @@ MESSAGE = whole_lines(
         ("miss", "f4"),
         ("fit", "i1"),
         ("steady", "?"),  # it continues a track whose heading leaves no doubt
-        ("unique", "?"),  # it is known to be no copy of another message
         ("count_sorted", "u2"),  # how many copies it had when its role was last decided
         ("overtaken", "?"),  # a message that arrived after it has a seq
         ("dissents", "?"),  # it does not simply continue the crowd's track
@@ -107,6 +104,7 @@ MESSAGE = whole_lines(
         ("earliest", "f8"),  # time of sending that any copy has suggested
         ("first_seen", "f8"),  # the least `server_time` of its copies
         ("stamp", STAMP),
+        ("moment", "i8"),  # in the register of its bytes, or NONE
         ("fitted", "u4"),  # 1 more than its aircraft's `last_seq` at its last `fit`; 0 if redated
     ]
 )
@@ -121,18 +119,14 @@ AIRCRAFT = whole_lines(
         ("open", "i8"),
         ("open_bits", "i8"),  # `bit_of` each open message, to spare a search of them
         ("hovering", "?"),
-        ("moving", "?"),  # neither, until a track shows which
-        ("repeated", "i8", 2),  # by parity: the last body that it was seen to keep sending
+        ("registered_until", "f8"),  # when the last register of its bytes lapses
         ("last_time", "f8"),  # of the last message that took a seq in its own right
-        ("last_dated", "f8"),  # the same, leaving out those of unknown age
         ("last_spread_s", "f8"),
         ("last_stamp", STAMP),
         ("last_issued", "f8"),
         ("last_heard", "f8"),
         ("latest_seen", "f8"),  # the greatest `first_seen` of any message with a seq
         ("last_judged", "f8"),  # the engine's time at its last verdict of any kind
-        ("last_body", "i8", 2),  # by parity
-        ("last_stamps", STAMP, 2),
         ("last_seq", "u4"),
         ("last_generation", "u4"),
         ("crowd_at", "f8"),  # the engine's time when the crowd last heard it
@@ -142,6 +136,7 @@ AIRCRAFT = whole_lines(
         ("next_seq", "u4"),
         ("main_generation", "u4"),  # of the track that the crowd last heard
         ("callsign", "i8"),
+        ("last_count", "u1"),  # of `last_copies`
         ("last_strong", "?"),  # its last message had three witnesses
         ("corroborated", "?"),  # some message of it had two witnesses
         ("lost", "?"),
@@ -150,6 +145,7 @@ AIRCRAFT = whole_lines(
         ("sharing", SHARING),
         ("incident", INCIDENT),
         ("strays", STRAYS),
+        ("last_copies", COPY, 6),  # of the last message that took a seq in its own right
         ("pages", "i4", 3),  # the newest of each chain of its history
         ("cursors", CURSOR, 3),
         # An ordinary message needs nothing after the first cursor.
@@ -177,6 +173,8 @@ class Sky(NamedTuple):
     spare_pages: Array
     spare_messages: Array  # a count, then that many free rows of the pool
     spare_copies: Array  # free blocks
+    marks: Array  # MARK table
+    spare_marks: Array  # how many more it may take
 
 
 @inner
@@ -186,9 +184,8 @@ def bit_of(value: int) -> int:
 
 
 BLANK_MESSAGE = np.zeros(1, MESSAGE)
-for _name in ("witness", "second", "third", "track", "fit"):
+for _name in ("witness", "second", "third", "track", "fit", "moment"):
     BLANK_MESSAGE[_name] = NONE
-BLANK_MESSAGE["turn"] = 1
 BLANK_MESSAGE["rank"] = BLANK_MESSAGE["earliest"] = BLANK_MESSAGE["first_seen"] = np.inf
 for _name in CLAIM.names or ():
     BLANK_MESSAGE["claim"][_name] = np.nan

@@ -3,7 +3,6 @@
 | role | it is | what becomes of it |
 | --- | --- | --- |
 | IN_LINE | none of the below | judged in order, then settled |
-| COPY | more copies of a message that is already closed | dropped |
 | PASSED | sent before a message that has its `seq` | a late verdict |
 | CONTESTED | one or two receivers' word against the crowd | an outvoted verdict |
 
@@ -13,7 +12,7 @@ A role holds only until the verdict, since the next copy may date or bear out a 
 import math
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import ordering, outvoting, precedence, repeats
+from skywatch.core.engine import ordering, outvoting, precedence
 from skywatch.core.engine.context import Work
 from skywatch.core.engine.history import chains, hindsight
 from skywatch.core.engine.position import tracks as tracking
@@ -85,9 +84,7 @@ def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) 
     if message.fitted != aircraft.last_seq + 1:
         tracking.fit(tracks, message)
         message.fitted = aircraft.last_seq + 1
-    if repeats.is_copy(sky, slot, message, line, now, work):
-        return Role.COPY.value
-    if message.turn > 1:  # a position that is sent again says nothing of when
+    if message.repeat:  # a position that is sent again says nothing of when
         message.lead_s, message.steady = math.nan, False
     if _is_forgotten(aircraft, message, now) or _is_passed(sky, aircraft, message, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
@@ -109,20 +106,16 @@ def _is_forgotten(aircraft: Record, message: Record, now: float) -> bool:
         last_time = aircraft.last_time
     else:
         return False
-    undated = message.spread_s >= UNKNOWN_AGE_S and aircraft.next_seq > 1
-    return bool(undated or message.claim.time < last_time + _MISDATED_S)
+    return bool(message.claim.time < last_time + _MISDATED_S)
 
 
 @inner
 def _is_passed(sky: Sky, aircraft: Record, message: Record, work: Work) -> bool:
     """With no counter to date it, a message off the track may be from before a turn or a jump."""
-    if message.overtaken or precedence.is_passed(aircraft, message):
+    if message.overtaken or precedence.is_passed(aircraft, message, sky.copies):
         return True
-    if message.clocked or not math.isnan(message.lead_s):
+    if message.clocked or message.spread_s >= UNKNOWN_AGE_S or not math.isnan(message.lead_s):
         return False
-    undated = message.spread_s >= UNKNOWN_AGE_S
-    if undated and not tracking.is_reachable(aircraft, message):
-        return True
     heard = message.claim.time - aircraft.last_time < SETTLE_S
-    doubtful = undated or (heard and message.fit == NONE and not message.corroborated)
+    doubtful = heard and message.fit == NONE and not message.corroborated
     return doubtful and hindsight.find_gap(sky.pages, aircraft, message, work).on_path

@@ -9,11 +9,10 @@ that, and is tested at once.
 import math
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.engine import aside, ordering, outvoting, pools, silence, triage
+from skywatch.core.engine import aside, ordering, outvoting, pools, precedence, silence, triage
 from skywatch.core.engine.context import BLOCK, Output, Tick, Work
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.judging import judge
-from skywatch.core.engine.position import cpr
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.settling import settle
 from skywatch.core.engine.state import GONE, NONE, SETTLE_S, Role, Sky, bit_of
@@ -38,7 +37,6 @@ def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> int:
 def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     """Returns when the aircraft is next due."""
     messages, line = sky.messages, work.line[: sky.aircraft[slot].open]
-    chains.close_pages(work.opened)
     triage.line_up(sky.aircraft[slot], messages, line)
     count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick.now, work)
     all_in_line = count == len(line)
@@ -98,21 +96,20 @@ def _take_turn(
         return wait_until
     aircraft.corroborated |= message.corroborated
     verdict, entry = out.verdicts[row], work.entries[0]
-    chains.remember(sky, aircraft, chains.NUMBERED, verdict, message.turn, tick.now, entry)
+    chains.remember(sky, aircraft, chains.NUMBERED, verdict, tick.now, entry)
     outvoting.note_numbered(aircraft, tracks, message, tick.now)
     _note_last(aircraft, message, tick.issued)
+    precedence.note_last_copies(aircraft, message, sky.copies)
     return 0.0
 
 
 @inner
 def _note_last(aircraft: Record, message: Record, issued: float) -> None:
-    odd = cpr.is_odd(message.body)
     aircraft.last_seq, aircraft.next_seq = message.seq, message.seq + 1
     aircraft.last_time, aircraft.last_spread_s = message.claim.time, message.spread_s
     aircraft.last_issued, aircraft.last_generation = issued, message.generation
     aircraft.last_heard = max(aircraft.last_heard, message.first_seen)
     aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
-    aircraft.last_body[odd], aircraft.last_stamps[odd] = message.body, message.stamp
     aircraft.last_stamp, aircraft.last_strong = message.stamp, message.third != NONE
     aircraft.lost = False
 
@@ -133,6 +130,8 @@ def _settle(
     if which != NONE and message.count_judged < min(message.count, outvoting.CROWD):
         outvoting.note_hearers(sky.tracks[slot, which].crowd, message)
     settle(sky, slot, open_[place], tick, work, out)
+    if message.seq == sky.aircraft[slot].last_seq:
+        precedence.note_last_copies(sky.aircraft[slot], message, sky.copies)
     message.role = Role.CLOSED.value
     for later in range(place + 1, len(open_)):
         open_[later - 1] = open_[later]

@@ -18,7 +18,6 @@ from skywatch.core.intake.records import (
     EXCESS,
     GPS_CLOCK,
     HEARSAY,
-    TURN,
     YOUNG,
 )
 
@@ -137,7 +136,7 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
         impose(feed.quarantine, Reason.ADDRESS_FLOOD, time)
         feed.seen.time = time
         return EXCESS
-    turn = 1
+    turn = 0
     if reading_s != -1.0:
         turn = _count(frame, feed, sighting, reading_s)
         rate.note_step(feed.rate, reading_s - sighting.reading_s)
@@ -145,13 +144,13 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
     flags = floods.admit_copy(feed.seen, sighting, time)
     if flags == EXCESS:
         impose(feed.quarantine, Reason.COPY_FLOOD, time)
-    return flags | TURN * (turn - 1)
+    return flags | turn
 
 
 @inner
 def _count(frame: Record, feed: Record, sighting: Record, reading_s: float) -> int:
     if is_marker(frame.clock):
-        return 1
+        return 0
     last, body = sighting.last[frame.data[6] >> 2 & 1], big_endian(frame.data, 4, 11)
     believed_s = math.nan if feed.rate.wrong or feed.drift.wrong else reading_s
     is_next = feed.seen.address == sighting.key & 0xFFFFFF

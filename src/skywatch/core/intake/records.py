@@ -54,7 +54,7 @@ GPS_CLOCK: Final = 2
 BACKLOG: Final = 4
 """The copy came in a burst after a stall. Unless it is CLOCKED, its age is unknown."""
 HEARSAY: Final = 8
-"""Not this site's own radio: an MLAT or UAT marker, or one of several merged radios."""
+"""Not this site's own radio: an MLAT or UAT marker, one of several merged radios, or an echo."""
 YOUNG: Final = 16
 """Its connection is new, and may have sent no prompt frame yet, so `lag_s` may be too short."""
 EXCESS: Final = 32

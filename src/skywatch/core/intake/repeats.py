@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Record, inner
-from skywatch.core.intake.records import MOST_TURNS
+from skywatch.core.intake.records import HEARSAY, MOST_TURNS, TURN
 
 SAME_S: Final = 0.2
 """Half the least interval between two messages."""
@@ -33,23 +33,28 @@ LAST_SENT = np.dtype(
 
 @inner
 def count(last: Record, feed: Record, body: int, time: float, reading_s: float, next_: bool) -> int:
-    """Take in a position, and return its turn. `next_` if the feed's last had its address too."""
-    turn, doubled = 1, False
+    """Take in a position. `next_` if the feed's last had its address too.
+
+    Returns the flags for its turn, and HEARSAY if it only echoes the last.
+    """
+    turn, doubled, echo = 1, False, False
     if body == last.body:
         waited_s, step_s = time - last.time, reading_s - last.reading_s
         counted = abs(step_s) < waited_s + _LONGEST_BURST_S
         if last.connection != feed.connections:  # it may be sending the same frames again
             turn += last.turn * (counted and step_s >= SAME_S)
         elif counted:
-            turn = last.turn + (abs(step_s) >= SAME_S)
+            echo = abs(step_s) < SAME_S
+            turn = last.turn + (not echo)
         elif waited_s >= _LATER_SWEEP_S:
             turn = last.turn + 1
         else:
             # A burst holds true repeats now and then. A decoder's echo comes straight after its
             # original, and merged radios double much of what they hear.
             doubled = not next_ and last.turn == 1
-            turn = last.turn + (not next_ and feed.doubling < _ECHOING)
+            echo = next_ or feed.doubling >= _ECHOING
+            turn = last.turn + (not echo)
     feed.doubling += (doubled - feed.doubling) / _ECHO_MEMORY
     last.body, last.time, last.reading_s = body, time, reading_s
     last.turn, last.connection = min(turn, MOST_TURNS), feed.connections
-    return int(last.turn)
+    return int(TURN * (last.turn - 1) + HEARSAY * echo)

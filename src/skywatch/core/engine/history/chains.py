@@ -27,9 +27,7 @@ _MOST_PAGES: Final = 256  # room for several aircraft on one address
 _MOST_DOUBTFUL_PAGES: Final = 24  # one aircraft's ten minutes, twice over
 MOST_ENTRIES: Final = _MOST_PAGES * paging.MOST_ENTRIES
 
-OPENED = np.dtype(
-    [("page", "i4"), ("count", "i4"), ("entries", paging.ENTRY, paging.MOST_ENTRIES)], align=True
-)
+OPENED = np.dtype([("page", "i4"), ("entries", paging.ENTRY, paging.MOST_ENTRIES)], align=True)
 
 # An entry's `standing`. Each one from CLEAN up stands for one of these resolutions.
 UNDECODED, DECODED, SUSPECT, CLEAN = range(4)
@@ -50,12 +48,12 @@ def body_of(key: int) -> int:
 
 @inner
 def remember(
-    sky: Sky, aircraft: Record, chain: int, verdict: Record, turn: int, now: float, entry: Record
+    sky: Sky, aircraft: Record, chain: int, verdict: Record, now: float, entry: Record
 ) -> None:
     """Add a message by its first verdict. `entry` is scratch space."""
     cursor = aircraft.cursors[chain]
     entry.key, entry.time = key_of(verdict.head, verdict.body), verdict.time
-    entry.seq, entry.turn = 0 if verdict.late else verdict.seq, turn
+    entry.seq = 0 if verdict.late else verdict.seq
     entry.decided = verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value
     entry.standing = _standing(verdict, cursor.standing) if chain == NUMBERED else UNDECODED
     entry.lat, entry.lon = cursor.lat, cursor.lon
@@ -82,36 +80,43 @@ def forget(sky: Sky, aircraft: Record) -> None:
 
 @inner
 def look_up(
-    pages: Array, aircraft: Record, message: Record, now: float, cursors: Array, opened: Array
-) -> tuple[int, int, float, float]:
-    """How many judged messages had these bytes, their highest turn, how near in time the nearest
-    was, and how long they went on.
+    pages: Array,
+    aircraft: Record,
+    key: int,
+    since: float,
+    cursors: Array,
+    opened: Array,
+    found: Array,
+) -> int:
+    """Put the judged messages that had these bytes in `found`, and return their count.
 
-    `opened` keeps the pages last read, since a backlog asks about many messages of each.
+    The time of one that was not numbered in its own right is a guess. So it is given no `seq`, and
+    a time by which it had arrived. `opened` keeps the pages last read, since a backlog asks about
+    many messages of each.
     """
-    key, equal, turn, nearest_s, hits = key_of(message.head, message.body), 0, 0, math.inf, 0
-    first, last = math.inf, -math.inf
-    for newest in aircraft.pages:
+    count = hits = 0
+    for chain, newest in enumerate(aircraft.pages):
         index = newest
-        while index != NONE and pages[index].written >= now - KEPT_S:
+        while index != NONE and pages[index].written >= since:
             page = pages[index]
-            if page.cells & paging.cell_bit(key):
+            if paging.may_hold(page, key):
                 held, hits = opened[hits % len(opened)], hits + 1
-                if held.page != index or held.count != page.count:
+                if held.page != index:
                     paging.read(page, cursors, held.entries)
-                    held.page, held.count = index, page.count
+                    held.page = index
                 for entry in held.entries[: page.count]:
-                    if entry.key == key:
-                        equal, turn = equal + 1, max(turn, entry.turn)
-                        nearest_s = min(nearest_s, abs(entry.time - message.claim.time))
-                        first, last = min(first, entry.time), max(last, entry.time)
+                    if entry.key == key and count < len(found):
+                        found[count] = entry
+                        if chain != NUMBERED:
+                            found[count].seq, found[count].time = 0, page.written
+                        count += 1
             index = page.older
-    return equal, turn, nearest_s, last - first
+    return count
 
 
 @inner
 def close_pages(opened: Array) -> None:
-    """Before another aircraft's turn, by when their rows may hold other pages."""
+    """After any visit, since their rows may then hold other pages."""
     for held in opened:
         held.page = NONE
 

@@ -88,14 +88,6 @@ def verdict_then(gap: Gap, message: Record) -> tuple[int, float]:
 
 
 @inner
-def stood_still(gap: Gap) -> bool:
-    if not gap.on_path:
-        return False
-    earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
-    return distance_m(_point(earlier, earlier.key), _point(later, later.key)) < 2.0 * _OVERSHOOT_M
-
-
-@inner
 def is_placed(gap: Gap) -> bool:
     """Whether failing to `decode` a message speaks against its time."""
     placed = False

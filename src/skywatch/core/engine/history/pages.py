@@ -11,7 +11,7 @@ A record is a byte of flags, then signed varints:
 | time | if that is not 0 to 14 | the same |
 | latitude, longitude | always | CPR fields, less their prediction from this parity's last |
 | top | if it changed | the rest of the key, which holds the altitude |
-| context | if it changed | the step in `seq`, the standing, the turn, and a place to decode near |
+| context | if it changed | the step in `seq`, the standing, and a place to decode near |
 
 Each page starts from a blank cursor, so it can be read and dropped alone.
 """
@@ -22,7 +22,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
 
-_DATA_BYTES: Final = 480
+_DATA_BYTES: Final = 472
 _LONGEST_RECORD: Final = 32
 MOST_ENTRIES: Final = _DATA_BYTES // 3
 FEWEST_ENTRIES: Final = _DATA_BYTES // _LONGEST_RECORD
@@ -33,7 +33,8 @@ PAGE = np.dtype(
         ("older", "i4"),  # the chain's previous page
         ("used", "u2"),
         ("count", "u2"),
-        ("cells", "i8"),  # `cell_bit` of each key, to spare reading most pages
+        ("least", "u2", 4),  # by parity: the box of its keys' CPR fields, to spare reading it
+        ("most", "u2", 4),
         ("written", "f8"),  # the engine's time at its last record
         ("began", "f8"),  # the time of its first message
         ("data", "u1", _DATA_BYTES),
@@ -49,7 +50,6 @@ ENTRY = np.dtype(
         ("lat", "i2"),  # whole degrees, near enough to decode the key by
         ("lon", "i2"),
         ("standing", "u1"),  # of its track
-        ("turn", "u1"),  # how many messages had its bytes, at least
         ("decided", "?"),  # its own verdict was that standing, and not insufficient coverage
     ],
     align=True,
@@ -68,25 +68,27 @@ CURSOR = np.dtype(
         ("lat", "i2"),
         ("lon", "i2"),
         ("standing", "u1"),
-        ("turn", "u1"),
     ],
     align=True,
 )
 """What the next record is measured from. Writer and reader move theirs alike."""
 
 _BLANK_CURSOR, _BLANK_PAGE = np.zeros(1, CURSOR), np.zeros(1, PAGE)
+_BLANK_PAGE["least"] = 0xFFFF
 _ODD, _TOP, _CONTEXT, _DECIDED = 1, 2, 4, 8
 _LONG_STEP = 15
-_STANDINGS = 32
 _TICKS_PER_S = 8
 _FIELD = 0x1FFFF
 _PREDICTED_TICKS, _SMOOTHING_TICKS, _JUMP = 256, 24, 2048
 
 
 @inner
-def cell_bit(key: int) -> int:
-    """One of 64 bits, the same for a square of about 20 km."""
-    return 1 << (key >> 29 & 7 | (key >> 12 & 7) << 3)
+def may_hold(page: Record, key: int) -> bool:
+    """Seldom true of a new message, as an aircraft keeps leaving the box of its past positions."""
+    inside = True
+    for side, field in enumerate(_corner(key), 2 * (key >> 34 & 1)):
+        inside &= page.least[side] <= field <= page.most[side]
+    return inside
 
 
 @inner
@@ -107,7 +109,6 @@ def write(page: Record, cursor: Record, entry: Record) -> None:
     skipped = entry.seq - _next_seq(cursor)
     moved = entry.lat != cursor.lat or entry.lon != cursor.lon
     context = skipped != 0 or moved or entry.standing != cursor.standing
-    context |= entry.turn != cursor.turn
     short = step if 0 <= step < _LONG_STEP else _LONG_STEP
     flags = odd | _TOP * (top != cursor.top) | _CONTEXT * context | _DECIDED * entry.decided
     data, at = page.data, page.used + 1
@@ -120,12 +121,15 @@ def write(page: Record, cursor: Record, entry: Record) -> None:
     if flags & _TOP:
         at = _put(data, at, top - cursor.top)
     if context:
-        at = _put(data, _put(data, at, skipped), entry.standing + _STANDINGS * entry.turn)
+        at = _put(data, _put(data, at, skipped), int(np.int64(entry.standing)))
         at = _put(data, _put(data, at, entry.lat - cursor.lat), entry.lon - cursor.lon)
     _advance(cursor, odd, tick, y_miss, x_miss)
     cursor.top, cursor.seq, cursor.standing = top, entry.seq, entry.standing
-    cursor.lat, cursor.lon, cursor.turn = entry.lat, entry.lon, entry.turn
-    page.used, page.count, page.cells = at, page.count + 1, page.cells | cell_bit(key)
+    cursor.lat, cursor.lon = entry.lat, entry.lon
+    page.used, page.count = at, page.count + 1
+    for side, field in enumerate(_corner(key), 2 * odd):
+        page.least[side] = min(page.least[side], field)
+        page.most[side] = max(page.most[side], field)
 
 
 @inner
@@ -147,15 +151,14 @@ def read(page: Record, cursors: Array, entries: Array) -> None:
             cursor.top += change
         if flags & _CONTEXT:
             skipped, at = _get(data, at)
-            both, at = _get(data, at)
-            cursor.turn, cursor.standing = divmod(both, _STANDINGS)
+            cursor.standing, at = _get(data, at)
             north, at = _get(data, at)
             east, at = _get(data, at)
             cursor.seq += skipped
             cursor.lat, cursor.lon = cursor.lat + north, cursor.lon + east
         entry.key = cursor.top << 35 | odd << 34 | cursor.y[odd] << 17 | cursor.x[odd]
         entry.time, entry.seq = cursor.tick / _TICKS_PER_S, cursor.seq
-        entry.lat, entry.lon, entry.turn = cursor.lat, cursor.lon, cursor.turn
+        entry.lat, entry.lon = cursor.lat, cursor.lon
         entry.standing, entry.decided = cursor.standing, flags & _DECIDED != 0
 
 
@@ -163,6 +166,11 @@ def read(page: Record, cursors: Array, entries: Array) -> None:
 def cpr_steps(key: int, other: int) -> int:
     """How far apart two keys of one parity are, in steps of about 5 m."""
     return max(abs(_wrapped((key >> 17) - (other >> 17))), abs(_wrapped(key - other)))
+
+
+@inner
+def _corner(key: int) -> tuple[int, int]:
+    return key >> 18 & 0xFFFF, key >> 1 & 0xFFFF
 
 
 @inner

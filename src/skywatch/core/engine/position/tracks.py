@@ -97,7 +97,6 @@ def place(
     track.messages, track.parities = track.messages + 1, parities
     speed = motion.velocity(track.motion)
     aircraft.hovering = track.messages > 4 and dot(speed, speed) < _HOVERING_M_S * _HOVERING_M_S
-    aircraft.moving = track.messages > 4 and not aircraft.hovering
     credit = -2 if message.hurried and not message.backed else int(message.corroborated)
     track.corroborated = min(max(track.corroborated + credit, 0), _FULL_CREDIT)
     claim.lat, claim.lon, claim.alt_m = lat, lon, track.alt_m
@@ -140,19 +139,6 @@ def fit(tracks: Array, message: Record) -> None:
         message.lead_s = math.copysign(math.sqrt(flown_s2), along_s)
         message.blur_s = _PLACE_NOISE_M / math.sqrt(speed2)
         message.steady = which == latest and track.messages >= _STEADY and speed2 > _BRISK_M_S**2
-
-
-@inner
-def is_reachable(aircraft: Record, message: Record) -> bool:
-    """From the aircraft's last claim. One that has none may be anywhere."""
-    last = aircraft.route
-    if math.isnan(last.lat):
-        return True
-    lat, lon = cpr.decode_near(message.body, last.lat, last.lon)
-    if math.isnan(lat):
-        return False
-    away_m = distance_m(to_point(lat, lon, 0.0), to_point(last.lat, last.lon, 0.0))
-    return bool(away_m < 1000.0 + _FASTEST_M_S * (message.claim.time - aircraft.last_time))
 
 
 @inner

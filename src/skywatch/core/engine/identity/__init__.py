@@ -1,0 +1,1 @@
+"""Which message each reception is of. It is decided once, as the reception is taken in."""

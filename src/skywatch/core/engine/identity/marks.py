@@ -1,0 +1,81 @@
+"""Small numbers that are kept for ten minutes, in one hash table for all of a shard's aircraft.
+
+A key begins with its aircraft's address, so a snapshot can be split by aircraft. A mark that has
+lapsed reads as 0, whether or not it has been swept out, so no result depends on the table's size.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+
+KEPT_S: Final = 610
+"""After a mark was last written: ten minutes, and room for rough times."""
+
+MARK = np.dtype([("key", "i8"), ("value", "u4"), ("until", "u4")], align=True)
+"""`until` is a whole second of the engine's time, and 0 in a row that was never used."""
+
+MOST_AT_ONCE: Final = 4096
+"""That one reception may write."""
+
+_HASH_BITS: Final = 40
+_HASH: Final = (1 << _HASH_BITS) - 1
+_MIXER: Final = 0x2545F4914F6CDD1D
+
+
+def addresses_of(marks: Array) -> Array:
+    return np.asarray(marks["key"] >> _HASH_BITS & 0xFFFFFF, np.uint32)
+
+
+def current(marks: Array, now: float) -> Array:
+    return marks.compress(marks["until"] > max(now, 0.0))
+
+
+def table_of(marks: Array) -> tuple[Array, Array]:
+    """A table of these with room for as many again, and its count of rows that may yet be used."""
+    table = np.zeros(1 << (2 * (len(marks) + MOST_AT_ONCE)).bit_length(), MARK)
+    _fill(table, marks)
+    return table, np.array([len(table) * 3 // 4 - len(marks)])
+
+
+@inner
+def root_of(address: int) -> int:
+    return (address & 0xFFFFFF) << _HASH_BITS
+
+
+@inner
+def under(key: int, name: int) -> int:
+    """The key of something that belongs to what `key` stands for."""
+    mixed = (key * _MIXER ^ name) * _MIXER
+    mixed = (mixed ^ mixed >> 32 & 0xFFFF_FFFF) * _MIXER
+    return key & ~_HASH | mixed >> 24 & _HASH
+
+
+@inner
+def read(table: Array, key: int, now: float) -> int:
+    mark = _row_for(table, key)
+    return int(np.int64(mark.value)) if mark.until > now else 0
+
+
+@inner
+def write(table: Array, spare: Array, key: int, value: int, now: float) -> None:
+    mark = _row_for(table, key)
+    spare[0] -= not mark.until
+    mark.key, mark.value, mark.until = key, value, int(now) + KEPT_S
+
+
+@inner
+def _row_for(table: Array, key: int) -> Record:
+    """The row that holds a key, or else the unused one that would."""
+    place = key & len(table) - 1
+    while table[place].until and table[place].key != key:
+        place = place + 1 & len(table) - 1
+    return table[place]
+
+
+@kernel
+def _fill(table: Array, marks: Array) -> None:
+    for mark in marks:
+        row = _row_for(table, mark.key)
+        row.key, row.value, row.until = mark.key, mark.value, mark.until

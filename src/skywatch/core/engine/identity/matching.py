@@ -1,0 +1,130 @@
+"""Which message a reception is a copy of.
+
+Nearly all bytes are sent once, so a copy is of the one message that has them: an open one, or one
+in history. But an aircraft that is frozen, hovers, or has one fix a second sends the same bytes
+again. At the first sign of that they get a register, and from then on `repeats` decides.
+"""
+
+import math
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine import precedence
+from skywatch.core.engine.context import Tick, Work
+from skywatch.core.engine.history import chains
+from skywatch.core.engine.identity import marks, registers, repeats, timings
+from skywatch.core.engine.identity.repeats import SURPLUS
+from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Sky, bit_of
+from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
+from skywatch.core.intake.repeats import SAME_S
+
+_MOST_RECALLED = marks.MOST_AT_ONCE // 2
+
+
+@inner
+def match(
+    aircraft: Record,
+    sky: Sky,
+    reception: Record,
+    sent: float,
+    spread_s: float,
+    tick: Tick,
+    work: Work,
+) -> tuple[int, int, bool]:
+    """The open message that this is a copy of, or SURPLUS, or NONE if it is of a new one.
+
+    For a new one, also its moment in a register or NONE, and whether it repeats another's bytes.
+    """
+    key = chains.key_of(reception.head, reception.body)
+    register = registers.register_of(sky, int(np.int64(reception.head)), key, tick.now)
+    if tick.now >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
+        repeated = reception.flags >= TURN and not reception.flags & HEARSAY
+        index = _open_with_bytes(aircraft, sky.messages, reception)
+        if index != NONE:
+            message = sky.messages[index]
+            if not repeated and _is_copy(aircraft, message, sky, reception, sent, spread_s, tick):
+                return index, NONE, False
+            repeats.begin_with_open(register, message, sky.copies)
+        else:
+            since, found = min(sent, tick.now) - chains.KEPT_S, work.entries[:_MOST_RECALLED]
+            count = chains.look_up(sky.pages, aircraft, key, since, work.cursor, work.opened, found)
+            plain = not repeated and not aircraft.hovering
+            if plain and not count:
+                return NONE, NONE, False
+            if plain and count == 1:
+                latest, dated = found[0].time, spread_s < UNKNOWN_AGE_S
+                if not (dated and timings.has_come_again(aircraft, sky, reception, sent, latest)):
+                    if found[0].seq and found[0].seq == aircraft.last_seq:
+                        precedence.note_further_copy(aircraft, reception)
+                    return SURPLUS, NONE, False
+            repeats.begin_with_closed(register, found[:count])
+    aircraft.registered_until = int(tick.now) + marks.KEPT_S
+    index, moment = repeats.assign(register, aircraft, sky, reception, sent, spread_s, tick)
+    return index, moment, index == NONE and registers.get(register, registers.SENDINGS) > 1
+
+
+@inner
+def own_copy(message: Record, copies: Array, reception: Record) -> int:
+    """The row of the message's copy from this receiver, or NONE."""
+    if message.receiver_bits & bit_of(reception.receiver):
+        for index in range(message.copies + message.count - 1, message.copies - 1, -1):
+            if copies[index].receiver == reception.receiver:
+                return index
+    return NONE
+
+
+@inner
+def _open_with_bytes(aircraft: Record, messages: Array, reception: Record) -> int:
+    body = int(np.int64(reception.body))
+    index = aircraft.newest if aircraft.open_bits & bit_of(body) else NONE
+    while index != NONE:
+        message = messages[index]
+        if message.body == body and message.head == reception.head:
+            break
+        index = message.older
+    return int(index)
+
+
+@inner
+def _is_copy(
+    aircraft: Record,
+    message: Record,
+    sky: Sky,
+    reception: Record,
+    sent: float,
+    spread_s: float,
+    tick: Tick,
+) -> bool:
+    """Whether nothing suggests that it is of another sending than the only one that is known."""
+    if reception.flags & HEARSAY:
+        return True
+    own = own_copy(message, sky.copies, reception)
+    if own != NONE:
+        return not _shows_two(sky.copies[own], reception)
+    if abs(sent - message.claim.time) < SAME_S or max(spread_s, message.spread_s) >= UNKNOWN_AGE_S:
+        return True
+    apart_s = timings.apart_s(message, sky.copies, reception, sent, tick.clocks)
+    if apart_s == math.inf:
+        return False
+    repeating = tick.now < aircraft.registered_until
+    doubted = not message.corroborated and sent < message.first_seen  # its one copy may be misdated
+    return bool(not repeating or doubted or apart_s < timings.tolerance_s(message, spread_s))
+
+
+@inner
+def _shows_two(own: Record, reception: Record) -> bool:
+    """Of one receiver's two copies, where its connection has not counted a repeat."""
+    if reception.clock and reception.clock & 0xFFFF_FFFF == own.counter:
+        return False
+    by_server_s = reception.server_time - reception.lag_s - own.heard
+    by_clock_s = clock_seconds(reception.clock, own.flags) - own.reading_s
+    undated = reception.flags & (BACKLOG | CLOCKED) == BACKLOG
+    if reception.clock and own.counter and not math.isnan(by_clock_s):
+        if undated or abs(by_clock_s - by_server_s) < SETTLE_S:
+            return bool(abs(by_clock_s) >= SAME_S)
+    elif own.connection != reception.connection and not (reception.clock and own.counter):
+        return False
+    undated |= own.flags & (BACKLOG | CLOCKED) == BACKLOG
+    return bool(undated or abs(by_server_s) >= SAME_S)

@@ -1,0 +1,167 @@
+"""Which sending a copy is of, where its bytes have a register.
+
+1. A known receiver and counter is the same reception, on another connection.
+2. A source that has heard more sendings than are known has brought a new one.
+3. Otherwise the copy is of the nearest sending that its source has not brought. It becomes a
+   witness only if that message is open and their times fit.
+4. If there is none within `SETTLE_S`, it is a new one, unless its time may be wrong.
+
+Counting alone never gives a verdict too many, nor fewer than any one source shows. The fourth rule
+keeps verdicts coming when an aircraft's hearers change.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import Tick
+from skywatch.core.engine.identity import registers, timings
+from skywatch.core.engine.identity.registers import EVERYONE, MOMENTS_PER_S, ROUGH, VIEW, Register
+from skywatch.core.engine.state import NONE, SETTLE_S, SURE_S, UNKNOWN_AGE_S, Sky
+from skywatch.core.intake.records import BACKLOG, HEARSAY, MOST_TURNS, TURN
+from skywatch.core.intake.repeats import SAME_S
+
+SURPLUS: Final = -2
+"""In place of a message: the copy's message is closed, or it cannot be told which that is."""
+
+_SIGMAS: Final = 5.0
+_REACH: Final = int(SETTLE_S * MOMENTS_PER_S)
+
+
+@inner
+def begin_with_open(register: Register, message: Record, copies: Array) -> None:
+    time, spread_s = message.claim.time, _doubt_s(message.spread_s, message.stamp.clock)
+    message.moment = registers.add(register, time, spread_s, message.first_seen)
+    for copy in copies[message.copies : message.copies + message.count]:
+        if not copy.flags & HEARSAY:
+            source = registers.source_of(register, copy, int(np.int64(copy.counter)))
+            if source != NONE:
+                registers.count(register, source, 0)
+                _bring(register, source, message.moment)
+
+
+@inner
+def begin_with_closed(register: Register, entries: Array) -> None:
+    """With what `chains.look_up` found. Who heard these is not known."""
+    for entry in entries:
+        registers.add(register, entry.time, SURE_S if entry.seq else UNKNOWN_AGE_S, entry.time)
+
+
+@inner
+def assign(
+    register: Register,
+    aircraft: Record,
+    sky: Sky,
+    reception: Record,
+    sent: float,
+    spread_s: float,
+    tick: Tick,
+) -> tuple[int, int]:
+    """The open message, or SURPLUS, or NONE and the moment of a new one."""
+    source, heard, unseen = NONE, 0, 0
+    if not reception.flags & HEARSAY:
+        source = registers.source_of(register, reception, reception.clock & 0xFFFF_FFFF)
+        if source == NONE:
+            return SURPLUS, NONE
+        heard, unseen = registers.count(register, source, int(np.int64(reception.flags)))
+    known = registers.get(register, registers.SENDINGS)
+    doubt_s = _doubt_s(spread_s, reception.clock)
+    if spread_s >= UNKNOWN_AGE_S and known and heard <= known:
+        return SURPLUS, NONE
+    if spread_s < UNKNOWN_AGE_S and known and heard - unseen <= known:
+        index, moment, trust = _nearest(
+            register, source, aircraft, sky, reception, sent, spread_s, tick
+        )
+        if index != SURPLUS or (heard <= known and moment != NONE):
+            _bring(register, source, moment)
+            if (
+                reception.flags & BACKLOG
+                and source != NONE
+                and abs(moment / MOMENTS_PER_S - sent) < SAME_S
+            ):
+                registers.note_fitted(register, source)
+            return index, NONE
+        if heard <= known and _dates_an_undated(register, source, sent, doubt_s):
+            return SURPLUS, NONE
+        again = heard > 1 or reception.flags >= TURN
+        trust += again and (reception.clock != 0 or known >= MOST_TURNS)
+        latest = float(registers.get(register, registers.LATEST))
+        trust += timings.has_come_again(aircraft, sky, reception, sent, latest)
+        if heard <= known and trust <= 0:
+            return SURPLUS, NONE
+    moment = registers.add(register, sent, doubt_s, reception.server_time)
+    _bring(register, source, moment)
+    return NONE, moment
+
+
+@inner
+def _nearest(
+    register: Register,
+    source: int,
+    aircraft: Record,
+    sky: Sky,
+    reception: Record,
+    sent: float,
+    spread_s: float,
+    tick: Tick,
+) -> tuple[int, int, int]:
+    """The message that it is a witness of or SURPLUS, and the sending's moment or NONE.
+
+    Also what speaks for its time: calibrated clocks do, and nothing can if its source has already
+    brought another sending from that very time.
+    """
+    own_moment, doubt_s = registers.moment_of(sent), _doubt_s(spread_s, reception.clock)
+    if reception.flags & BACKLOG and not registers.has_fitted(register, source):
+        doubt_s = SETTLE_S  # its clock may have jumped during the stall
+    first = registers.view_around(own_moment)
+    brought = 0 if source == NONE else registers.line(register, source, first)
+    closed = registers.line(register, EVERYONE, first) & ~brought
+    best, least_s, trust, index = NONE, SETTLE_S, 0, aircraft.newest
+    while index != NONE and closed and least_s >= SAME_S:
+        message = sky.messages[index]
+        equal = message.body == np.int64(reception.body) and message.head == reception.head
+        if equal and 0 <= message.moment - first < VIEW and closed >> message.moment - first & 1:
+            closed ^= 1 << message.moment - first
+            apart_s = timings.apart_s(message, sky.copies, reception, sent, tick.clocks)
+            trust |= apart_s == math.inf
+            doubts_s = doubt_s + _doubt_s(message.spread_s, message.stamp.clock)
+            if apart_s <= min(least_s, SAME_S + _SIGMAS * doubts_s):
+                best, least_s = index, apart_s
+        index = message.older
+    reach = min(int((SAME_S + 2 * _SIGMAS * doubt_s) * MOMENTS_PER_S + 0.5), _REACH)
+    if closed and least_s >= SAME_S:
+        closed &= (
+            registers.line(register, ROUGH, first)
+            | (2 << 2 * reach) - 1 << own_moment - first - reach
+        )
+    moment = NONE if least_s < SAME_S else registers.nearest(closed, first, own_moment, _REACH)
+    if best != NONE and (moment == NONE or least_s <= abs(moment / MOMENTS_PER_S - sent)):
+        message = sky.messages[best]
+        fits = least_s < timings.tolerance_s(message, spread_s)
+        return int(best) if fits else SURPLUS, int(message.moment), 0
+    clashes = registers.nearest(brought, first, own_moment, 1) != NONE
+    return SURPLUS, moment, -2 if clashes else trust
+
+
+@inner
+def _dates_an_undated(register: Register, source: int, sent: float, spread_s: float) -> bool:
+    undated = registers.get(register, registers.UNDATED)
+    if not undated or sent > registers.get(register, registers.LATEST_UNDATED):
+        return False
+    registers.put(register, registers.UNDATED, undated - 1)
+    _bring(register, source, registers.place(register, sent, spread_s))
+    return True
+
+
+@inner
+def _doubt_s(spread_s: float, clock: int) -> float:
+    """With no counter, a copy can be far slower than is usual for its feed, and not show it."""
+    return float(spread_s if clock else max(spread_s, 2.0 * SURE_S))
+
+
+@inner
+def _bring(register: Register, source: int, moment: int) -> None:
+    if source != NONE and moment != NONE:
+        registers.draw(register, source, moment)

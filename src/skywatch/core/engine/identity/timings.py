@@ -1,0 +1,82 @@
+"""What times can say about a copy and a message that have the same bytes.
+
+Any one time may be wrong: a clock jumps, and a feed with no counter stalls unseen.
+"""
+
+import math
+
+from skywatch.base.geo import LIGHT_M_S
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.state import NONE, SETTLE_S, Sky
+from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.records import CLOCKED, HEARSAY
+from skywatch.core.intake.repeats import SAME_S
+from skywatch.core.model.clocks import arrival_m
+
+_FLIGHT_S = 0.01  # longer than any signal takes
+_AGREED_S = 0.1
+_VOTERS = 4
+
+
+@inner
+def apart_s(message: Record, copies: Array, reception: Record, sent: float, clocks: Array) -> float:
+    """0 if calibrated clocks show one sending. Infinite if they and the server agree on two."""
+    by_server_s = sent - message.claim.time
+    by_clocks_s = _by_calibrated_clocks_s(message, copies, reception, clocks)
+    if abs(by_clocks_s) < _FLIGHT_S:
+        return 0.0
+    agreed = abs(by_clocks_s) > 1.5 * SAME_S and abs(by_server_s - by_clocks_s) < _AGREED_S
+    # They also agree if the earlier one's only clock has just jumped back, but then it seems slow.
+    if by_clocks_s > 0.0:
+        agreed &= message.corroborated or copies[message.copies].lag_s < SAME_S
+    else:
+        agreed &= reception.lag_s < SAME_S
+    return math.inf if agreed else float(abs(by_server_s))
+
+
+@inner
+def tolerance_s(message: Record, spread_s: float) -> float:
+    """Within which a copy's time fits the message's."""
+    return float(SAME_S + 1.5 * min(spread_s + message.spread_s, 1.0))
+
+
+@inner
+def has_come_again(
+    aircraft: Record, sky: Sky, reception: Record, sent: float, latest: float
+) -> bool:
+    """Whether bytes that were last known at `latest` have been sent again, well after that.
+
+    A stalled feed's copy would seem so too. But this connection has kept up with the aircraft: it
+    has already brought a message that took its `seq` since then.
+    """
+    since, last = latest + SETTLE_S, aircraft.last_stamp
+    if sent <= since:
+        return False
+    if (last.receiver, last.connection) == (reception.receiver, reception.connection):
+        return bool(aircraft.last_time > latest)
+    index = aircraft.newest
+    while index != NONE:
+        message = sky.messages[index]
+        if message.judged and latest < message.claim.time < sent:
+            for copy in sky.copies[message.copies : message.copies + message.count]:
+                if (copy.receiver, copy.connection) == (reception.receiver, reception.connection):
+                    return True
+        index = message.older
+    return False
+
+
+@inner
+def _by_calibrated_clocks_s(
+    message: Record, copies: Array, reception: Record, clocks: Array
+) -> float:
+    """How long after the message this copy was heard, by the nearest clock. NaN if none tells."""
+    nearest_s = math.nan
+    if reception.flags & (CLOCKED | HEARSAY) == CLOCKED and reception.receiver < len(clocks):
+        own = clocks[reception.receiver]
+        own_m = arrival_m(own, clock_seconds(reception.clock, reception.flags))
+        for copy in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
+            usable = copy.flags & (CLOCKED | HEARSAY) == CLOCKED
+            if usable and own.island and clocks[copy.receiver].island == own.island:
+                step_s = (own_m - arrival_m(clocks[copy.receiver], copy.reading_s)) / LIGHT_M_S
+                nearest_s = nearest_s if abs(nearest_s) < abs(step_s) else step_s
+    return nearest_s
