@@ -19,8 +19,9 @@ demo: install
 	$(BIN)/skywatch demo
 
 test: install
-	$(BIN)/pytest -q -m "not cluster" -n $$(nproc) --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest -q -m "not cluster and not open_bug" -n $$(nproc) --maxprocesses 8 --dist loadfile
 	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
+	$(BIN)/pytest -q -m open_bug -n $$(( ($$(nproc) + 3) / 4 ))
 
 faults: install
 	$(BIN)/python -m tests.faults local --out run/faults --jobs $(JOBS)
