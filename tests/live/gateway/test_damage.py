@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shutil
 import sqlite3
 
 import pytest
@@ -15,6 +16,7 @@ from skywatch.storage.log import Entry
 from tests.live.delivery.outcomes import BEGAN, WEST, change
 from tests.live.gateway.rig import until
 from tests.live.gateway.test_streams import open_incidents
+from tests.support.damage import DAMAGES
 
 INCIDENTS = 12
 
@@ -89,3 +91,28 @@ async def test_damage_after_the_audit_changes_no_alert(rig, harm):
     right = await kept.ask(lambda tables: tables.after("west", 0, 9))
     await kept.ask(lambda tables: tables._db.executescript(harm))
     assert await kept.ask(lambda tables: tables.after("west", 0, 9)) == right
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("suffix", ["", "-wal"])
+async def test_an_index_that_a_crash_left_is_mended_whatever_became_of_its_files(
+    rig, tmp_path, damage, suffix
+):
+    alerts = (await rig.gateway()).app[GATEWAY].alerts
+    await open_incidents(rig, 1, 2)
+    await until(lambda: alerts.last_seq("west") == 4)
+    running, left = tmp_path / "running", tmp_path / "left"
+    running.mkdir()
+
+    async def stories(folder, then=lambda _: None):
+        kept = index.Index(alerts, folder)
+        rig.create_task(kept.run())
+        found = await kept.ask(lambda tables: tables.incidents("west", Search()))
+        await kept.ask(then)
+        return found
+
+    right = await stories(running, lambda _: shutil.copytree(running, left))
+    damage(left / f"{FILE}{suffix}")
+    (left / "history-1.sqlite").touch()
+    assert await stories(left) == right
+    assert not (left / "history-1.sqlite").exists()

@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from skywatch.client.events import read_events
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.registry import Change, Token, token_digest
 from skywatch.core.engine.ordering import JUDGED_BY_S
@@ -23,6 +24,8 @@ from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.index import Index
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, late, lost, outcome, verdict
 from tests.live.gateway.rig import Stream, bearer, make_tick, until
+
+HEAD = "Host: a\r\nAuthorization: Bearer west\r\n\r\n"
 
 
 def aircraft(event):
@@ -369,7 +372,7 @@ async def deaf_stream(gateway, name):
     client = socket.socket()
     client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
     client.connect((gateway.host, gateway.port))
-    client.sendall(f"GET /v1/{name} HTTP/1.0\r\nAuthorization: Bearer west\r\n\r\n".encode())
+    client.sendall(f"GET /v1/{name} HTTP/1.1\r\n{HEAD}".encode())
     await until(lambda: gateway.app[GATEWAY].streams["west"])
     return client
 
@@ -398,3 +401,20 @@ async def test_a_status_that_must_wait_in_the_gateways_buffers_says_delayed(rig)
         writer.close()
     waited = [each["delayed"] for each in statuses if stuck + 3 < each["time"] < read_at]
     assert waited and all(waited)
+
+
+@pytest.mark.parametrize(("name", "kind"), [("verdicts", "status"), ("alerts", "comment")])
+async def test_signs_of_life_pass_a_proxy_that_hands_on_only_full_buffers(rig, name, kind):
+    gateway = await rig.gateway()
+    reader, writer = await asyncio.open_connection(gateway.host, gateway.port)
+    writer.write(f"GET /v1/{name} HTTP/1.0\r\n{HEAD}".encode())
+    await reader.readuntil(b"\r\n\r\n")
+
+    async def buffers():
+        for _ in range(4):
+            yield await reader.readexactly(line.PROXY_BUFFER_BYTES)
+
+    events = [event async for event in read_events(buffers())]
+    writer.close()
+    assert [event.kind for event in events] == [kind] * 3
+    assert all(event.raw in (b"ok", b"stalled") or event.data["time"] for event in events)
