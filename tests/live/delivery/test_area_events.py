@@ -19,12 +19,12 @@ class Run:
     def __init__(self):
         self.state, self.rebuilt, self.notices = Dispatcher(), Dispatcher(), []
 
-    def at(self, second, *changes, verdicts=()):
+    def at(self, second, *changes, verdicts=(), behind_s=0.0):
         now = BEGAN + second
         told = [replace(each, issued=float(now), time=now - 0.5) for each in changes]
         decided = outcome(verdicts, told, issued=now)
         deliveries = self.state.dispatch(decided, REGIONS.route(decided))
-        notices = self.state.review(now)
+        notices = self.state.review(now, behind_s)
         step = Step(now, Position(0, []), deliveries, {}, None, notices)
         advance(self.rebuilt, unpack("test/1", pack("test/1", step), Step))
         assert self.rebuilt == self.state
@@ -137,3 +137,26 @@ def test_any_history_gives_each_operator_one_opening_and_one_ending(seed):
                     told.setdefault(key, []).append(notice.event.state)
             step = replace(step, deliveries=[], notices=[])
     assert {tuple(states) for states in told.values()} == {("opened", "ended")}
+
+
+def test_a_stall_does_not_end_an_event_whose_attack_goes_on():
+    run = Run()
+    run.at(0, *ring(3, "opened"))
+    run.at(5)
+    assert run.at(100, behind_s=45) == run.at(102, *ring(3, "updated")) == []
+    assert run.at(193) == [("ended", {"west": 2})]
+
+
+def test_an_attack_that_comes_and_goes_in_a_backlog_is_still_announced():
+    run = Run()
+    run.at(0, *ring(3, "opened"))
+    assert run.at(1, *ring(3, "closed")) == [("opened", {"west": 1}), ("ended", {"west": 2})]
+
+
+@pytest.mark.xfail(reason="area-events-misgroup", strict=True)
+def test_a_few_aircraft_that_are_dragged_one_way_are_one_event():
+    run = Run()
+    for n, opened in enumerate(ring(3, "opened")):
+        claim = opened.true_lat + 0.01 * (n + 1), opened.true_lon
+        run.at(30 * n, replace(opened, lat=claim[0], lon=claim[1], true_radius_km=0.3))
+    assert None not in run.events() and len(set(run.events())) == 1

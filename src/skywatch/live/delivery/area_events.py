@@ -2,9 +2,10 @@
 
 An event goes on while one of its aircraft is suspect, however long its incidents stay open. An
 operator who is sent its alerts gets one notice that it opened and one that it ended, unless it
-lasts under `SETTLE_S`.
+merges into another first.
 """
 
+import math
 from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
@@ -54,21 +55,24 @@ class AreaEvents(msgspec.Struct):
             after |= {member: event for member in group if before.get(member) != event}
         return after
 
-    def review(self, through: float, stories: Callable[[], Iterable[Story]]) -> list[Notice]:
+    def review(
+        self, through: float, judged: float, stories: Callable[[], Iterable[Story]]
+    ) -> list[Notice]:
+        """Ticks issued up to `through` are in, which have judged messages sent up to `judged`."""
         notices = []
         for name, event in [*self.events.items()]:
             if event.ended:
                 continue
-            told = event.told or []
-            if max(event.open.values(), default=0.0) < through - QUIET_S:
-                ended = replace(self.describe(name, stories(), through), state="ended")
-                notices.append(self._notify(ended, told))
-            elif through >= event.founder.issued + SETTLE_S and (
-                event.told is None or len(told) < len(event.operators)
-            ):
-                joined = set(event.operators).difference(told)
+            over = max(event.open.values(), default=-math.inf) < judged - QUIET_S
+            # A backlog can take an event from its forming to its end in less than the wait.
+            due = not event.merged_into if over else through >= event.founder.issued + SETTLE_S
+            joined = set(event.operators).difference(event.told or ())
+            if due and (event.told is None or joined):
                 opened = self.describe(name, stories(), through)
                 notices.append(self._notify(opened, joined, repeat=event.told is not None))
+            if over:
+                ended = replace(self.describe(name, stories(), through), state="ended")
+                notices.append(self._notify(ended, event.told or ()))
         return notices
 
     def describe(self, name: str, stories: Iterable[Story], now: float) -> AreaEvent:

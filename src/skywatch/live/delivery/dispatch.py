@@ -48,9 +48,12 @@ class Dispatcher(msgspec.Struct):
                 deliveries += [self._send(alert, joined, repeat=True) for alert in missed]
         return deliveries
 
-    def review(self, through: float) -> list[Notice]:
-        """The notices that are due, now that every shard has been dispatched up to this time."""
-        return self.areas.review(through, self.incidents)
+    def review(self, through: float, behind_s: float = 0.0) -> list[Notice]:
+        """The notices that are due, now that every shard has been dispatched up to this time.
+
+        The slowest shard's watermark was then `behind_s` earlier.
+        """
+        return self.areas.review(through, through - behind_s, self.incidents)
 
     def apply(self, delivery: Delivery) -> None:
         """Take in a delivery that this dispatcher or an earlier one made."""

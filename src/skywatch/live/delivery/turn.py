@@ -79,7 +79,7 @@ class Turn:
         self._reached[shard] = max(excerpt.watermark.issued, self._reached[shard])
         self._judged[shard] = max(excerpt.watermark.now, self._judged[shard])
         if (through := min(self._reached)) and (excerpt.parts or int(through) > int(before)):
-            self._notices += self._state.review(through)
+            self._notices += self._state.review(through, through - min(self._judged))
         if self._unsaved or self._notices:
             self._news.set()
 
