@@ -45,6 +45,7 @@ class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
     spoofed_from: float
     spoofed_until: float  # the last time that an alert found one of its aircraft suspect
     incident_count: int
+    aircraft_count: int | None = None  # one that is struck twice has two incidents
     struck_lat: float  # the middle of where the aircraft were when their incidents opened
     struck_lon: float
     struck_radius_km: float  # holds 95% of them

@@ -83,3 +83,14 @@ def test_without_clocks_only_a_claim_that_comes_all_the_way_back_is_cleared():
     result = h.score(sky)
     assert [len(result.alerts_of(flight, state="opened")) for flight in flights] == [1, 1]
     assert [len(result.alerts_of(flight, state="closed")) for flight in flights] == [1, 0]
+
+
+@pytest.mark.parametrize(
+    ("clean_s", "km", "renewals"), [(24, 150, 1), (20, 2, 1), (0, 150, 1), (4, 2, 0), (0, 5, 0)]
+)
+def test_a_spoof_that_resumes_or_grows_tenfold_is_told_at_once(clean_s, km, renewals):
+    again = 30 + clean_s
+    stage = Stage().fly(0, 20).fly(20, 30, out_by(2)).fly(30, again)
+    assert endings(stage.fly(again, again + 20, out_by(km))) == [None]
+    renewed = {change.renewed for change in stage.incidents} - {None}
+    assert len(renewed) == renewals and all(0 < each - T0 - again < 5 for each in renewed)

@@ -94,8 +94,26 @@ def test_one_offset_makes_an_event_of_aircraft_struck_at_different_times():
 def test_a_burst_is_one_event_whatever_it_claims_and_takes_in_whom_it_surrounds():
     run, rng = Run(), np.random.default_rng(0)
     run.at(0, *ring(12, "opened", at=lambda p: tuple((p + rng.normal(0, 1, 2)).tolist())))
-    run.at(40, change(99, "opened", WEST, at=EAST))
+    run.at(40, replace(change(99, "opened", WEST, at=EAST), true_radius_km=None))
     assert set(run.events()) == {run.notices[0].event.area_event}
+
+
+@pytest.mark.parametrize("jam", [lambda _: AIRPORT, lambda p: (p[0] + 2, p[1])])
+@pytest.mark.parametrize("claim", [EAST, (50.02, 5.0), (None, None)])
+def test_a_new_spoof_of_another_kind_is_not_swallowed_by_a_jam(jam, claim):
+    run = Run()
+    run.at(0, *ring(12, "opened", at=jam))
+    run.at(40, change(99, "opened", WEST, at=claim))
+    assert run.events()[-1] is None
+
+
+def test_an_aircraft_that_is_struck_twice_is_counted_once():
+    run = Run()
+    run.at(0, *ring(5, "opened"))
+    run.at(40, *ring(5, "closed")[1:])
+    run.at(50, change(2, "opened", WEST, at=AIRPORT, began=BEGAN + 50))
+    event = run.state.areas.describe(*set(run.events()), run.state.incidents(), BEGAN)
+    assert (event.aircraft_count, event.incident_count) == (5, 6)
 
 
 def test_of_two_announced_events_that_meet_the_smaller_ends_as_merged():

@@ -138,6 +138,12 @@ def test_the_released_alerts_and_marks_open(tmp_path):
     assert kept.get(operator, received["marking"]["incidents"][0]) == received["marking"]["mark"]
 
 
+def test_marks_that_the_last_release_compacted_open():
+    kept = marks.Marks(None)
+    kept._take(Entry(1, b"marks/1\n\x81\xa4west\x81\xa8abcdef-1\xa9dismissed", 0))
+    assert kept.get("west", "abcdef-1") == "dismissed"
+
+
 async def test_repeated_marks_leave_the_ledger_small(rig, api, monkeypatch):
     monkeypatch.setattr(marks, "LEAST_TO_COMPACT", 300)
     first, second = [await spoof(rig, api, n, WEST, "opened") for n in (1, 2)]

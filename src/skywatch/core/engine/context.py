@@ -121,6 +121,7 @@ CHANGE = np.dtype(
         ("verdict_issued", "f8"),
         ("spoofed_from", "f8"),  # 0 if the incident outlived the engine that opened it
         ("spoofed_until", "f8"),
+        ("renewed", "f8"),
         ("offset_km", "f4"),
         ("largest_offset_km", "f4"),
         ("change", "u1"),

@@ -4,6 +4,7 @@
 | ------ | ------------------------------------------------------- | ------- |
 | none   | a suspect verdict                                       | opened  |
 | open   | the claim decodes, or the truth is 3 times sharper      | updated |
+| open   | the spoof resumes, or grows tenfold: it is `renewed`    | updated |
 | open   | a minute since the last alert                           | updated |
 | open   | 30 s of clean verdicts, with no other claim among them  | closed  |
 | open   | 30 minutes unheard                                      | closed  |
@@ -25,6 +26,8 @@ _CLEARING_S = 30.0
 _LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 _RETELL_S = 60.0
 _UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident opened
+_PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
+_GROWTH, _GROWN_KM = 10.0, 20.0  # so that a drag-off is renewed once, not at every stage
 _NO_CHANGE = -1
 
 
@@ -41,7 +44,7 @@ def follow(
     elif verdict.verdict == Verdict.CLEAN.value and incident.began and current:
         if incident.clean_at:
             incident.clean_s += min(verdict.time - incident.clean_at, _LONGEST_STEP_S)
-        incident.clean_at = verdict.time
+        incident.clean_at, incident.paused = verdict.time, True
         if incident.clean_s >= _CLEARING_S:
             change = Change.CLOSED.value
     verdict.incident = incident.began
@@ -63,16 +66,20 @@ def _suspect(
         recent = time - _UNSEEN_S < incident.onset < time
         incident.spoofed_from = incident.onset if recent else time
         incident.spoofed_until, incident.largest_offset_km = time, offset_km
+        incident.renewed, incident.renewed_km = 0.0, offset_km
         change = Change.OPENED.value
     elif verdict.late and time < incident.spoofed_until:
         return _NO_CHANGE  # a later message has already been told of
     else:
         sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
-        due = sharper or time > incident.told + _RETELL_S
+        resumed = incident.paused and time > incident.spoofed_until + _PAUSE_S
+        if renewed := resumed or offset_km > max(_GROWTH * incident.renewed_km, _GROWN_KM):
+            incident.renewed, incident.renewed_km = issued, offset_km
+        due = renewed or sharper or time > incident.told + _RETELL_S
         change = Change.UPDATED.value if due else _NO_CHANGE
     if change != _NO_CHANGE:
         incident.told, incident.told_radius_km, incident.told_claim = time, radius_km, decoded
-    incident.offset_km, incident.reason = offset_km, reason
+    incident.offset_km, incident.reason, incident.paused = offset_km, reason, False
     incident.largest_offset_km = max(incident.largest_offset_km, offset_km)
     incident.spoofed_until = max(incident.spoofed_until, time)
     interrupt(incident)
@@ -110,6 +117,7 @@ def _announce(
     out.counts[0].changes += 1
     entry.change, entry.verdict_issued, entry.offset_km = change, verdict_issued, incident.offset_km
     entry.spoofed_from, entry.spoofed_until = incident.spoofed_from, incident.spoofed_until
+    entry.renewed = incident.renewed
     entry.largest_offset_km = max(incident.largest_offset_km, incident.offset_km)
     if change >= Change.CLOSED.value:
         incident.began, incident.closed = 0, time

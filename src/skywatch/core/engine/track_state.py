@@ -113,6 +113,9 @@ INCIDENT = np.dtype(
         ("clean_at", "f8"),
         ("clean_generation", "u4"),  # of the track that was clean then
         ("largest_offset_km", "f4"),
+        ("paused", "?"),  # it has been clean since it was last suspect
+        ("renewed", "f8"),
+        ("renewed_km", "f4"),  # its offset then, or on opening
         ("reason", "u1"),  # of its latest suspect verdict
         ("onset", "f8"),  # when the claims of the latest conviction began to be false
         # Times of messages. They outlast the incident, so that a late verdict cannot repeat it.

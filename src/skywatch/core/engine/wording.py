@@ -79,6 +79,7 @@ def describe(row: Record, issued: float) -> IncidentChange:
         largest_offset_km=_known(row["largest_offset_km"], 1),
         spoofed_from=float(row["spoofed_from"]) or None,
         spoofed_until=float(row["spoofed_until"]) or None,
+        renewed=float(row["renewed"]) or None,
         ending=_HOW_ENDED.get(change),
     )
 

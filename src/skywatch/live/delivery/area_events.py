@@ -27,6 +27,7 @@ class Event(msgspec.Struct):
     founder: Alert  # the first alert that named this event
     spoofed_from: float
     incident_count: int = 0
+    aircraft: set[str] = set()  # none in an event that an earlier release began
     open: dict[str, float] = {}  # when each of its open incidents was last suspect
     operators: list[str] = []  # who were sent its alerts
     told: list[str] | None = None  # who were sent a notice; None before the first
@@ -82,10 +83,12 @@ class AreaEvents(msgspec.Struct):
             return event.ended
         members = [each for each in stories if each.latest.area_event in (name, heir)]
         # In a backlog every member can close and be forgotten first, leaving only the founder.
+        summary = summarise(name, members or [Story(event.founder, event.founder)], now)
         return replace(
-            summarise(name, members or [Story(event.founder, event.founder)], now),
+            summary,
             spoofed_from=event.spoofed_from,
             incident_count=event.incident_count,
+            aircraft_count=max(len(event.aircraft), summary.aircraft_count or 0),
             merged_into=heir if event.merged_into else None,
         )
 
@@ -99,6 +102,7 @@ class AreaEvents(msgspec.Struct):
         if name and name != before:
             joined = self.events.setdefault(name, Event(alert, story.spoofed_from))
             joined.incident_count += 1
+            joined.aircraft.add(alert.aircraft)
             joined.spoofed_from = min(joined.spoofed_from, story.spoofed_from)
             if left := self.going_on(before):
                 left.open.pop(alert.incident, None)

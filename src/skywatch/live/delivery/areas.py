@@ -6,8 +6,8 @@ incidents that are suspect at the same time are linked if either:
 - they are heard within a spoofer's reach, and claim one place or are out by one offset; or
 - they are among a burst of incidents that began together in one area.
 
-An incident with no such link still joins an event whose aircraft surround it, but never joins two
-events together. journal/area-events.md has the figures behind each limit.
+An incident with no such link still joins an event whose aircraft surround it, unless what is known
+of it sets it apart. It never joins two events together. journal/area-events.md has the figures.
 """
 
 from collections import Counter
@@ -17,7 +17,15 @@ import numpy as np
 import scipy  # its parts load when first used, which spares the nodes that only read alerts
 
 from skywatch.base.jit import Array
-from skywatch.live.delivery.stories import SPOT_KM, Story, heard, length, points, shifts
+from skywatch.live.delivery.stories import (
+    SPOT_KM,
+    Story,
+    heard,
+    length,
+    points,
+    shared_spot,
+    shifts,
+)
 
 QUIET_S = 90.0
 """A suspect aircraft has an alert each minute, so one with none for this long is not suspect."""
@@ -47,7 +55,7 @@ def linked(
     alone = np.bincount(labels)[labels] == 1
     stirred = np.logical_or.reduce([*map(scene.around, movers)]) if alone.any() else alone
     for row in np.flatnonzero(alone & stirred).tolist():
-        for label, count in Counter(labels[scene.around(row) & ~alone].tolist()).most_common(1):
+        for label, count in Counter(labels[scene.surrounding(row, ~alone)].tolist()).most_common(1):
             if count >= SURROUNDING_INCIDENTS:
                 labels[row] = label
     groups: dict[int, list[str]] = {}
@@ -77,6 +85,15 @@ class _Scene:
             (length(self.heard - self.heard[row]) <= reach_km)
             & (abs(self.seen - self.seen[row]) <= QUIET_S)
         )
+
+    def surrounding(self, row: int, among: Array) -> Array:
+        """Those nearby that may be of its attack, though no sign shows it."""
+        near = self.around(row) & among & (self.crept == self.crept[row])
+        # Then a shared place or offset would have shown.
+        placed = self.radius_km[row] <= self.offset_km[row] / 4 and not self.crept[row]
+        if placed or np.isnan(self.offset_km[row]) or not near.any():
+            return np.zeros(len(near), bool)
+        return np.asarray(near & (not shared_spot(self.claims[near], self.heard[near])))
 
     def related(self, row: int) -> Array:
         offset_km = np.minimum(self.offset_km, self.offset_km[row])

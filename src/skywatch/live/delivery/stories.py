@@ -52,6 +52,7 @@ _PLACING = (
     "time",
     "lat",
     "lon",
+    "altitude_ft",
     "true_lat",
     "true_lon",
     "true_radius_km",
@@ -64,7 +65,8 @@ def summarise(name: str, stories: Sequence[Story], now: float) -> AreaEvent:
     struck = points([heard(story.opened) for story in stories])
     middle = struck.mean(axis=0)
     lat, lon = _place(middle)
-    worst = [story.worst for story in stories]
+    going_on = [story for story in stories if story.latest.state != "closed"]
+    worst = [story.worst for story in (going_on if len(going_on) > 1 else stories)]
     claims, truths = points([(a.lat, a.lon) for a in worst]), points([*map(heard, worst)])
     return AreaEvent(
         area_event=name,
@@ -73,10 +75,11 @@ def summarise(name: str, stories: Sequence[Story], now: float) -> AreaEvent:
         spoofed_from=min(story.spoofed_from for story in stories),
         spoofed_until=max(story.latest.last_suspect for story in stories),
         incident_count=len(stories),
+        aircraft_count=len({story.opened.aircraft for story in stories}),
         struck_lat=round(lat, 2),
         struck_lon=round(lon, 2),
         struck_radius_km=round(np.percentile(length(struck - points([(lat, lon)])), 95).item(), 1),
-        **(_shared_spot(claims, truths) or _shared_shift(shifts(claims, truths))),
+        **(shared_spot(claims, truths) or _shared_shift(shifts(claims, truths))),
     )
 
 
@@ -106,7 +109,7 @@ def shifts(claims: Array, truths: Array) -> Array:
     return np.column_stack([((claims - truths) * axis).sum(axis=1) for axis in (east, north)])
 
 
-def _shared_spot(claims: Array, truths: Array) -> dict[str, Any]:
+def shared_spot(claims: Array, truths: Array) -> dict[str, Any]:
     spot, away = _consensus(claims)
     # Honest neighbours claim nearly one place too, so the offset must dwarf the spread.
     if not _most((away <= SPOT_KM) & (length(claims - truths) > 2 * SPOT_KM), away):

@@ -25,6 +25,8 @@ def _features(record: dict[str, Any]) -> Iterator[dict[str, Any]]:
             spot = record["sent_to_lon"], record["sent_to_lat"]
             yield _point(*spot, record | {"position": "sent_to"})
         return
+    if record.get("state") == "closed":  # its last alert is of a position that was true again
+        record = record | record["worst"]
     yield _point(record["lon"], record["lat"], record | {"position": "claimed"})
     if record.get("true_lat") is not None:
         yield _point(record["true_lon"], record["true_lat"], record | {"position": "true"})

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Any
 
 from aiohttp import web
@@ -18,7 +19,7 @@ from skywatch.live.gateway.gateway import (
     read_body,
     read_query,
 )
-from skywatch.live.gateway.history import Search
+from skywatch.live.gateway.history import AlertTables, Search
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Marking
 
@@ -69,10 +70,12 @@ async def marks(request: web.Request) -> web.Response:
     async with gateway.patience():
         await gateway.alerts.catch_up()
         current = gateway.alerts.current(operator)
-        events = (each.latest.area_event for each in current.values())
-        if unknown := set(marking.incidents).difference(current, events):
-            raise web.HTTPNotFound(text=f"{min(unknown)} is not one of the current incidents")
-        await gateway.marks.put(operator, marking, gateway.node.now())
+        events = {each.latest.area_event for each in current.values()}
+        stories: list[Story] = [current[name] for name in marking.incidents if name in current]
+        if past := sorted(set(marking.incidents).difference(current, events)):
+            stories += await request.app[INDEX].ask(partial(_past_stories, operator, past))
+        covers = max((story.latest.renewed or 0.0 for story in stories), default=0.0)
+        await gateway.marks.put(operator, marking, covers)
     return json_response(marking)
 
 
@@ -91,7 +94,8 @@ def dated(gateway: Gateway) -> dict[str, Any]:
 
 def summary(gateway: Gateway, operator: str, story: Story) -> dict[str, Any]:
     name = story.opened.incident
-    return story.told() | {"began": _began(name), "mark": gateway.marks.get(operator, name)}
+    mark = gateway.marks.get(operator, name, story.latest.renewed)
+    return story.told() | {"began": _began(name), "mark": mark}
 
 
 async def find(request: web.Request) -> tuple[Gateway, str, Story, list[Alert]]:
@@ -105,6 +109,20 @@ async def find(request: web.Request) -> tuple[Gateway, str, Story, list[Alert]]:
     if not found:
         raise web.HTTPNotFound(text="this operator was sent no such incident")
     return gateway, operator, *found
+
+
+def _past_stories(operator: str, names: list[str], history: AlertTables) -> list[Story]:
+    """Of these incidents. A name may also be an area event's."""
+    stories = []
+    for name in names:
+        if found := history.incident(operator, name):
+            stories.append(found[0])
+        elif not (
+            name.startswith("area-")
+            and history.incidents(operator, Search(area_event=name, limit=1))[0]
+        ):
+            raise web.HTTPNotFound(text=f"this operator was not sent {name}")
+    return stories
 
 
 def _began(incident: str) -> int:

@@ -10,7 +10,8 @@ from skywatch.base.packing import pack, unpack
 from skywatch.storage.log import Conflict, Entry, Ledger, Trimmed
 
 FORMAT: Final = "mark/1"
-WHOLE_FORMAT: Final = "marks/1"
+WHOLE_FORMAT: Final = "marks/2"
+_FIRST_WHOLE_FORMAT: Final = "marks/1"  # without the times
 LEAST_TO_COMPACT = 256 << 10
 """The ledger is cut back to one entry once the changes outweigh both that entry and this."""
 
@@ -22,7 +23,7 @@ class Marking(msgspec.Struct, frozen=True):
     mark: Mark  # None takes a mark back
 
 
-_Whole: TypeAlias = dict[str, dict[str, Mark]]  # by operator and incident
+_Whole: TypeAlias = dict[str, dict[str, tuple[Mark, float]]]  # by operator and incident
 
 
 class Marks:
@@ -36,14 +37,16 @@ class Marks:
         self._grown = asyncio.Condition()
         self._putting = asyncio.Lock()  # so that a flood of marks cannot starve compaction
 
-    def get(self, operator: str, incident: str) -> Mark:
-        return self._marks.get(operator, {}).get(incident)
+    def get(self, operator: str, incident: str, renewed: float | None = None) -> Mark:
+        """A mark covers what the person could have seen, and not a spoof renewed since."""
+        mark, covers = self._marks.get(operator, {}).get(incident, (None, 0.0))
+        return mark if covers >= (renewed or 0.0) else None
 
-    async def put(self, operator: str, marking: Marking, time: float) -> None:
+    async def put(self, operator: str, marking: Marking, covers: float) -> None:
         """Returns once it is saved, and `get` shows it."""
         once = Marking([*dict.fromkeys(marking.incidents)], marking.mark)
         async with self._putting:
-            await self._reach(await self._ledger.append(pack(FORMAT, (operator, once, time))))
+            await self._reach(await self._ledger.append(pack(FORMAT, (operator, once, covers))))
             if self._change_bytes > max(self._whole_bytes, LEAST_TO_COMPACT):
                 await self._compact()
 
@@ -62,13 +65,13 @@ class Marks:
                 first = trimmed.first  # an entry that holds every mark
 
     def _take(self, entry: Entry) -> None:
-        if entry.data.startswith(WHOLE_FORMAT.encode()):
-            self._marks = unpack(WHOLE_FORMAT, entry.data, _Whole)
+        if not entry.data.startswith(FORMAT.encode()):
+            self._marks = _whole(entry.data)
             self._whole_bytes, self._change_bytes = len(entry.data), 0
         else:
-            operator, marking, _ = unpack(FORMAT, entry.data, tuple[str, Marking, float])
+            operator, marking, covers = unpack(FORMAT, entry.data, tuple[str, Marking, float])
             own = self._marks.setdefault(operator, {})
-            own |= dict.fromkeys(marking.incidents, marking.mark)
+            own |= dict.fromkeys(marking.incidents, (marking.mark, covers))
             self._change_bytes += len(entry.data)
         self._number = entry.number
 
@@ -81,3 +84,10 @@ class Marks:
     async def _reach(self, number: int) -> None:
         async with self._grown:
             await self._grown.wait_for(lambda: self._number >= number)
+
+
+def _whole(data: bytes) -> _Whole:
+    if not data.startswith(_FIRST_WHOLE_FORMAT.encode()):
+        return unpack(WHOLE_FORMAT, data, _Whole)
+    old = unpack(_FIRST_WHOLE_FORMAT, data, dict[str, dict[str, Mark]])
+    return {who: {name: (mark, 0.0) for name, mark in own.items()} for who, own in old.items()}

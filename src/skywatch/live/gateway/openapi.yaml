@@ -372,6 +372,7 @@ components:
         largest_offset_km: { $ref: "#/components/schemas/Maybe" }
         spoofed_from: { $ref: "#/components/schemas/Maybe" }
         spoofed_until: { $ref: "#/components/schemas/Maybe" }
+        renewed: { $ref: "#/components/schemas/Maybe" }
         ending: { enum: [cleared, unheard, null] }
     Next:
       type: [number, "null"]
@@ -389,6 +390,7 @@ components:
         spoofed_from: { type: number }
         spoofed_until: { type: number }
         incident_count: { type: integer, description: Of all operators. }
+        aircraft_count: { type: [integer, "null"], description: Of all operators. }
         struck_lat: { type: number }
         struck_lon: { type: number }
         struck_radius_km: { type: number }

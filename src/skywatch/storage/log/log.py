@@ -58,7 +58,7 @@ class Readable:
 
     async def latest(self) -> Entry | None:
         """The entry that `last` names, or None if there is none."""
-        while (number := await self.last()) >= await self.first():
+        while await self.first() <= (number := await self.last()):  # a trim may come between
             with suppress(Trimmed):
                 return await self.get(number)
         return None
