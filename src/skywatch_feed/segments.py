@@ -20,6 +20,7 @@ _START: Final = b"\x1asp2"
 _CHECK: Final = struct.Struct("<4sI")  # the start, and the CRC-32 of the head and data
 _HEAD: Final = struct.Struct("<QQddH")  # the number, the Moment, and the length of the data
 _BLOCK_BYTES = 4096
+_LONGEST_BYTES = 8_000_000  # a longer file is something else, and would not fit in memory
 
 _log = logging.getLogger(__name__)
 
@@ -91,7 +92,7 @@ class Segment:
         """With zeros for each block that the disk cannot read."""
         try:
             with self.path.open("rb", buffering=0) as file:
-                starts = range(0, self.bytes, _BLOCK_BYTES)
+                starts = range(0, min(self.bytes, _LONGEST_BYTES), _BLOCK_BYTES)
                 return b"".join(self._block(file.fileno(), start) for start in starts)
         except OSError:
             self.is_unread = bool(self.bytes)

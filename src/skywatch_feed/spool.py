@@ -25,7 +25,8 @@ SEGMENT_BYTES: Final = 1_000_000
 MOST_UNSAVED_BYTES: Final = 16_000_000
 """Kept in memory while the disk refuses them."""
 
-_DISK_FAULTS = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS)
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+_DISK_FAULTS = (*_NO_ROOM, errno.EIO, errno.EROFS)
 _log = logging.getLogger(__name__)
 
 
@@ -102,6 +103,9 @@ class Spool:
                 self._marked = self._recorded
         except OSError as error:
             self._note_refusal(error)
+            if error.errno not in _NO_ROOM:  # a new file may do better
+                with contextlib.suppress(OSError):
+                    self._seal()
 
     def after(self, number: int, count: int) -> list[Held]:
         number = max(number, self._recorded)
@@ -136,13 +140,17 @@ class Spool:
             start = file.read(64)
         if start and not lock.exists() and start.isascii() and b"\0" not in start:
             raise FileExistsError("it is a text file")
-        held = self._closing.enter_context(lock.open("a"))
+        if start.startswith(first_spool.SIGNATURE):
+            try:
+                first_spool.take_over(path, Path(f"{path}.sqlite"))
+            except OSError as error:  # going on would take it for a damaged file
+                raise SpoolError(f"cannot use {path} as a spool: {error}") from error
+        held = os.open(lock, os.O_RDONLY | os.O_CREAT, 0o644)
+        self._closing.callback(os.close, held)
         try:
             fcntl.flock(held, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise BlockingIOError("another feeder is using it") from None
-        if start.startswith(first_spool.SIGNATURE):
-            first_spool.take_over(path, Path(f"{path}.sqlite"))
         if not path.exists():
             path.touch()
 
@@ -157,9 +165,7 @@ class Spool:
     def _write(self, count: int) -> None:
         pieces = list(islice(self._recent, count))
         if pieces and self._open.last and self._open.bytes >= self._segment_bytes:
-            self._open.path = self._path.rename(f"{self._path}.{self._open.last}")
-            self._sealed.append(self._open)
-            self._open, self._marked = Segment(self._path), 0
+            self._seal()
         is_new = not self._open.bytes
         self._open.append(pieces or [Held(self._recorded, self.clock.now(), b"")])
         for piece in pieces:
@@ -169,11 +175,18 @@ class Spool:
             _sync(self._path.parent)
         self._is_refused = False
 
+    def _seal(self) -> None:
+        if self._open.last:
+            self._open.path = self._path.rename(f"{self._path}.{self._open.last}")
+            self._sealed.append(self._open)
+            self._open = Segment(self._path)
+        self._start_afresh()
+
     def _start_afresh(self) -> None:
         self._open.remove()
         with contextlib.suppress(OSError):
             self._path.touch()
-        self._open = Segment(self._path)
+        self._open, self._marked = Segment(self._path), 0
 
     def _note_refusal(self, error: OSError) -> None:
         if not self._is_refused:

@@ -2,8 +2,9 @@
 
 import pytest
 
+from skywatch.base.errors import InputError
 from skywatch.cluster import edits
-from skywatch.cluster.registry import Receiver, Registry, uuid_digest
+from skywatch.cluster.registry import Change, Hub, Receiver, Registry, uuid_digest
 
 
 def receiver(name, uuid, lat=60.0):
@@ -17,6 +18,7 @@ FILE = [receiver("revoked", "a"), receiver("leaked", "b"), receiver("moved", "c"
 def registry():
     registry = Registry()
     registry.apply(edits.from_hubs_file(registry, "north", FILE))
+    registry.apply(Change(hubs=[Hub("north", b"", {each.id: each.uuid_digest for each in FILE})]))
     registry.apply(edits.revoke_receivers(registry, ["revoked"]))
     corrected = [receiver("leaked", "b2"), receiver("moved", "c", 61.0)]
     registry.apply(edits.put_receivers(registry, corrected))
@@ -32,9 +34,14 @@ def test_the_file_with_one_more_row_undoes_no_command(registry):
     assert registry.receivers[registry.row_of("c")].lat == 61.0
 
 
-@pytest.mark.parametrize("hub", ["north", "south"])
-def test_a_changed_row_applies_unless_its_uuid_was_withdrawn(registry, hub):
+def test_a_changed_row_applies_unless_its_uuid_was_withdrawn(registry):
     rows = [receiver("revoked", "a", 59.0), receiver("moved", "c2", 59.0)]
-    registry.apply(edits.from_hubs_file(registry, hub, rows))
+    registry.apply(edits.from_hubs_file(registry, "north", rows))
     assert registry.row_of("a") is None
     assert registry.receivers[registry.row_of("c2")].lat == 59.0
+
+
+def test_another_hub_can_neither_bring_a_uuid_back_nor_take_a_receivers_place(registry):
+    assert not edits.from_hubs_file(registry, "south", FILE[:2]).receivers
+    with pytest.raises(InputError, match="moved is enrolled with another UUID"):
+        edits.from_hubs_file(registry, "south", [receiver("moved", "another station's")])

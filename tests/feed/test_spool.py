@@ -1,6 +1,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import sqlite3
 import tarfile
 import time
@@ -12,6 +13,7 @@ from skywatch_feed import spool as spooling
 from skywatch_feed.moments import Clock, Moment
 from skywatch_feed.spool import Spool, SpoolError
 from tests.core.intake.streams import beast, position
+from tests.support.damage import DAMAGES
 
 PIECES = [beast(position(1, serial)) * 20 for serial in range(80)]
 
@@ -88,6 +90,19 @@ def test_a_damaged_spool_gives_what_it_can_and_goes_on(tmp_path, caplog, make, d
     assert len(whole) >= saved and whole == [piece for piece in PIECES if piece in old]
     assert whole == old or make is unpack_sample  # whose pieces have no checksums
     assert "damaged" in caplog.text or not left
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_damage_to_any_one_file_costs_no_other_and_stops_no_saving(tmp_path, damage):
+    fill(tmp_path / "sound", 80_000)
+    for name in [path.name for path in (tmp_path / "sound").iterdir()]:
+        damage(shutil.copytree(tmp_path / "sound", tmp_path / name) / name)
+        with opened(tmp_path / name) as spool:
+            spool.add(b"new")
+            spool.save()
+        with opened(tmp_path / name) as spool:
+            *old, new = drain(spool)
+        assert new == b"new" and len(old) >= 60 and set(old) <= set(PIECES)
 
 
 def test_a_block_that_cannot_be_read_costs_only_its_pieces(tmp_path, monkeypatch):

@@ -63,6 +63,18 @@ def from_hubs_file(registry: Registry, hub: str, receivers: Sequence[Receiver]) 
     """
     changed, _, listed = _differences(registry, f"hub {hub!r}:", receivers)
     allowed = [each for each in changed if not registry.is_withdrawn(each.uuid_digest)]
+    own = set(registry.hubs[hub].receivers.values()) if hub in registry.hubs else set()
+    others = {
+        r.id: r.uuid_digest
+        for r in registry.receivers
+        if r.uuid_digest and r.uuid_digest not in own
+    }
+    for each in allowed:
+        if others.get(each.id) not in (None, each.uuid_digest):
+            raise InputError(
+                f"{each.id} is enrolled with another UUID, and not through {hub}: "
+                "give this row another id, or change that UUID with `receivers add`"
+            )
     return replace(put_receivers(registry, allowed), listed=listed)
 
 

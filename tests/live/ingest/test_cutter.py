@@ -74,7 +74,7 @@ def test_a_spool_keeps_its_age_and_is_charged_to_the_hours_that_it_covers():
 )
 def test_a_relay_that_breaks_the_protocol_is_reported(data):
     cutter, connection = Cutter(0, None), Connection(None, 0, Relay(Hello("", 0)))
-    assert not len(cut(cutter, connection, data, 0)) and cutter.garbled == [connection]
+    assert not len(cut(cutter, connection, data, 0)) and cutter.dropped == [connection]
 
 
 def test_a_spool_that_queues_on_a_slow_line_keeps_its_age():
@@ -143,3 +143,13 @@ def test_a_hub_pays_only_for_its_listed_receivers():
     )
     data = b"".join(b"\x1a\xe3" + source.to_bytes(8) + beast(POSITION) for source in range(1, 11))
     assert len(cut(cutter, hub, data, 0)) == 1 and hub.owed == len(data) // 10
+
+
+def test_made_up_ages_do_not_lift_the_limit_on_new_addresses():
+    cutter, taken = Cutter(0, None), []
+    for turn, second in enumerate([*range(10), 1000]):
+        data = b"".join(beast(position(2000 * turn + n)) for n in range(2000))
+        connection = Connection(None, 0, Relay(Hello("", 0)), closed=True)
+        taken.append(len(cut(cutter, connection, encode(Piece(1, 1e6 - 500 * turn, data)), second)))
+        assert cutter.dropped == [connection] * (not taken[-1])
+    assert taken == [2000] * 6 + [0] * 4 + [2000]

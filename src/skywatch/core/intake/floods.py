@@ -58,6 +58,7 @@ VIEW = np.dtype(
         ("lent_s", "f8"),
         ("address", "i4"),  # in that position
         ("addresses", "i4"),
+        ("met", "i8"),  # how many it has ever taken into view
     ],
     align=True,
 )
@@ -103,7 +104,7 @@ def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool
     spent = _spent(view.spent, NEW_ADDRESSES_PER_S, SAVED, time)
     if spent > time or view.addresses >= MOST_ADDRESSES:
         return False
-    view.spent, view.addresses = spent, view.addresses + 1
+    view.spent, view.addresses, view.met = spent, view.addresses + 1, view.met + 1
     sighting.key, sighting.reading_s = key, np.nan
     return True
 

@@ -63,6 +63,10 @@ class Intake:
         """Which of these feeds have just sent a frame that was not a backlog."""
         return np.asarray(self._feeds["live"][feeds] > now - lag.LIVE_S)
 
+    def addresses_met(self, feeds: list[int]) -> int:
+        """How many addresses these feeds have ever taken into view."""
+        return int(self._feeds["seen"]["met"][feeds].sum())
+
     def conditions(self, feeds: Array, now: float) -> tuple[Array, Array]:
         """Each feed's Reason for quarantine, and the seconds since its last position.
 

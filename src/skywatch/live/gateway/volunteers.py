@@ -28,7 +28,8 @@ _COUNT_EVERY_S = 30.0
 _PAUSE_S = 10.0
 _SILENT = (
     "It is connected, but sends no aircraft's position. Unless its sky is empty, check the "
-    "antenna, that its own map shows aircraft, and that it sends Beast output."
+    "antenna, that its own map shows aircraft, and that it sends Beast output. If it feeds "
+    "through an aggregator, check that it is still connected there."
 )
 _PAUSED = "It has sent no position for {:.0f} s. Unless its sky is empty, check the feeder."
 _ABSENT = "It is not connected. Check that the feeder is running, and its address and UUID."

@@ -18,6 +18,7 @@ from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.feeds import Feeds
 from skywatch.live.ingest.parser import Parser, Piece
 from skywatch.live.ingest.quarantines import Quarantines
+from skywatch.live.ingest.spool_limits import OLD_S, SpoolLimits
 
 MOST_STRANGERS: Final = 10_000
 """Unknown receivers that are listed for one hub."""
@@ -41,10 +42,10 @@ class Cutter:
         """`row_behind` gives the receiver that a hub means by a receiver id."""
         self.intake, self.feeds = Intake(), Feeds(ingest)
         self.strangers: defaultdict[str, Counter[int]] = defaultdict(Counter)  # frames, by hub
-        self.garbled: list[Connection] = []  # those of the last cut that broke their protocol
+        self.dropped: list[Connection] = []  # the last cut's that broke their protocol or a limit
         self.quarantines = Quarantines(self.intake, self.feeds)
         self._unsure: list[int] = []  # the last cut's feeds whose relays doubt their ages
-        self._row_behind = row_behind
+        self._row_behind, self._spool_limits = row_behind, SpoolLimits()
         self._time = self._thawed = -math.inf
         self._calm_sweeps = _CALM_SWEEPS
         self._parser = Parser()
@@ -80,7 +81,7 @@ class Cutter:
 
     def _parse(self, sweep: Sweep) -> Array:
         """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""
-        self.garbled, self._unsure = [], []
+        self.dropped, self._unsure = [], []
         # Those that have closed go first, so that the feeds which they leave go to open ones.
         changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
@@ -120,10 +121,16 @@ class Cutter:
             pieces, connection.unread = connection.relay.pieces(connection.unread)
         except ConnectionError:
             pieces, connection.unread = [], b""
-            self.garbled.append(connection)
+            self.dropped.append(connection)
         ages_s = (min(age_s, _OLDEST_S) for age_s in connection.relay.ages_s(pieces, self._time))
         times = [self._time - int(age_s * STEPS_PER_S) / STEPS_PER_S for age_s in ages_s]
         feed = self._feed(connection, connection.sender, times[0] if times else self._time)
+        if times and min(times) < self._time - OLD_S:
+            met = self.intake.addresses_met(self.feeds.of(connection.sender))
+            if not self._spool_limits.admits(connection.sender, met, self._time):
+                connection.relay.refuse()
+                self.dropped.append(connection)
+                return []
         if not all(piece.is_sure for piece in pieces):
             self._unsure.append(feed)
         return [Piece(feed, time, piece.data) for time, piece in zip(times, pieces, strict=True)]

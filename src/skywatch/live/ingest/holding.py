@@ -49,12 +49,15 @@ class Holding:
 
     def reserve(self) -> bool:
         """Set room aside. False if the disk has too little to spare."""
-        with contextlib.suppress(OSError):
+        try:
             self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             if shutil.disk_usage(self._folder).free > 2 * RESERVE_BYTES:
                 with self._reserve.open("ab") as file:
                     os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
                 return True
+        except OSError:
+            with contextlib.suppress(OSError):
+                self._reserve.unlink()  # so that the next try has a sound file
         return False
 
     def hold(self, number: int, batch: Batch) -> None:

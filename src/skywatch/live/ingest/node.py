@@ -191,7 +191,7 @@ class _Ingest:
             sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
         )
         parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
-        self._feeders.close(each for each in self._cutter.garbled if not each.closed)
+        self._feeders.close(each for each in self._cutter.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay:
                 connection.relay.went_into(parcels)

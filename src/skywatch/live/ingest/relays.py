@@ -50,6 +50,10 @@ class Relay:
             for piece in pieces
         ]
 
+    def refuse(self) -> None:
+        """The pieces just read are not taken, so the connection must end."""
+        self._taken = None
+
     def went_into(self, parcels: range) -> None:
         if self._taken is not None:
             self._unrecorded.append((parcels, self._taken))
