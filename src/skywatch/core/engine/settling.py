@@ -61,7 +61,7 @@ def _weigh_fingerprint(
     """
     time, finding = message.claim.time, track.fingerprint.finding
     by_timing_km = standing.timing_resolution_km(track, time)
-    fingerprint.absorb(track.fingerprint, message.claim, work.heard, count, tick.crowd)
+    fingerprint.absorb(track.fingerprint, message, work.heard, count, tick.crowd)
     verified = by_timing_km < _VERIFIED_KM
     unlocated = standing.is_unlocated(track, time) or standing.is_crawling(track)
     if fingerprint.assess(
@@ -76,7 +76,7 @@ def _weigh_fingerprint(
             and not _is_backed(track, message, tick)
         ):
             standing.convict(track, Reason.FINGERPRINT.value, time, track.fingerprint.tally.start)
-        elif not warned:
+        elif not warned and not track.fingerprint.heightless:
             sampling.send_tally(message, track, out)
     if verified:
         fingerprint.note_verified(track.fingerprint)

@@ -10,6 +10,7 @@ from skywatch.base.jit import Array
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.state import SETTLE_S
 from skywatch.core.learning.cells import CellLearner
+from skywatch.core.learning.cells.company import Company
 from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.learning.radios import RadioCalibrator
 from skywatch.core.learning.screening import screen_claims, screen_tallies
@@ -27,7 +28,7 @@ class Calibrator:
     def __init__(self, model: Model) -> None:
         self._clocks = ClockCalibrator(model.sites, model.clocks)
         self._radios = RadioCalibrator(model.sites, model.radios)
-        self._zones = ZoneFinder(model.sites)
+        self._zones, self._company = ZoneFinder(model.sites), Company()
         self.due = 0.0
 
     def add_sites(self, sites: Sites) -> None:
@@ -41,6 +42,7 @@ class Calibrator:
         for samples in (training.prompt, training.settled):
             screen_claims(samples.messages, model.zones)
         screen_tallies(training.tallies, model.zones, model.sites.places)
+        self._company.screen(training.tallies, len(model.radios))
         self._clocks.observe(training)
         self._radios.observe(training, spans, model)
 
@@ -57,7 +59,7 @@ class Learner:
     """Cells: at once and often at first, when there is most to learn, then once a minute."""
 
     def __init__(self, model: Model) -> None:
-        self._cells = CellLearner(model.sites, model.cells)
+        self._cells, self._company = CellLearner(model.sites, model.cells), Company()
         self._began = math.inf
         self._least_s = max(2.0 * model.cells.outcomes.any(), len(model.radios) / _RECEIVERS_PER_S)
         self.due = math.inf
@@ -67,6 +69,7 @@ class Learner:
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
         screen_tallies(training.tallies, model.zones, model.sites.places)
+        self._company.screen(training.tallies, len(model.radios))
         self._cells.observe(training, spans, model)
         if self.due == math.inf and len(training.tallies):
             time = float(training.tallies["end"][0])

@@ -68,7 +68,7 @@ def test_an_honest_flight_is_clean_but_only_coarsely():
     verdicts = Crowd().fly(0, 90).run()
     assert kinds(verdicts, 0, 4) == {"insufficient_coverage"}
     assert kinds(verdicts, 10) == {"clean"}
-    assert {v["resolution_km"] for v in first(verdicts, 10)} <= {50, 100}
+    assert {v["resolution_km"] for v in first(verdicts, 10)} <= {50, 75, 100}
 
 
 def test_a_new_model_asks_for_more_before_it_says_clean():
@@ -299,3 +299,25 @@ def test_a_gap_does_not_settle_what_arrival_times_disputed():
     verdicts = crowd.fly(35, 90).run()
     assert "clean" not in kinds(verdicts, 0, 60)
     assert kinds(verdicts, 70) == {"clean"}
+
+
+@pytest.mark.parametrize("bearing", [0.3, 2.0, 4.4])
+def test_a_drag_off_is_not_clean_on_the_strength_of_where_it_was(bearing):
+    def out_km(t):
+        return 0.3 * max(t - 240, 0)
+
+    def claim(t):
+        return cruise(t - 300, out_km(t) * math.sin(bearing), out_km(t) * math.cos(bearing))
+
+    sites = [near(east, north) for east in range(-500, 501, 90) for north in range(-500, 501, 90)]
+    verdicts = Crowd(sites).fly(0, 640, claim, lambda t: cruise(t - 300)).run()
+    clean = [v for v in first(verdicts) if v["verdict"] == "clean"]
+    assert len(clean) > 450
+    assert all(out_km(v["time"] - T0) < v["resolution_km"] for v in clean)
+
+
+@pytest.mark.parametrize(("km", "kind"), [(0, "insufficient_coverage"), (900, "suspect")])
+def test_a_claim_with_no_altitude_is_judged_at_the_height_that_suits_it_best(km, kind):
+    crowd = Crowd(reach_km=410).fly(0, 120, claim=north(km))
+    crowd._rows = [(*row[:3], int(row[3]) & ~(0xFFF << 36), *row[4:]) for row in crowd._rows]
+    assert kinds(crowd.run(), 20) == {kind}

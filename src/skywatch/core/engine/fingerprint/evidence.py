@@ -15,8 +15,8 @@ from skywatch.base.geo import Point, distance_m, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.fingerprint import rivals
 from skywatch.core.engine.fingerprint.crowd import Crowd
-from skywatch.core.engine.fingerprint.likelihood import fit_rivals
-from skywatch.core.engine.fingerprint.locate import locate
+from skywatch.core.engine.fingerprint.likelihood import aim, fit, fit_rivals
+from skywatch.core.engine.fingerprint.locate import locate, put
 from skywatch.core.engine.fingerprint.panel import (
     Scratch,
     centre_of_hearers,
@@ -24,12 +24,15 @@ from skywatch.core.engine.fingerprint.panel import (
     seat_silent,
 )
 from skywatch.core.engine.fingerprint.tally import TALLY, add, begin, claimed, copies_per_message
+from skywatch.core.engine.position import cpr
 from skywatch.core.model.cells import WINDOW
 
 _FADING_S: Final = 60.0
 """Tallies this far apart count as independent."""
 _LONGEST_TALLY_S: Final = 20.0
-_STALE_S: Final = 60.0
+_FRESH_S, _STALE_S = 30.0, 60.0
+_DRAG_KM_S: Final = 0.4
+_LIKELY_HEIGHTS_KM: Final = (1.0, 2.5, 5.0, 8.5, 13.0)
 _WELL_HEARD_COPIES: Final = 4.0
 _MARGIN_PER_COPY: Final = 2.0
 """With few copies, one quirk that the model lacks weighs more, so clean takes more evidence."""
@@ -58,7 +61,13 @@ FINDING = np.dtype(
 )
 
 FINGERPRINT = np.dtype(
-    [("rest_until", "f8"), ("finding", FINDING), ("tally", TALLY), ("rivals", rivals.RIVALS)],
+    [
+        ("rest_until", "f8"),
+        ("finding", FINDING),
+        ("heightless", "?"),  # no message of the tally gave an altitude
+        ("tally", TALLY),
+        ("rivals", rivals.RIVALS),
+    ],
     align=True,
 )
 """All zeros is a fresh track."""
@@ -89,13 +98,16 @@ def note_verified(state: Record) -> None:
 
 
 @inner
-def absorb(state: Record, claim: Record, copies: Array, count: int, crowd: Crowd) -> None:
+def absorb(state: Record, message: Record, copies: Array, count: int, crowd: Crowd) -> None:
     """Count one message, once its late copies are in."""
+    claim = message.claim
     if claim.time < state.rest_until or math.isnan(claim.alt_m):
         return
     tally = state.tally
     if not 0 < tally.messages < WINDOW or claim.time - tally.start > _LONGEST_TALLY_S:
         begin(tally, claim.time)
+        state.heightless = True
+    state.heightless &= math.isnan(cpr.altitude_m(message.body))
     add(tally, claim, copies, count, crowd.masts, crowd.radios)
 
 
@@ -103,8 +115,9 @@ def absorb(state: Record, claim: Record, copies: Array, count: int, crowd: Crowd
 def resolution_km(state: Record, time: float) -> float:
     """The error that the crowd rules out for a message sent at this time, or infinity."""
     finding = state.finding
-    fresh = finding.resolution_km > 0 and time - finding.time < _STALE_S
-    return float(finding.resolution_km) if fresh else math.inf
+    if not finding.resolution_km > 0 or time - finding.time >= _STALE_S:
+        return math.inf
+    return float(finding.resolution_km + _DRAG_KM_S * max(time - finding.time - _FRESH_S, 0.0))
 
 
 @inner
@@ -130,7 +143,7 @@ def _rest_s(finding: Record, verified: bool, young: bool) -> float:
     if verified:
         return 35.0
     if finding.resolution_km < math.inf:
-        return 20.0
+        return 15.0
     if finding.suspect:
         return 10.0
     return 0.0 if young or finding.doubt else 5.0
@@ -147,6 +160,8 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
     hearers = finding.witnesses = seat_hearers(panel, tally, crowd, spans, False)
     if hearers < 2:
         return
+    if state.heightless:
+        _assume_best_height(tally, hearers, crowd, spans, scratch)
     claim, height_km = claimed(tally)
     centre = centre_of_hearers(panel, hearers, math.sqrt(dot(claim, claim)), crowd)
     size = seat_silent(panel, hearers, tally, claim, crowd, spans, False)
@@ -162,11 +177,29 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
     if finding.suspect or unlocated:
         true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
-    elif not finding.doubt and hearers >= 3 and not _is_outnumbered(panel[:size], hearers):
+    elif not (finding.doubt or state.heightless or _is_outnumbered(panel[:size], hearers)):
         lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
         needed = crowd.margin + _MARGIN_PER_COPY * lacking
-        if tally.margin > needed + _MARGIN_IF_UNEXPLAINED * state.rivals.unexplained:
+        needed += _MARGIN_IF_UNEXPLAINED * state.rivals.unexplained
+        if hearers >= 3 and tally.margin > needed:
             finding.resolution_km = rivals.ruled_out_km(state.rivals)
+
+
+@inner
+def _assume_best_height(
+    tally: Record, hearers: int, crowd: Crowd, spans: Array, scratch: Scratch
+) -> None:
+    """Give the claim the benefit of the doubt. It can then be convicted, but not called clean."""
+    claim, best, best_km = claimed(tally)[0], -math.inf, 0.0
+    tally.alt_m = 1000 * _LIKELY_HEIGHTS_KM[-1] * tally.messages  # the same panel for all
+    size = seat_silent(scratch.panel, hearers, tally, claim, crowd, spans, False)
+    put(scratch.places[0], claim, 0.0, 0.0)
+    for height_km in _LIKELY_HEIGHTS_KM:
+        shift = aim(scratch.panel, size, claim, height_km, crowd)
+        fit(scratch, hearers, size, 1, height_km, shift, crowd)
+        if scratch.places[0].fit > best:
+            best, best_km = scratch.places[0].fit, height_km
+    tally.alt_m = 1000 * best_km * tally.messages
 
 
 @inner

@@ -3,6 +3,9 @@
 Rivals keep their offsets from the claim as it moves, as a spoofed aircraft's true position would.
 So their log-likelihood ratios add up along the track. Fading lasts minutes, and a tally counts for
 only as much as it is new.
+
+A sum over minutes says where the claim was, and a drag-off may have taken it far since. So each
+rival also has a mean over the last half minute, which must agree.
 """
 
 import math
@@ -32,7 +35,8 @@ CLAIM: Final = 0
 _AMONG_HEARERS: Final = len(_OFFSETS_KM)
 _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 
-_MEMORY_S: Final = 240.0
+_MEMORY_S, _RECENT_S = 240.0, 30.0
+_DRAGGED_KM: Final = 75.0  # the inner ring, and a drag-off that recent tallies may have missed
 _BLOCKED: Final = 3  # a cell with this grade of sight or less is hidden by terrain
 _BEHIND_HILLS_KM: Final = 300.0
 
@@ -44,6 +48,11 @@ LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
 _INNER_MARGIN: Final = 2.5
+_MARGIN_PER_WEIGHT: Final = 1.5
+"""The model's own errors last too, so a slight lead does not become a large one by lasting."""
+_RECENT_MIDDLE, _RECENT_DRAGGED, _RECENT_INNER = 1.5, 1.0, 3.0
+_LUCKIEST_TALLY: Final = 6.0
+_INNER_REFUTES: Final = -2.0
 _OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
 _CONVICTS, _CONVICTS_PER_WEIGHT = 7.5, 0.6
@@ -65,7 +74,8 @@ RIVALS = np.dtype(
         ("weight", "f4"),  # of the tallies behind these sums
         ("support", "f4"),  # for the claim over the middle ring, without its best hearer
         ("ratio", "f4", _BEFORE_JUMP + 1),  # of each rival over the claim
-        ("case", "f4", _BEFORE_JUMP + 1),  # the same, without each tally's most damning receiver
+        ("recent", "f4", _BEFORE_JUMP + 1),  # its mean in the latest tallies
+        ("case", "f4", _BEFORE_JUMP + 1),  # the sum, without each tally's most damning receiver
     ],
     align=True,
 )
@@ -88,11 +98,12 @@ def add_tally(
     """Add the fits just made. Returns the strongest case for being 100 km or more out."""
     kept, weight, places = exp(-min(since_s / _MEMORY_S, 100.0)), tally.weight, scratch.places
     claim, height_km = claimed(tally)
-    strongest = -math.inf
+    strongest, renewed = -math.inf, 1.0 - exp(-min(since_s / _RECENT_S, 100.0))
     for index in range(CLAIM + 1, _place_count(rivals)):
         place = places[index]
-        ratio = rivals.ratio[index] * kept + weight * (place.best_fit - places[CLAIM].best_fit)
-        rivals.ratio[index] = min(max(ratio, -_HIGHEST_RATIO), _HIGHEST_RATIO)
+        lead = place.best_fit - places[CLAIM].best_fit
+        rivals.ratio[index] = _bounded(rivals.ratio[index] * kept + weight * lead, _HIGHEST_RATIO)
+        rivals.recent[index] += renewed * (_bounded(lead, _LUCKIEST_TALLY) - rivals.recent[index])
         case = rivals.case[index] * kept
         if index == _BEFORE_JUMP or distance_m(claim, (place.x, place.y, place.z)) > 90_000:
             case += weight * case_for(scratch.panel[:size], index, height_km)
@@ -104,6 +115,11 @@ def add_tally(
         rivals.jump_east_km = rivals.jump_north_km = 0.0
         rivals.ratio[_BEFORE_JUMP] = rivals.case[_BEFORE_JUMP] = 0.0
     return strongest
+
+
+@inner
+def _bounded(ratio: float, most: float) -> float:
+    return min(max(ratio, -most), most)
 
 
 @inner
@@ -183,29 +199,37 @@ def convicts(rivals: Record, strongest: float, hearers: int) -> bool:
 @inner
 def margin(rivals: Record) -> float:
     """The log-odds of the claim over being 100 km or more out."""
-    return min(_margin_over(rivals, _MIDDLE), _margin_over(rivals, _OUTER) - _OUTER_EXTRA)
+    outer = _margin_over(rivals.ratio, _OUTER) - _OUTER_EXTRA
+    return min(_margin_over(rivals.ratio, _MIDDLE), outer)
 
 
 @inner
-def _margin_over(rivals: Record, ring: int) -> float:
+def _margin_over(ratios: Array, ring: int) -> float:
     """The log-odds of the claim over being somewhere on a ring."""
     first, last = _RING_STARTS[ring], _RING_STARTS[ring + 1]
     odds = 0.0
     for index in range(first, last):
-        odds += exp(float(rivals.ratio[index]))
+        odds += exp(float(ratios[index]))
     return -log(odds / (last - first))
 
 
 @inner
 def ruled_out_km(rivals: Record) -> float:
-    """The ring that a claim with margin enough has beaten, or infinity.
+    """The error that a claim with margin enough rules out, or infinity.
 
     No single hearer can make it clean: the rest must favour it too.
     """
     if rivals.support <= 0 or _jump_km(rivals) > LONG_JUMP_KM:
         return math.inf
-    finer = _margin_over(rivals, _INNER) > _INNER_MARGIN and not _jump_km(rivals)
-    return _RING_KM[_INNER if finer else _MIDDLE]
+    inner = _margin_over(rivals.ratio, _INNER)
+    slight = margin(rivals) < _MARGIN_PER_WEIGHT * rivals.weight or inner < _INNER_REFUTES
+    if slight or _margin_over(rivals.recent, _MIDDLE) < _RECENT_MIDDLE:
+        return math.inf
+    finer = inner > _INNER_MARGIN and not _jump_km(rivals)
+    lately = _margin_over(rivals.recent, _INNER)
+    if not finer or lately < _RECENT_DRAGGED:
+        return _RING_KM[_MIDDLE]
+    return _RING_KM[_INNER] if lately > _RECENT_INNER else _DRAGGED_KM
 
 
 @inner
