@@ -1,14 +1,9 @@
-# After an outage of its line, `asterix` stays silent while it fetches verdicts that it will drop
+# After an outage, `asterix` fetched verdicts only to drop them
 
-Open. Rank 2. Found by an independent test of the clients.
+Found by an independent test of the clients. After a cut of 45 s, on a line with 1.5 times the stream's rate, it was silent for 70 s more.
 
-- Promise: verdicts come within 5 s again 20 s after any repair. `asterix` sends none over 10 s old.
-- Trigger: the line to the gateway, which carries 1.5 times the stream's rate, is cut for 45 s.
-- Expected: reports again at once, as from a new `asterix`, which sent one after 1 s.
-- Got: no report for another 70 and 73 s. The silence grows with the outage.
-- Cause: `cli/asterix.py` uses `Client.verdicts()`, which always resumes from its last id, and
-  `live_blocks` then drops all that is over 10 s old. By reading, an outage that outlasts the logs
-  gives 410, which ends the program.
-- Fix idea: start from now when the last status is over 10 s old, or on 410.
-- Runs: showed 2 of 2. The control passed 1 of 1.
-- Script: `tests/finds/clients/asterix-silent-after-outage.py`.
+It always resumed from its last id. `Client.verdicts` now takes `within_s`, and starts from now when it is further behind than that,
+whether from an outage or a slow line. `asterix` passes its 10 s, so it no longer meets a 410 either. It skips the last few seconds before
+the repair, which it could have sent. While the cluster itself is over 10 s behind, it reconnects every 10 s.
+
+Test: `test_a_stream_that_wants_only_the_present_skips_an_outage` in `tests/client/test_client.py`.

@@ -1,13 +1,8 @@
-# An attack that comes and goes during a stall is never posted as an area event
+# An attack inside a stall was never posted as an area event
 
-Open. Rank 2. Found by an independent check of clients' records.
+Found by an independent check of clients' records. Its six incidents were posted, and named an event that never was.
 
-- **Promise:** a webhook with `--area-events` is posted each area event's opening and ending.
-- **Trigger:** both scorers are paused for 55 s. In that time six aircraft are spoofed by one offset for 12 s.
-- **Expected:** `area_event.opened` and `area_event.ended`, late.
-- **Got:** the six incidents are posted, and name an area event. The event itself never is.
-- **Cause:** `AreaEvents.review` in `live/delivery/area_events.py` announces an event `SETTLE_S` after its founder was
-  *issued*. A backlog is judged faster than that, so the incidents have closed first, and the ending goes to `told`, which
-  is nobody. From the code, the same follows when a dispatcher catches up one shard ahead of another.
-- **Runs:** it showed in each of two runs. The control, with no pause, passed.
-- **Script:** `tests/finds/record/stall-hides-area-event.py`
+The first notice waits 5 s, so that events can merge. A backlog took this one to its end in less, and the ending went to those who had been
+told, which was nobody. An event that ends without merging is now announced first to whoever has not heard of it.
+
+Test: `test_an_attack_that_comes_and_goes_in_a_backlog_is_still_announced` in `tests/live/delivery/test_area_events.py`.

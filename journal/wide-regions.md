@@ -12,8 +12,8 @@ were read inside out, with no error.
 | Refuse what is in doubt | Safe, but refuses files that are valid and worked. |
 | **By shape alone** | Kept: the short way if the edge is then at most 90°, or the ring lies in the Pacific, unless that leaves a sliver. |
 
-Eleven boxes are tested in both windings. One case is still read against the RFC: a four-cornered box that starts west of 65° W and ends
-east of 100° E, such as -120° to 120°, is taken for the Pacific. A vertex in the middle of its long edges settles it.
+Eleven boxes are tested in both windings. That still read a box such as -120° to 120° against the RFC, so what is plausible both ways is
+[now refused](bug-wide-box-inside-out.md).
 
 ## Memory
 
