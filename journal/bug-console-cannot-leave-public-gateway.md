@@ -1,17 +1,13 @@
-# With public certificates, the console cannot move to another gateway
+# With public certificates, the console could not move to another gateway
 
-Open. Rank 2. Found by an independent test of the clients.
+Found by an independent test of the clients. `init` was given addresses, and each machine a certificate for its public name. When the
+console's gateway died, Chromium refused the other with `ERR_CERT_COMMON_NAME_INVALID`.
 
-- Promise (docs/operators.md): the console moves to another gateway if its own fails.
-- Trigger: `init` is given addresses, as in docs/administration.md, and each machine a public
-  certificate for the name that operators use. The gateway that served the page is killed.
-- Expected: the console is live again within seconds.
-- Got: in Chromium, "Connection lost" 20 s later. Each try of the live gateway fails with
-  `ERR_CERT_COMMON_NAME_INVALID`.
-- Cause: the console knows only `gateways` of `/v1/operator`. That is `Config.api_urls`, made from the
-  hosts by which the machines reach one another. By reading, a proxy before each gateway has the same
-  effect.
-- Fix idea: let the administrator give each machine's public address. Or say that `init` needs the
-  public names, and have `status` raise an alarm for a certificate that does not name its host.
-- Runs: showed 2 of 2. The control, which gives `init` the public name, passed 1 of 1.
-- Script: `tests/finds/clients/console-cannot-leave-public-gateway.py`.
+`/v1/operator` listed the hosts by which the machines reach one another. A setting for public addresses would be one more thing to get
+wrong, and the certificate already says it. So each gateway tells the others its host if its certificate names that, and otherwise the
+certificate's one name. With several names or a wildcard it cannot tell, and guessing would send tokens to other hosts, so `status` raises
+an alarm. It raises another for a certificate that ends within a week. That costs a small message a second.
+
+A proxy with its own name before each gateway is still unknown to the cluster. There the console moves only if its own proxy does.
+
+Tests: `tests/live/gateway/test_addresses.py`.

@@ -6,6 +6,7 @@ The feeder here holds its own bytes as its kernel would: from when its ingest no
 
 import os
 import signal
+import sys
 import time
 
 import harness as h
@@ -29,7 +30,7 @@ def test(run: h.Run) -> None:
     radio = h.Radio(run, h.Sky(5), say)
     time.sleep(10)
     pid, cut = cluster.nodes("ingest")[0]["pid"], time.time()
-    holds_until = cut + CUT_S + (0 if h.CONTROL else RESEND_S)
+    holds_until = cut + CUT_S + (0 if "--control" in sys.argv else RESEND_S)
     os.kill(pid, signal.SIGSTOP)
     try:
         time.sleep(CUT_S)

@@ -17,6 +17,7 @@ from skywatch.cluster.registry import Operator
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.marks import Marks
 from skywatch.live.gateway.rivals import Rivals
@@ -44,6 +45,7 @@ class Gateway:
     marks: Marks
     rivals: Rivals
     lease: Lease
+    addresses: Addresses
     streams: Counter[str] = field(default_factory=Counter)  # open now, by operator
 
     def stream_name(self, operator: str) -> str:

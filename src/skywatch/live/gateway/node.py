@@ -6,6 +6,7 @@ import logging
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
+from cryptography import x509
 
 from skywatch.cluster.config import Role
 from skywatch.cluster.lease import Lease
@@ -16,6 +17,7 @@ from skywatch.core.engine.tables import verdict_table
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.app import make_app
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import Gateway
@@ -42,6 +44,9 @@ async def run(node: Node) -> None:
         try:
             tls = node.config.public_tls
             port, context = node.spec.ports["api"], tls.server_context() if tls else None
+            if tls:
+                served, *_chain = x509.load_pem_x509_certificates(tls.cert.read_bytes())
+                group.create_task(gateway.addresses.exchange(served))
             await web.TCPSite(runner, node.config.listen, port, ssl_context=context).start()
             node.ready(
                 lambda: "a shard's verdicts are not arriving" if gateway.feed.stalled() else None,
@@ -89,4 +94,4 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     group.create_task(lease.keep())
     await marks.loaded()
     acks = Cursors(await store.ledger(ACKS))
-    return Gateway(node, feed, alerts, heartbeats, acks, marks, rivals, lease)
+    return Gateway(node, feed, alerts, heartbeats, acks, marks, rivals, lease, Addresses(node))

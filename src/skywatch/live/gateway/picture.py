@@ -55,7 +55,7 @@ async def operator(request: web.Request) -> web.Response:
     rest = {"id": own.id, "resolution_km": own.resolution_km}
 
     async def body() -> AsyncIterator[bytes | memoryview]:
-        yield msgspec.json.encode(rest | {"gateways": gateway.node.config.api_urls})[:-1]
+        yield msgspec.json.encode(rest | {"gateways": gateway.addresses.urls()})[:-1]
         yield b',"region":'
         for start in range(0, len(region), _CHUNK_BYTES):
             yield region[start : start + _CHUNK_BYTES]
