@@ -3,65 +3,16 @@
 import asyncio
 import itertools
 import json
-import shutil
 import time
 
-import pytest
 from msgspec.structs import replace
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
-from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
-from skywatch.live.gateway.node import warm
+from tests.live.console.browser import NOW, fly, lone, say
 from tests.live.delivery.outcomes import WEST, change, lost, verdict
 from tests.live.delivery.test_area_events import AIRPORT, ring
-from tests.live.gateway.rig import WAIT_S, Rig, until
-
-NOW = int(time.time())
-CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
-expect.set_options(timeout=WAIT_S * 1000)
-
-
-@pytest.fixture
-async def opened(monkeypatch):
-    """Fails on any script error, and on any request that leaves the gateways."""
-    warm()
-    async with Rig.running() as rig, async_playwright() as playwright:
-        rig.gateways, problems = [await rig.gateway(machine) for machine in "ab"], []
-        addresses = tuple(str(gateway.make_url("/")) for gateway in rig.gateways)
-        monkeypatch.setattr(Config, "api_urls", addresses)
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
-        page = await browser.new_page(base_url=addresses[0])
-        page.on("pageerror", lambda error: problems.append(error))
-        page.on("request", lambda r: r.url.startswith(addresses) or problems.append(r.url))
-        yield rig, page
-        await browser.close()
-        assert not problems
-
-
-async def say(rig, *changes):
-    now = time.time()
-    await rig.shards[0].say(changes=[replace(each, issued=now, time=now) for each in changes])
-
-
-def lone(address=0xABCDEF, state="opened", **fields):
-    heard = (58 - address % 7 * 3, 1)
-    return replace(change(address, state, heard, at=(heard[0], 1.02), began=NOW), **fields)
-
-
-def fly(rig, rows):
-    """Keeps sending `rows(seq)`."""
-
-    async def send():
-        for seq in itertools.count(1):
-            fresh = rows(seq)
-            for row in fresh:
-                row["time"] = time.time()
-            await asyncio.shield(rig.shards[0].say(fresh))  # a cancelled append ends the writer
-            await asyncio.sleep(0.3)
-
-    return rig.create_task(send())
+from tests.live.gateway.rig import until
 
 
 async def test_traffic_goes_out_of_date_and_a_stall_shows_as_a_banner(opened):
@@ -127,7 +78,8 @@ async def test_an_area_event_is_one_item_that_stays_acknowledged(opened):
     async with page.expect_download() as saving:
         await page.get_by_role("button", name="Save GeoJSON").click()
     assert len(json.loads((await (await saving.value).path()).read_text())["features"]) == 606
-    await say(rig, *ring(300, "closed"), *(replace(each, state="closed") for each in more))
+    ends = [replace(each, state="closed", ending="cleared") for each in ring(300, "") + more]
+    await say(rig, *ends)
     await expect(page.locator("#event")).to_contain_text("is over")
 
 

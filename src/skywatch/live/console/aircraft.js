@@ -1,15 +1,19 @@
 // Finding an aircraft, and reading its verdict.
 
-import { facts, feet, html, km, link, nameOf, place, quiet, utc } from "./dom.js";
+import { facts, feet, html, kmAtMost, link, nameOf, place, quiet, utc } from "./dom.js";
 import { describe, look } from "./traffic.js";
 
 const MOST_FOUND = 20;
+const PAST_OF = 3;
 const TONES = { clean: "good", suspect: "problem" };
+
+const unheard = (app, words) =>
+  quiet(app.isLive() ? words : "The console is not live, so it cannot tell what is being heard.");
 
 const pastOf = (aircraft) =>
   html(
     "p",
-    {},
+    { key: aircraft },
     link({ history: "", since: 0, aircraft }, `Past incidents of ${aircraft.toUpperCase()}`),
   );
 
@@ -27,9 +31,11 @@ export function matches(text, app) {
     "section",
     { class: "page", id: "found" },
     html("ul", { class: "rows" }, found.slice(0, MOST_FOUND).map(row)),
-    !found.length && quiet("No such aircraft is being heard in this region."),
+    !found.length && unheard(app, "No such aircraft is being heard in this region."),
     found.length > MOST_FOUND && quiet(`And ${found.length - MOST_FOUND} more.`),
-    pastOf(text.trim()),
+    found.length
+      ? found.slice(0, PAST_OF).map((each) => pastOf(nameOf(each)))
+      : pastOf(text.trim()),
   );
 }
 
@@ -38,18 +44,27 @@ export class AircraftPage {
     Object.assign(this, { app, address: address.toLowerCase() });
   }
 
+  /** The page's name may also be a callsign. */
+  get verdict() {
+    const named = ({ aircraft, callsign }) =>
+      [aircraft, callsign?.toLowerCase()].includes(this.address);
+    return this.app.traffic.find(this.address).find(named);
+  }
+
   selected() {
-    const verdict = this.app.traffic.aircraft.get(this.address);
+    const { verdict } = this;
     return verdict?.lat == null ? {} : { verdict, places: [[verdict.lat, verdict.lon]] };
   }
 
   view() {
-    const verdict = this.app.traffic.aircraft.get(this.address);
+    const { verdict } = this;
     return html(
       "section",
       { class: "page", id: "aircraft" },
       html("h2", { class: "address" }, nameOf(verdict ?? { aircraft: this.address })),
-      verdict ? this.#standing(verdict) : quiet("It is not being heard in this region."),
+      verdict
+        ? this.#standing(verdict)
+        : unheard(this.app, "It is not being heard in this region."),
       pastOf(this.address),
     );
   }
@@ -75,7 +90,7 @@ export class AircraftPage {
 
 function meaning(symbol, { resolution_km }) {
   if (symbol === "clean") {
-    return `This rules out an error of ${km(resolution_km)} or more: at most 1 in 20 aircraft that far out would be called clean. A smaller error is not ruled out.`;
+    return `This rules out an error of ${kmAtMost(resolution_km)} or more: at most 1 in 20 aircraft that far out would be called clean. A smaller error is not ruled out.`;
   }
   return {
     suspect: "What the receivers heard does not fit the position that it broadcasts.",

@@ -3,6 +3,8 @@
 const SILENCE_MS = 2000;
 const REQUEST_MS = 5000;
 const RETRY_MS = 300;
+const LATE_S = 2;
+const DRIFT = 0.002; // of the cluster's clock from this computer's, at most
 
 export class Refused extends Error {
   constructor(status, message) {
@@ -67,6 +69,7 @@ export class Api {
     const abort = new AbortController();
     let silence = setTimeout(() => abort.abort(), SILENCE_MS);
     let [rest, stalls] = ["", 0];
+    const dated = dating();
     try {
       const response = await this.#fetch(gateway, "verdicts", { signal: abort.signal });
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -80,7 +83,7 @@ export class Api {
           if (!kind) continue;
           const data = JSON.parse(text);
           if (kind === "status") stalls = data.stalled ? stalls + 1 : 0;
-          onEvent(kind, data);
+          onEvent(kind, kind === "status" ? dated(data) : data);
         }
       }
     } finally {
@@ -89,10 +92,33 @@ export class Api {
   }
 
   async #fetch(gateway, path, options) {
+    if (/[^!-~]/.test(this.#token)) {
+      throw new Refused(
+        401,
+        "That has a space or a character that no token or UUID has. Was it cut short?",
+      );
+    }
     const headers = { Authorization: `Bearer ${this.#token}` };
     const response = await fetch(`${gateway}v1/${path}`, { ...options, headers });
     if (response.ok) return response;
     const reason = await response.text();
     throw new Refused(response.status, `${reason.charAt(0).toUpperCase()}${reason.slice(1)}.`);
   }
+}
+
+/** For one connection. A proxy or a slow line can hold a status long after it was true. */
+function dating() {
+  let [ahead, last] = [-Infinity, 0]; // the cluster's clock minus ours, by the quickest status
+  return (status) => {
+    const now = performance.now() / 1000;
+    [ahead, last] = [Math.max(ahead - DRIFT * (now - last), status.time - now), now];
+    const age = now + ahead - status.time;
+    if (age <= LATE_S) return status;
+    return {
+      ...status,
+      delayed: true,
+      lag_s: Math.max(status.lag_s, age),
+      time: status.time + age,
+    };
+  };
 }

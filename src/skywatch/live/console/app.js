@@ -1,7 +1,7 @@
 // The running console: follows the verdicts and incidents, and keeps the map and the panel current.
 
 import { AircraftPage, matches } from "./aircraft.js";
-import { byId, html, link, problem, render, utc } from "./dom.js";
+import { byId, html, link, problem, render, timeOfDay, utc } from "./dom.js";
 import { EventPage } from "./event.js";
 import { HistoryPage } from "./history.js";
 import { IncidentPage } from "./incident.js";
@@ -31,7 +31,9 @@ export class App {
   #heard = { status: this.#started, incidents: this.#started };
   #polls = { sent: 0, shown: 0 };
   #wanted = ""; // the text in the search box
+  #told = []; // the incidents, as their alerts left them
   #failure = null;
+  #unsaved = null; // a mark that failed
   #page = null;
   #framed = false; // whether the map has been moved to the page's subject
 
@@ -67,14 +69,16 @@ export class App {
     return byId("panel").matches(":hover");
   }
 
-  async mark(incidents, mark) {
+  async mark(incidents, mark, name) {
     const save = () => this.api.request("marks", { method: "POST", body: { incidents, mark } });
-    if (await this.attempt(save, "That was not saved. ")) await this.#load().catch(() => {});
+    const words = `The mark on ${name} (${mark ?? "restored"}) was not saved at ${timeOfDay(this.now())}. `;
+    if (await this.attempt(save, words)) await this.#load().catch(() => {});
+    else this.#unsaved = { id: incidents[0], mark };
   }
 
   /** Does what a person asked for, and says so on the panel if it fails. */
   async attempt(work, words = "") {
-    this.#failure = null;
+    this.#failure = this.#unsaved = null;
     return work().catch((error) => void (this.#failure = words + error.message));
   }
 
@@ -97,9 +101,8 @@ export class App {
     if (poll < this.#polls.shown) return; // it may be from before a mark
     this.#polls.shown = poll;
     if (!delayed) this.#heard.incidents = performance.now();
-    this.incidents = new Map(incidents.map((each) => [each.incident, each]));
+    this.#told = incidents;
     this.events = new Map(area_events.map((each) => [each.area_event, each]));
-    this.items = itemsOf(incidents, this.events);
     this.#frame(); // a hidden tab's timers are slowed, but its title must not be
   }
 
@@ -110,6 +113,7 @@ export class App {
     if (address.has("history")) this.#page = new HistoryPage(this, address);
     else this.#page = kind ? new pages[kind](this, address.get(kind)) : new ListPage(this);
     [this.#wanted, this.#failure, this.#framed] = ["", null, false];
+    if (!kind) this.scope.showAsBefore();
     byId("panel").scrollTop = 0;
     this.#frame();
   }
@@ -124,19 +128,32 @@ export class App {
       return "Connection lost. The picture is out of date. Trying every gateway…";
     }
     if (this.#status?.delayed) {
-      return `Verdicts are delayed by ${Math.round(this.#status.lag_s)} s. No news is not good news.`;
+      const { lag_s } = this.#status;
+      const by = lag_s >= 2 ? `are delayed by ${Math.round(lag_s)} s` : "may be delayed";
+      return `Verdicts ${by}. No news is not good news.`;
     }
     if (silent(this.#heard.incidents)) {
       return "Alerts are delayed. The incident list may be out of date.";
     }
     if (silent(this.#started) && !this.#hearing()) {
-      return "No aircraft is being heard in this region. Its sky is empty, or its receivers are gone.";
+      return "No aircraft is being heard in this region. Its sky may be empty, or its receivers or their feeds may be down.";
     }
     return null;
   }
 
-  #frame() {
+  #update() {
     this.counts = this.traffic.sweep(this.now());
+    const incidents = this.#told.map((each) => this.traffic.updated(each));
+    this.incidents = new Map(incidents.map((each) => [each.incident, each]));
+    this.traffic.keepOnly(this.incidents);
+    this.items = itemsOf(incidents, this.events);
+    const { id, mark } = this.#unsaved ?? {};
+    const marked = this.incidents.get(id) ?? this.events.get(id);
+    if (marked && marked.mark === mark) this.#failure = this.#unsaved = null; // it was, after all
+  }
+
+  #frame() {
+    this.#update();
     const [trouble, live, news] = [this.#trouble(), this.isLive(), unseen(this.items)];
     show("banner", trouble);
     show("notice", !trouble && this.#status?.partial && PARTIAL);

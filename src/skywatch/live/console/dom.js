@@ -36,6 +36,10 @@ export const utc = (seconds) => `${iso(seconds).slice(0, 10)} ${timeOfDay(second
 
 export const km = (value) => `${value < 10 ? value.toFixed(1) : Math.round(value)} km`;
 
+/** What is ruled out must not be rounded down. */
+export const kmAtMost = (value) =>
+  km(value < 10 ? Math.ceil(value * 10 - 1e-6) / 10 : Math.ceil(value));
+
 export const feet = (value) => value != null && `${value.toLocaleString("en")} ft`;
 
 /** Controllers know a flight by its callsign. */

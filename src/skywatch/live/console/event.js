@@ -2,7 +2,16 @@
 
 import { facts, html, km, link, place, problem, quiet, utc } from "./dom.js";
 import { alone } from "./items.js";
-import { badge, incidentLink, markButtons, newcomers, target } from "./list.js";
+import {
+  aircraftIn,
+  badge,
+  incidentLink,
+  lastSeen,
+  markButtons,
+  newcomers,
+  outcome,
+  target,
+} from "./list.js";
 import { Resource } from "./resource.js";
 
 export class EventPage {
@@ -36,6 +45,7 @@ export class EventPage {
     // Oldest first, so that a new aircraft moves no row.
     incidents.sort((a, b) => a.began - b.began || a.incident.localeCompare(b.incident));
     const item = { event, incidents };
+    const everywhere = event.aircraft_count && `, of ${event.aircraft_count} in all regions`;
     const struck = `within ${km(event.struck_radius_km)} of ${place(event.struck_lat, event.struck_lon)}`;
     return html(
       "section",
@@ -44,10 +54,10 @@ export class EventPage {
       markButtons(item, app),
       html("p", { class: "line" }, newcomers(item)),
       facts([
-        ["Spoofing", event.state === "ended" ? "is over" : "is still going on"],
+        ["Spoofing", outcome(item, app.now())],
         ["Began", utc(event.spoofed_from)],
-        ["Last seen", utc(event.spoofed_until)],
-        ["Aircraft", `${incidents.length} listed here, of ${event.incident_count} in all regions`],
+        ["Last suspect", lastSeen(incidents, event.spoofed_until)],
+        ["Aircraft", [`${aircraftIn(incidents)} listed here`, everywhere]],
         ["Sent to", target(event) || "no one place"],
         ["Struck", struck],
         ["Merged into", event.merged_into && link({ event: event.merged_into }, event.merged_into)],

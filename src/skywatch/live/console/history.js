@@ -1,7 +1,7 @@
 // Past incidents, newest first, by date, aircraft and area event. The address holds the search.
 
 import { html, link, problem, quiet } from "./dom.js";
-import { itemsOf } from "./items.js";
+import { isOpen, itemsOf } from "./items.js";
 import { card } from "./list.js";
 import { Resource } from "./resource.js";
 
@@ -14,6 +14,8 @@ const FIELDS = [
 ];
 
 export class HistoryPage {
+  #over = new Map(); // closed incidents, by path
+
   constructor(app, address) {
     this.app = app;
     const given = FIELDS.map(([name]) => [name, address.get(name)]).filter(([, value]) => value);
@@ -33,16 +35,26 @@ export class HistoryPage {
   async #load() {
     const { aircraft, area_event, ...dates } = this.search;
     const since = this.#lastDay ? this.app.now() - DAY_S : (dates.since ?? 0);
-    const ask = (path, more) => {
-      const query = new URLSearchParams({ since, order: "newest", ...more });
-      return this.app.api.request(`${path}?${query}`);
-    };
+    if (Number(since) >= Number(dates.until)) throw new Error("From must be before To.");
+    const query = new URLSearchParams({ since, order: "newest", ...this.search });
+    const found = await this.app.api.request(`incidents?${query}`);
+    // A page gives each incident as it was in that window, and the rest of its story is asked for.
+    const whole = (each) =>
+      isOpen(each) && !this.app.incidents.has(each.incident)
+        ? this.#one(`incidents/${each.incident}`).then((last) => ({ ...last, mark: each.mark }))
+        : each;
+    const incidents = await Promise.all(found.incidents.map(whole));
     // A search for an aircraft or an event lists incidents singly.
-    const [found, { area_events = [] }] = await Promise.all([
-      ask("incidents", this.search),
-      aircraft || area_event ? {} : ask("area-events", dates),
-    ]);
-    return { ...found, since, events: area_events };
+    const ids = new Set(aircraft || area_event ? [] : incidents.map((each) => each.area_event));
+    const event = (id) => this.app.events.get(id) ?? this.app.api.request(`area-events/${id}`);
+    const events = await Promise.all([...ids].filter(Boolean).map(event));
+    return { ...found, incidents, since, events };
+  }
+
+  async #one(path) {
+    const answer = this.#over.get(path) ?? (await this.app.api.request(path));
+    if (!isOpen(answer)) this.#over.set(path, answer);
+    return answer;
   }
 
   view() {
@@ -54,10 +66,9 @@ export class HistoryPage {
     ];
   }
 
-  #results({ incidents, events, since, next }) {
+  #results({ incidents, events, since, next, delayed }) {
     const { app } = this;
-    // A page shows an incident as it then was. One that is not current has closed since.
-    const present = (each) => app.incidents.get(each.incident) ?? { ...each, state: "closed" };
+    const present = (each) => app.incidents.get(each.incident) ?? each;
     const byId = events.map((each) => [each.area_event, app.events.get(each.area_event) ?? each]);
     const items = itemsOf(incidents.map(present), new Map(byId));
     const newest = ({ incidents: [first] }) => first.began;
@@ -65,6 +76,8 @@ export class HistoryPage {
     return [
       items.sort((a, b) => newest(b) - newest(a)).map((item) => card(item, app)),
       !items.length && html("p", { class: "empty" }, `No incidents ${span}.`),
+      !items.length && this.search.aircraft && quiet("Only a whole callsign or address matches."),
+      delayed && problem("Alerts are delayed, so the newest may be missing here."),
       next && link({ history: "", ...this.search, since, until: next }, "Earlier incidents"),
     ];
   }

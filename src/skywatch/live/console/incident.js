@@ -2,7 +2,7 @@
 
 import { chart } from "./chart.js";
 import { facts, feet, html, km, link, nameOf, offset, place, problem, quiet, utc } from "./dom.js";
-import { alone, goesOn, lastSuspect, placesOf } from "./items.js";
+import { alone, goesOn, isOpen, lastSuspect, placesOf } from "./items.js";
 import { badge, ending, markButtons } from "./list.js";
 import { Resource } from "./resource.js";
 import { describe } from "./traffic.js";
@@ -34,7 +34,7 @@ export class IncidentPage {
     const { incident, app } = this;
     if (!incident) return {};
     const live = goesOn(incident, app.now());
-    const shown = live ? app.traffic.placed(incident) : { ...incident, ...incident.worst };
+    const shown = live ? incident : { ...incident, ...incident.worst };
     return { incident: shown, places: placesOf([shown]) };
   }
 
@@ -52,15 +52,17 @@ export class IncidentPage {
       facts([
         ["Address", link({ aircraft }, aircraft.toUpperCase())],
         ["Began", utc(incident.spoofed_from)],
-        ["Ended", incident.state === "closed" && utc(lastSuspect(incident))],
+        ["Ended", incident.ending === "cleared" && utc(lastSuspect(incident))],
+        ["Last suspect", incident.ending === "unheard" && utc(lastSuspect(incident))],
         ["Outcome", over],
         ["Incident", link({ incident: this.id }, this.id)],
         ["Area event", event && link({ event }, event)],
       ]),
-      !over && html("div", { class: "page", id: "present" }, this.#present(incident)),
+      isOpen(incident) && html("div", { class: "page", id: "present" }, this.#present(incident)),
       html("h4", {}, "At its worst alert"),
       facts([
         ["Out by", incident.largest_offset_km && `${km(incident.largest_offset_km)} or more`],
+        ["Altitude", feet(incident.worst.altitude_ft)],
         ...positions(incident.worst, "Claimed"),
       ]),
       html("h4", {}, "Receivers: expected against heard"),
@@ -76,14 +78,14 @@ export class IncidentPage {
 
   #present(incident) {
     const { traffic } = this.app;
-    const [verdict, placed] = [traffic.aircraft.get(incident.aircraft), traffic.placed(incident)];
+    const verdict = traffic.aircraft.get(incident.aircraft);
+    const spoofed = goesOn(incident, this.app.now());
     return [
       html("h4", {}, "Now"),
       facts([
         ["Verdict", verdict ? describe(verdict, this.app.now()) : "not heard here"],
-        ["Altitude", feet(verdict?.altitude_ft ?? incident.altitude_ft)],
-        ["Out by", offset(placed)],
-        ...positions(placed, "Claims"),
+        ["Altitude", feet(verdict?.altitude_ft)],
+        ...(spoofed ? [["Out by", offset(incident)], ...positions(incident, "Claims")] : []),
       ]),
     ];
   }

@@ -1,5 +1,7 @@
 // What the list is made of: an area event is one item, however many aircraft it holds.
 
+import { STANDS_S } from "./traffic.js";
+
 const QUIET_S = 90; // a suspect aircraft has an alert each minute
 const URGENCY = ["closed", "ended", "dismissed", "acknowledged", "new"];
 
@@ -7,7 +9,10 @@ export const isOpen = ({ state }) => state !== "closed";
 
 export const lastSuspect = ({ spoofed_until, time }) => spoofed_until ?? time;
 
-export const goesOn = (incident, now) => isOpen(incident) && now - lastSuspect(incident) < QUIET_S;
+export const goesOn = (incident, now) =>
+  isOpen(incident) &&
+  !incident.confirmed &&
+  now - lastSuspect(incident) < (incident.exact ? STANDS_S : QUIET_S);
 
 /** Whether an incident belongs on the map. */
 export const stands = (incident, now) => goesOn(incident, now) && incident.mark !== "dismissed";
@@ -37,11 +42,10 @@ export function standing({ event, incidents: [first] }) {
 
 export const began = ({ event, incidents }) => (event ?? incidents[0]).spoofed_from;
 
-/** The incidents that nobody has seen to, newest first. */
+/** The incidents that nobody has seen to, newest first. Closing is not seeing. */
 export function unseen(items) {
   return items
-    .filter(({ event }) => event?.state !== "ended")
-    .flatMap(({ incidents }) => incidents.filter((each) => isOpen(each) && !each.mark))
+    .flatMap(({ incidents }) => incidents.filter((each) => !each.mark))
     .sort((a, b) => b.began - a.began || a.incident.localeCompare(b.incident));
 }
 

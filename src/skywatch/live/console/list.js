@@ -5,9 +5,15 @@ import { began, goesOn, isOpen, lastSuspect, standing, unseen } from "./items.js
 
 const NAMED = 3;
 
+/** What is over also says whether anybody saw it. */
 export function badge(item) {
-  return html("span", { class: `badge ${standing(item)}` }, standing(item));
+  const words = isOver(item) ? [standing(item), markOf(item) ?? "unseen"] : [standing(item)];
+  return words.map((word) => html("span", { class: `badge ${word}` }, word));
 }
+
+const isOver = (item) => ["closed", "ended"].includes(standing(item));
+
+const markOf = ({ event, incidents }) => (event ?? incidents[0]).mark;
 
 export const incidentLink = (incident) =>
   link({ incident: incident.incident }, nameOf(incident), {
@@ -23,20 +29,19 @@ export function named(incidents, most = NAMED) {
 }
 
 export function markButtons(item, app) {
-  const now = standing(item);
-  if (now === "closed" || now === "ended") return null;
-  const [open, fresh] = [item.incidents.filter(isOpen), unseen([item])];
-  const button = (words, mark, incidents, idle) => {
+  const [mark, all, fresh] = [markOf(item), item.incidents, unseen([item])];
+  const name = item.event ? "the area event" : nameOf(all[0]);
+  const button = (words, next, incidents, idle) => {
     const ids = [item.event?.area_event, ...incidents.map(({ incident }) => incident)];
     // The second click of a double click is not meant for whatever is under it by then.
-    const onclick = ({ detail }) => idle || detail > 1 || app.mark(ids.filter(Boolean), mark);
+    const onclick = ({ detail }) => idle || detail > 1 || app.mark(ids.filter(Boolean), next, name);
     return html("button", { onclick, "aria-disabled": String(Boolean(idle)) }, words);
   };
   return html(
     "div",
     { class: "actions" },
-    button("Acknowledge", "acknowledged", fresh, now !== "new" && !fresh.length),
-    now === "dismissed" ? button("Restore", null, open) : button("Dismiss", "dismissed", open),
+    button("Acknowledge", "acknowledged", fresh, mark && !fresh.length),
+    mark === "dismissed" ? button("Restore", null, all) : button("Dismiss", "dismissed", all),
   );
 }
 
@@ -44,9 +49,27 @@ export function ending(incident, now) {
   if (incident.ending === "cleared") return "Cleared: its position was confirmed again.";
   if (incident.ending === "unheard") return "Never cleared: it was no longer heard.";
   if (!isOpen(incident)) return "Closed.";
-  if (!goesOn(incident, now)) return `Last suspect ${utc(lastSuspect(incident))}. Not cleared.`;
+  if (!goesOn(incident, now)) return `Last suspect ${lastSeen([incident])}. Not cleared.`;
   return null;
 }
+
+/** Without the verdicts, only the last alert tells, and those come once a minute. */
+export function lastSeen(incidents, atLeast = 0) {
+  const time = utc(Math.max(atLeast, ...incidents.map(lastSuspect)));
+  const rough = incidents.some((each) => isOpen(each) && !each.exact);
+  return rough ? `${time}, or up to a minute later` : time;
+}
+
+/** An event ends when none of its aircraft is suspect, which is also so if they are not heard. */
+export function outcome({ event, incidents }, now) {
+  if (incidents.some((each) => goesOn(each, now))) return "is still going on";
+  const lost = incidents.filter((each) => each.ending !== "cleared" && !each.confirmed);
+  if (lost.length)
+    return `may go on: ${aircraftIn(lost)} aircraft not cleared, and no longer checked`;
+  return event.state === "ended" ? "is over" : "has stopped in this region";
+}
+
+export const aircraftIn = (incidents) => new Set(incidents.map(({ aircraft }) => aircraft)).size;
 
 export function target({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }) {
   if (sent_to_lat !== null) return place(sent_to_lat, sent_to_lon);
@@ -56,7 +79,8 @@ export function target({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }) {
 /** Who has joined an event since a person marked it, or else its newest aircraft. */
 export function newcomers(item) {
   const { event } = item;
-  if (event.state === "ended") return `Ended ${utc(event.spoofed_until)}.`;
+  if (event.state === "ended")
+    return `Last suspect ${lastSeen(item.incidents, event.spoofed_until)}.`;
   const fresh = unseen([item]);
   if (!fresh.length) return "No more since.";
   const words = event.mark ? `${fresh.length} more since: ` : "Newest: ";
@@ -81,7 +105,7 @@ function eventLines(item) {
     : "in one area";
   return [
     link({ event: event.area_event }, "Area event"),
-    [html("b", {}, `${incidents.length} aircraft`), `, ${where}`],
+    [html("b", {}, `${event.aircraft_count ?? aircraftIn(incidents)} aircraft`), `, ${where}`],
     newcomers(item),
   ];
 }
@@ -89,7 +113,7 @@ function eventLines(item) {
 function incidentLines(incident, app) {
   const over = ending(incident, app.now());
   const worst = incident.largest_offset_km && `Out by ${km(incident.largest_offset_km)} or more.`;
-  const present = !over && offset(app.traffic.placed(incident));
+  const present = !over && offset(incident);
   return [
     incidentLink(incident),
     html("b", {}, present ? `Out by ${present}.` : worst || "How far out is not known."),

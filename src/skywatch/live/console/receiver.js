@@ -31,6 +31,7 @@ async function status(uuid) {
 
 document.forms[0].onsubmit = async (event) => {
   event.preventDefault();
+  render(null, byId("status"));
   render(await status(byId("uuid").value.trim()), byId("status"));
   byId("status").hidden = false;
 };

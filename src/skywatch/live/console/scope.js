@@ -15,6 +15,7 @@ export class Scope {
   #targets = [];
   #pointer = null;
   #moved = false;
+  #before = null;
 
   /** `view()` gives what to draw: {traffic, items, selected, now}. */
   constructor(element, region, view, onPick) {
@@ -30,7 +31,14 @@ export class Scope {
 
   /** Bring [lat, lon] pairs into view. */
   show(places) {
+    this.#before ??= this.map.getBounds();
     this.#fit(places, 90);
+  }
+
+  /** Back to the view that `show` left, since new spoofs may be anywhere in that. */
+  showAsBefore() {
+    if (this.#before) this.map.fitBounds(this.#before, { animate: false });
+    this.#before = null;
   }
 
   /** A region can be far larger than its coverage. Close in once, unless the view has moved. */
@@ -57,7 +65,7 @@ export class Scope {
     for (const verdict of traffic.aircraft.values()) this.#drawAircraft(verdict, now);
     const shown = items.map(({ event, incidents }) => ({
       event,
-      open: incidents.filter((each) => stands(each, now)).map((each) => traffic.placed(each)),
+      open: incidents.filter((each) => stands(each, now)),
     }));
     for (const { open } of shown) {
       for (const incident of open) this.#drawOffset(incident, open.length > 5 ? 0.16 : 0.8);

@@ -1,9 +1,9 @@
 // Each aircraft's newest verdict, and where verdicts are mostly "cannot tell".
 
-import { km } from "./dom.js";
+import { kmAtMost } from "./dom.js";
 
 const FRESH_S = 5;
-const STANDS_S = 10;
+export const STANDS_S = 10;
 const FORGET_S = 30;
 const HEADING_DEGREES = 0.004; // of movement, below which the direction is noise
 
@@ -14,6 +14,7 @@ const LEAST_VERDICTS = 12;
 export class Traffic {
   aircraft = new Map();
   #cells = new Map();
+  #followed = new Map(); // by incident: its latest verdicts that were suspect, clean and placed
 
   /** What one or two feeders say against the crowd is no aircraft's standing. */
   add(verdict) {
@@ -24,6 +25,10 @@ export class Traffic {
     Object.assign(verdict, course(known, verdict));
     this.aircraft.set(verdict.aircraft, verdict);
     if (verdict.lat !== null && !verdict.incident) this.#tally(verdict);
+    if (!verdict.incident) return;
+    const seen = { ...this.#followed.get(verdict.incident), [verdict.verdict]: verdict };
+    if (verdict.true_lat != null) seen.placed = verdict;
+    this.#followed.set(verdict.incident, seen);
   }
 
   lose(address) {
@@ -41,14 +46,25 @@ export class Traffic {
       .sort((a, b) => exact(b) - exact(a) || a.aircraft.localeCompare(b.aircraft));
   }
 
-  /** An alert is up to a minute old. A later verdict that places the aircraft moves it on. */
-  placed(incident) {
-    const verdict = this.aircraft.get(incident.aircraft);
-    const later = verdict?.incident === incident.incident && verdict.time >= incident.time;
-    if (!later || verdict.true_lat == null) return incident;
-    const { time, lat, lon, true_lat, true_lon, true_radius_km } = verdict;
+  /** An alert is up to a minute old. Later verdicts move its places and its times on. */
+  updated(incident) {
+    const { suspect, clean, placed } = this.#followed.get(incident.incident) ?? {};
+    const told = incident.spoofed_until ?? incident.time;
+    const spoofed_until = Math.max(told, suspect?.time ?? 0);
+    const exact = incident.state === "closed" || Boolean(suspect);
+    const later = { spoofed_until, exact, confirmed: clean?.time > spoofed_until };
+    if (!placed || placed.time < incident.time) return { ...incident, ...later };
+    const { time, lat, lon, true_lat, true_lon, true_radius_km } = placed;
     const heard = { true_lat, true_lon, true_radius_km, heard_lat: true_lat, heard_lon: true_lon };
-    return { ...incident, time, lat, lon, ...heard };
+    return { ...incident, ...later, time, lat, lon, ...heard };
+  }
+
+  /** Forget the verdicts of all other incidents, once their aircraft have moved on. */
+  keepOnly(incidents) {
+    const named = new Set([...this.aircraft.values()].map(({ incident }) => incident));
+    for (const id of this.#followed.keys()) {
+      if (!incidents.has(id) && !named.has(id)) this.#followed.delete(id);
+    }
   }
 
   /** Forget what is old, and count the rest by how it is shown. */
@@ -89,7 +105,7 @@ export function look(verdict, now) {
 
 export function describe(verdict, now) {
   const { symbol } = look(verdict, now);
-  if (symbol === "clean") return `clean to ${km(verdict.resolution_km)}`;
+  if (symbol === "clean") return `clean to ${kmAtMost(verdict.resolution_km)}`;
   return { suspect: "suspect", insufficient_coverage: "cannot tell", stale: "out of date" }[symbol];
 }
 

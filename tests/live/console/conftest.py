@@ -1,0 +1,3 @@
+from tests.live.console.browser import opened
+
+__all__ = ["opened"]

@@ -1,0 +1,211 @@
+"""The console says only what is true, and says when it cannot know."""
+
+import json
+import time
+
+import pytest
+from msgspec.structs import replace
+from playwright.async_api import expect
+
+from skywatch.live.delivery import saved
+from tests.live.console.browser import NOW, fly, lone, say
+from tests.live.delivery.outcomes import EAST, WEST, change, verdict
+from tests.live.delivery.test_area_events import AIRPORT, ring
+
+FAR = (52.0, 5.0)
+
+
+def closed(alert, **fields):
+    at = {"lat": alert.true_lat, "lon": alert.true_lon, "true_lat": None, "true_lon": None}
+    return replace(
+        alert, state="closed", spoofed_until=NOW - 1, **at | {"ending": "cleared"} | fields
+    )
+
+
+def clean_in(incident_began, *arguments, **fields):
+    row = verdict(*arguments, **fields)
+    row["incident"] = incident_began
+    return row
+
+
+async def stream(page, **events):
+    """Answers the verdict stream with these events, each a list of its data."""
+    body = "".join(
+        f"event: {kind}\nid: 1\ndata: {json.dumps(data)}\n\n"
+        for kind, each in events.items()
+        for data in each
+    )
+    await page.route("**/v1/verdicts", lambda route: route.fulfill(body=body))
+
+
+async def test_a_dismissed_aircraft_alarms_again_when_its_spoof_is_renewed(opened):
+    rig, page = opened
+    await say(rig, first := lone(callsign="FIN7"))
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Dismiss").click()
+    await expect(page).to_have_title("Skywatch")
+    await say(rig, replace(first, state="updated", lon=3.0, renewed=time.time()))
+    await expect(page.locator("#news")).to_contain_text("FIN7")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article h3")).to_contain_text("acknowledged")
+
+
+async def test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card(opened):
+    rig, page = opened
+    await say(rig, *(replace(each, spoofed_from=NOW - 60) for each in ring(12, "opened")))
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await say(rig, replace(change(99, "opened", WEST, at=EAST), callsign="FIN7"))
+    await expect(page.locator("article.new h3")).to_contain_text("FIN7")
+    await expect(page.locator("article.acknowledged")).to_contain_text("12 aircraft")
+
+
+async def test_a_closed_events_geojson_has_where_each_was_sent_and_where_it_was(opened):
+    rig, page = opened
+    await say(rig, *ring(5, "opened"))
+    await say(rig, *map(closed, ring(5, "opened")))
+    await page.goto("/#token=west")
+    await page.get_by_role("link", name="Area event").click()
+    async with page.expect_download() as saving:
+        await page.get_by_role("button", name="Save GeoJSON").click()
+    places = {"claimed": [], "true": []}
+    for each in json.loads((await (await saving.value).path()).read_text())["features"]:
+        places.get(each["properties"]["position"], []).append(each["geometry"]["coordinates"])
+    assert places["claimed"] == [[*reversed(AIRPORT)]] * 5 and len(places["true"]) == 5
+
+
+async def test_now_shows_no_old_offset_beside_a_clean_verdict(opened):
+    rig, page = opened
+    await say(rig, first := change(1, "opened", WEST, at=FAR, began=NOW))
+    await page.goto(f"/#token=west&incident={first.incident}")
+    await expect(page.locator("#present")).to_contain_text("Out by222 km")
+    fly(rig, lambda seq: [clean_in(NOW, 1, WEST, seq=seq, resolution_km=0.44)])
+    await expect(page.locator("#present")).to_contain_text("clean to 0.5 km")
+    await expect(page.locator("#present")).not_to_contain_text("Out by")
+
+
+async def test_a_verdict_with_no_true_position_keeps_the_last_one(opened):
+    rig, page = opened
+    await say(rig, first := change(1, "opened", WEST, at=FAR, began=NOW))
+    await page.goto(f"/#token=west&incident={first.incident}")
+    heard, count = [(51.0, 5.0)], []
+
+    def rows(seq):
+        row = verdict(1, FAR, seq=seq, began=NOW, heard=heard[0])
+        count.append(seq)
+        return [row]
+
+    fly(rig, rows)
+    await expect(page.locator("#present")).to_contain_text("Out by111 km")
+    heard[0], before = None, len(count)
+    while len(count) < before + 5:
+        await page.wait_for_timeout(100)
+    assert "Out by111 km" in await page.locator("#present").text_content()
+
+
+async def test_an_aircraft_that_is_jammed_twice_is_counted_once_in_any_window(opened):
+    rig, page = opened
+    await say(rig, *ring(6, "opened"))
+    await say(rig, *map(closed, ring(6, "opened")[1:]))
+    between = time.time()
+    await say(rig, change(2, "opened", WEST, at=AIRPORT, began=NOW))
+    await page.goto("/#token=west")
+    await expect(page.locator("article")).to_contain_text("6 aircraft")
+    await page.goto(f"/#history&since={between}")
+    await expect(page.locator("form.search")).to_be_visible()
+    await expect(page.locator("article")).to_contain_text("6 aircraft")
+
+
+async def test_an_event_whose_aircraft_went_unheard_is_not_called_over(opened):
+    rig, page = opened
+    await say(rig, *ring(3, "opened"))
+    cleared, *unheard = ring(3, "opened")
+    await say(rig, closed(cleared), *(closed(each, ending="unheard") for each in unheard))
+    await page.goto("/#token=west")
+    await page.get_by_role("link", name="Area event").click()
+    await expect(page.locator("#event")).to_contain_text("may go on: 2 aircraft not cleared")
+
+
+async def test_a_closed_incident_alarms_until_it_is_marked_and_then_shows_its_mark(opened):
+    rig, page = opened
+    await say(rig, first := lone(callsign="FIN7"), closed(first))
+    await page.goto("/#token=west")
+    await expect(page.locator("#news")).to_contain_text("FIN7")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article h3")).to_contain_text("closedacknowledged")
+    await expect(page.locator("#news")).to_be_empty()
+
+
+async def test_an_early_window_tells_the_whole_of_a_past_incident_which_can_be_marked(
+    opened, monkeypatch
+):
+    rig, page = opened
+    monkeypatch.setattr(saved, "REMEMBER_CLOSED_S", -1)
+    await say(rig, first := lone())
+    await page.goto("/#token=west")
+    await expect(page.locator("article")).to_have_count(1)
+    between = time.time()
+    await say(rig, closed(first, callsign="FIN7", largest_offset_km=2.6))
+    await expect(page.locator("article")).to_have_count(0)
+    await page.goto(f"/#history&until={between}")
+    for words in ("FIN7", "2.6 km", "Cleared"):
+        await expect(page.locator("article")).to_contain_text(words)
+    await page.get_by_role("button", name="Dismiss").click()
+    await expect(page.locator("article h3")).to_contain_text("dismissed")
+
+
+async def test_a_search_says_why_it_cannot_tell(opened):
+    _, page = opened
+    now = time.time()
+    heard = {"aircraft": "000001", "seq": 5, "revision": 0, "verdict": "suspect", "time": now + 60}
+    heard |= {"lat": 50, "lon": 5, "callsign": "DLH4AB", "receptions": [1]}
+    await stream(page, verdicts=[[heard]], status=[{"delayed": True, "lag_s": 0.2, "time": now}])
+    await page.goto("/#token=west&aircraft=DLH4AB")
+    await expect(page.locator("#aircraft h3")).to_have_text("suspect")
+    await expect(page.get_by_role("alert")).to_contain_text("Verdicts may be delayed")
+    await page.get_by_label("Find a callsign").fill("dlh")
+    await expect(page.get_by_role("link", name="Past incidents of DLH4AB")).to_be_visible()
+    await page.get_by_label("Find a callsign").fill("sas")
+    await expect(page.locator("#found")).to_contain_text("cannot tell")
+    await page.goto("/#history&aircraft=dlh")
+    await expect(page.get_by_text("Only a whole callsign")).to_be_visible()
+    await page.goto("/#history&since=2000&until=1000")
+    await expect(page.get_by_text("From must be before To")).to_be_visible()
+
+
+async def test_a_status_that_a_slow_line_held_back_is_not_live(opened):
+    _, page = opened
+    fine = {"delayed": False, "partial": False, "lag_s": 0.1}
+    await stream(page, status=[fine | {"time": NOW}, fine | {"time": NOW - 20}])
+    await page.goto("/#token=west")
+    await expect(page.get_by_role("alert")).to_contain_text("delayed by 20 s")
+
+
+async def test_a_token_that_was_cut_short_is_refused_as_that(opened):
+    _, page = opened
+    await page.goto("/#token=wes…")
+    await expect(page.locator("#refusal")).to_contain_text("cut short")
+
+
+async def test_a_mark_that_failed_is_named_until_it_is_there(opened):
+    rig, page = opened
+    await say(rig, first := lone(callsign="FIN7"))
+    await page.route("**/v1/marks", lambda route: route.abort())
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Dismiss").click()
+    await expect(page.locator("#panel .problem")).to_contain_text("FIN7 (dismissed) was not saved")
+    marking = {"incidents": [first.incident], "mark": "dismissed"}
+    await rig.gateways[0].post("/v1/marks", json=marking, headers={"Authorization": "Bearer west"})
+    await expect(page.locator("#panel .problem")).to_have_count(0)
+
+
+@pytest.mark.xfail(reason="acknowledged-jam-alarms", strict=True)
+async def test_an_acknowledged_jam_is_quiet_as_more_aircraft_join(opened):
+    rig, page = opened
+    await say(rig, *ring(12, "opened"))
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page).to_have_title("Skywatch")
+    await say(rig, change(99, "opened", WEST, at=AIRPORT))
+    await expect(page.locator("article")).to_contain_text("1 more since")
+    assert await page.title() == "Skywatch"
