@@ -44,3 +44,10 @@ def test_a_copied_model_is_whole(tmp_path, cut_power):
     copy_model(tmp_path / "given", tmp_path / "cluster")
     cut_power()
     assert (tmp_path / "cluster" / "model" / "model.zst").read_bytes() == b"cells"
+
+
+def test_nothing_but_the_model_is_copied_from_its_folder(tmp_path):
+    for name in ("model.zst", "receivers.csv"):
+        (tmp_path / name).write_bytes(b"secret")
+    copy_model(tmp_path, tmp_path / "cluster")
+    assert [path.name for path in (tmp_path / "cluster/model").iterdir()] == ["model.zst"]

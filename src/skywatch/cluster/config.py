@@ -16,6 +16,7 @@ import msgspec
 from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.base.private import write_private
 
+SEED_MODEL: Final = Path("model", "model.zst")
 CONFIG_FILE: Final = "cluster.json"
 LOOPBACK: Final = "127.0.0.1"
 _TICKS_S: Final = ((16, 0.2), (200, 0.4), (math.inf, 0.6))
@@ -195,8 +196,8 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def seed_model(self) -> Path | None:
         """The `--model` folder, to start from while the cluster has published no model."""
-        path = self.folder / "model"
-        return path if path.is_dir() else None
+        path = self.folder / SEED_MODEL
+        return path.parent if path.is_file() else None
 
     def data_dir(self, node: NodeSpec) -> Path | None:
         keeps_files = node.role in _KEEPING_FILES

@@ -29,11 +29,18 @@ from skywatch.history.archive.tables.frames import among
 from skywatch.history.archive.tables.parts import encode_part
 from skywatch.history.models.versions import decode_stamp
 from skywatch.history.replay import tape
-from skywatch.history.replay.choosing import sample
+from skywatch.history.replay.choosing import _ticks_by_engine, sample
 from skywatch.live.gateway.evidence import AFTER_S, read_evidence
 from skywatch.storage.log import Trimmed
 from tests.core.intake.streams import START
-from tests.history.archive.rig import RECEPTION_LOGS, STEP_S, batch_meaning, by_aircraft
+from tests.history.archive.rig import (
+    RECEPTION_LOGS,
+    STEP_S,
+    _Shard,
+    batch_meaning,
+    by_aircraft,
+    random_outcome,
+)
 from tests.live.ingest.made_up import AIRCRAFT
 
 MANUAL = Path(__file__).parents[3] / "docs/archive.md"
@@ -271,5 +278,14 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         await asyncio.sleep(150)
         drawn = await sample(rig.history(), [1], 1000, {"2"})
         await rig.assert_input_is_whole(min(each.tick for each in drawn))
+
+    run(story)
+
+
+def test_a_log_with_only_a_seal_has_had_no_engine(run):
+    async def story(rig):
+        shard = await _Shard.begin(rig.store, 7, 0)
+        await shard.tick(random_outcome(rig.random, rig.now(), []), {}, 0, successors=2)
+        assert await _ticks_by_engine(await rig.history().log("shard-7-0")) == {}
 
     run(story)

@@ -1,15 +1,22 @@
 """Creates the folder that a cluster, or one machine of it, runs from."""
 
 import secrets
-import shutil
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Final
 
 from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
-from skywatch.base.private import copy_folder, sync, write_private
-from skywatch.cluster.config import CONFIG_FILE, LOOPBACK, Config, Layout, Machine, load_config
+from skywatch.base.private import write_private
+from skywatch.cluster.config import (
+    CONFIG_FILE,
+    LOOPBACK,
+    SEED_MODEL,
+    Config,
+    Layout,
+    Machine,
+    load_config,
+)
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.planning.ports import free_block
@@ -71,13 +78,7 @@ def first_registry(config: Config, registry: Registry) -> Change:
 
 def copy_model(model: Path, folder: Path) -> None:
     """Keep a copy, so that a restart does not depend on the original."""
-    draft, target = folder / "model.new", folder / "model"
-    shutil.rmtree(draft, ignore_errors=True)
-    copy_folder(model, draft)
-    draft.chmod(0o700)  # it holds where the receivers are
-    shutil.rmtree(target, ignore_errors=True)
-    draft.rename(target)
-    sync(folder)
+    write_private(folder / SEED_MODEL, (model / SEED_MODEL.name).read_bytes())
 
 
 def require_empty(folder: Path) -> None:

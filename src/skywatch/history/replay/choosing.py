@@ -105,7 +105,9 @@ async def _ticks_by_engine(log: Past) -> dict[str, range]:
     """A cluster never goes back to an earlier engine."""
     found, first, last = {}, 1, await log.last_hint()
     while first <= last:
-        engine = (await log.summary_at(first)).engine
+        if (summary := await log.summary_at(first)).progress.successors:
+            break  # a seal, which no engine decided
+        engine = summary.engine
         end = await log.first_where(partial(_is_later_than, engine))
         found[engine], first = range(first, end), end
     return found
