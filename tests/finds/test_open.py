@@ -14,9 +14,11 @@ import pytest
 
 OPEN = """
 asterix-silent-after-outage
+console-cannot-leave-public-gateway
 hub-list-undoes-revocation
 hub-page-says-connected
 one-bad-certificate-ends-watch
+padding-holds-up-alerts
 replace-stops-live-machine
 slow-link-says-live
 """
