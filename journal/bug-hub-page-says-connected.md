@@ -1,13 +1,9 @@
-# A receiver that is no longer taken from its hub is told to check its antenna
+# A receiver that was taken off a hub's list was told to check its antenna
 
-Open. Rank 3. Found by an independent test of the clients.
+Found by an independent test of the clients. Its page said `used: yes` for a minute, though all its frames were dropped, and then blamed the antenna. A hub's
+feeds closed only with its connection.
 
-- Promise: `/v1/receiver` says whether a receiver is used and what to fix, also behind a hub.
-- Trigger: `hubs add` takes a receiver off the list of a hub that stays connected.
-- Expected: `disconnected`, as it says once the hub has dialled again.
-- Got: `used: yes` 20 s later, though all its frames are dropped. After 70 s: "It is connected, but
-  sends no aircraft's position [...] check the antenna". `hubs list` gives 1 enrolled and 2 heard.
-- Cause: `live/ingest/cutter.py` closes a hub's feeds only with its connection. By reading, the same
-  holds for a volunteer who stops feeding the hub.
-- Runs: showed 2 of 2. The control, in which the hub dials again, passed 1 of 1.
-- Script: `tests/finds/feeders/hub-page-says-connected.py`.
+Each change to the registry now closes the feeds that a hub may no longer speak for. A volunteer who leaves the aggregator cannot be told from one whose sky is
+empty, since a hub forwards nothing for either, so the advice for a silent receiver now names that cause too.
+
+Test: `test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted` in tests/live/ingest/test_node.py.

@@ -1,14 +1,9 @@
-# `machines replace` with a live machine's name ends the majority, and no command brings it back
+# `machines replace` with a live machine's name ended the majority
 
-Open. Rank 2. Found by an independent test of the administrator's commands.
+Found by an independent test of the administrator's commands. Of three machines m2 was dead, and m3 was typed for it. m3 retired for good, the majority
+was gone, and only a backup could mend it. The command never asked which machines were alive.
 
-- **Promise:** `machines replace` gives a dead machine's place to a new one, and the cluster survives one machine's loss.
-- **Trigger:** of three machines m2 is dead. The administrator follows the runbook, but types `m3=ADDRESS`.
-- **Expected:** a refusal, since m3 answers and m2 does not. `machines remove` refuses in such a state.
-- **Got:** the command succeeds. m3 exits, and renames its `cluster.json` so that it never starts again. The new m3 waits
-  at the gate for m2. Nothing is recorded or judged, and `machines replace m2=ADDRESS` fails for want of a majority.
-  The runbook has no cure but a backup.
-- **Cause:** `replace` in `cli/machines.py` commits `plan.with_replacement` without asking which machines are alive.
-- **Runs:** it showed in each of two runs. The control, which names m2, passed. Replacing a paused machine that later
-  wakes lost nothing.
-- **Script:** `tests/finds/admin/replace-stops-live-machine.py`
+It now refuses a machine whose supervisor answers, and refuses if its own cannot say. Refusing only when another machine is down was rejected: replacing a
+live machine also throws away whatever its ingest node holds. A machine that runs on a failed disk must now be stopped first.
+
+Test: `test_a_dead_machine_is_replaced_at_another_address` in tests/cluster/test_machines.py.

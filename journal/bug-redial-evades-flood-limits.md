@@ -1,0 +1,17 @@
+# Dialling again gave fresh flood allowances
+
+Found by an independent test of feeders. One UUID opened 60 connections at once, with 4,000 made-up addresses on each. All
+240,000 were judged, and a scorer grew by 2,075 MiB. A closed connection gave its feed back only at the end of a sweep, so each
+one within that sweep got a new feed with full savings.
+
+One allowance for the whole receiver was the first idea. But an honest one's connections each meet the same thousand aircraft,
+and a spool is charged to older times than a live connection beside it, so they would starve one another. Instead a receiver
+has no more feeds on a node than it may have connections, four, and a new connection takes over from a closed one at once.
+Now 16,004 are judged, and the scorer grows by 125 MiB. The bound is still for each node.
+
+Looking for the same mistake showed another door. A relay's piece is charged to the age that it claims, so made-up ages lift the
+limit for good. Old pieces are now also held to 10 new addresses a second by the node's clock, after 10,000. Those beyond are not
+flagged as excess but refused, unacknowledged, so an honest spool of many days is only slowed.
+
+Tests: `test_a_receiver_that_dials_quickly_gets_no_fresh_allowances` and
+`test_made_up_ages_do_not_lift_the_limit_on_new_addresses` in tests/live/ingest/test_cutter.py.
