@@ -1,12 +1,11 @@
-# `receivers add` with no `uuid` column revokes the receivers, and says nothing
+# `receivers add` with no `uuid` column revoked the receivers
 
-Open. Rank 3. Found by an independent test of the administrator's commands.
+Found by an independent test of the administrator's commands, which corrected a site with a file of
+`id,lat,lon,alt_m`. The command said nothing, and the receiver could no longer feed. The row was stored with no
+UUID, which is how a revoked one is stored.
 
-- **Promise:** receivers can be changed while the cluster runs, and what a file revokes is named.
-- **Trigger:** correcting a site with a file of `id,lat,lon,alt_m`. That is the natural file, since the cluster keeps
-  only digests and cannot show the UUID. An empty cell, or a column named `feeder_uuid`, takes the same path.
-- **Expected:** the receiver keeps its UUID, or the command refuses or warns, as `up` does.
-- **Got:** exit 0 and no output. `receivers list` then shows that it may not feed.
-- **Cause:** `_receiver_rows` (`cluster/edits.py`) stores the row's `uuid_digest` of None, which means revoked.
-- **Runs:** it showed in each of two runs. The control, with the column, passed.
-- **Script:** `tests/finds/admin/add-without-uuid-revokes.py`
+Refusing such a file would make a site impossible to correct, since the cluster keeps only digests and cannot show
+the UUID. A row with none now keeps the receiver's own, for `hubs add` too, and a revoked one stays revoked. The
+cost is that an empty cell no longer revokes; `receivers revoke` does.
+
+Test: the last in tests/cluster/test_hub_files.py.

@@ -1,14 +1,11 @@
-# After a restore, a hub's list can bring back a revoked UUID
+# After a restore, a hub's list could bring back a revoked UUID
 
-Open. Rank 1: it lets the wrong party in, though only after a restore. Found by an independent test of backups.
+Found by an independent test of backups, within minutes of [the fix](bug-hub-list-undoes-revocation.md) that it
+got round. The registry knew withdrawn UUIDs from its whole log, and we had assumed that a restore copies that
+log. It writes one entry, with only the current rows.
 
-- **Promise:** `hubs add` undoes no revocation, and a restored cluster carries on as the old one would have.
-- **Trigger:** `receivers revoke` of a receiver behind a hub; `backup`; `restore`; then `hubs add` with the hub's list, in
-  which that receiver's row has changed in any way (here its height).
-- **Expected:** the receiver stays revoked, and the command says so, as it does without the restore.
-- **Got:** the receiver may feed again, with the revoked UUID. By reading, a UUID that was replaced after a leak comes
-  back in the same way, and a backup made by 4e097ac or earlier needs no changed row.
-- **Cause:** `Registry.is_withdrawn` relies on `_ever_enrolled`, which is built from the registry's whole history.
-  `_whole` (`cluster/backups/restore.py`) gives the new cluster one entry, with only the current rows.
-- **Runs:** it showed in each of two runs. The control, which restarts instead, passed.
-- **Script:** `tests/finds/admin/restore-forgets-withdrawn-uuids.py`
+That entry now also lists every UUID's digest that was ever enrolled, at 34 bytes each. It is worked out from the
+backup's own log, so older backups need no change. A cluster that an earlier release restored has lost that
+history for good.
+
+Test: `test_a_restored_cluster_knows_which_uuids_were_withdrawn` in tests/cluster/test_hub_files.py.

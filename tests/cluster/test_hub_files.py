@@ -4,6 +4,7 @@ import pytest
 
 from skywatch.base.errors import InputError
 from skywatch.cluster import edits
+from skywatch.cluster.backups.restore import _whole
 from skywatch.cluster.registry import Change, Hub, Receiver, Registry, uuid_digest
 
 
@@ -45,3 +46,15 @@ def test_another_hub_can_neither_bring_a_uuid_back_nor_take_a_receivers_place(re
     assert not edits.from_hubs_file(registry, "south", FILE[:2]).receivers
     with pytest.raises(InputError, match="moved is enrolled with another UUID"):
         edits.from_hubs_file(registry, "south", [receiver("moved", "another station's")])
+
+
+def test_a_restored_cluster_knows_which_uuids_were_withdrawn(registry):
+    restored = Registry()
+    restored.apply(_whole(registry, None))
+    assert not edits.from_hubs_file(restored, "south", FILE[:2]).receivers
+
+
+def test_a_row_with_no_uuid_moves_its_receiver_and_neither_revokes_nor_revives_it(registry):
+    rows = [Receiver(name, 50.0, 8.0, 0.0, None) for name in ("revoked", "moved")]
+    registry.apply(edits.put_receivers(registry, rows))
+    assert registry.receivers[registry.row_of("c")].lat == 50.0 and registry.row_of("a") is None

@@ -48,7 +48,10 @@ def from_files(
 
 
 def put_receivers(registry: Registry, receivers: Sequence[Receiver]) -> Change:
-    return Change(receivers=_receiver_rows(registry, receivers, ()))
+    """One that is given with no UUID keeps its own, since the cluster cannot show it."""
+    known = {receiver.id: receiver.uuid_digest for receiver in registry.receivers}
+    kept = [replace(r, uuid_digest=r.uuid_digest or known.get(r.id)) for r in receivers]
+    return Change(receivers=_receiver_rows(registry, kept, ()))
 
 
 def revoke_receivers(registry: Registry, ids: Collection[str]) -> Change:

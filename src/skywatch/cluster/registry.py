@@ -96,6 +96,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     listed: dict[str, bytes | None] = {}  # see `Registry.listed`; None if it has left its file
     restored: bool | None = None  # see `Registry.restored`
     predecessors: list[Predecessor] = []
+    ever_enrolled: list[bytes] = []  # see `Registry.ever_enrolled`; only a restore needs it
 
 
 def uuid_digest(uuid: str) -> bytes:
@@ -125,8 +126,8 @@ class Registry:
         self.listed: dict[str, bytes | None] = {}  # a digest of each item in the last files
         self.restored = False  # from a backup, and not yet said to replace the cluster it came from
         self.predecessors: list[Predecessor] = []  # oldest first
+        self.ever_enrolled: set[bytes] = set()  # the digest of each UUID that a receiver has had
         self._rows: dict[bytes, int] = {}
-        self._ever_enrolled: set[bytes] = set()
         self._listeners: list[Callable[[Change], None]] = []
 
     @property
@@ -146,7 +147,7 @@ class Registry:
 
     def is_withdrawn(self, digest: bytes | None) -> bool:
         """Whether this UUID was a receiver's, and has since been revoked or replaced."""
-        return digest in self._ever_enrolled and digest not in self._rows
+        return digest in self.ever_enrolled and digest not in self._rows
 
     def hub_of(self, uuid: str) -> str | None:
         digest = uuid_digest(uuid)
@@ -184,6 +185,7 @@ class Registry:
         self.settings = change.settings or self.settings
         self.layout = change.layout or self.layout
         self.listed.update(change.listed)
+        self.ever_enrolled.update(change.ever_enrolled)
         if change.restored is not None:
             self.restored = change.restored
         self.predecessors += change.predecessors
@@ -200,7 +202,7 @@ class Registry:
         self.receivers[row] = receiver
         if receiver.uuid_digest is not None:
             self._rows[receiver.uuid_digest] = row
-            self._ever_enrolled.add(receiver.uuid_digest)
+            self.ever_enrolled.add(receiver.uuid_digest)
 
 
 Proposal = Callable[[Registry], Change]

@@ -93,6 +93,7 @@ def _whole(registry: Registry, layout: Layout) -> Change:
         settings=registry.settings,
         layout=layout,
         listed=registry.listed,
+        ever_enrolled=sorted(registry.ever_enrolled),
         restored=True,
         predecessors=registry.predecessors,
     )
