@@ -21,7 +21,8 @@ from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.alerts import Delivery, Notice, alert_table, event_table
 from skywatch.history.archive import export
 from skywatch.history.archive.past import History
-from skywatch.history.archive.recording import SAME_WITHIN_S, Period, Recording
+from skywatch.history.archive.recording import Period, Recording
+from skywatch.history.archive.twins import SAME_WITHIN_S
 from skywatch.offline.files.writer import recording_writer, table_writer
 
 
@@ -132,7 +133,8 @@ async def _gather(config: Config, scratch: Path, period: Period) -> tuple[Record
     async with _stored(config) as (history, extent, registry):
         wide = period.widened(SAME_WITHIN_S)
         rows = await export.rows_within(history.store, extent, wide)
-        recording = Recording(scratch, rows, period)
+        ids = [receiver.id for receiver in registry.receivers]
+        recording = Recording(scratch, rows, ids, period)
         with progress_bar() as bar:
             task = bar.add_task("Reading", total=rows)
             async for found in export.traffic(history, extent, wide):
@@ -141,7 +143,7 @@ async def _gather(config: Config, scratch: Path, period: Period) -> tuple[Record
                 else:
                     recording.add_receptions(found)
                     bar.advance(task, len(found))
-        return recording, [receiver.id for receiver in registry.receivers]
+        return recording, ids
 
 
 async def _write_verdicts(config: Config, out: Path, period: Period) -> int:

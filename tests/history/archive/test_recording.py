@@ -5,9 +5,10 @@ import pytest
 
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import CLOCKED, RECEPTION
+from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION
 from skywatch.history.archive import recording
-from skywatch.history.archive.recording import Period, Recording, once
+from skywatch.history.archive.recording import Period, Recording
+from skywatch.history.archive.twins import once
 
 HEAD = 0x8D4CA000
 
@@ -74,7 +75,7 @@ def test_a_recording_of_many_pieces_is_in_order_and_whole(tmp_path, monkeypatch,
     verdicts = np.zeros(count // 2, VERDICT)
     verdicts["head"], verdicts["used"] = second["head"][::2], 1
 
-    made = Recording(tmp_path, 2 * count)
+    made = Recording(tmp_path, 2 * count, "abc")
     for rows in np.array_split(random.permutation(np.append(first, second)), 17):
         made.add_receptions(rows)
     made.add_verdicts(
@@ -95,7 +96,77 @@ def test_each_reception_is_in_one_period_however_late_its_other_copy(tmp_path):
     found = []
     for since in (0, 100, 200, 7200):
         (folder := tmp_path / str(since)).mkdir()
-        made = Recording(folder, len(rows), Period(since, since + 100))
+        made = Recording(folder, len(rows), "a", Period(since, since + 100))
         made.add_receptions(rows)
         found.append(np.concatenate([*made.frames()])["id"].tolist())
     assert found == [[0], [4, 3], [], []]
+
+
+LEVELS = {"steady": [90] * 40, "wavering": np.random.default_rng(0).integers(85, 95, 40).tolist()}
+
+
+def stream(connection, sendings, levels, held_until=0):
+    """A frozen position, once a second, from a receiver with no counter."""
+    rows = rows_of(
+        *((max(second + 0.01 * connection, held_until), connection) for second in sendings)
+    )
+    rows["signal"] = np.take(levels, sendings)
+    rows["flags"] = BACKLOG * (rows["server_time"] == held_until)
+    return rows
+
+
+def exported(*streams):
+    rows = np.concatenate(streams)
+    rows["id"] = range(len(rows))
+    return np.sort(once(rows, np.zeros(0, np.int64)), order=["server_time", "id"])
+
+
+@pytest.mark.parametrize("levels", LEVELS.values(), ids=LEVELS)
+@pytest.mark.parametrize("paused", [1, 3])
+@pytest.mark.parametrize("since", [1, 10], ids=["from before", "made during the pause"])
+def test_a_paused_connections_repeats_are_twins_of_the_others(levels, paused, since):
+    before = stream(paused, range(1, 10), levels)[since - 1 :]
+    rows = exported(
+        stream(2, range(1, 40), levels), before, stream(paused, range(10, 40), levels, 30.5)
+    )
+    assert rows["signal"].tolist() == levels[1:]
+    assert rows["server_time"] == pytest.approx(range(1, 40), abs=0.05)
+
+
+@pytest.mark.parametrize("held_until", [0, 45], ids=["at once", "to a paused node"])
+def test_what_a_receiver_hears_after_it_reconnects_is_not_merged_with_what_it_heard_before(
+    held_until,
+):
+    levels = LEVELS["wavering"]
+    rows = exported(stream(1, range(1, 20), levels), stream(2, range(23, 40), levels, held_until))
+    assert rows["signal"].tolist() == levels[1:20] + levels[23:]
+
+
+def test_equal_bytes_at_another_level_are_another_reception():
+    assert len(exported(stream(1, [1], [0, 90]), stream(2, [1], [0, 91], held_until=100))) == 2
+
+
+def test_a_connection_that_runs_behind_with_nothing_to_show_it_is_known_by_its_levels():
+    prompt, slow = (stream(each, range(1, 40), LEVELS["wavering"]) for each in (1, 2))
+    slow["server_time"] += 7
+    assert exported(prompt, slow)["connection"].tolist() == [1] * 39
+
+
+def frames(folder, rows, ids="a", period=recording.ALWAYS):
+    folder.mkdir()
+    made = Recording(folder, len(rows), ids, period)
+    made.add_receptions(rows)
+    return np.concatenate([*made.frames()])["id"].tolist()
+
+
+def test_an_undated_twin_of_a_dated_copy_is_not_in_the_next_period(tmp_path):
+    rows = rows_of((50, 1), (145, 2), clock=5)
+    rows["flags"] = CLOCKED, BACKLOG
+    periods = [frames(tmp_path / str(t), rows, period=Period(t, t + 100)) for t in (0, 100)]
+    assert periods == [[0], []]
+
+
+def test_what_a_receiver_sends_again_after_its_site_is_corrected_is_exported_once(tmp_path):
+    rows = rows_of((1, 1), (1, 1), (2, 2, 1), clock=5, flags=CLOCKED)
+    rows["receiver"] = range(3)
+    assert frames(tmp_path / "all", rows, ids="aba") == [0, 1]

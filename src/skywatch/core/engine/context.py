@@ -20,9 +20,10 @@ from skywatch.core.engine.timing.rivals import DEBT
 from skywatch.core.engine.track_state import TRACK
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import is_set_aside
+from skywatch.core.model.sites import first_rows
 
 FEED = np.dtype(
-    [*((name, "f4") for name in ("delay_s", "spread_s", "share")), ("set_aside", "?")], align=True
+    [*((name, "f4") for name in ("delay_s", "spread_s", "share")), ("first_row", "i4"), ("set_aside", "?")], align=True
 )
 
 UNKNOWN_SPREAD_S = 0.6  # of a feed whose delay is not learned yet, and may be 2 s
@@ -36,6 +37,7 @@ def feeds_of(model: Model) -> Array:
     feeds["delay_s"] = model.radios["delay_s"]
     feeds["spread_s"] = np.nan_to_num(model.radios["delay_spread_s"], posinf=UNKNOWN_SPREAD_S)
     feeds["share"] = model.clocks["share"]
+    feeds["first_row"] = first_rows(model.sites.ids)
     _mark_set_aside(feeds, model.radios)
     return feeds
 

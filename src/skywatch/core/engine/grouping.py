@@ -9,7 +9,7 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine import dating, pools
 from skywatch.core.engine.context import BLOCK, Tick, Work
 from skywatch.core.engine.history import chains
-from skywatch.core.engine.identity.matching import match, own_copy
+from skywatch.core.engine.identity.matching import match, own_copy, receiver_of
 from skywatch.core.engine.identity.repeats import SURPLUS
 from skywatch.core.engine.ordering import GATHERING_S
 from skywatch.core.engine.state import (
@@ -53,10 +53,12 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             index = _open(aircraft, sky, reception, tick.now)
             sky.messages[index].moment, sky.messages[index].repeat = moment, repeat
         message = sky.messages[index]
-        held = own_copy(message, sky.copies, reception) != NONE
+        held = own_copy(message, sky.copies, reception, feeds) != NONE
+        held |= message.count > 0 and reception.receiver >= len(feeds)  # it may be one that moved
         wanted = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < MAX_COPIES:
             _join(message, sky, reception, flags)
+            message.receiver_bits |= bit_of(receiver_of(reception.receiver, feeds))
             message.share = max(message.share, share)
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time
@@ -109,7 +111,6 @@ def _join(message: Record, sky: Sky, reception: Record, flags: int) -> None:
     copy.flags, copy.connection, copy.counter = flags, reception.connection, counter
     copy.reading_s = clock_seconds(reception.clock, reception.flags)
     copy.heard, copy.lag_s = reception.server_time - reception.lag_s, reception.lag_s
-    message.receiver_bits |= bit_of(reception.receiver)
     if not flags & HEARSAY and message.third == NONE:
         if message.witness == NONE:
             message.witness = reception.receiver

@@ -24,6 +24,12 @@ def make_sites(ids: Sequence[str], lat: ArrayLike, lon: ArrayLike, alt_m: ArrayL
     return Sites(list(ids), places)
 
 
+def first_rows(ids: Sequence[str]) -> Array:
+    """For each row, the first with its id. A receiver gets a new row when its site is corrected."""
+    firsts: dict[str, int] = {}
+    return np.array([firsts.setdefault(id_, row) for row, id_ in enumerate(ids)], np.int32)
+
+
 @kernel
 def _locate(places: Array) -> None:
     for place in places:

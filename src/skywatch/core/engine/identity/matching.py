@@ -66,11 +66,18 @@ def match(
 
 
 @inner
-def own_copy(message: Record, copies: Array, reception: Record) -> int:
+def receiver_of(row: int, feeds: Array) -> int:
+    """The same for all rows of one receiver. It gets another when its site is corrected."""
+    return int(feeds[row].first_row if row < len(feeds) else row)
+
+
+@inner
+def own_copy(message: Record, copies: Array, reception: Record, feeds: Array) -> int:
     """The row of the message's copy from this receiver, or NONE."""
-    if message.receiver_bits & bit_of(reception.receiver):
+    receiver = receiver_of(reception.receiver, feeds)
+    if message.receiver_bits & bit_of(receiver):
         for index in range(message.copies + message.count - 1, message.copies - 1, -1):
-            if copies[index].receiver == reception.receiver:
+            if receiver_of(copies[index].receiver, feeds) == receiver:
                 return index
     return NONE
 
@@ -100,7 +107,7 @@ def _is_copy(
     """Whether nothing suggests that it is of another sending than the only one that is known."""
     if reception.flags & HEARSAY:
         return True
-    own = own_copy(message, sky.copies, reception)
+    own = own_copy(message, sky.copies, reception, tick.feeds)
     if own != NONE:
         return not _shows_two(sky.copies[own], reception)
     if abs(sent - message.claim.time) < SAME_S or max(spread_s, message.spread_s) >= UNKNOWN_AGE_S:

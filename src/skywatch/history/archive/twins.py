@@ -1,0 +1,200 @@
+"""Finds the rows of the reception logs that are one reception, which came on several connections.
+
+A counter settles it. With none, a receiver's rows of the same bytes are lined up, one connection
+against another. Both carry the same stream, so where they overlap their signal levels are the same
+series, and it runs on until one of them ends.
+"""
+
+from typing import Final
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.base.records import join
+from skywatch.core.intake.lag import LIVE_S
+from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION
+from skywatch.core.intake.repeats import SAME_S
+
+SAME_WITHIN_S: Final = 600.0
+
+_MIXER: Final = np.uint64(0x9E3779B97F4A7C15)
+_COMPARED, _TELLING_CHANGES = 16, 4  # rows of two series, and changes of level among them
+_NONE: Final = -1
+
+_ROW: Final = np.dtype(
+    [
+        *((name, RECEPTION[name]) for name in RECEPTION.names or ()),
+        ("root", "i4"),  # the row that stands for its reception. The others are for that one.
+        ("joined_by", "i4"),  # the first row of the last connection that had a twin of it
+        ("earliest", "i4"),
+        ("chosen", "i4"),
+        ("named", "?"),
+    ],
+    align=True,
+)
+
+
+def once(rows: Array, named: Array) -> Array:
+    """Each reception's first row, but with the id that a verdict names, if one does.
+
+    If verdicts name two rows of one reception, as when one came over ten minutes late, both stay.
+    """
+    keys = rows["body"] * _MIXER ^ rows["head"]
+    keys = (keys * _MIXER ^ rows["receiver"].astype("u8")) * _MIXER ^ rows["clock"].astype("u8")
+    in_order = np.sort(keys)
+    repeated = pc.is_in(keys, pa.array(in_order[1:][in_order[1:] == in_order[:-1]]))
+    if not (suspected := repeated.to_numpy(zero_copy_only=False)).any():
+        return rows
+    alike = rows.compress(suspected)
+    streams = alike["id"], alike["server_time"], alike["connection"], keys[suspected]
+    alike, found = alike.take(np.lexsort(streams)), np.zeros(len(alike), _ROW)
+    found[list(RECEPTION.names or ())] = alike
+    found["named"] = pc.is_in(alike["id"].copy(), pa.array(named.copy()))
+    _merge(found)
+    roots = np.flatnonzero(found["root"] == np.arange(len(found)))
+    chosen, earliest, kept = found["chosen"][roots], found["earliest"][roots], found["named"].copy()
+    kept[chosen] = True
+    for name in ("server_time", "lag_s"):
+        alike[name][chosen] = found[name][earliest]
+    return join([rows.compress(~suspected), alike.compress(kept)])
+
+
+@kernel
+def _merge(rows: Array) -> None:
+    """Equal rows are next to each other, by connection, and then in the order of its stream."""
+    for place, row in enumerate(rows):
+        row.root, row.earliest, row.chosen, row.joined_by = place, place, place, _NONE
+    start = 0
+    for end in range(1, len(rows) + 1):
+        if end == len(rows) or not _are_equal(rows[start], rows[end]):
+            if _has_counter(rows[start:end]):
+                for place in range(start + 1, end):
+                    _join(rows, place, start)
+            else:
+                _line_up_all(rows, start, end)
+            start = end
+
+
+@inner
+def _are_equal(row: Record, other: Record) -> bool:
+    same = (row.receiver, row.clock, row.head) == (other.receiver, other.clock, other.head)
+    return bool(same and row.body == other.body)
+
+
+@inner
+def _has_counter(rows: Array) -> bool:
+    """A reading that one connection repeats is stuck."""
+    stuck = clocked = False
+    for place, row in enumerate(rows):
+        before = rows[max(place - 1, 0)]
+        stuck |= row.connection == before.connection and _sent(row) - _sent(before) >= SAME_S
+        clocked |= row.flags & CLOCKED != 0
+    return bool(clocked or (rows[0].clock and not stuck))
+
+
+@inner
+def _line_up_all(rows: Array, start: int, end: int) -> None:
+    own = _stream_from(rows, start, end)
+    while own[1] < end:
+        own, other = _stream_from(rows, own[1], end), _stream_from(rows, start, end)
+        while other != own:
+            _line_up(rows, own, other)
+            other = _stream_from(rows, other[1], end)
+
+
+@inner
+def _stream_from(rows: Array, first: int, end: int) -> tuple[int, int]:
+    last = first
+    while last < end and rows[last].connection == rows[first].connection:
+        last += 1
+    return first, last
+
+
+@inner
+def _line_up(rows: Array, own: tuple[int, int], other: tuple[int, int]) -> None:
+    oldest, twin, proven = other[0], _NONE, False
+    for place in range(own[0], own[1]):
+        row = rows[place]
+        while oldest < other[1] and _sent(rows[oldest]) < _sent(row) - SAME_WITHIN_S:
+            oldest += 1
+        twin = twin + 1 if _NONE < twin < other[1] - 1 else _NONE
+        if row.root != place:
+            twin = _NONE
+            continue
+        in_step = twin != _NONE and _may_be_twins(rows, place, twin, own[0])
+        if not (in_step and (proven or not _are_far_apart(row, rows[twin]))):
+            twin, proven = _overlap(rows, place, own, (oldest, other[1]))
+        if twin != _NONE:
+            rows[rows[twin].root].joined_by = own[0]
+            _join(rows, place, rows[twin].root)
+
+
+@inner
+def _overlap(
+    rows: Array, place: int, own: tuple[int, int], other: tuple[int, int]
+) -> tuple[int, bool]:
+    """The twin from which the two series agree best, or NONE. Also whether levels prove it."""
+    row, best, best_rank = rows[place], _NONE, (False, False, 0.0)
+    for twin in range(other[0], other[1]):
+        if _sent(rows[twin]) > _sent(row) + SAME_WITHIN_S:
+            break
+        most, length, changes = min(own[1] - place, other[1] - twin, _COMPARED), 0, 0
+        while length < most and _may_be_twins(rows, place + length, twin + length, own[0]):
+            if rows[place + length].named and rows[rows[rows[twin + length].root].chosen].named:
+                break
+            changes += length and rows[place + length].signal != rows[place + length - 1].signal
+            length += 1
+        proven = length == most and changes >= _TELLING_CHANGES
+        apart_s = abs(_sent(row) - _sent(rows[twin]))
+        if _is_undated(row) or _is_undated(rows[twin]):
+            begins = place == own[0] or twin == other[0] or rows[place - 1].root != place - 1
+            fits, merit = begins and length == most, float(length)
+        else:
+            alone = own[1] - own[0] == other[1] - other[0] == 1
+            fits = length > 0 and (alone or apart_s <= LIVE_S)
+            merit = _COMPARED + 1.0 / (1.0 + apart_s)  # a time that fits beats any length
+        if (fits or proven) and (best == _NONE or (proven, length == most, merit) > best_rank):
+            best, best_rank = twin, (proven, length == most, merit)
+    return best, best_rank[0]
+
+
+@inner
+def _may_be_twins(rows: Array, place: int, twin: int, stream: int) -> bool:
+    row, other, root = rows[place], rows[twin], rows[rows[twin].root]
+    if row.signal != other.signal or root.joined_by == stream:
+        return False
+    later_s = _sent(row) - _sent(rows[root.earliest])
+    if _is_undated(row) != _is_undated(other):  # the undated one was sent by its time at the latest
+        dated, undated = (other, row) if _is_undated(row) else (row, other)
+        if _sent(dated) > _sent(undated) + LIVE_S:
+            return False
+    return bool(abs(later_s) <= SAME_WITHIN_S or row.clock)
+
+
+@inner
+def _are_far_apart(row: Record, other: Record) -> bool:
+    dated = not (_is_undated(row) or _is_undated(other))
+    return bool(dated and abs(_sent(row) - _sent(other)) > LIVE_S)
+
+
+@inner
+def _join(rows: Array, place: int, to: int) -> None:
+    row, root = rows[place], rows[to]
+    row.root, chosen = to, rows[root.chosen]
+    if row.server_time < rows[root.earliest].server_time:
+        root.earliest = place
+    if (row.named, -row.server_time) > (chosen.named, -chosen.server_time):
+        root.chosen = place
+
+
+@inner
+def _sent(row: Record) -> float:
+    return float(row.server_time - row.lag_s)
+
+
+@inner
+def _is_undated(row: Record) -> bool:
+    """A relay's backlog is dated by the time for which it was held."""
+    return bool(row.flags & BACKLOG and not row.lag_s)
