@@ -1,6 +1,7 @@
 """Messages and copies that come after their place in the order has been passed."""
 
 from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
@@ -141,3 +142,45 @@ def test_copies_from_before_what_history_keeps_take_no_second_seq(late_s, back_s
         sent += stage.fly(back_s, back_s + 5).frames[-10:]
     assert bodies(stage.run()) == sent
     assert not stage.incidents
+
+
+@pytest.mark.parametrize("numbered", [True, False], ids=["next in order", "passed"])
+def test_a_jump_that_comes_in_one_spool_after_another_opens_an_incident(numbered):
+    stage = Stage().fly(0, 10).fly(60 if numbered else 45, 100)
+    for receiver, t in product(range(8), np.arange(10, 30, 0.5)):
+        if (receiver + 2 * t) % 7 < 5 and (2 * t % 10 or receiver == 7):
+            how = {"late_s": 50 + 1.5 * receiver - t, "flags": BACKLOG}
+            stage.send(t, FAR(t), cruise(t), [receiver], **how)
+    verdicts = stage.run()
+    opened, *_, closed = stage.incidents
+    (cause,) = (v for v in verdicts if v["id"] == opened.verdict_id)
+    assert (cause["verdict"], cause["incident"]) == ("suspect", opened.incident)
+    assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(20), abs=0.1)
+    assert closed.state == "closed" and closed.incident == opened.incident
+    assert len(first(verdicts)) + len(late(verdicts)) == len(set(stage.frames))
+
+
+def test_a_late_message_within_an_open_incident_names_it_however_few_heard_it():
+    stage = Stage().fly(0, 10).fly(10, 20, ASIDE).fly(20.5, 40, ASIDE)
+    (verdict,) = late(hold(stage, 20, 20.5, 30, ASIDE, by=[0]).run())
+    assert verdict["incident"] == stage.incidents[0].incident
+
+
+def test_an_aircraft_is_not_lost_while_its_messages_are_late():
+    stage = Stage().fly(0, 10, by=range(3))
+    for t in np.arange(12, 30, 0.5):
+        stage.send(t, cruise(t), cruise(t), [7], flags=BACKLOG, clocked=False)
+    assert len(late(stage.run())) == 36
+    assert [round(o.issued - T0) for o in stage.outcomes for _ in o.lost] == [40]
+
+
+def test_a_late_verdict_with_no_position_goes_where_its_aircraft_is():
+    def distant(t):  # its one hearer is nearer to another reading of its frames
+        return cruise(t / 20, north_km=480)
+
+    stage = Stage().fly(0, 10, distant, distant, by=[0])
+    hold(stage, 10, 10.5, 20, distant, distant, by=[5], clocked=False).run()
+    rows = np.concatenate([outcome.verdicts for outcome in stage.outcomes])
+    (row,) = rows[rows["late"]]
+    assert np.isnan(row["lat"])
+    assert (row["route_lat"], row["route_lon"]) == pytest.approx(distant(10), abs=0.01)

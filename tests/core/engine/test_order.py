@@ -288,3 +288,13 @@ def test_rough_times_at_a_tracks_start_hold_no_message_back():
     waits = [v["issued"] - sent[v["frame"][8:22]] for v in first(stage.run())]
     assert len(waits) > 0.98 * 300 * 30
     assert max(waits) < 5
+
+
+@pytest.mark.parametrize("row", [7, 8], ids=["in the model", "not yet"])
+def test_what_a_receiver_sends_again_after_its_site_is_corrected_is_named_once(row):
+    stage = Stage().fly(0, 5, by=range(3))
+    stage.model.sites.ids[7] = "r0"
+    for _, time, clock, body, _, receiver, *_ in list(stage._rows):
+        if receiver == 0:
+            stage.hear(time, body, row, clock, connection=1)
+    assert {len(verdict["receptions"]) for verdict in stage.run()} == {3}

@@ -6,7 +6,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import ordering, outvoting, precedence, verdicts
 from skywatch.core.engine.context import Output, Tick, Work
 from skywatch.core.engine.history import chains
-from skywatch.core.engine.late import issue_late
+from skywatch.core.engine.late import issue_late, reconsider
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr, pairs
 from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S, Role, Sky
@@ -54,6 +54,8 @@ def answer_overdue(sky: Sky, slot: int, line: Array, tick: Tick, work: Work, out
         message = sky.messages[index]
         if message.role <= Role.IN_LINE.value or message.role == Role.CLOSED.value:
             continue
+        if message.wanted and message.third != NONE:
+            reconsider(sky, aircraft, message, tick, work, out)
         if _waits_until(message) <= tick.now:
             if message.role == Role.PASSED.value:
                 _answer(sky, slot, line, place, True, tick, work, out)

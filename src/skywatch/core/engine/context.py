@@ -23,7 +23,12 @@ from skywatch.core.model.radios import is_set_aside
 from skywatch.core.model.sites import first_rows
 
 FEED = np.dtype(
-    [*((name, "f4") for name in ("delay_s", "spread_s", "share")), ("first_row", "i4"), ("set_aside", "?")], align=True
+    [
+        *((name, "f4") for name in ("delay_s", "spread_s", "share")),
+        ("first_row", "i4"),
+        ("set_aside", "?"),
+    ],
+    align=True,
 )
 
 UNKNOWN_SPREAD_S = 0.6  # of a feed whose delay is not learned yet, and may be 2 s

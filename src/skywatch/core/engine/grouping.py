@@ -54,12 +54,15 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             sky.messages[index].moment, sky.messages[index].repeat = moment, repeat
         message = sky.messages[index]
         held = own_copy(message, sky.copies, reception, feeds) != NONE
-        held |= message.count > 0 and reception.receiver >= len(feeds)  # it may be one that moved
-        wanted = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
+        if reception.receiver >= len(feeds) and reception.clock:  # its site may be just corrected
+            held = held or _is_same_radio(message, sky, reception)
+        telling = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < MAX_COPIES:
             _join(message, sky, reception, flags)
             message.receiver_bits |= bit_of(receiver_of(reception.receiver, feeds))
             message.share = max(message.share, share)
+        if message.wanted and message.third != NONE:
+            sky.due[slots[row]] = 0.0
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time
             message.first_seen = min(message.first_seen, reception.server_time)
@@ -68,7 +71,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
                 message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:
                 dating.date(message, reception, flags, sent, spread_s)
-            if wanted or abs(message.claim.time - time) > _SLIGHT_S:
+            if telling or abs(message.claim.time - time) > _SLIGHT_S:
                 sky.due[slots[row]] = 0.0
     return len(receptions)
 

@@ -28,7 +28,9 @@ def issue_late(
         kind, resolution_km = hindsight.verdict_then(gap, message)
     elif message.corroborated and not outvoted:
         chain = chains.LATE
-        found = late_jumps.weigh(aircraft.late_case, message, gap, sky.copies, tick, work)
+    after_seq = UNTOLD if misdated else hindsight.after_seq(gap)
+    if kind == Verdict.INSUFFICIENT_COVERAGE.value and not outvoted:
+        found = late_jumps.weigh(sky, aircraft, message, tick, work)
     convicted = not math.isnan(found[0])
     kind = Verdict.SUSPECT.value if convicted else kind
 
@@ -37,12 +39,25 @@ def issue_late(
     if not outvoted:
         aircraft.last_heard = max(aircraft.last_heard, min(claim.time, message.first_seen))
     verdict.late, verdict.late_number, verdict.outvoted = True, aircraft.late_verdicts, outvoted
-    verdict.seq = UNTOLD if misdated else hindsight.after_seq(gap)
+    verdict.seq = after_seq
     verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
     verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
     if convicted:
         aircraft.incident.onset = aircraft.late_case.since
         incidents.follow(aircraft.incident, verdict, offset_km, Reason.JUMP.value, tick.issued, out)
-    elif kind == Verdict.SUSPECT.value:  # the suspects either side opened its incident
+    elif gap.on_path and not outvoted and claim.time >= aircraft.incident.spoofed_from:
         verdict.incident = aircraft.incident.began
     chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])
+
+
+@inner
+def reconsider(
+    sky: Sky, aircraft: Record, message: Record, tick: Tick, work: Work, out: Output
+) -> None:
+    """Weigh a message that has had its verdict, and revise that if it has a `seq`."""
+    found = late_jumps.weigh(sky, aircraft, message, tick, work)
+    if message.judged and not math.isnan(found[0]):
+        verdict = verdicts.begin(message, sky.copies, Verdict.SUSPECT.value, math.nan, out)
+        verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
+        aircraft.incident.onset, message.wanted = aircraft.late_case.since, False
+        verdicts.finish(aircraft, message, verdict, offset_km, Reason.JUMP.value, tick.issued, out)

@@ -84,6 +84,8 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
     borne_out = message.corroborated and other.corroborated
     telling = borne_out or (message.steady and other.steady) or spread_s >= UNKNOWN_AGE_S
     far = abs(placed_s) > (_FAR_S if telling else _LATENCY_S)
+    if message.clocked and other.clocked:  # two transmitters in formation share one track
+        far &= abs(placed_s - apart_s) < noise_s
     timed = borne_out and (by_clocks or (message.clocked and other.clocked and by_time))
     return _sign(signs, 0.0) if abs(signs) > 1 or (by_place and far) or timed else 0
 

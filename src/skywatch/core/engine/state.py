@@ -38,7 +38,7 @@ class Role(IntEnum):
     IN_LINE = 1
     PASSED = 2
     CONTESTED = 3
-    ANSWERED = 4  # it has its late or outvoted verdict
+    ANSWERED = 4  # it has its late or outvoted verdict, or is settled but `wanted`
     CLOSED = 5
 
 
@@ -54,11 +54,11 @@ LATE_CASE = np.dtype(
         *((name, "f8") for name in ("since", "until", "shared_at")),
         ("total_llr", "f4"),
         ("messages", "u4"),
-        ("seq", "u4"),  # of the numbered message after them
+        ("seq", "u4"),  # of the last clean message before them
     ],
     align=True,
 )
-"""Late messages of one gap that were far from the aircraft's path."""
+"""Messages of one gap that were far from the aircraft's path, and were weighed late."""
 
 MESSAGE = whole_lines(
     [
@@ -99,6 +99,7 @@ MESSAGE = whole_lines(
         ("count_sorted", "u2"),  # how many copies it had when its role was last decided
         ("overtaken", "?"),  # a message that arrived after it has a seq
         ("dissents", "?"),  # it does not simply continue the crowd's track
+        ("wanted", "?"),  # it has its verdict, but a third witness could yet show a jump
         ("backed", "?"),  # the crowd is behind it
         ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
         ("earliest", "f8"),  # time of sending that any copy has suggested

@@ -24,6 +24,7 @@ _WINDOW, _UNDATED_WINDOW = 16, 64
 # new message could go first, and keep the others waiting for ever.
 _AHEAD_S = 2.5
 _MISDATED_S = 10.0
+_SLACK_S, _LEAST_INTERVAL_S = 1.0, 0.4
 
 
 @inner
@@ -84,7 +85,7 @@ def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) 
     if message.fitted != aircraft.last_seq + 1:
         tracking.fit(tracks, message)
         message.fitted = aircraft.last_seq + 1
-    if message.repeat:  # a position that is sent again says nothing of when
+    if message.repeat or _is_doubled(tracks, message):  # its position then says nothing of when
         message.lead_s, message.steady = math.nan, False
     if _is_forgotten(aircraft, message, now) or _is_passed(sky, aircraft, message, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
@@ -95,6 +96,16 @@ def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) 
     if message.backed:
         aircraft.crowd_at = max(aircraft.crowd_at, message.arrived)
     return Role.IN_LINE.value
+
+
+@inner
+def _is_doubled(tracks: Array, message: Record) -> bool:
+    """Whether its track gets more messages than one transponder sends, as in a formation."""
+    if message.fit == NONE:
+        return False
+    track = tracks[message.fit]
+    crammed = track.messages > 2 + (track.motion.time - track.began) / _LEAST_INTERVAL_S
+    return bool(crammed or track.crowd.busy_until > message.claim.time - _SLACK_S)
 
 
 @inner

@@ -2,7 +2,7 @@
 
 import math
 
-from skywatch.base.geo import distance_m, moved, to_lat_lon
+from skywatch.base.geo import distance_m, moved, to_lat_lon, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import incidents
 from skywatch.core.engine.context import Output
@@ -13,6 +13,7 @@ from skywatch.core.intake.records import HEARSAY
 
 _ROUTE_LASTS_S = 60.0
 _EARSHOT_M = 600_000.0
+_NEAR_M = 60_000.0
 _VOTERS = 16
 _HEARD_GRID_DEGREES = 0.25  # so that a rough true position gives away nobody's home
 
@@ -59,11 +60,16 @@ def route(aircraft: Record, message: Record, verdict: Record, copies: Array, sit
 def finish_aside(
     aircraft: Record, message: Record, verdict: Record, copies: Array, sites: Array
 ) -> None:
-    """A late or outvoted verdict goes by its own claim, and leaves its aircraft's route alone."""
+    """A late or outvoted verdict goes by its own claim, and leaves its aircraft's route alone.
+
+    A late one that cannot be decoded follows that route, if it may have been sent near there.
+    """
     verdict.callsign, verdict.incident = aircraft.callsign, 0
     if not verdict.late:
         verdict.incident = aircraft.incident.began
     message.route.lat, message.route.lon = verdict.lat, verdict.lon
+    if math.isnan(verdict.lat) and not verdict.outvoted and _may_be_near(aircraft.route, message):
+        message.route.lat, message.route.lon = aircraft.route.lat, aircraft.route.lon
     _complete(message, verdict, copies, sites)
     _address(verdict, message.route)
 
@@ -82,6 +88,16 @@ def finish(
     verdict.seq, verdict.callsign = message.seq, aircraft.callsign
     message.judged, message.verdict, message.count_judged = True, verdict.verdict, message.count
     incidents.follow(aircraft.incident, verdict, offset_km, reason, issued, out)
+
+
+@inner
+def _may_be_near(to: Record, message: Record) -> bool:
+    if math.isnan(to.lat) or not cpr.has_position(message.body):
+        return not math.isnan(to.lat)
+    lat, lon = cpr.decode_near(message.body, to.lat, to.lon)
+    if math.isnan(lat):
+        return False
+    return distance_m(to_point(lat, lon, 0.0), to_point(to.lat, to.lon, 0.0)) < _NEAR_M
 
 
 @inner

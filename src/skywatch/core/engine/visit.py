@@ -9,10 +9,20 @@ that, and is tested at once.
 import math
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.engine import aside, ordering, outvoting, pools, precedence, silence, triage
+from skywatch.core.engine import (
+    aside,
+    late,
+    ordering,
+    outvoting,
+    pools,
+    precedence,
+    silence,
+    triage,
+)
 from skywatch.core.engine.context import BLOCK, Output, Tick, Work
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.judging import judge
+from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.settling import settle
 from skywatch.core.engine.state import GONE, NONE, SETTLE_S, Role, Sky, bit_of
@@ -63,7 +73,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
             settle_at = tick.now
         if settle_at > tick.now:
             break
-        _settle(sky, slot, open_, place, tick, work, out)
+        all_in_line &= _settle(sky, slot, open_, place, tick, work, out)
         count -= 1
     due = min(judge_at, settle_at + _LINGER_S)
     if not all_in_line:
@@ -124,7 +134,8 @@ def _settles_first(messages: Array, open_: Array, place: int, waiting: int) -> b
 @inner
 def _settle(
     sky: Sky, slot: int, open_: Array, place: int, tick: Tick, work: Work, out: Output
-) -> None:
+) -> bool:
+    """Returns whether it is closed."""
     message = sky.messages[open_[place]]
     which = tracking.track_of(sky.tracks[slot], message)
     if which != NONE and message.count_judged < min(message.count, outvoting.CROWD):
@@ -132,9 +143,15 @@ def _settle(
     settle(sky, slot, open_[place], tick, work, out)
     if message.seq == sky.aircraft[slot].last_seq:
         precedence.note_last_copies(sky.aircraft[slot], message, sky.copies)
-    message.role = Role.CLOSED.value
+    undecided = message.verdict == Verdict.INSUFFICIENT_COVERAGE.value and message.third == NONE
+    track = sky.tracks[slot, max(which, 0)]
+    unproven = which == NONE or not track.clean_since
+    if undecided and unproven and (track.jumped or not message.prompt):
+        late.reconsider(sky, sky.aircraft[slot], message, tick, work, out)
+    message.role = Role.ANSWERED.value if message.wanted else Role.CLOSED.value
     for later in range(place + 1, len(open_)):
         open_[later - 1] = open_[later]
+    return not message.wanted
 
 
 @inner

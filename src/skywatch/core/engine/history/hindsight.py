@@ -110,21 +110,31 @@ def decode(gap: Gap, body: int) -> tuple[float, float]:
 
 
 @inner
-def clean_path_at(gap: Gap, alt_m: float) -> tuple[float, float, float]:
-    """Where the aircraft was and within what radius, if it was clean before and after, near this
-    height. Otherwise NaN."""
-    if 0 < gap.after < len(gap.entries):
-        earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
-        apart_s = later.time - earlier.time
-        share = (gap.time - earlier.time) / apart_s
-        start, end = _point(earlier, earlier.key), _point(later, later.key)
-        flown = distance_m(start, end) < _SLIP_M + _FASTEST_M_S * apart_s < _LONGEST_PATH_M
-        climb_m = abs(cpr.altitude_m(chains.body_of(earlier.key)) - alt_m)
-        level = climb_m < _CLIMB_M + _CLIMB_M_S * share * apart_s
-        if flown and level and min(earlier.standing, later.standing) >= chains.CLEAN:
-            lat, lon = to_lat_lon(moved(start, minus(end, start), share))
-            return lat, lon, _SLIP_M + _width_m(share, apart_s)
-    return math.nan, math.nan, math.nan
+def clean_path_at(entries: Array, time: float, alt_m: float) -> tuple[int, float, float, float]:
+    """The `seq` of the last clean message before this time, if it was near this height. Then where
+    the aircraft was and within what radius, or NaN."""
+    before = after = NONE
+    for place, entry in enumerate(entries):
+        if entry.decided and entry.standing >= chains.CLEAN:
+            before = place if entry.time < time else before
+            after = place if entry.time >= time and after == NONE else after
+    if before == NONE:
+        return 0, math.nan, math.nan, math.nan
+    earlier, later = entries[before], entries[after]
+    since_s, apart_s = time - earlier.time, later.time - earlier.time
+    there, radius_m = _point(earlier, earlier.key), _SLIP_M + _FASTEST_M_S * since_s
+    if after != NONE:
+        end, share = _point(later, later.key), since_s / apart_s
+        if distance_m(there, end) < _SLIP_M + _FASTEST_M_S * apart_s < _LONGEST_PATH_M:
+            there, radius_m = (
+                moved(there, minus(end, there), share),
+                _SLIP_M + _width_m(share, apart_s),
+            )
+    climb_m = abs(cpr.altitude_m(chains.body_of(earlier.key)) - alt_m)
+    if not (climb_m < _CLIMB_M + _CLIMB_M_S * since_s and radius_m < _LONGEST_PATH_M):
+        return 0, math.nan, math.nan, math.nan
+    lat, lon = to_lat_lon(there)
+    return int(earlier.seq), lat, lon, radius_m
 
 
 @inner
