@@ -13,7 +13,7 @@ from itertools import count
 from types import SimpleNamespace
 
 import pytest
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 
 from skywatch.client.events import read_events
 from skywatch.cluster.access import StoredRegistry
@@ -115,7 +115,6 @@ class Connection:
     def __init__(self, handler, headers, body=b""):
         self.handler, self.headers, self.body = handler, headers, body
         self.path, self.transport, self.open = handler.__name__, None, True
-        self.version = HttpVersion11
         self.chunks = asyncio.Queue()
 
     async def read(self):

@@ -9,12 +9,11 @@ import termios
 from collections import deque
 from typing import Final
 
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 from prometheus_client import Counter
 
 MAX_BLOCKED_S = 60.0
 """A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
-PROXY_BUFFER_BYTES: Final = 4096
 _FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
 _TCP_THIN_LINEAR_TIMEOUTS: Final = 16
 
@@ -28,7 +27,6 @@ class Line:
         self._clock = asyncio.get_running_loop().time
         self._writes: deque[tuple[float, int]] = deque()  # when, and the bytes written by its end
         self._written, self._blocked_s = 0, 0.0
-        self._buffered = request.version < HttpVersion11
         # TCP doubles its wait with each loss in a row, so three would silence a stream for 1.4 s.
         self._set(_TCP_THIN_LINEAR_TIMEOUTS, 1)
         # A thin stream never fills our buffers, so only the kernel can tell that it is not read.
@@ -37,7 +35,6 @@ class Line:
     async def send(self, events: bytes) -> None:
         if not events:
             return
-        events = _padded(events) if self._buffered else events
         _BYTES.inc(len(events))
         self._written += len(events) + _FRAMING_BYTES
         self._writes.append((began := self._clock(), self._written))
@@ -70,14 +67,3 @@ class Line:
         if self._socket:
             with contextlib.suppress(OSError):  # closed already, or a sandbox's kernel
                 self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
-
-
-def _padded(events: bytes) -> bytes:
-    """A stock nginx asks in HTTP/1.0, and a second one before it passes on only full buffers.
-
-    So each write fills one: with space after an event's JSON, or a field that clients ignore.
-    """
-    if len(events) >= PROXY_BUFFER_BYTES:
-        return events
-    field = b"" if events.endswith((b"}\n\n", b"]\n\n")) else b"\npadding: "
-    return (events[:-2] + field).ljust(PROXY_BUFFER_BYTES) + b"\n\n"
