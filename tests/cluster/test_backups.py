@@ -68,6 +68,7 @@ def test_every_field_of_the_registry_is_restored():
         layout=layout,
         listed={"r0": b"row"},
         restored=True,
+        ever_enrolled=[b"withdrawn"],
     )
     assert all(getattr(everything, field.name) for field in fields(Change))
     registry.apply(everything)
