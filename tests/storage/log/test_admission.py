@@ -112,3 +112,20 @@ def test_a_new_cluster_starts_once_all_are_present():
     blank = Report(False, {})
     assert Admission("a").obstacle({"a": blank, "b": blank, "c": None})
     assert Admission("a").obstacle(dict.fromkeys("abc", blank)) is None
+
+
+def test_a_lane_that_was_only_being_created_holds_nobody_up():
+    seen = reports("bc", "", {"x": "abc"})
+    seen["b"].positions["new"] = Position(1, 1)
+    assert Admission("a").obstacle(seen) is None
+
+
+@pytest.mark.xfail(reason="gate-votes-away-writes", strict=True)
+def test_a_disk_copied_with_a_write_in_flight_cannot_vote_with_a_stale_one():
+    """b was copied as it alone held an entry of one group, which has not moved since."""
+    entries = {"a": (9, 5), "b": (5, 6), "c": (5, 5)}
+    seen = {
+        machine: Report(machine == "c", {"one": Position(1, one), "two": Position(1, two)})
+        for machine, (one, two) in entries.items()
+    }
+    assert Admission("b").obstacle(seen)

@@ -7,11 +7,14 @@ caught up. Then every majority has a member with the furthest log, and Raft does
 """
 
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.server.disk import META, Positions
 from skywatch.storage.log.server.files import Position
+
+_OPENING_ENTRIES: Final = 1
+"""A group's first entry only names its leader. Its empty replicas elect none until all are in."""
 
 
 class Report(NamedTuple):
@@ -49,6 +52,8 @@ class Admission:
         for group, held in holders.items():
             # Whatever this disk has forgotten was written before now, so no need to chase.
             furthest = max(held.values())
+            if furthest.entries <= _OPENING_ENTRIES:
+                continue
             target = self._targets[group] = min(furthest, self._targets.get(group, furthest))
             everyone = group == META or len(reports) == REPLICAS
             members = set(reports) if everyone else {self._me, *held}
