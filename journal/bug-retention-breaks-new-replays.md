@@ -19,7 +19,8 @@ answer. The other script, which archives traffic before the stop, passes. A chec
 segment cut at the gap, would let the last minute go too. That needs the scorer and the planner to agree on
 what a gap is, and saves no verdict, so it was not built.
 
-**A test changed.** One asserted that `--sample` draws nothing from before the stop. That last minute is now
+**Two tests changed.** That of the released backups demanded that its last segment be thinned, though later
+verdicts replay from it; it now demands that it stay. The other asserted that `--sample` draws nothing from before the stop. That last minute is now
 whole, so it asserts instead that the earliest verdict drawn has all its input.
 
 **Test.** tests/history/archive/test_retention.py.

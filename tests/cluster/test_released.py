@@ -172,7 +172,8 @@ def test_a_backup_of_both_formats_restores_and_then_thins(old, old_pythons, tmp_
         keep_nothing(cluster)
         manifests = sorted((tmp_path / "new").glob("data/*/segments/*/*-*/manifest.json"))
         assert len(manifests) == 3 * 4
-        wait_until(lambda: all(map(is_thinned, manifests)))
+        # The fourth has the model that the newest checkpoint goes on from.
+        wait_until(lambda: [*map(is_thinned, manifests)] == [True, True, True, False] * 3)
         assert 0 < len(exported(cluster, "receptions", tmp_path)) < len(pq.read_table(old.export))
         suspect = [verdict["id"] for verdict in old.verdicts if verdict["incident"]]
         replayed = cluster.run("replay", *old_pythons, *suspect).stdout

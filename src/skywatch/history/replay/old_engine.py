@@ -7,6 +7,7 @@ It imports that release's modules, and never today's. `old_release.py` is the ot
 
 import asyncio
 import sys
+from functools import partial
 from importlib.util import find_spec
 
 try:
@@ -22,14 +23,13 @@ try:
         from skywatch.core.model.model import ENGINE_VERSION
         from skywatch.formats.checkpoint import decode_checkpoint
         from skywatch.formats.tick import Progress
-        from skywatch.history.archive.tables.frames import among
         from skywatch.history.replay.tape import Tape
         from skywatch.storage.log import Entry
     else:
         from skywatch.engine.engine import Engine
         from skywatch.intake.records import Batch, empty_batch
         from skywatch.log import Entry
-        from skywatch.replay.tape import Tape, among
+        from skywatch.replay.tape import Tape
         from skywatch.scoring.checkpoint import decode_checkpoint
         from skywatch.scoring.inputs import joined
         from skywatch.scoring.tick import Progress
@@ -75,7 +75,7 @@ class Run:
     def __init__(self, checkpoint, aircraft):
         start = decode_checkpoint(checkpoint)
         self.consumed = {ingest: read.number for ingest, read in start.progress.consumed.items()}
-        self._keep, self._owed = among(frozenset(aircraft)), start.owed
+        self._keep, self._owed = partial(np.isin, test_elements=aircraft), start.owed
         self._engine = Engine.restore([start.snapshot], self._keep)
 
     async def tick(self, tape, progress, given):
