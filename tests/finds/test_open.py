@@ -13,14 +13,10 @@ from pathlib import Path
 import pytest
 
 OPEN = """
-asterix-silent-after-outage
-console-cannot-leave-public-gateway
+delay-not-shown
 hub-list-undoes-revocation
 hub-page-says-connected
-one-bad-certificate-ends-watch
-padding-holds-up-alerts
 replace-stops-live-machine
-slow-link-says-live
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
