@@ -27,6 +27,7 @@ def round_clocks(clocks: Array, last: Array) -> None:
         clock = clocks[row]
         old = last[row] if row < len(last) else clock
         clock.share = min(_near(clock.share, old.share), 1.0) if clock.share < 1.0 else 1.0
+        clock.site_m = _near(clock.site_m, old.site_m)
         if clock.island:
             _round_line(clock, old)
             clock.vouched = math.floor(clock.vouched / _VOUCHED_STEP_S) * _VOUCHED_STEP_S

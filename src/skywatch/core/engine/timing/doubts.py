@@ -11,7 +11,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.model.clocks import BEARINGS, SECTORS, peer_bit
 
 _HALF_SECTOR = math.pi / SECTORS
-_SEAM_M = 3000.0  # one sigma, between clocks that only a third one ties together
+_SEAM_M = 6000.0  # one sigma, between clocks that only a third one ties together
 _WELL_TAUGHT_M = 1500.0  # a smaller hidden offset is mostly the teachers' own honest errors
 _LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
 

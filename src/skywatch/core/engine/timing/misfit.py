@@ -73,8 +73,8 @@ def contradicts(sums: rg.Sums, honest_chi2: float) -> bool:
 
 
 @inner
-def gap(ranges: Array, count: int, east_m: float, north_m: float) -> tuple[float, bool]:
-    """How far apart the ranges are at this offset, and whether that is *wide*.
+def gap(ranges: Array, count: int, east_m: float, north_m: float) -> tuple[float, float]:
+    """How far apart the ranges are at this offset, and by how much that is *wide*, if it is.
 
     A wide gap is more than an echo can explain, but not more than another place can. A site that
     is kilometres out passes for a rough clock, and is far worse for some aircraft than for most.
@@ -91,7 +91,7 @@ def gap(ranges: Array, count: int, east_m: float, north_m: float) -> tuple[float
     least_m = echo_m + _MISPLACED_SIGMAS * roughest_m * (roughest_m > _ROUGH_M)
     baseline_m = distance_m((top.x, top.y, top.z), (bottom.x, bottom.y, bottom.z))
     possible = abs(top.range_m - bottom.range_m) < baseline_m + echo_m
-    return top_m - bottom_m, possible and top_m - bottom_m > least_m
+    return top_m - bottom_m, possible * max(top_m - bottom_m - least_m, 0.0)
 
 
 @inner
@@ -173,15 +173,15 @@ def is_wide(run: Record) -> bool:
 @inner
 def on_vouched_clocks(
     run: Record, ranges: Array, count: int, disc: honest.Disc
-) -> tuple[bool, bool]:
-    """Whether the clocks vouched for since the run began contradict the claim, and widely so."""
+) -> tuple[bool, float]:
+    """Whether the clocks vouched for since the run began contradict the claim, and how widely."""
     fresh = 0
     for index in range(count):
         if ranges[index].clock.vouched > run.since + _TIME_ERROR_S:
             rg.swap(ranges, index, fresh)
             fresh += 1
     if fresh < 2:
-        return False, False
+        return False, 0.0
     sums = rg.total(ranges, fresh)[0]
     east_m, north_m, chi2 = honest.best_in(disc, sums)
     return contradicts(sums, chi2), gap(ranges, fresh, east_m, north_m)[1]

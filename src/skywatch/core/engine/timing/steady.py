@@ -14,6 +14,7 @@ _BACKED_S = 60.0
 _TOLD_APART_M, _TOLD_APART_GAPS = 3000.0, 10.0
 _SURE_M, _FAIRLY_SURE_M = 450.0, 900.0
 _BEYOND_SEAM = 2.0
+_WRONG_SITE_M = 3000.0  # can pass unnoticed where receivers stand in a chain
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
 
 
@@ -74,13 +75,14 @@ def weigh(
     if not misfit.contradicts(sums, chi2):
         misfit.shorten(track.misfit, step_s, count > 3 or together < window.WAVERING)
         return Reason.NONE.value
-    gap_m, wide = misfit.gap(ranges, count, east_m, north_m)
-    misfit.extend(track.misfit, time, step_s, gap_m, wide)
+    gap_m, wide_m = misfit.gap(ranges, count, east_m, north_m)
+    misfit.extend(track.misfit, time, step_s, gap_m, wide_m > 0.0)
     if gap_m > misfit.GROSS_M:
         window.back(track.window, ranges, dissent.backers(ranges, count, disc[2]))
     if max(together, track.timing_against) < 1.0:
         return Reason.NONE.value
-    vouched = misfit.on_vouched_clocks(track.misfit, ranges, count, disc)
+    against, wide_m = misfit.on_vouched_clocks(track.misfit, ranges, count, disc)
+    vouched = against, wide_m > _WRONG_SITE_M * window.turn(track.window, ranges, count)
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
     convicts = _convicts(track, grounds, shared, agreeing >= max(5, count - count // 8), vouched)
     return Reason.TIMING.value if convicts else Reason.NONE.value

@@ -25,6 +25,7 @@ WINDOW = np.dtype(
         ("sums", "f8", (1 + _LINKS, 7)),  # the total, then each receiver's share
         ("receivers", "i4", 1 + _LINKS),  # plus one, so that 0 is a free row
         ("backs_s", "f4", 1 + _LINKS),  # for how much longer each counts as backing the claim
+        ("agreed", "f4", (1 + _LINKS, 2)),  # the direction from each when it last did so closely
     ],
     align=True,
 )
@@ -37,9 +38,10 @@ _LOUDEST_CHI2 = 40.0  # a message counts for at most this much for each degree o
 _BACKING_S = 10.0
 _GROSS_CHI2 = 14.0
 _SHIFTED_CHI2 = 14.0
-_BEYOND_CHI2 = (
-    2.5  # for an error to be over the least that is called spoofing, and not only seem so
-)
+_BEYOND_CHI2, _ALL_BEYOND_CHI2 = 2.5, 6.0
+"""For an error to be over the least that is spoofing, and not only seem so. The weakest of the
+cases without one receiver has a margin of its own, which that of all together lacks."""
+_CLOSE_M = 200.0
 
 
 @inner
@@ -67,6 +69,8 @@ def absorb(
         taken |= 1 << row
         if fits:
             window.backs_s[row] = _BACKING_S
+        if fits and honest_chi2 * count < _CLOSE_M * _CLOSE_M * centre[0]:
+            window.agreed[row, 0], window.agreed[row, 1] = ranges[index].east, ranges[index].north
         _add(window, row, rg.share(ranges, index, centre), loudness)
 
 
@@ -96,7 +100,7 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
     inflation = _inflation(window)
     near = near[0], near[1], max(near[2], min(_unbent_m(window.blind_m, window.range_m), 1e6))
     whole = _row(window, 0)
-    together = _case(whole, inflation, disc, near)[0]
+    together = _case(whole, inflation, disc, near, _ALL_BEYOND_CHI2)[0]
     against, resolution_m = math.inf, 0.0
     for row in range(1, 1 + _LINKS):
         if not window.receivers[row]:
@@ -104,7 +108,7 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
         sums = rg.add(whole, _row(window, row), -1.0)
         if sums[6] < 0.9:
             return together, 0.0, math.inf
-        case, seen_m = _case(sums, inflation, disc, near)
+        case, seen_m = _case(sums, inflation, disc, near, _BEYOND_CHI2)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
     return together, against, _unbent_m(max(resolution_m, window.blind_m), window.range_m)
 
@@ -127,6 +131,24 @@ def sides(window: Record) -> tuple[int, int]:
         backs = window.backs_s[row] > 0.0
         backers, others = backers + backs, others + (not backs and window.sums[row, 6] > 0.1)
     return backers, others
+
+
+@inner
+def turn(window: Record, ranges: Array, count: int) -> float:
+    """How far any of these lines of sight has turned since it agreed with the claim: up to 2.
+
+    A wrong site adds at most that many times its error to a range.
+    """
+    most = 0.0
+    for entry in ranges[:count]:
+        for row in range(1, 1 + _LINKS):
+            if window.receivers[row] == entry.receiver + 1:
+                east, north = (
+                    entry.east - window.agreed[row, 0],
+                    entry.north - window.agreed[row, 1],
+                )
+                most = max(most, math.sqrt(east * east + north * north))
+    return min(most, 2.0)
 
 
 @inner
@@ -155,7 +177,7 @@ def _further_m(clock: Record, claim: Point, rival: Point) -> float:
 
 @inner
 def _case(
-    sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc
+    sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc, beyond_chi2: float
 ) -> tuple[float, float]:
     """Either the claim is clearly shifted, and far enough to matter, or nothing near it fits."""
     east, north, free_chi2 = rg.solve(sums, FREE_M2)
@@ -168,7 +190,7 @@ def _case(
     gross_chi2 = _GROSS_CHI2 * (sums[6] + 1.0)
     if shifted > WAVERING or honest_chi2 > gross_chi2:  # good clocks see a small error clearly
         near_chi2 = honest.best_in(near, sums)[2]
-        shifted = min(shifted, (near_chi2 - free_chi2) / (_BEYOND_CHI2 * scatter))
+        shifted = min(shifted, (near_chi2 - free_chi2) / (beyond_chi2 * scatter))
         honest_chi2 = min(honest_chi2, near_chi2)
     case = max(shifted, honest_chi2 / gross_chi2)
     return case, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
@@ -210,6 +232,7 @@ def _row_for(window: Record, receiver: int, taken: int) -> int:
         if matters < least and not taken >> row & 1:
             spare, least = row, matters
     window.receivers[spare], window.backs_s[spare] = receiver, 0.0
+    window.agreed[spare, 0] = math.inf
     for column in range(7):
         window.sums[spare, column] = 0.0
     return spare

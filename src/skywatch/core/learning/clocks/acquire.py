@@ -18,6 +18,7 @@ from skywatch.core.learning.clocks.history import (
     best_island,
     companion,
     drop_false,
+    neighbours_site_m2,
     recall,
     take_marks,
 )
@@ -158,6 +159,9 @@ def _try_fit(
         return False
     if resite:
         note_move(track, distance_m(line.site, point_of(track)), line.site_m2)
+        # Each aircraft repeats its own errors, and the other receivers' sites placed them all.
+        repeats = line.agreeing / line.aircraft
+        track.site_m2 = repeats * line.site_m2 + neighbours_site_m2(window, tracks, serials)
     begin(track, island, message_of(window, serials[0]).time, reading_s)
     _adopt(track, line)
     track.due = now + _REVIEW_S / 4.0

@@ -14,6 +14,7 @@ from skywatch.core.learning.clocks.tracks import (
     VOUCHERS,
     is_fresh,
     line_variance_m2,
+    site_error_m,
 )
 from skywatch.core.learning.clocks.window import point_of
 from skywatch.core.model.clocks import ClockState
@@ -81,7 +82,7 @@ def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
         clock.state = track.state = state.value
         clock.share = track.share
         clock.x, clock.y, clock.z = point_of(track)
-        clock.site_m, clock.fitted = math.sqrt(track.site_m2 / 2.0), track.fitted
+        clock.site_m, clock.fitted = site_error_m(track), track.fitted
         if ClockState.CALIBRATED.value <= state.value <= ClockState.COASTING.value:
             _describe(track, now, clock)
         track.prompted, track.borders = 0, False
@@ -118,7 +119,7 @@ def _describe(track: Record, now: float, clock: Record) -> None:
     clock.island, clock.vouched = track.island, track.vouched[VOUCHERS - 1]
     clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
-    lasting_m2 += track.site_m2 / 2.0
+    lasting_m2 += site_error_m(track) ** 2
     clock.bias_m = math.sqrt(lasting_m2 + track.seam_m**2 + _LEAST_BIAS_M**2)
     vantage.describe(track.vantage, math.sqrt(track.noise_m2), clock)
     coasted_s = now - clock.vouched + FRESH_S

@@ -26,6 +26,7 @@ MOVING: Final = 1.5
 """The value of `moves` above which a site is taken to move."""
 
 FRESH_S: Final = 10.0
+_BLURRED_M: Final = 500.0  # larger misses across a district are more likely spoofing
 _LONGEST_WAIT_S: Final = 24.0
 
 TRACK = np.dtype(
@@ -33,7 +34,10 @@ TRACK = np.dtype(
         # The line, as in CLOCK, and its covariance at the Unix time `anchored`.
         *((name, "f8") for name in ("reading_s", "island_s", "rate", "anchored", "x", "y", "z")),
         ("alt_m", "f8"),
-        ("site_m2", "f8"),  # the variance of a site that was rounded or fitted
+        ("fit_m2", "f8"),  # the variance of a fitted site, if its marks' errors were independent
+        ("site_m2", "f8"),  # of a site that was rounded or fitted, all told
+        ("district_m", "f8"),  # how far out the sites around it seem to be, each way
+        ("likely_m", "f8"),  # the most of that which is believed of its own
         ("offset_m2", "f8"),
         ("cross_m2_s", "f8"),
         ("rate_m2_s2", "f8"),
@@ -89,18 +93,19 @@ def new_tracks(places: Array, first: int) -> Array:
     tracks = np.zeros(len(places), TRACK)
     for name in ("x", "y", "z", "alt_m"):
         tracks[name] = places[name]
-    tracks["site_m2"] = _rounding_m2(places)
+    tracks["site_m2"] = _rounding_m2(places, 0.01)
+    tracks["likely_m"] = np.sqrt(_rounding_m2(places, 0.1) / 2.0).clip(min=_BLURRED_M)
     tracks["link"] = tracks["beside"] = first + np.arange(len(places))
     tracks["share"], tracks["wander_m2_s3"] = first_share(first + len(places)), WANDER_M2_S3
     tracks["since"] = tracks["heard"] = tracks["vouched"] = tracks["due"] = -np.inf
     return tracks
 
 
-def _rounding_m2(places: Array) -> Array:
-    """Volunteers round their sites for privacy. Three decimals are as good as most exact ones."""
-    hundredths = 100.0 * np.stack([places["lat"], places["lon"]])
-    rounded = (np.abs(hundredths - hundredths.round()) < 1e-5).all(axis=0)
-    step_m = math.radians(0.01) * EQUATOR_RADIUS_M
+def _rounding_m2(places: Array, degrees: float) -> Array:
+    """The variance of each site that seems rounded to this step, as volunteers do for privacy."""
+    steps = np.stack([places["lat"], places["lon"]]) / degrees
+    rounded = (np.abs(steps - steps.round()) < 1e-5).all(axis=0)
+    step_m = math.radians(degrees) * EQUATOR_RADIUS_M
     return np.asarray(rounded * step_m**2 / 12.0 * (1.0 + np.cos(np.radians(places["lat"])) ** 2))
 
 
@@ -110,6 +115,13 @@ def keep_sites(tracks: Array, clocks: Array) -> None:
     for axis in "xyz":
         tracks[axis][rows] = clocks[axis][rows]
     tracks["site_m2"][rows], tracks["fitted"][rows] = 2.0 * clocks["site_m"][rows] ** 2, True
+    tracks["fit_m2"][rows] = tracks["site_m2"][rows]
+
+
+@inner
+def site_error_m(track: Record) -> float:
+    """One sigma, each way."""
+    return float(max(math.sqrt(track.site_m2 / 2.0), min(track.district_m, track.likely_m)))
 
 
 @inner
@@ -163,11 +175,11 @@ def is_fresh(track: Record, now: float) -> bool:
 
 
 @inner
-def note_move(track: Record, shift_m: float, site_m2: float) -> None:
+def note_move(track: Record, shift_m: float, fit_m2: float) -> None:
     """One change of site mends a wrong entry. Another soon after means that the site moves."""
-    if shift_m * shift_m > 16.0 * (site_m2 + track.site_m2):  # else it only sharpens the last
+    if shift_m * shift_m > 16.0 * (fit_m2 + track.fit_m2):  # else it only sharpens the last
         track.moves = 2.0 * MOVING if track.moves > 0.15 else 1.0
-    track.site_m2, track.fitted = site_m2, True
+    track.fit_m2, track.fitted = fit_m2, True
 
 
 @inner

@@ -40,6 +40,7 @@ class Differences(NamedTuple):
 
     miss_m: Array  # 0 if both claims are true
     excess_m: Array  # of that, over what old positions and known errors of sites can explain
+    leverage: Array  # the miss for each metre by which the sites are out
     range_m: Array
     east_m: Array  # of the line from receiver to claim
     north_m: Array
@@ -78,9 +79,12 @@ def observed(window: Window, tracks: Array, members: Array, now: float) -> Traff
     lag_m = pairs["lag_m_s"][rows] * [_OLDEST_S, -_OLDEST_S]
     aged_m = miss_m.clip(lag_m.clip(max=0).sum(axis=1), lag_m.clip(min=0).sum(axis=1))
     turns = sum(np.diff(part / range_m, axis=1)[:, 0] ** 2 for part in (east_m, north_m))
+    leverage = np.sqrt(turns.sum(axis=1))
     sites_m = np.sqrt((turns * tracks["site_m2"][receivers] / 2.0).sum(axis=1))
     excess_m = (np.abs(miss_m - aged_m) - _SITE_SIGMAS * sites_m).clip(min=0)
-    found = Differences(miss_m, excess_m, range_m, east_m, north_m, aircraft[rows], receivers)
+    found = Differences(
+        miss_m, excess_m, leverage, range_m, east_m, north_m, aircraft[rows], receivers
+    )
     telling = np.hypot(*(twice(part / range_m) for part in (east_m, north_m))) > _TELLING
     return Traffic(found.only(telling), addresses, pairs["claim"][first])
 

@@ -4,6 +4,7 @@ Offsets are east and north, true less claimed. One that is fixed in degrees, or 
 distance, varies by some percent across a district, so it may vary linearly with place.
 """
 
+import math
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -14,6 +15,8 @@ from skywatch.core.learning.clocks.offsets.differences import Differences, Traff
 _TOLERANCE_M: Final = 350.0  # for the usual latency and height errors of two honest aircraft
 _EXCESS_M: Final = 150.0
 _LEAST_M: Final = 400.0  # the clocks' own fits allow every claim this much
+_USUAL_ERROR_M: Final = 150.0  # what noise and latency look like, where the sites are right
+_TELLING_LEVERAGE: Final = 0.5
 _LARGEST_M: Final = 300e3
 _MOST_RATE_ERROR: Final = 0.001
 _HONEST_SHARE: Final = 0.75
@@ -55,6 +58,16 @@ def is_misscaled(traffic: Traffic) -> bool:
     left_m = np.abs(miss_m - np.median(error) * range_m)
     explained = np.median(left_m) < min(0.7 * np.median(np.abs(miss_m)), _TOLERANCE_M)
     return bool(abs(np.median(error)) > _MOST_RATE_ERROR and explained)
+
+
+def site_error_m(traffic: Traffic) -> float | None:
+    """How far out most sites are, each way, if the claims are true. None if nothing shows that."""
+    found = traffic.differences
+    found = found.only(found.leverage > _TELLING_LEVERAGE)
+    if len(found.miss_m) < _FEWEST_DIFFERENCES:
+        return None
+    sigma_m = 1.48 * float(np.median(np.abs(found.miss_m) / found.leverage))
+    return math.sqrt(max(sigma_m**2 - _USUAL_ERROR_M**2, 0.0))
 
 
 def no_offset(traffic: Traffic) -> Offsets:

@@ -1,6 +1,8 @@
 """Decides which districts to survey for a shared offset, and acts on what is found."""
 
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
+from statistics import median
 from typing import Final
 
 import numpy as np
@@ -21,6 +23,7 @@ _ROUTINE_EVERY_S: Final = 10.0
 _LONGEST_WAIT_S: Final = 40.0
 _PATIENCE_S: Final = 15.0  # for a first result, before clocks are acquired without one
 _SURVEYS_A_SECOND: Final = 12
+_REMEMBERED: Final = 9  # surveys. Wrong sites last, and the onset of a spoof does not.
 
 
 @dataclass
@@ -34,6 +37,7 @@ class _District:
     first_tried: float = np.inf
     cleared: bool = False  # its claims were once found true, so its clocks were learned rightly
     offset_until: float = -np.inf
+    site_errors_m: deque[float] = field(default_factory=lambda: deque(maxlen=_REMEMBERED))
 
 
 class Surveyor:
@@ -120,6 +124,9 @@ class Surveyor:
         else:
             district.failures += 1
             district.due = now + min(1.5 ** min(district.failures, 20), _LONGEST_WAIT_S)
+        if district.offset_until < now and (error_m := fit.site_error_m(traffic)) is not None:
+            district.site_errors_m.append(error_m)
+            tracks["district_m"][district.receivers] = median(district.site_errors_m)
 
     def _note(self, traffic: Traffic, found: fit.Offsets, now: float) -> None:
         addresses, offsets_m = traffic.addresses[found.known], found.offset_m[found.known]
