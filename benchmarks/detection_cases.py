@@ -73,6 +73,7 @@ _REAL_ATTACKS = {
     "forgers": _case("forgers", runs=8),
     "mishaps": _case("mishaps", runs=2),
 }
+_ORDINARY = {name: _case(name) for name in ("rounded", "batched", "warm-city", "town")}
 _VARIANTS: dict[str, dict[str, Any]] = {
     "fading-3": {"fading_db": 3},
     "fading-5": {"fading_db": 5},
@@ -144,6 +145,7 @@ _GROSSLY_SPOOFED = _case(  # a third of the aircraft, in the end
 )
 
 CASES = _TARGETS | _REAL_ATTACKS | _PHYSICS | _PHYSICS_NO_CLOCKS | _BY_OFFSET | _HONEST
+CASES |= _ORDINARY
 CASES["spoofed-flight"] = _SPOOFED_FLIGHT
 CASES["shared-addresses"] = _case("honest", runs=60, duration_s=60, twins=0.8)
 CASES["outages"] = _GROSSLY_SPOOFED._replace(faults=with_outages)
@@ -156,6 +158,7 @@ SUITES = {
     "targets": list(_TARGETS),
     "real-attacks": list(_REAL_ATTACKS),
     "coasts": list(_COASTS),
+    "ordinary": list(_ORDINARY),
     "physics": list(_PHYSICS),
     "physics-no-clocks": list(_PHYSICS_NO_CLOCKS),
     "offsets": list(_BY_OFFSET),

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import rs1090
 
+from skywatch.core.engine.position.cpr import altitude_m
 from skywatch.testbed.simulator.crowd import Flaw
 from skywatch.testbed.simulator.earth import apart_m
 from skywatch.testbed.simulator.flight import Forgery
@@ -95,3 +96,16 @@ def test_velocities_and_callsigns_decode_to_the_truth():
         flown_m = apart_m(a["true_lat"], a["true_lon"], b["true_lat"], b["true_lon"])
         errors_kt.append(abs(flown_m / (b["time"] - a["time"]) / 0.5144 - speed_kt))
     assert len(errors_kt) > 30 and np.median(errors_kt) < 3
+
+
+def test_ordinary_situations_are_what_they_are_said_to_be():
+    scenario = replace(SMALL, town_km=4, rounded=1, batched=1, warm_air=0.075, duration_s=3)
+    simulation, _, messages = run(scenario)
+    receivers = simulation.receivers
+
+    assert apart_m(*scenario.centre, receivers["lat"], receivers["lon"]).max() < 3000
+    assert (receivers["listed_lat"] == receivers["listed_lat"].round(2)).all()
+    assert (receivers["flush_s"] == 0.5).all()
+    high = messages[messages["true_alt_m"] > 8000]
+    claimed_m = [altitude_m(int(body)) for body in high["body"]]
+    assert np.median(claimed_m / high["true_alt_m"]) == pytest.approx(0.915, abs=0.015)

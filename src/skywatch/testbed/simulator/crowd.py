@@ -76,12 +76,16 @@ def make_crowd(scenario: Scenario, world: World) -> Array:
     radios["receiver"] = np.arange(len(radios))
     radios["lat"], radios["lon"] = world.site_lat, world.site_lon
     _give_feeds(rng(0), radios)
+    radios["flush_s"][rng(8).random(len(radios)) < scenario.batched] = 0.5
     _give_flaws(rng(1), radios, scenario)
     extra = _second_radios(rng(2), radios)
     for part, rows in ((3, radios), (6, extra)):  # apart, so that flaws change nothing else
         _give_antennas(rng(part), rows, scenario)
         _give_clocks(rng(part + 1), rows, scenario)
     _list_sites(rng(5), radios)
+    rounded = rng(9).random(len(radios)) < scenario.rounded
+    for name in ("listed_lat", "listed_lon"):
+        radios[name][rounded] = radios[name][rounded].round(2)
     _swap_listed(radios, scenario.swapped)
     radios = np.append(radios, extra)
     place(radios, np.arange(len(radios)), radios["lat"], radios["lon"])

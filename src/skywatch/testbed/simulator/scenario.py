@@ -105,6 +105,7 @@ class Scenario:
     reliability: _Share = 0.55  # the chance that a message in range escapes garbling
     centre: tuple[float, float] = (48.0, 10.0)
     coast_km: _Amount = 0.0  # if set, the receivers stand along this much coast, whatever `copies`
+    town_km: _Amount = 0.0  # if set, they all stand in one town this wide, under passing traffic
     sites: Path | None = None  # LocaRDS sensors.csv, in place of invented sites
     hub_receivers: _Count = 0  # of `receivers`
     hub_copies: _Positive = 11.0
@@ -116,6 +117,8 @@ class Scenario:
     merged: _Share = 0.0
     liars: _Share = 0.0  # half replay, half invent
     swapped: _Share = 0.0  # the northernmost, listed with latitude and longitude swapped
+    rounded: _Share = 0.0  # listed to two decimals
+    batched: _Share = 0.0  # more decoders that flush only every half second
     forgers: _Count = 0  # neighbours who agree on false timestamps, to frame or invent aircraft
     counter_hz: _Positive = 12e6  # of every clock but GPS ones
     fading_db: _Amount = 4.0
@@ -128,6 +131,7 @@ class Scenario:
     aircraft: _Some = 1500  # aloft at any moment
     hub_aircraft: _Count = 0  # of `aircraft`
     twins: _Share = 0.002  # of flights: those that borrow another's address
+    warm_air: _Share = 0.0  # pressure altitudes are below true heights by this share of them
     slow_fixes: _Share = 0.05  # of flights: one fix a second, so they often repeat their bytes
     routes: Path | None = None  # trajectories as `traffic` saves them, in place of invented ones
     spoofed_flight: Path | None = None  # the same format; flown by one of the aircraft
@@ -176,12 +180,26 @@ _PEAK = Scenario(
 )
 
 _COAST = Scenario(receivers=14, coast_km=1200, aircraft=160, operators=2, twins=0)
+_EVERYDAY = Scenario(attacks=EVERYDAY, mishaps_per_hour=0.2)
+_TOWN = replace(
+    _EVERYDAY,
+    receivers=12,
+    town_km=4,
+    aircraft=100,
+    operators=1,
+    duration_s=1200,
+    attacks_per_minute=4,
+)
 
 SCENARIOS = {
     "honest": Scenario(),
     "mixed": Scenario(attacks=MIXED),
     "jamming": Scenario(jamming=Jamming()),
-    "everyday": Scenario(attacks=EVERYDAY, mishaps_per_hour=0.2),
+    "everyday": _EVERYDAY,
+    "rounded": replace(_EVERYDAY, rounded=1),
+    "batched": replace(_EVERYDAY, batched=1),
+    "warm-city": replace(_TOWN, receivers=30, town_km=60, warm_air=0.075),
+    "town": _TOWN,
     "mishaps": Scenario(mishaps_per_hour=3),
     "coast": replace(_COAST, duration_s=1800, quiet_s=300, attacks=EVERYDAY, attacks_per_minute=4),
     "siege": replace(_COAST, duration_s=3480, quiet_s=600, siege=Siege()),

@@ -54,7 +54,7 @@ class Traffic:
         flights["key"], flights["episode"] = keys(rng, count), -1
         flights["next_s"] = now_s + rng.uniform(0, 0.5, count)
         flights["craft"] = rng.choice(3, count, p=[0.8, 0.15, 0.05])
-        _equip(rng, flights, self._scenario.slow_fixes)
+        _equip(rng, flights, self._scenario)
         self.rename(flights)
         if self._scenario.routes:
             route = rng.integers(len(self._route_edges) - 1, size=count)
@@ -113,7 +113,7 @@ class Traffic:
         return self._rng.choice(len(share), count, p=share)
 
 
-def _equip(rng: np.random.Generator, flights: Array, slow_fixes: float) -> None:
+def _equip(rng: np.random.Generator, flights: Array, scenario: Scenario) -> None:
     """Transponders, and the errors of honest avionics."""
     count = len(flights)
     airliner = flights["craft"] == Craft.AIRLINER
@@ -126,9 +126,9 @@ def _equip(rng: np.random.Generator, flights: Array, slow_fixes: float) -> None:
     late = rng.random(count) < 0.02
     usual_s = np.minimum(rng.exponential(0.15, count) - 0.1, 0.6)
     flights["latency_s"] = np.where(late, rng.uniform(0.6, 1.0, count), usual_s)
-    shares = np.append(np.array([10, 9]) / 19 * (1 - slow_fixes), slow_fixes)
+    shares = np.append(np.array([10, 9]) / 19 * (1 - scenario.slow_fixes), scenario.slow_fixes)
     flights["fix_period_s"] = rng.choice([0.01, 0.2, 1.0], count, p=shares)
     flights["fix_period_s"][late] = 0.2
     barometric = flights["type_code"] < 20
-    flights["baro_scale"] = 1 + barometric * rng.normal(-0.01, 0.02, count)
+    flights["baro_scale"] = 1 + barometric * rng.normal(-0.01 - scenario.warm_air, 0.02, count)
     flights["baro_offset_m"] = barometric * rng.normal(-30, 70, count)

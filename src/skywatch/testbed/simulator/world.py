@@ -13,6 +13,7 @@ from skywatch.testbed.simulator.scenario import Scenario
 _HEARD_KM2 = 146_000
 """Copies of a message, per receiver per square kilometre, with no garbling. Found by trial."""
 _HUB_AIRPORTS = 5
+_AROUND_TOWN_KM2 = 600**2
 
 
 class World(NamedTuple):
@@ -31,6 +32,7 @@ def make_world(scenario: Scenario) -> World:
     rng = np.random.default_rng([scenario.world_seed, 1])
     spread = scenario.receivers - scenario.hub_receivers
     area_km2 = max(spread, 1) * _HEARD_KM2 * scenario.reliability / scenario.copies
+    area_km2 = _AROUND_TOWN_KM2 if scenario.town_km else area_km2
     box = Box.around(*scenario.centre, area_km2)
     towns = max(round(area_km2 / 60_000), 4)
     size = rng.lognormal(0, 0.8, towns)
@@ -42,6 +44,10 @@ def make_world(scenario: Scenario) -> World:
         box = Box(-90.0, 90.0, -180.0, 180.0)
     elif scenario.coast_km:
         return _coast(rng, scenario)
+    elif scenario.town_km:
+        town_lat, town_lon = box.scatter(rng, towns)
+        town_lat[0], town_lon[0] = scenario.centre
+        lat, lon = Box.around(*scenario.centre, scenario.town_km**2).scatter(rng, spread)
     else:
         town_lat, town_lon = box.scatter(rng, towns)
         town = rng.choice(towns, spread, p=size)

@@ -28,6 +28,7 @@ FREE_M2 = 3e4**2
 _MIDDLE_S, _EITHER_WAY_S = 0.9, 0.9  # the honest range of latency, 0 to 1.8 s
 _NAVIGATION_M = 150.0
 _BEYOND_DECLARED_M = 400.0
+_UNSURE_M = 20.0  # however good the clocks, for the errors of the aircraft that taught them
 _NEWTON_STEPS, _EXACT_STEPS = 5, 4
 
 
@@ -49,7 +50,7 @@ def disc_of(track: Record, place: Point) -> Disc:
 def near_claim(track: Record, place: Point) -> Disc:
     """The places that are too near the claim for it to be called spoofing."""
     speed, (east, north, _) = motion.velocity(track.motion), east_north_up(place)
-    least_m = least_error_m(track.allowed_m)
+    least_m = least_error_m(track.allowed_m) + _UNSURE_M
     return -LATENCY_S * dot(speed, east), -LATENCY_S * dot(speed, north), least_m
 
 
@@ -84,7 +85,7 @@ def height_error_m(body: int) -> float:
 
     Pressure altitude is not height, the scale of GNSS heights is disputed, and some send neither.
     """
-    return 600.0 if is_barometric(body) else 4000.0
+    return 900.0 if is_barometric(body) else 4000.0
 
 
 @inner

@@ -38,9 +38,7 @@ _LOUDEST_CHI2 = 40.0  # a message counts for at most this much for each degree o
 _BACKING_S = 10.0
 _GROSS_CHI2 = 14.0
 _SHIFTED_CHI2 = 14.0
-_BEYOND_CHI2, _ALL_BEYOND_CHI2 = 2.5, 6.0
-"""For an error to be over the least that is spoofing, and not only seem so. The weakest of the
-cases without one receiver has a margin of its own, which that of all together lacks."""
+_BEYOND_CHI2 = 2.5  # for an error to be over the least that is spoofing, and not only seem so
 _CLOSE_M = 200.0
 
 
@@ -100,7 +98,7 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
     inflation = _inflation(window)
     near = near[0], near[1], max(near[2], min(_unbent_m(window.blind_m, window.range_m), 1e6))
     whole = _row(window, 0)
-    together = _case(whole, inflation, disc, near, _ALL_BEYOND_CHI2)[0]
+    together = _case(whole, inflation, disc, near)[0]
     against, resolution_m = math.inf, 0.0
     for row in range(1, 1 + _LINKS):
         if not window.receivers[row]:
@@ -108,7 +106,7 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
         sums = rg.add(whole, _row(window, row), -1.0)
         if sums[6] < 0.9:
             return together, 0.0, math.inf
-        case, seen_m = _case(sums, inflation, disc, near, _BEYOND_CHI2)
+        case, seen_m = _case(sums, inflation, disc, near)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
     return together, against, _unbent_m(max(resolution_m, window.blind_m), window.range_m)
 
@@ -177,7 +175,7 @@ def _further_m(clock: Record, claim: Point, rival: Point) -> float:
 
 @inner
 def _case(
-    sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc, beyond_chi2: float
+    sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc
 ) -> tuple[float, float]:
     """Either the claim is clearly shifted, and far enough to matter, or nothing near it fits."""
     east, north, free_chi2 = rg.solve(sums, FREE_M2)
@@ -190,7 +188,7 @@ def _case(
     gross_chi2 = _GROSS_CHI2 * (sums[6] + 1.0)
     if shifted > WAVERING or honest_chi2 > gross_chi2:  # good clocks see a small error clearly
         near_chi2 = honest.best_in(near, sums)[2]
-        shifted = min(shifted, (near_chi2 - free_chi2) / (beyond_chi2 * scatter))
+        shifted = min(shifted, (near_chi2 - free_chi2) / (_BEYOND_CHI2 * scatter))
         honest_chi2 = min(honest_chi2, near_chi2)
     case = max(shifted, honest_chi2 / gross_chi2)
     return case, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)

@@ -27,6 +27,7 @@ VANTAGE = np.dtype(
         ("east", "f8"),  # running mean of the direction to its vouchers
         ("north", "f8"),
         *((name, "f8") for name in ("ee", "en", "nn")),  # what they show of a shared offset
+        ("misfit_m2", "f8"),  # by how much the clocks disagree with their claims
         ("copies", "f8"),  # behind those means
     ],
     align=True,
@@ -38,14 +39,17 @@ _MEMORY: Final = 64.0  # copies
 _LEVEL: Final = 0.7  # a steeper line of sight says little of the site
 _UNNOTICED_M: Final = 150.0  # a misfit between aircraft that passes for their own errors
 _UNNOTICED_SIGMAS: Final = 2.0  # and one that was learned as noise
+_USUAL_MISFIT_M: Final = 250.0  # beyond which an offset is already showing
+_MISFIT_GAIN: Final = 2.0
+_WORST_MISFIT: Final = 4.0  # times the mean variance, so that a few spoofed aircraft count little
 _MOST_HIDDEN_M: Final = 1e6
 _UNTRIED_SITE_M: Final = 2000.0  # one sigma
 _LEAST_NOISE_M: Final = 50.0
 
 
 @inner
-def note(tracks: Array, witnesses: Array, honest: bool) -> None:
-    """Take in those that `confirm` one message. It is `honest` if they bear out its very claim."""
+def note(tracks: Array, witnesses: Array, sent_m: float, honest: bool) -> None:
+    """Take in one message's consensus. It is `honest` if that bears out the claim itself."""
     count, peers, east, north, ee, en, nn = 0, 0, 0.0, 0.0, 0.0, 0.0, 0.0
     for witness in witnesses:
         if witness.agrees:
@@ -61,9 +65,12 @@ def note(tracks: Array, witnesses: Array, honest: bool) -> None:
         return
     # What all the receivers see alike passes for the time of sending.
     ee, en, nn = ee - east * east / count, en - east * north / count, nn - north * north / count
+    misfit_m2 = _misfit_m2(witnesses, sent_m) / (count - 1)
     for witness in witnesses:
         vantage = tracks[witness.receiver].vantage
         if witness.agrees:
+            worst_m2 = _WORST_MISFIT * vantage.misfit_m2 + _USUAL_MISFIT_M**2
+            vantage.misfit_m2 += (min(misfit_m2, worst_m2) - vantage.misfit_m2) / vantage.copies
             vantage.ee += (ee / (count - 1) - vantage.ee) / vantage.copies
             vantage.en += (en / (count - 1) - vantage.en) / vantage.copies
             vantage.nn += (nn / (count - 1) - vantage.nn) / vantage.copies
@@ -72,6 +79,14 @@ def note(tracks: Array, witnesses: Array, honest: bool) -> None:
             if witness.east**2 + witness.north**2 > _LEVEL**2:
                 turns = math.atan2(witness.east, witness.north) / math.tau
                 vantage.sectors[0] |= 1 << math.floor(turns * SECTORS + 0.5) % SECTORS
+
+
+@inner
+def _misfit_m2(witnesses: Array, sent_m: float) -> float:
+    total_m2 = 0.0
+    for witness in witnesses:
+        total_m2 += witness.agrees * (witness.sent_m - sent_m) ** 2
+    return total_m2
 
 
 def forget_older(vantages: Array) -> None:
@@ -87,6 +102,7 @@ def describe(vantage: Record, noise_m: float, clock: Record) -> None:
     clock.strangers = ~(vantage.peers[0] | vantage.peers[1])
     clock.taught_east, clock.taught_north = vantage.east, vantage.north
     unnoticed_m = math.hypot(_UNNOTICED_M, _UNNOTICED_SIGMAS * noise_m)
+    unnoticed_m += _MISFIT_GAIN * max(math.sqrt(vantage.misfit_m2) - _USUAL_MISFIT_M, 0.0)
     spread = _least_spread(vantage.ee, vantage.en, vantage.nn)
     clock.hidden_m = min(unnoticed_m / spread, _MOST_HIDDEN_M)
     clock.unseen_m = min(max(noise_m, _LEAST_NOISE_M) / _width(clock.untried), _UNTRIED_SITE_M)

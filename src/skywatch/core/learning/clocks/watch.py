@@ -111,7 +111,7 @@ def _judge(
             _vouch(track, message)
         _sound_alarm(track, message.time)
     link(tracks, witnesses)
-    vantage.note(tracks, witnesses, not fit.loose)
+    vantage.note(tracks, witnesses, fit.sent_m, not fit.loose)
 
 
 @inner
