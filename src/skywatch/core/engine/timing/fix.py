@@ -51,6 +51,7 @@ def _descend(
         if step_m < 200.0:
             in_sight = ranges[0].distance_m < _MAX_RANGE_M
             if in_sight and chi2 < 8.0 + 3.0 * (count - 3):
-                return place, 2.5 * math.sqrt(rg.blur_m2(sums) * max(1.0, chi2 / (count - 3)))
+                radius_m = 2.5 * math.sqrt(rg.blur_m2(sums) * max(1.0, chi2 / (count - 3)))
+                return place, rg.unbent_m(radius_m, rg.typical_m(ranges, count))
             break
     return place, math.inf

@@ -121,6 +121,16 @@ def typical_m(ranges: Array, count: int) -> float:
 
 
 @inner
+def unbent_m(seen_m: float, range_m: float) -> float:
+    """The largest error that a straight-line fit could take for one of `seen_m`.
+
+    Arrival times change ever less with distance, so even an endless error looks like `range_m`.
+    """
+    left = 1.0 - 2.0 * seen_m / range_m
+    return seen_m / left if left > 0.0 else math.inf
+
+
+@inner
 def apart_m2(a: Record, b: Record) -> float:
     """The variance of the difference between two aimed ranges."""
     tilt_m = a.tilt_m - b.tilt_m

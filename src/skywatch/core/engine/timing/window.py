@@ -96,7 +96,7 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
     and one that is `near` its claim is too little out to be called spoofed.
     """
     inflation = _inflation(window)
-    near = near[0], near[1], max(near[2], min(_unbent_m(window.blind_m, window.range_m), 1e6))
+    near = near[0], near[1], max(near[2], min(rg.unbent_m(window.blind_m, window.range_m), 1e6))
     whole = _row(window, 0)
     together = _case(whole, inflation, disc, near)[0]
     against, resolution_m = math.inf, 0.0
@@ -108,17 +108,7 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
             return together, 0.0, math.inf
         case, seen_m = _case(sums, inflation, disc, near)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
-    return together, against, _unbent_m(max(resolution_m, window.blind_m), window.range_m)
-
-
-@inner
-def _unbent_m(seen_m: float, range_m: float) -> float:
-    """The largest error that a straight line at the claim could take for one of `seen_m`.
-
-    Arrival times change ever less with distance, so even an endless error looks like `range_m`.
-    """
-    left = 1.0 - 2.0 * seen_m / range_m
-    return seen_m / left if left > 0.0 else math.inf
+    return together, against, rg.unbent_m(max(resolution_m, window.blind_m), window.range_m)
 
 
 @inner

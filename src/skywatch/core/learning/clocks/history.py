@@ -89,13 +89,13 @@ def companion(window: Window, tracks: Array, serials: Array, receiver: int) -> i
 
 @inner
 def neighbours_site_m2(window: Window, tracks: Array, serials: Array) -> float:
-    """The mean variance of the sites of the other receivers that heard these messages."""
+    """The mean variance, each way, of the sites of the others that heard these messages."""
     total_m2, count = 0.0, 0
     for serial in serials:
         message = message_of(window, serial)
         for other in range(message.first, message.first + message.count):
             if other != serial:
-                total_m2 += 2.0 * site_error_m(tracks[copy_at(window, other).receiver]) ** 2
+                total_m2 += site_error_m(tracks[copy_at(window, other).receiver]) ** 2
                 count += 1
     return total_m2 / count
 

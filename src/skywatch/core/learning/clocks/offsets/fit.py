@@ -60,13 +60,16 @@ def is_misscaled(traffic: Traffic) -> bool:
     return bool(abs(np.median(error)) > _MOST_RATE_ERROR and explained)
 
 
-def site_error_m(traffic: Traffic) -> float | None:
-    """How far out most sites are, each way, if the claims are true. None if nothing shows that."""
+def site_error_m(traffic: Traffic, offsets: Offsets | None) -> float | None:
+    """How far out most sites are, each way, by what no offset explains. None if nothing shows."""
     found = traffic.differences
     found = found.only(found.leverage > _TELLING_LEVERAGE)
     if len(found.miss_m) < _FEWEST_DIFFERENCES:
         return None
-    sigma_m = 1.48 * float(np.median(np.abs(found.miss_m) / found.leverage))
+    left_m = found.miss_m
+    if offsets:
+        left_m = left_m - _lengthening(found, offsets.offset_m[found.aircraft])[0].sum(axis=1)
+    sigma_m = 1.48 * float(np.median(np.abs(left_m) / found.leverage))
     return math.sqrt(max(sigma_m**2 - _USUAL_ERROR_M**2, 0.0))
 
 

@@ -105,7 +105,7 @@ class Surveyor:
         members = district.surroundings[now - tracks["heard"][district.surroundings] < SPAN_S]
         traffic = observed(window, tracks, members[:: 1 + len(members) // _MOST_MEMBERS], now)
         district.surveyed, district.first_tried = now, min(district.first_tried, now)
-        enough = fit.is_enough(traffic)
+        enough, found = fit.is_enough(traffic), None
         if enough and fit.is_misscaled(traffic):
             district.due = now + _FOLLOW_EVERY_S
             _forget_lines(tracks, district.receivers, now + _ROUTINE_EVERY_S)
@@ -124,7 +124,7 @@ class Surveyor:
         else:
             district.failures += 1
             district.due = now + min(1.5 ** min(district.failures, 20), _LONGEST_WAIT_S)
-        if district.offset_until < now and (error_m := fit.site_error_m(traffic)) is not None:
+        if (error_m := fit.site_error_m(traffic, found)) is not None:
             district.site_errors_m.append(error_m)
             tracks["district_m"][district.receivers] = median(district.site_errors_m)
 
