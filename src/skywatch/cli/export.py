@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import math
+import re
 import tempfile
 from collections.abc import AsyncIterator
 from datetime import UTC, datetime
@@ -38,6 +39,8 @@ def _with_lists(context: click.Context, option: click.Parameter, out: Path) -> P
 
 
 def _unix_time(text: str | float) -> float:
+    if re.fullmatch(r"\d{4}|\d{8}|\d{12}|\d{14}", str(text)):
+        raise ValueError(f"{text} could be a date or Unix seconds: write a date as 2027-01-05")
     with contextlib.suppress(ValueError):
         if not math.isnan(seconds := float(text)):
             return seconds

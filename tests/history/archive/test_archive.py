@@ -289,3 +289,15 @@ def test_a_log_with_only_a_seal_has_had_no_engine(run):
         assert await _ticks_by_engine(await rig.history().log("shard-7-0")) == {}
 
     run(story)
+
+
+def test_a_trickle_of_receptions_is_archived_within_150_s(run, monkeypatch):
+    monkeypatch.setattr(planning, "_WORTH_A_SEGMENT", 1e9)
+    monkeypatch.setattr(planning, "MOST_TICKS", 6000)
+
+    async def story(rig):
+        await asyncio.sleep(900)
+        times = [segment.time for segment in rig.segments()] + [rig.now()]
+        assert max(np.diff(times)) < 130
+
+    run(story)

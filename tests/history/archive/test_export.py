@@ -4,7 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.core.intake.streams import beast, hello, position
-from tests.support.cluster import Cluster, uuid_of, write_inputs
+from tests.support.cluster import Cluster, skywatch, uuid_of, write_inputs
 
 
 @pytest.mark.cluster
@@ -20,3 +20,8 @@ def test_a_stopped_cluster_exports_all_that_was_sent_before_the_stop(tmp_path):
     assert len({row["id"] for row in rows}) == len(rows) == 200
     for receiver in ("r0", "r1"):
         assert [row["frame"] for row in rows if row["receiver"] == receiver] == sent
+
+
+def test_a_date_without_hyphens_is_not_taken_for_unix_seconds(tmp_path):
+    arguments = "--until", "20270108", "--out", tmp_path / "out.parquet", "--dir", tmp_path
+    assert "write a date as" in skywatch("export", "receptions", *arguments, check=False).stderr

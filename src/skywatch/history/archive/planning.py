@@ -22,7 +22,8 @@ MOST_TICKS: Final = 6000
 ANCHOR_S: Final = 600.0
 """From one archived checkpoint to the next, which is how far a replay may have to run."""
 
-_WORTH_A_SEGMENT: Final = 1.5e6  # receptions times seconds, so 50,000 in 30 s, or 5,000 in 300 s
+_WORTH_A_SEGMENT: Final = 1.5e6  # receptions times seconds, so 50,000 in 30 s
+_LONGEST_S: Final = 90.0  # that even one reception waits to be listed
 _DUE_S: Final = (120.0, 3600.0)
 _DUE_GROWTH: Final = 4  # times the last segment's span, so that a stall under load soon shows
 _FILLED: Final = 0.9  # so that a guess seldom overflows
@@ -57,7 +58,10 @@ class Planner:
             if progress and reach.ends[shard.log] < last
         ]
         sealed = all(progress and progress.successors for progress in reach.progress)
-        worth_it = reach.receptions * (now - before.through) >= _WORTH_A_SEGMENT
+        waited_s = now - before.through
+        worth_it = reach.receptions >= (
+            _WORTH_A_SEGMENT / max(waited_s, 1) if waited_s < _LONGEST_S else 1
+        )
         if not (unfinished or sealed or worth_it or not before.time <= now < before.due):
             return None
         needed = await needed_by(self._store, self._layout, shards, reach.progress)
