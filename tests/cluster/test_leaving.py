@@ -1,12 +1,18 @@
 """While one machine is being removed."""
 
+import asyncio
+from pathlib import Path
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
-from skywatch.cluster.config import Machine
+from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.planning import plan
+from skywatch.cluster.supervision import layouts
 from tests.cluster.test_plan import machines
+from tests.live.ingest.rig import until
 
 STAGES = {
     "draining": plan.with_leaver,
@@ -29,3 +35,21 @@ def test_the_machine_is_given_no_more_nodes():
     layout = plan.relieved(plan.plan(machines(4), 10), "m1")
     layout = plan.with_machine(plan.with_shards(layout, 8), Machine("new", "10.9.9.9", 7400))
     assert not plan.with_archivers(layout).workers("m1")
+
+
+async def test_an_heir_waits_for_the_leaving_machine_and_for_no_other(monkeypatch):
+    layout = plan.relieved(plan.plan(machines(4), 10), "m1")
+    config = Config(folder=Path(), layout=layout, password="", machine="m3")
+    supervisor, renewing = mock.Mock(config=config, shed=mock.AsyncMock()), {"m0", "m1"}
+
+    async def is_renewing(_survey, machine):
+        return machine.name in renewing
+
+    monkeypatch.setattr(layouts, "_is_renewing", is_renewing)
+    task = asyncio.create_task(layouts._renew(mock.Mock(supervisor=supervisor, registry=None)))
+    await asyncio.sleep(0.3)
+    assert not supervisor.start_role.called
+    renewing.remove("m1")
+    await until(lambda: supervisor.start_role.called, 10)
+    assert not supervisor.outdated.called
+    task.cancel()

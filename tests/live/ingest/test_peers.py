@@ -125,3 +125,16 @@ def test_plain_beast_is_never_sent_on_by_a_node_that_can_bear_it(nodes):
 def test_a_node_with_more_than_it_is_planned_for_sends_plain_beast_on():
     network = Network([(row, 0) for row in range(9000)], spooling=())
     assert max(network.run(30)) <= MOST_FEEDERS
+
+
+@pytest.mark.xfail(reason="sent-on-feeder-loses", strict=True)
+def test_a_feeder_with_one_plain_connection_never_has_to_dial_again():
+    network = Network([(row, row % 3) for row in range(900)], spooling=())
+    network.run(20, full=(0,), slow=(0,))
+    assert not any(network.moves)
+
+
+@pytest.mark.xfail(reason="two-connections-lose", strict=True)
+def test_no_node_is_ready_while_a_receiver_has_both_its_connections_there():
+    network = Network([(7, 0), (7, 0)], stubborn=True)
+    assert network.run(60) == [1, 1, 0] or network._peers[0].is_parting

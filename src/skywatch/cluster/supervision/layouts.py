@@ -82,11 +82,11 @@ async def _renew(survey: Survey) -> None:
     await supervisor.shed()
     # A machine that is leaving goes first, so that its ingest nodes end before their heirs start.
     turns = sorted(config.layout.machines, key=lambda m: bool(config.layout.workers(m.name)))
-    for machine in turns[: turns.index(config.own_machine)]:
-        while not _superseded(survey) and await _is_renewing(survey, machine):
-            await asyncio.sleep(_POLL_S)
+    earlier = turns[: turns.index(config.own_machine)]
+    await _wait_for(survey, [each for each in earlier if not config.layout.workers(each.name)])
     for role in Role:
         supervisor.start_role(role)
+    await _wait_for(survey, earlier)
     for name in supervisor.outdated():
         if _superseded(survey):
             return
@@ -97,6 +97,12 @@ async def _renew(survey: Survey) -> None:
         ):
             await asyncio.sleep(_POLL_S)
     supervisor.layout_version = config.layout.version
+
+
+async def _wait_for(survey: Survey, machines: list[Machine]) -> None:
+    for machine in machines:
+        while not _superseded(survey) and await _is_renewing(survey, machine):
+            await asyncio.sleep(_POLL_S)
 
 
 async def _is_renewing(survey: Survey, machine: Machine) -> bool:
