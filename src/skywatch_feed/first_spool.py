@@ -38,6 +38,11 @@ class FirstSpool(Segment):
     def __init__(self, path: Path) -> None:
         super().__init__(path, LAST_NUMBER)
 
+    @property
+    def counted_bytes(self) -> int:
+        """Its file never shrinks, so its size does not say what is left in it."""
+        return 0
+
     def after(self, number: int, count: int) -> list[Held]:
         pieces: list[Held] = []
         with contextlib.suppress(sqlite3.Error), contextlib.closing(_connect(self.path)) as db:

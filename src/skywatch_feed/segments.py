@@ -39,6 +39,11 @@ class Segment:
         with contextlib.suppress(OSError):
             self.bytes = path.stat().st_size
 
+    @property
+    def counted_bytes(self) -> int:
+        """Towards the spool's limit."""
+        return self.bytes
+
     def after(self, number: int, count: int) -> list[Held]:
         return [piece for piece in self.pieces if piece.number > number and piece.data][:count]
 

@@ -73,8 +73,9 @@ class Spool:
 
     def add(self, data: bytes) -> bool:
         """False if the spool is full."""
-        if self.bytes + len(data) > self._most_bytes or (
-            self._is_refused and self._recent_bytes + len(data) > MOST_UNSAVED_BYTES
+        room = self._most_bytes - sum(segment.counted_bytes for segment in self._segments)
+        if self._recent_bytes + len(data) > (
+            min(room, MOST_UNSAVED_BYTES) if self._is_refused else room
         ):
             return False
         self._last += 1

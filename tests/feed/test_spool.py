@@ -163,3 +163,9 @@ def test_pieces_from_before_a_reboot_stay_as_far_apart_as_they_were(off_s, age_s
     now = clock.now()
     assert clock.age_s(newest, now) == pytest.approx(age_s, abs=20)
     assert clock.age_s(before_ntp, now) - clock.age_s(newest, now) == pytest.approx(30)
+
+
+def test_a_spool_of_an_earlier_release_leaves_room_however_large_its_file_once_grew(tmp_path):
+    unpack_sample(tmp_path)
+    with opened(tmp_path, 10_000) as spool:
+        assert spool.add(b"new") and drain(spool) == [*PIECES, b"new"]

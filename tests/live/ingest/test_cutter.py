@@ -153,3 +153,12 @@ def test_made_up_ages_do_not_lift_the_limit_on_new_addresses():
         taken.append(len(cut(cutter, connection, encode(Piece(1, 1e6 - 500 * turn, data)), second)))
         assert cutter.dropped == [connection] * (not taken[-1])
     assert taken == [2000] * 6 + [0] * 4 + [2000]
+
+
+def test_a_long_spool_that_is_dated_before_what_its_feed_last_sent_is_charged_to_its_own_time():
+    cutter, connection = Cutter(0, None), Connection(None, 0, Relay(Hello("", 0)))
+    cut(cutter, connection, encode(Piece(0, 0.0, beast(POSITION))), 0)
+    for first in range(0, 6000, 500):
+        pieces = (Piece(n, 4000 - n / 2, beast(position(1, n))) for n in range(first, first + 500))
+        flags = cut(cutter, connection, b"".join(map(encode, pieces)), 1)["flags"]
+        assert len(flags) == 500 and not np.any(flags & EXCESS)

@@ -28,10 +28,16 @@ def free_block() -> int:
     raise SkywatchError(f"found no {BLOCK} consecutive free ports on {LOOPBACK}")
 
 
+def listener(host: str, port: int, backlog: int | None = None) -> socket.socket:
+    """On the host's IPv4 address if it has one, and otherwise on its IPv6 address."""
+    found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    family, *_, address = min(found, key=lambda each: each[0] != socket.AF_INET)
+    return socket.create_server(address, family=family, backlog=backlog)
+
+
 def is_free(host: str, port: int) -> bool:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        socket.create_server((host, port), family=family).close()
+        listener(host, port).close()
     except OSError:
         return False
     return True

@@ -1,8 +1,7 @@
 """Limits on what one feed may report, far above anything that a radio hears.
 
 Each limit is a rate, of which a feed can save up `SAVED` for a backlog. It is kept as the time up
-to which the allowance is spent (the generic cell rate algorithm of ITU-T I.371). A relay may send
-older frames after newer ones, and they are charged to the newer time.
+to which the allowance is spent (the generic cell rate algorithm of ITU-T I.371).
 """
 
 import math
@@ -31,6 +30,8 @@ FIRST_CREDIT, MOST_CREDIT = 20_000.0, LONGEST_BACKLOG_S * CREDIT_PER_S
 MOST_ADDRESSES: Final = 10_000
 """In one feed's view at once."""
 IN_VIEW_S: Final = 120.0
+LONG_STEP_S: Final = 60.0
+"""Frames that go back in time by less are a backlog, and cost credit."""
 
 _FLUSH_S = 1.0  # the most that a live feed sends at once
 _JUMP_S = 10.0
@@ -53,6 +54,7 @@ VIEW = np.dtype(
         ("free_spent", "f8"),  # of the allowance of all copies
         ("credit", "f8"),
         ("metered", "f8"),  # the latest time of any position or identification
+        ("lead_s", "f8"),  # of the times here over its frames' own
         ("earned", "f8"),  # the time up to which it has earned credit, or used that rate
         ("offset", "f8"),  # the lowest of the server's clock less its counter, since that jumped
         ("lent_s", "f8"),
@@ -100,7 +102,7 @@ def find(table: Array, key: int) -> int:
 
 @inner
 def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool:
-    time = max(time, view.metered)
+    time = _charged_at(view, time)
     spent = _spent(view.spent, NEW_ADDRESSES_PER_S, SAVED, time)
     if spent > time or view.addresses >= MOST_ADDRESSES:
         return False
@@ -115,7 +117,7 @@ def admit_copy(view: Record, sighting: Record, time: float) -> int:
     if not view.metered:
         view.credit, view.earned = FIRST_CREDIT, time
     sighting.time = time
-    time = view.metered = max(view.metered, time)
+    time = view.metered = _charged_at(view, time)
     earned_s = max(time - view.earned, 0.0) + _lend_s(view, time - sighting.reading_s)
     view.credit = min(view.credit + CREDIT_PER_S * earned_s, MOST_CREDIT)
     view.earned = max(view.earned, time)
@@ -132,6 +134,14 @@ def admit_copy(view: Record, sighting: Record, time: float) -> int:
     sighting.free_spent, view.free_spent = free_spent, all_spent
     view.earned = min(view.earned + 1.0 / CREDIT_PER_S, time + _FLUSH_S)
     return 0
+
+
+@inner
+def _charged_at(view: Record, time: float) -> float:
+    """The feed's own time, which never goes back. After a long step back it runs on from there."""
+    if time + view.lead_s < view.metered - LONG_STEP_S:
+        view.lead_s = view.metered - time
+    return float(max(time + view.lead_s, view.metered))
 
 
 @inner

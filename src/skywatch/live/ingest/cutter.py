@@ -10,6 +10,7 @@ import numpy as np
 import prometheus_client
 
 from skywatch.base.jit import Array
+from skywatch.core.intake.floods import LONG_STEP_S
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, Batch
@@ -18,7 +19,7 @@ from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.feeds import Feeds
 from skywatch.live.ingest.parser import Parser, Piece
 from skywatch.live.ingest.quarantines import Quarantines
-from skywatch.live.ingest.spool_limits import OLD_S, SpoolLimits
+from skywatch.live.ingest.spool_limits import SpoolLimits
 
 MOST_STRANGERS: Final = 10_000
 """Unknown receivers that are listed for one hub."""
@@ -125,7 +126,7 @@ class Cutter:
         ages_s = (min(age_s, _OLDEST_S) for age_s in connection.relay.ages_s(pieces, self._time))
         times = [self._time - int(age_s * STEPS_PER_S) / STEPS_PER_S for age_s in ages_s]
         feed = self._feed(connection, connection.sender, times[0] if times else self._time)
-        if times and min(times) < self._time - OLD_S:
+        if times and min(times) < self._time - LONG_STEP_S:
             met = self.intake.addresses_met(self.feeds.of(connection.sender))
             if not self._spool_limits.admits(connection.sender, met, self._time):
                 connection.relay.refuse()

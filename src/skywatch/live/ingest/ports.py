@@ -6,6 +6,7 @@ import socket
 
 from skywatch.cluster.config import Port
 from skywatch.cluster.node import Node
+from skywatch.cluster.planning.ports import listener
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
 from skywatch.live.ingest.greeting import greet_beast, greet_relay
@@ -55,6 +56,4 @@ class Ports:
             self._feeders.send_away([connection])
 
     def _listen(self, port: Port) -> socket.socket:
-        address = self._node.config.listen, self._node.spec.ports[port]
-        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        return socket.create_server(address, family=family, backlog=MOST_HANDSHAKES)
+        return listener(self._node.config.listen, self._node.spec.ports[port], MOST_HANDSHAKES)

@@ -5,11 +5,7 @@ pieces are therefore also held to a pace by the node's clock. Those beyond it ar
 so an honest feeder only sends them again.
 """
 
-from typing import Final
-
 from skywatch.core.intake.floods import MOST_ADDRESSES, NEW_ADDRESSES_PER_S
-
-OLD_S: Final = 60.0
 
 _SAVED_S = MOST_ADDRESSES / NEW_ADDRESSES_PER_S
 
