@@ -298,3 +298,58 @@ def test_what_a_receiver_sends_again_after_its_site_is_corrected_is_named_once(r
         if receiver == 0:
             stage.hear(time, body, row, clock, connection=1)
     assert {len(verdict["receptions"]) for verdict in stage.run()} == {3}
+
+
+def undated(stage, times, until_s, by, path=cruise, **how):
+    for t in times:
+        stage.send(t, path(t), path(t), by, clocked=False, flags=BACKLOG, **how)
+        stage.hold_back(len(by), until_s + 1e-6 * t)
+    return stage
+
+
+def test_an_undated_backlog_takes_no_seq_after_messages_that_others_heard_meanwhile():
+    def slow(t):
+        return cruise(t / 8)
+
+    stage = Stage().fly(24, 26, slow, slow, by=[1])
+    verdicts = undated(stage, np.arange(16, 24, 0.5), 35, [0], slow).run()
+    assert bodies(verdicts) == stage.frames[:4]
+    assert {v["after_seq"] for v in late(verdicts)} <= {0, None} and len(late(verdicts)) == 16
+
+
+def test_an_undated_backlog_follows_on_from_its_own_copy_of_the_last_numbered_message():
+    stage = Stage().fly(0, 10, by=[1])
+    verdicts = undated(stage, np.arange(5, 20, 0.5), 30, [0]).run()
+    assert bodies(verdicts) == stage.frames[:20] + stage.frames[30:]
+
+
+def test_a_connections_order_is_that_of_its_server_times_whichever_was_committed_first():
+    stage, engine = Stage(), Engine()
+    undated(undated(stage, [0], 0.7, [0]), [0.5], 0.85, [0])
+    rows = joined(batch for _, batch in stage.batches())
+    rows.receptions["id"], rows.receptions["clock"] = (1, 0), 0
+    outcomes = [
+        engine.tick(
+            rows._replace(receptions=rows.receptions[::-1].copy()), stage.model, T0 + 1, T0 + 1
+        )[0]
+    ]
+    outcomes.append(engine.tick(empty_batch(), stage.model, T0 + 5, T0 + 5)[0])
+    assert bodies(verdict_table(*outcomes).to_pylist()) == stage.frames
+
+
+def test_an_undated_copy_from_before_what_history_keeps_takes_no_second_seq():
+    def circuit(t):
+        return cruise(t if t < 100 else t - 430, north_km=30 * (t > 100))
+
+    stage = Stage().fly(0, 80, by=[0], clocked=False).fly(430, 470, circuit, circuit, by=[0])
+    sent = list(stage.frames)
+    assert bodies(undated(stage, np.arange(0, 80, 0.5), 720, [0], connection=1).run()) == sent
+
+
+@pytest.mark.xfail(reason="two-transmitters-out-of-order", strict=True)
+def test_two_transmitters_in_formation_keep_their_order_with_no_counters():
+    stage = Stage().fly(0, 10, by=range(2), clocked=False)
+    stage.send(10, cruise(10), cruise(10), [2], clocked=False)
+    stage.send(10.15, cruise(9.6), cruise(9.6), [3], clocked=False)
+    numbered = bodies(stage.run())
+    assert numbered == [frame for frame in stage.frames if frame in numbered]

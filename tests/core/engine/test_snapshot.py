@@ -115,3 +115,20 @@ def test_history_and_the_seqs_of_departed_aircraft_survive_a_snapshot():
 def test_shards_are_even_for_a_fleets_run_of_addresses():
     counts = np.bincount(shard_of(np.arange(0x3C0000, 0x3C0000 + 900), 6))
     assert counts.max() < 1.05 * counts.mean()
+
+
+def test_input_that_is_owed_again_after_a_stop_of_over_ten_minutes_gets_no_second_verdict(stage):
+    engine = Engine()
+    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, 14)
+    for outcome in before:
+        ledger = ledger_after(ledger, outcome)
+    engine = Engine.from_ledger(ledger, before)
+    owed = joined(batch for at, batch in stage.batches() if T0 + 6 < at < T0 + 14)
+    after = [
+        engine.tick(b, stage.model, now, now)[0]
+        for now, b in [(T0 + 700, owed), (T0 + 705, joined([]))]
+    ]
+    verdicts = [v for v in verdict_table(*before, *after).to_pylist() if not v["revision"]]
+    assert (
+        len({v["frame"] for v in verdicts}) == len(verdicts) == sum(28 - 2 * k for k in range(12))
+    )

@@ -1,0 +1,134 @@
+"""Equal bytes get as many verdicts as they were sent, and each names the copies of one sending."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.identity import marks
+from skywatch.core.engine.tables import verdict_table
+from skywatch.core.intake.records import BACKLOG, HEARSAY
+from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, first, late
+
+UNDATED = {"flags": BACKLOG, "clocked": False}
+
+
+def still(_):
+    return cruise(10)
+
+
+def without_counters(stage):
+    stage._rows = [(*row[:2], 0, *row[3:]) for row in stage._rows]
+    return stage
+
+
+def paused(stage, start_s, end_s, claim=still, by=range(3), **how):
+    """These come all at once at the end, with nothing to date them."""
+    for t in np.arange(start_s, end_s, 0.5):
+        stage.send(t, claim(t), cruise(t), by, **UNDATED, **how)
+        stage.hold_back(len(by), end_s - 0.2 + 1e-4 * t)
+    return stage
+
+
+def judged(verdicts):
+    return Counter(v["frame"][8:22] for v in verdicts if not v["revision"])
+
+
+def test_an_aircraft_that_claims_one_place_a_second_time_gets_its_verdicts_again():
+    stage = Stage()
+    for start_s, claim in (0, cruise), (10, still), (25, cruise), (40, still):
+        stage.fly(start_s, start_s + (15 if start_s else 10), claim, by=range(3), clocked=False)
+    assert bodies(without_counters(stage).run()) == stage.frames
+    assert sum(len(outcome.lost) for outcome in stage.outcomes) == 1
+
+
+def test_an_aircraft_that_froze_during_a_stall_gets_verdicts_after_it():
+    stage = paused(Stage().fly(0, 5, by=range(3), clocked=False), 10, 22)
+    verdicts = without_counters(stage.fly(26, 40, still, by=range(3), clocked=False)).run()
+    assert judged(verdicts) == Counter(stage.frames) and len(first(verdicts, 26)) == 28
+
+
+@pytest.mark.parametrize("counters", [True, False])
+def test_repeats_that_only_a_paused_node_heard_get_their_verdicts(counters):
+    stage = Stage().fly(0, 10, by=[0, 3], clocked=False).fly(17, 22, still, by=[3], clocked=False)
+    del stage.frames[20:]
+    paused(stage, 10, 22, by=[0]).fly(22, 30, still, by=[0, 3], clocked=False)
+    verdicts = (stage if counters else without_counters(stage)).run()
+    assert judged(verdicts) == Counter(stage.frames)
+
+
+def test_a_paused_second_connections_repeats_get_no_verdict_and_are_not_named():
+    stage = Stage().fly(0, 10, by=range(3), clocked=False)
+    sent = list(stage.fly(10, 30, still, by=range(3), clocked=False).frames)
+    verdicts = without_counters(paused(stage, 10, 22, connection=1)).run()
+    rows = np.concatenate([batch.receptions for _, batch in stage.batches()])
+    assert bodies(verdicts) == sent and not late(verdicts)
+    assert not rows["connection"][[id_ for v in verdicts for id_ in v["receptions"]]].any()
+
+
+def test_undated_copies_of_repeated_bytes_are_not_named_together():
+    stage = Stage().fly(0, 10, clocked=False)
+    for t in np.arange(10, 22, 0.5):
+        paused(stage, t, t + 0.5, by=[r for r in range(3) if r == 0 or t > 12 + 3 * r])
+        stage.hold_back(1 + (t > 15) + (t > 18), 22 + 1e-4 * t)
+    verdicts = without_counters(stage).run()
+    assert judged(verdicts) == Counter(stage.frames)
+    assert {len(v["receptions"]) for v in verdicts[20:]} == {1}
+
+
+def test_a_counter_shows_a_repeat_though_its_receiver_changed_node_in_between():
+    stage = Stage().fly(0, 10, by=[0])
+    for connection, t in enumerate((10, 10.5)):
+        stage.send(t, cruise(10), cruise(t), [0], odd=0, connection=connection)
+    assert bodies(stage.fly(11, 15, by=[0], connection=1).run()) == stage.frames
+
+
+def test_a_stuck_counter_hides_no_repeat():
+    stage = Stage().fly(0, 20, still, by=[0], clocked=False)
+    stage._rows = [(*row[:2], 0, *row[3:]) for row in stage._rows]
+    ticks, engine = [*stage.batches()], Engine()
+    for _, batch in ticks:
+        batch.receptions["clock"] = 77
+    outcomes = [engine.tick(batch, stage.model, now, now)[0] for now, batch in ticks]
+    assert bodies(verdict_table(*outcomes).to_pylist()) == stage.frames
+
+
+def test_a_decoders_echoes_are_no_repeats():
+    stage = Stage().fly(0, 20, still, by=[0], clocked=False)
+    sent = list(stage.frames)
+    stage.fly(0, 20, still, by=[0], clocked=False, flags=HEARSAY, late_s=0.01)
+    assert bodies(without_counters(stage).run()) == sent
+
+
+def test_registers_survive_a_snapshot_go_with_their_aircraft_and_lapse():
+    stage = Stage().fly(0, 30, still, by=range(3)).fly(0, 30, still, by=range(3), head=HEAD + 1)
+    for _, _, clock, body, head, receiver, *_ in list(stage._rows):
+        stage.hear(T0 + 500, body, receiver, clock, head=head, connection=1, **UNDATED)
+    engine, outcomes = Engine(), []
+    for now, batch in stage.batches():
+        if now == T0 + 40:
+            engine = Engine.restore([engine.snapshot()], lambda each: each == HEAD & 0xFFFFFF)
+            assert set(marks.addresses_of(engine.snapshot().marks)) == {HEAD & 0xFFFFFF}
+        own = batch.only(lambda each: each == HEAD & 0xFFFFFF) if now >= T0 + 40 else batch
+        outcomes.append(engine.tick(own, stage.model, now, now)[0])
+    assert sum(judged(verdict_table(*outcomes).to_pylist()).values()) == 120
+    engine.tick(own, stage.model, T0 + 1200, T0 + 1200)
+    assert not len(engine.snapshot().marks)
+
+
+def test_an_hours_spools_of_a_frozen_aircraft_are_judged_once():
+    stage = Stage()
+    for t in np.arange(0, 3600, 0.5):
+        stage.send(t, still(t), still(t), range(3), late_s=3600 - t + 1e-5 * t, flags=BACKLOG)
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames and {len(v["receptions"]) for v in verdicts} == {3}
+
+
+def test_a_further_copy_of_a_closed_message_opens_nothing():
+    stage, engine = Stage().fly(0, 10, by=range(4)), Engine()
+    for now, batch in stage.batches():
+        engine.tick(batch, stage.model, now, now)
+    for _, batch in Stage().fly(0, 10, connection=1).batches():
+        engine.tick(batch, stage.model, T0 + 30, T0 + 30)
+        assert not engine.unsettled
