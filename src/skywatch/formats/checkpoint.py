@@ -35,6 +35,9 @@ class _Stored(msgspec.Struct, frozen=True):
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     ledger, departed = checkpoint.snapshot.ledger, checkpoint.snapshot.departed
+    marks = checkpoint.snapshot.marks
+    marks = marks.take(np.argsort(marks["key"]))  # by aircraft, which packs better
+    checkpoint = checkpoint._replace(snapshot=checkpoint.snapshot._replace(marks=marks))
     state, gone = (zstandard.compress(pack(FORMAT, part), 1) for part in (checkpoint, departed))
     return pack(FORMAT, _Stored(ledger, memoryview(state), memoryview(gone)))
 

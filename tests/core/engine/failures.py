@@ -5,7 +5,7 @@ import numpy as np
 
 from skywatch.base.records import join
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import empty_batch, joined
+from skywatch.core.intake.records import BACKLOG, CLOCKED, empty_batch, joined
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.worlds import table
@@ -49,7 +49,23 @@ def restarting(world, frames):
     return moving(world, frames, away_s=12)
 
 
-FAILURES = healthy, frozen, cut_off, moving, restarting
+def newcomer(world, frames):
+    """Its feeders connect to a frozen node, and leave before it thaws: nothing dates that."""
+    times = frames["server_time"]
+    held = frames[(times > FAILS) & (times < FAILS + 40)]
+    held["server_time"] = RETURNS + held["receiver"] / 200
+    thawed = list(world.take_in(held, connection=2, connected=RETURNS - 0.01))
+    for batch in thawed:  # as the ingest node marks them
+        batch.receptions["flags"] = batch.receptions["flags"] & (255 - CLOCKED) | BACKLOG
+    stays = (
+        world.take_in(frames[times <= FAILS], connection=1),
+        thawed,
+        world.take_in(frames[times > FAILS + 40], connection=3, connected=FAILS + 40),
+    )
+    return [*map(joined, zip(*stays, strict=True))]
+
+
+FAILURES = healthy, frozen, cut_off, moving, restarting, newcomer
 
 
 def run(world, fault, both):
@@ -86,17 +102,15 @@ create table counts as
     join (
         select bytes, max(repeats) as shown from (
             select bytes, count(distinct clock) as repeats from copies group by bytes, receiver
+            union all  -- with no counter, what one connection repeats, but for its decoder's echoes
+            select bytes, count(distinct server_time) from copies
+            where clock = 0 and flags & 8 = 0 group by bytes, receiver, connection
         ) group by bytes
     ) using (bytes)
     left join (
         select bytes, count(*) as judged, count(seq) as numbered
         from verdicts where revision = 0 group by bytes
     ) using (bytes);
--- Neither time nor place need tell where these belong.
-create table confusing as select printf('%06x', aircraft) from sent group by aircraft
-    having max(episode) >= 0 or count(distinct flight) > 1;
-create table misdated as select bytes from copies join sent using (bytes)
-    where server_time - lag_s < time - 0.2 or (clock > 0 and flags & 1 = 0);
 create table paired as
     select v.*, s.time as sent, s.error_m, first.* exclude (bytes)
     from verdicts v join sent s using (bytes) join counts c using (bytes)

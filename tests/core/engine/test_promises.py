@@ -9,8 +9,8 @@ from dataclasses import replace
 import pytest
 
 from skywatch.core.engine.ordering import LONGEST_HOLD_S
-from skywatch.testbed.simulator.scenario import SCENARIOS
-from tests.core.engine.failures import cut_off, frozen, healthy, run
+from skywatch.testbed.simulator.scenario import SCENARIOS, Attack, Spoof
+from tests.core.engine.failures import FAILURES, cut_off, frozen, healthy, run
 from tests.core.engine.worlds import World
 
 SEEDS = range(int(os.environ.get("SKYWATCH_SEEDS", "1")))
@@ -20,6 +20,7 @@ WORLDS = {
     "region": SPOOFED,
     "no clocks": replace(SPOOFED, clocks="missing"),
     "sick clocks": replace(SPOOFED, faults_per_hour=60),
+    "repeating": replace(SPOOFED, slow_fixes=0.3, attacks=(Attack(Spoof.FROZEN),)),
     "coast": replace(SCENARIOS["coast"], duration_s=150, quiet_s=30),
 }
 BREACHES = {
@@ -35,9 +36,7 @@ BREACHES = {
         and (a.clocked or a.seen_given <= a.issued)  -- else nothing could have shown it""",
     "a wrong after_seq": """
         select a.id, a.after_seq, b.seq from paired a join paired b using (aircraft)
-        where a.seq is null and (b.seq <= a.after_seq) != (b.sent < a.sent)
-        and aircraft not in (from confusing) and a.bytes not in (from misdated)
-        and b.bytes not in (from misdated)""",
+        where a.seq is null and (b.seq <= a.after_seq) != (b.sent < a.sent)""",
     "a late verdict revised": "from verdicts where seq is null and revision > 0",
     "a late false clean": """
         from paired where seq is null and verdict = 'clean' and error_m > 1000 * resolution_km""",
@@ -59,7 +58,7 @@ def world(request):
 
 
 @pytest.mark.parametrize("both", [False, True], ids=["one connection", "two"])
-@pytest.mark.parametrize("fault", [healthy, frozen, cut_off])
+@pytest.mark.parametrize("fault", FAILURES)
 def test_every_message_gets_one_verdict_in_a_lawful_order(world, fault, both):
     db = run(world, fault, both)
 
@@ -68,6 +67,6 @@ def test_every_message_gets_one_verdict_in_a_lawful_order(world, fault, both):
     judged, numbered = db.sql("select sum(judged), sum(numbered) from counts").fetchall()[0]
     if fault is healthy or both:
         assert numbered >= 0.999 * judged
-    else:
+    elif fault in (frozen, cut_off):
         told = db.sql("select avg((after_seq is not null)::int) from verdicts where seq is null")
         assert numbered < judged - 100 and told.fetchall()[0][0] > 0.8

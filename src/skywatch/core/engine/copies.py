@@ -4,7 +4,7 @@ import numpy as np
 
 COPY = np.dtype(
     [
-        ("id", "i8"),
+        ("id", "i8"),  # -1 once it seems to be of another message
         ("reading_s", "f8"),  # the receiver's clock in seconds; NaN if it has none
         ("heard", "f8"),  # `server_time - lag_s`
         ("lag_s", "f4"),

@@ -20,6 +20,7 @@ from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.dating import LONGEST_BATCH_S
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
+from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import BACKLOG
 from skywatch.core.model.clocks import arrival_m
 
@@ -156,7 +157,9 @@ def _is_shown_next(aircraft: Record, message: Record, copies: Array) -> bool:
             if (copy.receiver, copy.connection) == (last.receiver, last.connection):
                 return _came_before(last, copy)
     just_ahead = aircraft.last_spread_s >= UNKNOWN_AGE_S and _FAR_S < message.lead_s < _WAITING_S
-    return just_ahead or _follows(message.stamp, aircraft.last_stamp)
+    counted_s = (message.stamp.clock - aircraft.last_stamp.clock) / COUNTS_PER_S
+    possible = counted_s < message.claim.time - aircraft.last_time + SETTLE_S  # or it has restarted
+    return just_ahead or (possible and _follows(message.stamp, aircraft.last_stamp))
 
 
 @inner

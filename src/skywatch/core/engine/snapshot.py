@@ -29,7 +29,7 @@ class Snapshot(NamedTuple):
     messages: Array  # each aircraft's in turn, newest first
     copies: Array  # each message's in turn, in order of arrival
     pages: Array  # each aircraft's chains in turn, newest first
-    marks: Array  # in the order of their keys
+    marks: Array  # in no order
 
 
 def take(roster: Roster, engine: str, spans: Array, now: float) -> Snapshot:
@@ -43,10 +43,9 @@ def take(roster: Roster, engine: str, spans: Array, now: float) -> Snapshot:
     has_track = sky.tracks["generation"][slots] != 0
     rows, columns = np.nonzero(has_track)
     tracks = np.take(sky.tracks.reshape(-1), 2 * slots[rows] + columns)
-    kept = marks.current(sky.marks, now)
     return Snapshot(
         engine, roster.ledger(), roster.departed.rows(), spans.copy(), aircraft, sky.due[slots],
-        has_track, tracks, messages, copies, pages, kept.take(np.argsort(kept["key"])),
+        has_track, tracks, messages, copies, pages, marks.current(sky.marks, now),
     )  # fmt: skip
 
 

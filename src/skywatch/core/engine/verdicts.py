@@ -28,20 +28,21 @@ def begin(message: Record, copies: Array, kind: int, resolution_km: float, out: 
         message.claim.lat,
         message.claim.lon,
     )
-    verdict.head, verdict.body, verdict.used = message.head, message.body, message.count
+    verdict.head, verdict.body = message.head, message.body
     verdict.verdict, verdict.resolution_km, verdict.revision = kind, resolution_km, message.judged
     verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
     verdict.witnesses = verdict.unexpected = verdict.missing = 0
     verdict.callsign = verdict.late_number = 0
     verdict.late = verdict.outvoted = False
-    ids = out.receptions[counts.receptions :]
-    for end, copy in enumerate(copies[message.copies : message.copies + message.count]):
-        place = end
-        while place and ids[place - 1] > copy.id:  # the archive packs ascending ids best
-            ids[place] = ids[place - 1]
-            place -= 1
-        ids[place] = copy.id
-    counts.receptions += message.count
+    ids, used = out.receptions[counts.receptions :], 0
+    for copy in copies[message.copies : message.copies + message.count]:
+        if copy.id != NONE:
+            place, used = used, used + 1
+            while place and ids[place - 1] > copy.id:  # the archive packs ascending ids best
+                ids[place] = ids[place - 1]
+                place -= 1
+            ids[place] = copy.id
+    verdict.used, counts.receptions = used, counts.receptions + used
     return verdict
 
 

@@ -14,6 +14,7 @@ from skywatch.core.engine import precedence
 from skywatch.core.engine.context import Tick, Work
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.identity import marks, registers, repeats, timings
+from skywatch.core.engine.identity.registers import Register
 from skywatch.core.engine.identity.repeats import SURPLUS
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Sky, bit_of
 from skywatch.core.intake.clock import clock_seconds
@@ -40,18 +41,21 @@ def match(
     key = chains.key_of(reception.head, reception.body)
     register = registers.register_of(sky, int(np.int64(reception.head)), key, tick.now)
     if tick.now >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
-        repeated = reception.flags >= TURN and not reception.flags & HEARSAY
         index = _open_with_bytes(aircraft, sky.messages, reception)
         if index != NONE:
             message = sky.messages[index]
-            if not repeated and _is_copy(aircraft, message, sky, reception, sent, spread_s, tick):
+            if _is_copy(aircraft, message, sky, reception, sent, spread_s, tick):
+                if message.third == NONE:
+                    _note_counter(register, aircraft, reception)
                 return index, NONE, False
             repeats.begin_with_open(register, message, sky.copies)
         else:
             since, found = min(sent, tick.now) - chains.KEPT_S, work.entries[:_MOST_RECALLED]
             count = chains.look_up(sky.pages, aircraft, key, since, work.cursor, work.opened, found)
-            plain = not repeated and not aircraft.hovering
+            earlier = _other_counter(register, aircraft, reception) if count else 0
+            plain = not (_is_repeated(reception) or aircraft.hovering or earlier)
             if plain and not count:
+                _note_counter(register, aircraft, reception)
                 return NONE, NONE, False
             if plain and count == 1:
                 latest, dated = found[0].time, spread_s < UNKNOWN_AGE_S
@@ -60,6 +64,8 @@ def match(
                         precedence.note_further_copy(aircraft, reception)
                     return SURPLUS, NONE, False
             repeats.begin_with_closed(register, found[:count])
+            if earlier and not _is_repeated(reception):
+                repeats.begin_with_counter(register, reception, earlier)
     aircraft.registered_until = int(tick.now) + marks.KEPT_S
     index, moment = repeats.assign(register, aircraft, sky, reception, sent, spread_s, tick)
     return index, moment, index == NONE and registers.get(register, registers.SENDINGS) > 1
@@ -80,6 +86,32 @@ def own_copy(message: Record, copies: Array, reception: Record, feeds: Array) ->
             if receiver_of(copies[index].receiver, feeds) == receiver:
                 return index
     return NONE
+
+
+@inner
+def _is_repeated(reception: Record) -> bool:
+    """Whether its connection has counted a repeat."""
+    return bool(reception.flags >= TURN and not reception.flags & HEARSAY)
+
+
+@inner
+def _note_counter(register: Register, aircraft: Record, reception: Record) -> None:
+    """A receiver that changes node starts its turns again, and only its counter shows a repeat.
+
+    That is worth remembering for the first witnesses of an aircraft that repeats itself.
+    """
+    own = reception.clock and not reception.flags & HEARSAY
+    if own and register.now < aircraft.registered_until:
+        registers.note_first_counter(register, reception.receiver, reception.clock & 0xFFFF_FFFF)
+
+
+@inner
+def _other_counter(register: Register, aircraft: Record, reception: Record) -> int:
+    """At which this receiver heard these bytes before, or 0."""
+    if reception.flags & HEARSAY or not reception.clock or not aircraft.registered_until:
+        return 0
+    earlier = registers.first_counter(register, reception.receiver)
+    return 0 if earlier == reception.clock & 0xFFFF_FFFF else earlier
 
 
 @inner
@@ -105,8 +137,8 @@ def _is_copy(
     tick: Tick,
 ) -> bool:
     """Whether nothing suggests that it is of another sending than the only one that is known."""
-    if reception.flags & HEARSAY:
-        return True
+    if reception.flags & HEARSAY or _is_repeated(reception):
+        return bool(reception.flags & HEARSAY)
     own = own_copy(message, sky.copies, reception, tick.feeds)
     if own != NONE:
         return not _shows_two(sky.copies[own], reception)

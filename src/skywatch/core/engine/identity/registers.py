@@ -23,7 +23,8 @@ EVERYONE, ROUGH = range(2)
 SENDINGS, LATEST, UNDATED, LATEST_UNDATED = range(1, 5)
 """How many there were, and the second by which all had arrived. Then those that have no moment."""
 
-_FITTED, _COUNTER, _BROUGHT, _LINE = 0, 5, 6, 7
+_FITTED, _COUNTER, _FIRST_COUNTER, _BROUGHT, _LINE = range(5, 10)
+_NAME_BITS: Final = 4
 _WORD: Final = VIEW // 2
 _STUCK: Final = 1 << 17
 _IMPLIED_BITS: Final = 3
@@ -58,7 +59,7 @@ def source_of(register: Register, copy: Record, counter: int) -> int:
     """Take in a copy's counter. Returns NONE if the same reception has been taken in before."""
     receiver, connection = int(copy.receiver) + 1, int(np.int64(copy.connection)) + 1
     if counter:
-        name = _COUNTER | (receiver << 32 | counter) << 3
+        name = _COUNTER | (receiver << 32 | counter) << _NAME_BITS
         first = get(register, name)
         if not first:
             put(register, name, connection)
@@ -75,7 +76,7 @@ def count(register: Register, source: int, flags: int) -> tuple[int, int]:
 
     A first copy's turn tells of earlier ones, which came before the register or are still to come.
     """
-    name, turn = _BROUGHT | source << 3, 1 << flags // TURN
+    name, turn = _BROUGHT | source << _NAME_BITS, 1 << flags // TURN
     heard, implied = divmod(get(register, name), 1 << _IMPLIED_BITS)
     if not heard:
         heard, implied = flags // TURN, turn - 1
@@ -87,14 +88,25 @@ def count(register: Register, source: int, flags: int) -> tuple[int, int]:
 
 
 @inner
+def first_counter(register: Register, receiver: int) -> int:
+    """Of bytes that have no register yet. 0 unless it was noted."""
+    return get(register, _FIRST_COUNTER | receiver << _NAME_BITS)
+
+
+@inner
+def note_first_counter(register: Register, receiver: int, counter: int) -> None:
+    put(register, _FIRST_COUNTER | receiver << _NAME_BITS, counter)
+
+
+@inner
 def has_fitted(register: Register, source: int) -> bool:
     """Whether a backlog of this source has agreed with another's time for a sending."""
-    return get(register, _FITTED | source << 3) > 0
+    return get(register, _FITTED | source << _NAME_BITS) > 0
 
 
 @inner
 def note_fitted(register: Register, source: int) -> None:
-    put(register, _FITTED | source << 3, 1)
+    put(register, _FITTED | source << _NAME_BITS, 1)
 
 
 @inner
@@ -161,4 +173,4 @@ def _word(register: Register, source: int, moment: int) -> int:
 
 @inner
 def _word_key(register: Register, source: int, moment: int) -> int:
-    return marks.under(marks.under(register.key, _LINE | source << 3), moment // _WORD)
+    return marks.under(marks.under(register.key, _LINE | source << _NAME_BITS), moment // _WORD)

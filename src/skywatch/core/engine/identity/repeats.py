@@ -50,6 +50,12 @@ def begin_with_closed(register: Register, entries: Array) -> None:
 
 
 @inner
+def begin_with_counter(register: Register, reception: Record, counter: int) -> None:
+    """With an earlier copy from this receiver."""
+    registers.count(register, registers.source_of(register, reception, counter), 0)
+
+
+@inner
 def assign(
     register: Register,
     aircraft: Record,
@@ -82,7 +88,7 @@ def assign(
                 and abs(moment / MOMENTS_PER_S - sent) < SAME_S
             ):
                 registers.note_fitted(register, source)
-            return index, NONE
+            return index if source != NONE else SURPLUS, NONE  # an echo may seem nearer another
         if heard <= known and _dates_an_undated(register, source, sent, doubt_s):
             return SURPLUS, NONE
         again = heard > 1 or reception.flags >= TURN
@@ -91,6 +97,8 @@ def assign(
         trust += timings.has_come_again(aircraft, sky, reception, sent, latest)
         if heard <= known and trust <= 0:
             return SURPLUS, NONE
+    if known and spread_s < UNKNOWN_AGE_S:
+        _disown_nearer(aircraft, sky, reception, sent, tick.feeds)
     moment = registers.add(register, sent, doubt_s, reception.server_time)
     _bring(register, source, moment)
     return NONE, moment
@@ -143,6 +151,26 @@ def _nearest(
         return int(best) if fits else SURPLUS, int(message.moment), 0
     clashes = registers.nearest(brought, first, own_moment, 1) != NONE
     return SURPLUS, moment, -2 if clashes else trust
+
+
+@inner
+def _disown_nearer(
+    aircraft: Record, sky: Sky, reception: Record, sent: float, feeds: Array
+) -> None:
+    """Copies of a new sending that came before the one that showed it joined the one before."""
+    index = aircraft.newest
+    while index != NONE:
+        message = sky.messages[index]
+        equal = message.body == np.int64(reception.body) and message.head == reception.head
+        if equal and SAME_S < abs(sent - message.claim.time) < SETTLE_S:
+            unnamed = message.copies + max(message.count_judged, 1)
+            for copy in sky.copies[unnamed : message.copies + message.count]:
+                own = copy.heard - (
+                    feeds[copy.receiver].delay_s if copy.receiver < len(feeds) else 0
+                )
+                if abs(own - sent) < abs(own - message.claim.time):
+                    copy.id, copy.flags = NONE, copy.flags | HEARSAY
+        index = message.older
 
 
 @inner
