@@ -54,7 +54,7 @@ def answer_overdue(sky: Sky, slot: int, line: Array, tick: Tick, work: Work, out
         message = sky.messages[index]
         if message.role <= Role.IN_LINE.value or message.role == Role.CLOSED.value:
             continue
-        if message.wanted and message.third != NONE:
+        if message.wanted and message.third != NONE and message.count > message.count_weighed:
             reconsider(sky, aircraft, message, tick, work, out)
         if _waits_until(message) <= tick.now:
             if message.role == Role.PASSED.value:

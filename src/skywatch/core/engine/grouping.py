@@ -61,7 +61,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             _join(message, sky, reception, flags)
             message.receiver_bits |= bit_of(receiver_of(reception.receiver, feeds))
             message.share = max(message.share, share)
-        if message.wanted and message.third != NONE:
+        if message.wanted:
             sky.due[slots[row]] = 0.0
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time

@@ -40,7 +40,7 @@ _TOTAL_CHI2 = 24.0
 
 # Means over the messages, in nats. They share their hearers, so a sum would overstate.
 CONVINCING = 2.0
-_FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
+FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
 _NOT_AGAINST = -2.0
 
 _PLAIN_LEAP_M = 1300.0
@@ -110,7 +110,7 @@ def test(
             reason = Reason.JUMP_FINGERPRINT.value
         elif _is_one_flight(sky.aircraft[slot], old, near, newest):
             unbroken = near.began - old.motion.time < _TESTED_S or standing.is_crawling(near)
-            if total_llr > (_NOT_AGAINST if unbroken else _FAVOURED) * compared:
+            if total_llr > (_NOT_AGAINST if unbroken else FAVOURED) * compared:
                 reason = Reason.JUMP.value
     return reason, True
 

@@ -29,9 +29,10 @@ def issue_late(
     elif message.corroborated and not outvoted:
         chain = chains.LATE
     after_seq = UNTOLD if misdated else hindsight.after_seq(gap)
-    if kind == Verdict.INSUFFICIENT_COVERAGE.value and not outvoted:
+    if kind == Verdict.INSUFFICIENT_COVERAGE.value and not (outvoted and message.prompt):
         found = late_jumps.weigh(sky, aircraft, message, tick, work)
     convicted = not math.isnan(found[0])
+    outvoted &= not convicted
     kind = Verdict.SUSPECT.value if convicted else kind
 
     verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)

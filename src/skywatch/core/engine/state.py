@@ -99,7 +99,9 @@ MESSAGE = whole_lines(
         ("count_sorted", "u2"),  # how many copies it had when its role was last decided
         ("overtaken", "?"),  # a message that arrived after it has a seq
         ("dissents", "?"),  # it does not simply continue the crowd's track
-        ("wanted", "?"),  # it has its verdict, but a third witness could yet show a jump
+        ("wanted", "?"),  # it has its verdict, but more witnesses could yet show a jump
+        ("count_weighed", "u2"),  # how many copies it had when its aircraft's late case took it in
+        ("late_llr", "f4"),  # and what they added
         ("backed", "?"),  # the crowd is behind it
         ("rank", "f8"),  # of the copy that gave `claim.time`; lower is better
         ("earliest", "f8"),  # time of sending that any copy has suggested

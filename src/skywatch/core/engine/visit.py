@@ -143,7 +143,7 @@ def _settle(
     settle(sky, slot, open_[place], tick, work, out)
     if message.seq == sky.aircraft[slot].last_seq:
         precedence.note_last_copies(sky.aircraft[slot], message, sky.copies)
-    undecided = message.verdict == Verdict.INSUFFICIENT_COVERAGE.value and message.third == NONE
+    undecided = message.verdict == Verdict.INSUFFICIENT_COVERAGE.value
     track = sky.tracks[slot, max(which, 0)]
     unproven = which == NONE or not track.clean_since
     if undecided and unproven and (track.jumped or not message.prompt):
