@@ -9,7 +9,7 @@ History showed one event as 35 cards.
 too. History knew only events that opened or ended in its window.
 
 **Fix.** An event has `aircraft_count`. Its place or offset comes from its open incidents while there are two,
-and tenfold growth is told at once. History asks for the event of every incident that it lists.
+and growth is told at once. History asks for the event of every incident that it lists.
 
 **Limit.** The count is of all regions. An event that an earlier release ended has none, and its card counts
 what is listed.

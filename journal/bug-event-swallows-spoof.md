@@ -12,6 +12,10 @@ the jam still looked alive. The console also dropped an ended event's members fr
 share no one place, and either all began small, or none did and this offset is not sharp. The strip lists
 every unmarked incident, whatever its event.
 
+**Cost.** `benchmarks/area_events.py` on seed 4242, 300 s each: five kinds of jamming kept all their 272 to 279
+incidents in one event under both rules, two of them with useless clocks. A drag-off kept 255 of 256, where it had
+kept all.
+
 **A test changed.** One had a sharply placed, unrelated spoof join a burst, which is this bug. Its newcomer
 now has no true position.
 

@@ -17,6 +17,8 @@ incident sooner would break the interface's 30 s. Tripling, by arithmetic, would
 19 and 57 km; with tenfold and 20 km it alarms again once. Comparing with the time of the mark would cover a
 renewal whose alert was still on its way.
 
+The tenfold rule left [a gap](bug-mark-hides-regrown-spoof.md), and is now threefold, past 10 km.
+
 **Limit.** A renewal in the second between the console's last look and the click is covered.
 
 **Test.** `test_a_dismissed_aircraft_alarms_again_when_its_spoof_is_renewed` in

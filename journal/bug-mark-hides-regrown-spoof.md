@@ -1,16 +1,18 @@
-# A mark hides a far larger spoof, if the incident was once that large or went unheard
+# A mark hid a far larger spoof, if the incident had once been that large
 
-Open. Rank 1. Found by an independent test of the fixes to the gateways. It is what the fix of
-[mark-hides-new-spoof](bug-mark-hides-new-spoof.md) leaves.
+Found by an independent test of the fix of [mark-hides-new-spoof](bug-mark-hides-new-spoof.md).
 
-- Promise: "A mark lapses if the spoof resumes or grows tenfold" (docs/operators.md).
-- Trigger, with no fault: an aircraft is 150 km out for 6 s and then 3 km. It is dismissed at 3 km, and jumps to 150 km.
-  A second is dismissed at 25 km, is silent for 30 s, and comes back 200 km out the other way.
-- Expected: both marks lapse, so that the console alarms again.
-- Got: both stay `dismissed`, with `renewed` null. The second's 200 km is first told 12 s late, by the minute's alert.
-- Cause: `_suspect` in `core/engine/incidents.py` measures growth from `renewed_km`, the offset at the opening or the last
-  renewal, which never falls. A spoof has resumed only after a `clean`, so up to 30 minutes unheard, or of insufficient
-  coverage, do not count.
-- Fix idea: let `renewed_km` follow the offset down, and renew after a long gap between suspect verdicts whatever filled it.
-- Runs: showed 2 of 2. The control, with no earlier 150 km and `clean` verdicts for the silence, passed 1 of 1.
-- Script: `tests/finds/field/mark-hides-regrown-spoof.py`.
+**How it showed.** An aircraft was 150 km out for 6 s, was dismissed at 3 km, and jumped to 150 km again.
+Another was dismissed at 25 km, and came back from 30 s of silence 200 km out. Both stayed dismissed.
+
+**Cause.** Growth was measured from the last renewal, which never fell, and had to be tenfold. Resuming needed
+a `clean` between.
+
+**Fix.** The level falls once the offset has stayed under a third of it for 10 s. Tripling past 10 km is
+enough, and so is a minute with no suspect verdict. Following every dip was not chosen: the offset is a lower
+bound, which drops when few receivers hear.
+
+**Cost.** By arithmetic, a marked drag-off alarms again at 10, 30 and 90 km.
+
+**Test.** `test_a_spoof_is_renewed_when_it_grows_again_or_returns_from_silence` in
+tests/core/engine/test_clearing.py.

@@ -88,9 +88,25 @@ def test_without_clocks_only_a_claim_that_comes_all_the_way_back_is_cleared():
 @pytest.mark.parametrize(
     ("clean_s", "km", "renewals"), [(24, 150, 1), (20, 2, 1), (0, 150, 1), (4, 2, 0), (0, 5, 0)]
 )
-def test_a_spoof_that_resumes_or_grows_tenfold_is_told_at_once(clean_s, km, renewals):
+def test_a_spoof_that_resumes_or_grows_is_told_at_once(clean_s, km, renewals):
     again = 30 + clean_s
     stage = Stage().fly(0, 20).fly(20, 30, out_by(2)).fly(30, again)
     assert endings(stage.fly(again, again + 20, out_by(km))) == [None]
     renewed = {change.renewed for change in stage.incidents} - {None}
     assert len(renewed) == renewals and all(0 < each - T0 - again < 5 for each in renewed)
+
+
+@pytest.mark.parametrize(
+    "spells",
+    [
+        [(20, 26, 150), (26, 60, 3), (60, 80, 150)],
+        [(20, 40, 25), (70, 90, -200)],
+        [(20, 40, 25), (110, 130, 25)],
+    ],
+)
+def test_a_spoof_is_renewed_when_it_grows_again_or_returns_from_silence(spells):
+    stage = Stage().fly(0, 20)
+    for since, until, km in spells:
+        stage.fly(since, until, out_by(km))
+    stage.run()
+    assert 0 < (stage.incidents[-1].renewed or 0) - T0 - spells[-1][0] < 6

@@ -6,6 +6,7 @@ from contextlib import aclosing
 from functools import partial
 from io import BytesIO
 from pathlib import Path
+from types import SimpleNamespace
 
 import duckdb
 import numpy as np
@@ -41,6 +42,7 @@ from tests.history.archive.rig import (
     by_aircraft,
     random_outcome,
 )
+from tests.live.delivery.outcomes import OPERATORS
 from tests.live.ingest.made_up import AIRCRAFT
 
 MANUAL = Path(__file__).parents[3] / "docs/archive.md"
@@ -180,12 +182,15 @@ def test_an_old_incidents_evidence_comes_from_the_archive(run):
     async def story(rig):
         await asyncio.sleep(240)
         began = int(rig.now()) - 130
-        ask = partial(read_evidence, shard_counts=[1], aircraft=int(AIRCRAFT[0]), began=began)
-        from_log = await ask(rig.history())
+        feed = SimpleNamespace(judged_through=rig.now, partial=lambda: False)
+        gateway = SimpleNamespace(node=rig.nodes["b"], feed=feed)
+        rig.registry.apply(Change(operators=OPERATORS))
+        ask = partial(read_evidence, gateway, "west", int(AIRCRAFT[0]), began)
+        from_log = await ask()
         rig.skipped_s = 7200
         await asyncio.sleep(40)
         assert await rig.first("shard-0-0") > (began + AFTER_S - START) / STEP_S
-        assert await ask(rig.history()) == from_log != []
+        assert await ask() == from_log and from_log["samples"]
 
     run(story)
 

@@ -199,6 +199,17 @@ async def test_a_mark_that_failed_is_named_until_it_is_there(opened):
     await expect(page.locator("#panel .problem")).to_have_count(0)
 
 
+async def test_a_broken_stream_does_not_date_the_last_suspect(opened):
+    rig, page = opened
+    await say(rig, first := lone(spoofed_until=NOW - 300))
+    seen = {"aircraft": first.aircraft, "seq": 5, "revision": 0, "verdict": "suspect", "lat": None}
+    await stream(page, verdicts=[[seen | {"time": NOW - 200, "incident": first.incident}]])
+    await page.goto("/#token=west")
+    await expect(page.locator("article")).to_contain_text(
+        time.strftime("%M:%SZ, or up", time.gmtime(NOW - 200))
+    )
+
+
 @pytest.mark.xfail(reason="acknowledged-jam-alarms", strict=True)
 async def test_an_acknowledged_jam_is_quiet_as_more_aircraft_join(opened):
     rig, page = opened

@@ -4,7 +4,7 @@
 | ------ | ------------------------------------------------------- | ------- |
 | none   | a suspect verdict                                       | opened  |
 | open   | the claim decodes, or the truth is 3 times sharper      | updated |
-| open   | the spoof resumes, or grows tenfold: it is `renewed`    | updated |
+| open   | the spoof resumes, or triples: it is `renewed`          | updated |
 | open   | a minute since the last alert                           | updated |
 | open   | 30 s of clean verdicts, with no other claim among them  | closed  |
 | open   | 30 minutes unheard                                      | closed  |
@@ -27,7 +27,7 @@ _LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 _RETELL_S = 60.0
 _UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident opened
 _PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
-_GROWTH, _GROWN_KM = 10.0, 20.0  # so that a drag-off is renewed once, not at every stage
+_GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _NO_CHANGE = -1
 
 
@@ -66,15 +66,13 @@ def _suspect(
         recent = time - _UNSEEN_S < incident.onset < time
         incident.spoofed_from = incident.onset if recent else time
         incident.spoofed_until, incident.largest_offset_km = time, offset_km
-        incident.renewed, incident.renewed_km = 0.0, offset_km
+        incident.renewed, incident.level_km, incident.at_level = 0.0, offset_km, time
         change = Change.OPENED.value
     elif verdict.late and time < incident.spoofed_until:
         return _NO_CHANGE  # a later message has already been told of
     else:
         sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
-        resumed = incident.paused and time > incident.spoofed_until + _PAUSE_S
-        if renewed := resumed or offset_km > max(_GROWTH * incident.renewed_km, _GROWN_KM):
-            incident.renewed, incident.renewed_km = issued, offset_km
+        renewed = _renew(incident, time, offset_km, issued)
         due = renewed or sharper or time > incident.told + _RETELL_S
         change = Change.UPDATED.value if due else _NO_CHANGE
     if change != _NO_CHANGE:
@@ -84,6 +82,21 @@ def _suspect(
     incident.spoofed_until = max(incident.spoofed_until, time)
     interrupt(incident)
     return int(change)
+
+
+@inner
+def _renew(incident: Record, time: float, offset_km: float, issued: float) -> bool:
+    """Whether a person who has seen to this spoof should look again."""
+    gap_s = _PAUSE_S if incident.paused else _UNSEEN_S
+    grown = offset_km > max(_GROWTH * incident.level_km, _GROWN_KM)
+    if renewed := grown or time > incident.spoofed_until + gap_s:
+        incident.renewed = issued
+    # A measured offset can dip for a few verdicts, so the level falls only once it has stayed low.
+    if renewed or time > incident.at_level + _PAUSE_S:
+        incident.level_km = offset_km if renewed else min(offset_km, incident.level_km)
+    if _GROWTH * offset_km >= incident.level_km:
+        incident.at_level = time
+    return bool(renewed)
 
 
 @inner

@@ -84,7 +84,7 @@ class IncidentChange(msgspec.Struct, frozen=True):
     spoofed_from: float | None = None  # when the first message known to be false was sent
     spoofed_until: float | None = None  # and the latest suspect one
     ending: Literal["cleared", "unheard"] | None = None  # only on closing
-    renewed: float | None = None  # when it was last found to have resumed, or grown tenfold
+    renewed: float | None = None  # when it was last found to have resumed, or tripled
 
 
 class Outcome(msgspec.Struct, frozen=True):

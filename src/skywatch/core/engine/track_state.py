@@ -115,7 +115,8 @@ INCIDENT = np.dtype(
         ("largest_offset_km", "f4"),
         ("paused", "?"),  # it has been clean since it was last suspect
         ("renewed", "f8"),
-        ("renewed_km", "f4"),  # its offset then, or on opening
+        ("level_km", "f4"),  # its offset then or on opening, or a far lower one since
+        ("at_level", "f8"),  # when it was last near that
         ("reason", "u1"),  # of its latest suspect verdict
         ("onset", "f8"),  # when the claims of the latest conviction began to be false
         # Times of messages. They outlast the incident, so that a late verdict cannot repeat it.

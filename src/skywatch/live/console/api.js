@@ -55,6 +55,7 @@ export class Api {
       } catch (error) {
         if (error.status === 401) throw error;
       }
+      onEvent("ended");
       this.#demote(gateway);
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }

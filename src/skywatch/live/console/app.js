@@ -73,7 +73,7 @@ export class App {
     const save = () => this.api.request("marks", { method: "POST", body: { incidents, mark } });
     const words = `The mark on ${name} (${mark ?? "restored"}) was not saved at ${timeOfDay(this.now())}. `;
     if (await this.attempt(save, words)) await this.#load().catch(() => {});
-    else this.#unsaved = { id: incidents[0], mark };
+    else this.#unsaved = { ids: incidents, mark };
   }
 
   /** Does what a person asked for, and says so on the panel if it fails. */
@@ -86,6 +86,7 @@ export class App {
   #take(kind, data) {
     if (kind === "verdicts") for (const verdict of data) this.traffic.add(verdict);
     if (kind === "lost") for (const address of data) this.traffic.lose(address);
+    if (kind === "ended") this.traffic.interrupt();
     if (kind === "status") [this.#status, this.#heard.status] = [data, performance.now()];
   }
 
@@ -147,9 +148,9 @@ export class App {
     this.incidents = new Map(incidents.map((each) => [each.incident, each]));
     this.traffic.keepOnly(this.incidents);
     this.items = itemsOf(incidents, this.events);
-    const { id, mark } = this.#unsaved ?? {};
-    const marked = this.incidents.get(id) ?? this.events.get(id);
-    if (marked && marked.mark === mark) this.#failure = this.#unsaved = null; // it was, after all
+    const { ids, mark } = this.#unsaved ?? {};
+    const isThere = (id) => (this.incidents.get(id) ?? this.events.get(id))?.mark === mark;
+    if (ids?.every(isThere)) this.#failure = this.#unsaved = null; // it was saved after all
   }
 
   #frame() {

@@ -46,7 +46,13 @@ export class HistoryPage {
     const incidents = await Promise.all(found.incidents.map(whole));
     // A search for an aircraft or an event lists incidents singly.
     const ids = new Set(aircraft || area_event ? [] : incidents.map((each) => each.area_event));
-    const event = (id) => this.app.events.get(id) ?? this.app.api.request(`area-events/${id}`);
+    const dated = new URLSearchParams({ since, order: "newest", ...dates });
+    const { area_events = [] } = ids.size ? await this.app.api.request(`area-events?${dated}`) : {};
+    const known = new Map([
+      ...area_events.map((each) => [each.area_event, each]),
+      ...this.app.events,
+    ]);
+    const event = (id) => known.get(id) ?? this.app.api.request(`area-events/${id}`);
     const events = await Promise.all([...ids].filter(Boolean).map(event));
     return { ...found, incidents, since, events };
   }

@@ -28,7 +28,13 @@ export class Traffic {
     if (!verdict.incident) return;
     const seen = { ...this.#followed.get(verdict.incident), [verdict.verdict]: verdict };
     if (verdict.true_lat != null) seen.placed = verdict;
+    if (verdict.verdict === "suspect") seen.unbroken = true;
     this.#followed.set(verdict.incident, seen);
+  }
+
+  /** The stream has ended, and the next will leave out what comes between. */
+  interrupt() {
+    for (const seen of this.#followed.values()) seen.unbroken = false;
   }
 
   lose(address) {
@@ -48,10 +54,10 @@ export class Traffic {
 
   /** An alert is up to a minute old. Later verdicts move its places and its times on. */
   updated(incident) {
-    const { suspect, clean, placed } = this.#followed.get(incident.incident) ?? {};
+    const { suspect, clean, placed, unbroken } = this.#followed.get(incident.incident) ?? {};
     const told = incident.spoofed_until ?? incident.time;
     const spoofed_until = Math.max(told, suspect?.time ?? 0);
-    const exact = incident.state === "closed" || Boolean(suspect);
+    const exact = incident.state === "closed" || Boolean(unbroken);
     const later = { spoofed_until, exact, confirmed: clean?.time > spoofed_until };
     if (!placed || placed.time < incident.time) return { ...incident, ...later };
     const { time, lat, lon, true_lat, true_lon, true_radius_km } = placed;
