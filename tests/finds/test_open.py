@@ -14,9 +14,7 @@ import pytest
 
 OPEN = """
 delay-not-shown
-hub-list-undoes-revocation
-hub-page-says-connected
-replace-stops-live-machine
+reused-name-holds-balance
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
