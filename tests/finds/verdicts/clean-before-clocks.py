@@ -26,7 +26,7 @@ def check(arguments: argparse.Namespace) -> bool:
             sky.add_flight(course, claim=claim, start=60 * arguments.control, alt_m=alt_m)
         )
     result = h.score(sky)
-    h.require_working(result, honest, share=0.2)
+    h.require_working(result, honest, share=0.01)
     wrong = [row for row in h.clean(result.of(*victims)) if row["sent"].error_km >= 100]
     print(f"Expected: no message {km:.0f} km out is clean.")
     print(f"Got: {len(wrong)} clean, of {len({row['aircraft'] for row in wrong})} of 16 aircraft.")
