@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
 from skywatch.cluster.config import Machine, Role
+from skywatch.cluster.planning.folders import spread_folders
 from skywatch.cluster.planning.plan import (
     plan,
     relieved,
@@ -120,3 +121,9 @@ def test_impossible_layouts_are_refused():
         with_machine(layout, Machine("m1", "elsewhere", 7400))
     with pytest.raises(InputError, match="100 apart"):
         with_machine(layout, Machine("m9", "10.0.0.1", 7450))
+
+
+@pytest.mark.xfail(reason="secrets-spread", strict=True)
+def test_one_machines_folder_cannot_enrol_another_machine(tmp_path):
+    spread_folders(tmp_path, plan(machines(3), 10), None)
+    assert len([*tmp_path.rglob("ca-key.pem")]) <= 1

@@ -274,3 +274,15 @@ def test_it_keeps_up_while_verdicts_are_always_late(run, monkeypatch):
         assert await untrimmed_s(rig) < 200
 
     run(story)
+
+
+@pytest.mark.xfail(reason="disks-fill-untrimmed", strict=True)
+def test_the_logs_stay_bounded_with_one_archiver_left(run):
+    async def story(rig):
+        await asyncio.sleep(70)
+        for machine in "ac":
+            rig.archivers[machine].kill()
+        await asyncio.sleep(350)
+        assert await untrimmed_s(rig) < 150
+
+    run(story)

@@ -129,3 +129,8 @@ def test_a_disk_copied_with_a_write_in_flight_cannot_vote_with_a_stale_one():
         for machine, (one, two) in entries.items()
     }
     assert Admission("b").obstacle(seen)
+
+
+@pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
+def test_a_server_that_restarts_while_another_is_down_needs_no_administrator():
+    assert Admission("a").obstacle(reports("b", "c", {"x": "abc"})) is None
