@@ -13,8 +13,17 @@ from pathlib import Path
 import pytest
 
 OPEN = """
+backlog-fills-wrong-gap
+clean-before-clocks
 delay-not-shown
+evidence-misses-delayed-spoof
+evidence-omits-late-verdicts
+hopping-spoof-never-cleared
+late-spoof-before-incident
+limit-late-after-pause
+lone-frozen-backlog-unjudged
 reused-name-holds-balance
+shared-address-called-wild
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600

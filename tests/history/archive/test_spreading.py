@@ -168,8 +168,8 @@ def test_new_segments_go_ahead_of_a_refill_that_is_slow(run, monkeypatch):
 @pytest.mark.xfail(reason="refill-holds-verdicts", strict=True)
 def test_status_passes_within_120_s_of_an_empty_disk_however_large_the_archive(run, monkeypatch):
     async def story(rig):
-        await asyncio.sleep(900)
-        Downloads(monkeypatch, "c").delay_s = lambda _: 1.0
+        await asyncio.sleep(2000)
+        Downloads(monkeypatch, "c").delay_s = lambda _: 1.8
         rig.empty_the_disk("c")
         await asyncio.sleep(120)
         assert not rig.nodes["c"].problems()
