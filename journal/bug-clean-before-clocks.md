@@ -7,9 +7,8 @@ Open. Rank 1. Found by an independent test of the engine's fixes. It is far more
   16 are 100 km away and claim to be 110 km from there, just past the town.
 - **Expected:** `insufficient_coverage`, and then `suspect`.
 - **Got:** up to 8 of the 16 are `clean` to 100 km, from 6 to 19 s. Then arrival times convict them.
-- **Cause**, from reading: the fingerprint says `clean` on its first tally, before it has learned any gain. Young clocks used to veto
-  that, through `track.disputed`. Now `doubts.allow_for` lowers their weights, and `assess` in `core/engine/timing/window.py` widens `near`
-  by `blind_m`, up to 1,000 km. So clocks that are too doubtful to convict raise no dispute either.
+- **Cause:** not traced, but it lies in the fingerprint, which says `clean` on its first tally. With the clocks removed, seed 3 has 637 such
+  verdicts, up to 66 s, and none at 4e097ac. A suspect is `Company` (55130bb), which keeps early tallies from teaching.
 - **Runs:** it showed on 7 of seeds 1 to 8 (22 of 128 aircraft), and at 4e097ac on one (1 aircraft). It did not when the aircraft appear a
   minute later, or are 140 km out. Other scenes showed it at 130 km out, and with receivers spread over 140 km.
 - **Script:** `tests/finds/verdicts/clean-before-clocks.py`
