@@ -10,5 +10,5 @@ Open. Rank 2. Found by an independent test of the engine's fixes. It is new sinc
   third of it is `insufficient_coverage`. In the town of `clean-before-clocks.py`, 5% of honest verdicts are clean, against 70%.
 - **Cause:** not traced. It came with 1a045d7, b0aabef or 3db8c84, which changed how far sites are doubted. The spoofed claims probably
   count against the sites, and that doubt outlasts their conviction.
-- **Runs:** it showed on seeds 1 and 2, with 16 and with 30 spoofed. It did not at 4e097ac, nor when those spoofs begin at 90 s.
+- **Runs:** it showed on seeds 1 to 3, and also with 30 spoofed. It did not at 4e097ac, nor when those spoofs begin at 90 s.
 - **Script:** `tests/finds/verdicts/spoofed-start-hides-drag.py`
