@@ -1,14 +1,15 @@
-# After a restore of a refreshed backup, `replay --sample` says that verdicts differ
+# After a restore, `replay --sample` drew verdicts whose input was thinned
 
-Open. Rank 2: nothing is lost, but the check that an administrator runs on a restore fails falsely. Found by an independent
-test of the fixes to backups.
+Found by an independent test of the fixes to backups.
 
-- **Promise:** `replay --sample` draws no verdict whose input was thinned, and replay holds after a restore.
-- **Trigger:** a backup is refreshed after the retention has thinned a segment that the backup did not yet hold. It is restored,
-  with no retention.
-- **Expected:** `replay --sample 200` exits 0, as it did on the old cluster just before the backup.
-- **Got:** it exits 1, with 35 and 58 of 200 that differ. The first backup's own verdicts do replay.
-- **Cause:** `Archive.whole_from` (`history/archive/opening.py`) assumes that the thinned segments come first, and returns 0 if
-  segment 1 is whole. A refreshed backup has whole segments, then thinned ones, then whole ones.
-- **Runs:** it showed in both runs. The control, which backs up to a new folder, passed.
-- **Script:** `tests/finds/admin/restored-sample-differs.py`
+**How it showed.** 35 to 58 of 200 differed, in a cluster restored from a backup that had been refreshed
+across a thinning.
+
+**Cause.** Such an archive has whole segments, then thinned ones, then whole ones. The sample assumed that all
+thinned ones come first.
+
+**Fix.** Before it draws from a stretch of ticks, it looks at the segments that those replay from. Reading
+every manifest to find the last thinned one would take minutes in a large archive.
+
+**Test.** `test_a_sample_leaves_out_thinned_segments_between_whole_ones` in
+tests/history/archive/test_backing_up.py.

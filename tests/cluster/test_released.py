@@ -178,6 +178,7 @@ def test_a_backup_of_both_formats_restores_and_then_thins(old, old_pythons, tmp_
         suspect = [verdict["id"] for verdict in old.verdicts if verdict["incident"]]
         replayed = cluster.run("replay", *old_pythons, *suspect).stdout
         assert len(replayed.splitlines()) == len(suspect) > 100
+        assert not any(map(is_thinned, manifests[3::4]))
 
 
 @pytest.mark.parametrize("release", RELEASES)

@@ -15,6 +15,7 @@ from skywatch.history.archive.opening import Archive
 from skywatch.history.archive.sources import Sources
 from skywatch.history.backups.making import copy_cluster
 from skywatch.history.backups.taking import take
+from skywatch.history.replay import choosing
 from tests.history.archive.rig import batch_meaning, by_aircraft
 from tests.live.ingest.made_up import AIRCRAFT
 
@@ -133,6 +134,27 @@ def test_a_refresh_keeps_what_the_retention_has_since_deleted(run, backup, suspe
         made = rig.world.entries("calibration")[: ends["calibration"]]
         assert [entry.data async for entry in models] == made
 
+    run(story)
+
+
+def test_a_sample_leaves_out_thinned_segments_between_whole_ones(run, backup, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        await thin(rig)
+        await back_up(rig, backup)
+        history, folders = rig.history(), [Folder(backup / ARCHIVE_FOLDER)]
+        history.archive = Archive(rig.store, Sources(rig.store.bus, folders, list))
+        ticks = {each.tick for each in await choosing.sample(history, [1], 5000, {"2"})}
+        segments = rig.segments()
+        thinned = [
+            n for n, each in enumerate(segments[:-1]) if folders[0].manifest(each.name).thinned
+        ]
+        gone = range(*(segments[n].ends["shard-0-0"] + 1 for n in (thinned[0] - 1, thinned[-1])))
+        assert thinned[0] > 0 and min(ticks) < gone.start and max(ticks) > gone.stop
+        assert ticks.isdisjoint(gone)
+
+    monkeypatch.setattr(choosing, "STRETCH_TICKS", 5)
     run(story)
 
 

@@ -114,17 +114,37 @@ class Archive:
             yield await ahead.popleft()
 
     async def whole_from(self) -> float:
-        """Any verdict issued since then can be replayed. Earlier ones' input may be thinned."""
+        """About when thinning ends. In a restored archive, only `replays` can tell."""
         catalogue = await Catalogue.open(self._store)
 
         async def is_whole(number: int) -> bool:
-            return not (await self._sources.manifest((await self._segment(number)).name)).thinned
+            return not await self._is_thinned(number)
 
         newest = await catalogue.newest()
         if not newest.archived or await is_whole(1):
             return 0.0
         last_thinned = await self._segment(await bisect_numbers(1, newest.archived, is_whole) - 1)
         return (await catalogue.first_independent_of(last_thinned, newest.number) or newest).time
+
+    async def replays(self, log: str, first: int, last: int) -> bool:
+        """Whether nothing is thinned that these ticks of a shard's log replay from."""
+        catalogue = await Catalogue.open(self._store)
+        newest = await catalogue.newest()
+        holding = await catalogue.bisect(newest.number, lambda s: s.ends.get(log, 0) >= last)
+        anchor, later = None, Segment()
+        for number in range(min(holding, newest.number), 0, -1):
+            segment = await self._segment(number)
+            if anchor and anchor.is_independent_of(segment.ends):
+                break
+            if number <= newest.archived and await self._is_thinned(number):
+                return False
+            if (segment.anchor or later.anchors_before) and segment.ends.get(log, 0) < first:
+                anchor = anchor or segment
+            later = segment
+        return True
+
+    async def _is_thinned(self, number: int) -> bool:
+        return (await self._sources.manifest((await self._segment(number)).name)).thinned
 
     async def _holding(self, log: str, first: int, last: int) -> int:
         """The number of the segment before the one that has entry `first`."""

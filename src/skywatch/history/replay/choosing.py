@@ -129,6 +129,8 @@ def _parse(verdict_id: str) -> tuple[int, int]:
 
 
 async def _draw(history: History, shard: Shard, first: int, last: int, most: int) -> list[Stored]:
+    if not await history.archive.replays(shard.log, first, last):
+        return []
     tables = [each async for each in (await history.log(shard.log)).verdicts(first, last)]
     if not (count := sum(map(len, tables))):
         return []
