@@ -110,3 +110,18 @@ def test_clocks_acquit_an_aircraft_that_is_heard_through_a_duct(tmp_path):
     assert [alert["aircraft"] for alert in field.score(tmp_path, sky, recording).opened] == [
         "4c0000"
     ]
+
+
+@pytest.mark.parametrize("off_line_km", [0.1, 1.0])
+def test_receivers_in_one_line_do_not_confirm_a_mirror_image(off_line_km):
+    sky = h.Sky(1, 160)
+    for _ in range(8):
+        sky.add_receiver(sky.random.uniform(-1, 1) * off_line_km, sky.random.uniform(-150, 150))
+    sky.add_traffic(40, 200)
+    victims = []
+    for east, north in sky.random.uniform((60, -100), (120, 100), (8, 2)):
+        real, image = (h.straight(side * east, north, 0, 200, at=120) for side in (1, -1))
+        victims.append(sky.add_flight(real, claim=image, start=80))
+    verdicts = h.score(sky).of(*victims)
+    assert len(verdicts) > 1000
+    assert all(row["resolution_km"] >= 50 for row in h.clean(verdicts))  # so not by arrival times

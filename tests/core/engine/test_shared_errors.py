@@ -150,3 +150,13 @@ def test_clocks_that_follow_a_slow_drag_of_a_stack_say_how_far_they_could_be_out
         sky.add_flight(course, claim=claim, alt_m=5000 + 300 * number)
     clean = h.clean(h.score(sky).verdicts)
     assert clean and all(row["sent"].error_km < 2 * row["resolution_km"] for row in clean)
+
+
+def test_sites_that_are_all_blurred_at_random_open_no_incident():
+    sky = h.Sky(2, 300)
+    sky.add_receivers(90, 1200)
+    sky.add_traffic(180, 1200)
+    for receiver in sky.receivers:
+        north, east = sky.random.uniform(-0.005, 0.005, 2)
+        receiver.listed = receiver.lat + north, receiver.lon + east
+    assert_no_incident(sky)

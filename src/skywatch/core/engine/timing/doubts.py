@@ -17,8 +17,15 @@ _LASTING = 2.0  # on a variance that every message repeats, as the window expect
 
 
 @inner
-def allow_for(ranges: Array, count: int) -> float:
-    """Lower the weights of doubtful ranges.
+def allow_for_sites(ranges: Array, count: int) -> None:
+    """Lower the weights of ranges whose sites could be wrong in this direction."""
+    for entry in ranges[:count]:
+        entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * _site_m2(entry))
+
+
+@inner
+def allow_for_clocks(ranges: Array, count: int) -> float:
+    """Lower the weights of ranges whose clocks could be wrong against the others.
 
     Returns the error that they would miss, if the aircraft that taught the clocks all had it too.
     """
@@ -41,7 +48,6 @@ def allow_for(ranges: Array, count: int) -> float:
         seen, taught = seen + e * e + n * n, taught + te * te + tn * tn
         # Away from the teachers, their offset no longer looks like any offset of this aircraft.
         doubt_m2 = bent_m * bent_m * min(_square(te, tn), _square(te - e, tn - n))
-        doubt_m2 += _site_m2(entry)
         if clock.strangers & present and not _is_known_to_most(entry, ranges[:count]):
             doubt_m2 += _SEAM_M * _SEAM_M
         entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * doubt_m2)

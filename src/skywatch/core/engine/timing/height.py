@@ -93,6 +93,7 @@ def weigh(track: Record, ranges: Array, count: int, time: float) -> float:
         stayed = error_m * step_m > 0.0 and abs(error_m) > _SIGMAS_AFTER_STEP * sigma_m
         return abs(step_m) if stayed else 0.0
     clear = abs(error_m) > max(_WEATHER_M + _SIGMAS * sigma_m, _LEAST_UNANNOUNCED_M)
+    clear &= -_LEAST_ERROR_M < altitude.alt_m + error_m < rg.HIGHEST_M  # else it is wrong sites
     if not _is_seconded(height, ranges, count, error_m) or not clear:
         return 0.0
     height.refuted_s += min(step_s, 2.0)
@@ -124,13 +125,13 @@ def _add(height: Record, row: int, ranges: Array, count: int, left_out: int) -> 
     weight = east = north = up = residual_m = 0.0
     for index in range(count):
         entry = ranges[index]
-        w = (index != left_out) / entry.variance_m2
+        w = (index != left_out) * entry.weight
         weight, east, north = weight + w, east + w * entry.east, north + w * entry.north
         up, residual_m = up + w * entry.up, residual_m + w * entry.residual_m
     ee = en = nn = er = nr = rr = eu = nu = uu = ur = 0.0
     for index in range(count):
         entry = ranges[index]
-        w = (index != left_out) / entry.variance_m2
+        w = (index != left_out) * entry.weight
         e, n = entry.east - east / weight, entry.north - north / weight
         u, r = entry.up - up / weight, entry.residual_m - residual_m / weight
         ee, en, nn = ee + w * e * e, en + w * e * n, nn + w * n * n

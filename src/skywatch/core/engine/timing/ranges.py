@@ -19,6 +19,8 @@ from skywatch.core.model.clocks import CLOCK, arrival_m, variance_m2
 
 MAX_RANGES = 16
 """More copies than this add cost but hardly any accuracy."""
+HIGHEST_M = 18_000.0
+"""Hardly anything flies higher."""
 
 RANGE = np.dtype(
     [
@@ -43,7 +45,7 @@ the height, and the slopes of east, north and residual against tilt."""
 _FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
 _DRIFT_SHARE = 0.03  # over a few seconds
 _OUTLIER_CHI2 = 30.0
-_KNOWN_HEIGHT_M, _HIGHEST_M = 1000.0, 18_000.0
+_KNOWN_HEIGHT_M = 1000.0
 _HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
 """Further than this from when it was vouched for, a clock may be out by more than it states."""
 
@@ -106,7 +108,7 @@ def aim_at_height(ranges: Array, count: int, place: Point, height_m: float) -> P
         ground, up = to_point(lat, lon, 0.0), east_north_up(place)[2]
         for _ in range(3):
             alt_m = dot(minus(place, ground), up) + height_m * total(ranges, count)[1][8]
-            place = moved(ground, up, min(max(alt_m, 0.0), _HIGHEST_M))
+            place = moved(ground, up, min(max(alt_m, 0.0), HIGHEST_M))
             aim(ranges, count, place, height_m)
     return place
 

@@ -57,7 +57,8 @@ def weigh(
     if track.allowed_m:
         honest.aim_within(ranges, count, place, height_m, honest.least_error_m(track.allowed_m))
         rg.loosen(ranges, count, track.allowed_m)
-    elif honest.is_barometric(body):
+    doubts.allow_for_sites(ranges, count)
+    if honest.is_barometric(body) and not track.allowed_m:
         too_high_m = height.weigh(track, ranges, count, time)
     count = dissent.screen(track.dissent, ranges, count, honest.variance_m2(track.allowed_m), time)
     if too_high_m:
@@ -66,7 +67,7 @@ def weigh(
         return Reason.HEIGHT.value
     if count < 2:
         return Reason.NONE.value
-    blind_m = doubts.allow_for(ranges, count)
+    blind_m = doubts.allow_for_clocks(ranges, count)
     disc, sums = honest.disc_of(track, place), rg.total(ranges, count)[0]
     east_m, north_m, chi2 = honest.best_in(disc, sums)
     step_s = max(time - track.window.time, 0.0)

@@ -11,7 +11,7 @@ import numpy as np
 
 from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine.timing import honest
+from skywatch.core.engine.timing import honest, mirror
 from skywatch.core.engine.timing import ranges as rg
 from skywatch.core.engine.timing.honest import FREE_M2
 
@@ -22,6 +22,7 @@ WINDOW = np.dtype(
         ("time", "f8"),
         ("range_m", "f4"),  # typical of its latest message
         ("blind_m", "f4"),  # the error that its clocks could have been taught
+        ("layout", mirror.LAYOUT),
         ("sums", "f8", (1 + _LINKS, 7)),  # the total, then each receiver's share
         ("receivers", "i4", 1 + _LINKS),  # plus one, so that 0 is a free row
         ("backs_s", "f4", 1 + _LINKS),  # for how much longer each counts as backing the claim
@@ -59,6 +60,7 @@ def absorb(
         window.backs_s[row] -= step_s
         for column in range(7):
             window.sums[row, column] *= fade
+    mirror.note(window.layout, ranges, count, newness)
     loudness = min(1.0, _LOUDEST_CHI2 * sums[6] / (max(honest_chi2, 0.0) + 1e-9))
     _add(window, 0, sums, loudness)
     taken = 0
@@ -108,7 +110,8 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
             return together, 0.0, math.inf
         case, seen_m = _case(sums, inflation, disc, near)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
-    return together, against, rg.unbent_m(max(resolution_m, window.blind_m), window.range_m)
+    resolution_m = rg.unbent_m(max(resolution_m, window.blind_m), window.range_m)
+    return together, against, resolution_m + mirror.image_m(window.layout)
 
 
 @inner

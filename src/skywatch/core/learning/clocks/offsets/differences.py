@@ -78,7 +78,7 @@ def observed(window: Window, tracks: Array, members: Array, now: float) -> Traff
     receivers = np.column_stack(np.divmod(pair[rows[:, 0]], len(tracks)))
     lag_m = pairs["lag_m_s"][rows] * [_OLDEST_S, -_OLDEST_S]
     aged_m = miss_m.clip(lag_m.clip(max=0).sum(axis=1), lag_m.clip(min=0).sum(axis=1))
-    turns = sum(np.diff(part / range_m, axis=1)[:, 0] ** 2 for part in (east_m, north_m))
+    turns = (np.diff(np.stack([east_m, north_m]) / range_m, axis=2)[:, :, 0] ** 2).sum(axis=0)
     leverage = np.sqrt(turns.sum(axis=1))
     sites_m = np.sqrt((turns * tracks["site_m2"][receivers] / 2.0).sum(axis=1))
     excess_m = (np.abs(miss_m - aged_m) - _SITE_SIGMAS * sites_m).clip(min=0)

@@ -1,0 +1,40 @@
+"""Receivers that stand in one line cannot tell a place from its mirror image across that line."""
+
+import math
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner
+
+LAYOUT = np.dtype([(name, "f4") for name in ("east_m", "north_m", "ee", "en", "nn")], align=True)
+"""Running means of where a track's hearers stand from its claim, and of their scatter."""
+
+_IN_LINE_M = 1200.0  # root mean square. An offset of the image can make up for this much.
+_SLENDER = 5.0
+
+
+@inner
+def note(layout: Record, ranges: Array, count: int, newness: float) -> None:
+    east_m = north_m = ee = en = nn = 0.0
+    for entry in ranges[:count]:
+        e, n = -entry.east * entry.distance_m, -entry.north * entry.distance_m
+        east_m, north_m = east_m + e / count, north_m + n / count
+        ee, en, nn = ee + e * e / count, en + e * n / count, nn + n * n / count
+    layout.east_m += newness * (east_m - layout.east_m)
+    layout.north_m += newness * (north_m - layout.north_m)
+    layout.ee += newness * (ee - east_m * east_m - layout.ee)
+    layout.en += newness * (en - east_m * north_m - layout.en)
+    layout.nn += newness * (nn - north_m * north_m - layout.nn)
+
+
+@inner
+def image_m(layout: Record) -> float:
+    """How far the claim is from an image that would fit as well, or 0 if there is none."""
+    ee, en, nn = float(layout.ee), float(layout.en), float(layout.nn)
+    half = math.sqrt(0.25 * (ee - nn) * (ee - nn) + en * en)
+    along_m2, across_m2 = 0.5 * (ee + nn) + half, 0.5 * (ee + nn) - half
+    if not across_m2 < min(_IN_LINE_M * _IN_LINE_M, along_m2 / (_SLENDER * _SLENDER)):
+        return 0.0
+    east, north = (along_m2 - nn, en) if ee > nn else (en, along_m2 - ee)
+    off_line = layout.east_m * north - layout.north_m * east
+    return float(2.0 * abs(off_line) / math.sqrt(east * east + north * north))
