@@ -67,6 +67,14 @@ def test_an_impossible_jump_needs_no_clocks_and_only_two_hearers(km):
     assert "further than an aircraft can fly" in stage.incidents[0].evidence
 
 
+def test_a_leap_that_clocks_showed_to_end_a_spoof_convicts_nobody_once_they_stop():
+    stage = Stage()
+    untimed = [receiver for receiver in range(8) if receiver not in PAIR][:2]
+    stage.model.clocks["island"][untimed] = 0
+    stage.fly(0, 20, claim=north(5), by=untimed).fly(20, 26, by=PAIR).fly(26, 40, by=untimed).run()
+    assert not stage.incidents
+
+
 def test_a_jump_to_another_height_is_another_aircraft():
     stage = clockless().fly(0, 20).fly(20, 30, north(20), north(20), alt_m=7000)
     stage.run()
@@ -229,3 +237,14 @@ def test_an_aircraft_that_flies_through_a_spot_is_clean_if_clocks_confirm_it():
     verdicts = with_zone(Stage(), ZoneKind.SPOT, cruise(30), 5).fly(0, 60).run()
     assert kinds(verdicts, 4) == {"clean"}
     assert max(v["resolution_km"] for v in first(verdicts, 4)) < 1
+
+
+@pytest.mark.xfail(reason="forgers-frame-aircraft", strict=True)
+@pytest.mark.parametrize(("honest", "forgers"), [(1, 1), (1, 2)])
+def test_forgers_cannot_frame_an_aircraft_that_one_honest_receiver_hears(honest, forgers):
+    stage = Stage()
+    for t in np.arange(0, 30, 0.5):
+        stage.send(t, cruise(t), cruise(t), range(honest))
+        stage.send(t, cruise(t), north(30)(t), range(3, 3 + forgers))
+    stage.run()
+    assert not stage.incidents

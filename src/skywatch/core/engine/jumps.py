@@ -103,6 +103,8 @@ def test(
             total_llr += compare(heard, here, there, 1e-3 * near.alt_m, tick.crowd, tick.scratch)
             compared += 1
     reason = Reason.NONE.value
+    if decoded and total_chi2 < -_TOTAL_CHI2:  # a spoof has ended, whoever fails to time it later
+        near.leap_m = 0.0
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         reason = Reason.JUMP_TIMING.value
     elif compared and total_chi2 > -_MESSAGE_CHI2 and kinematics.is_steady(old, OUTLAST_GLITCH):
