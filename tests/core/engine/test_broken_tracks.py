@@ -75,6 +75,12 @@ def test_a_claim_that_never_makes_a_track_is_alerted(claim, clocked):
     assert holds_truth(alert) if clocked else alert.true_lat is None
 
 
+def test_a_claim_that_hops_is_alerted_though_it_gives_no_altitude():
+    stage = Stage().fly(0, 30, hopping(1))
+    stage._rows = [(*row[:3], int(row[3]) & ~(0xFFF << 36), *row[4:]) for row in stage._rows]
+    assert kinds(stage.run(), 6) == {"suspect"}
+
+
 def test_two_feeders_cannot_invent_a_claim_that_hops():
     assert kinds(Stage().fly(0, 30, hopping(1), by=[0, 1]).run()) == {"insufficient_coverage"}
 

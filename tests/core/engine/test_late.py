@@ -85,6 +85,13 @@ def test_a_jump_that_only_a_failed_node_heard_opens_an_incident_late():
     assert [id_of(*each) for each in rows] == [verdict["id"] for verdict in verdicts]
 
 
+@pytest.mark.parametrize(("again_s", "incidents"), [(26, 1), (53, 2)])
+def test_a_late_episode_is_another_if_30_clean_seconds_part_it_from_the_next(again_s, incidents):
+    stage = Stage().fly(0, 10).fly(16, again_s).fly(again_s, again_s + 3, FAR).fly(again_s + 3, 110)
+    hold(stage, 10, 16, 100, FAR, by=range(8)).run()
+    assert [c.state for c in stage.incidents].count("opened") == incidents
+
+
 @pytest.mark.parametrize(
     ("end_s", "claim", "hearers"),
     [(11, FAR, 8), (16, FAR, 2), (16, lambda t: cruise(t + 60), 8)],

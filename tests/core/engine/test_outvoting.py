@@ -42,6 +42,17 @@ def test_two_receivers_that_are_left_with_a_flickering_spoof_go_on_giving_it_ver
     assert len(standing(verdicts, 50)) == 100
 
 
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("every", [2, 3])
+def test_one_liar_cannot_hide_a_jump_that_two_receivers_hear_now_and_then(every, clocked):
+    stage = Stage().fly(0, 20, by=[0, 4], clocked=clocked)
+    for k in range(40):
+        t = 20 + k / 2
+        stage.send(t, SPOOF(t), cruise(t), [0] if k % every else [0, 4], clocked=clocked)
+    stage.fly(0.2, 40, LIE, by=[7], clocked=clocked).run()
+    assert [change.issued - T0 < 26 for change in stage.incidents[:1]] == [True]
+
+
 def test_a_doubt_lapses_once_no_crowd_bears_it_out():
     """They may have been hearing another aircraft with the address."""
     stage = Stage().fly(0, 10, by=CROWD).fly(10, 30, SPOOF, by=CROWD).fly(20.2, 200, LIE, by=LIARS)

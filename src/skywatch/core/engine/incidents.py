@@ -25,7 +25,7 @@ LEAST_OFFSET_KM = 1e-3 * LEAST_ERROR_M
 _CLEARING_S = 30.0
 _LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 _RETELL_S = 60.0
-_UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident opened
+_UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident, if never clean
 _PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _NO_CHANGE = -1
@@ -38,10 +38,12 @@ def follow(
     """Take in a verdict, and name the incident in it."""
     change, current = _NO_CHANGE, not verdict.revision and not verdict.late
     if verdict.verdict == Verdict.SUSPECT.value:
-        covered = incident.spoofed_from - _UNSEEN_S <= verdict.time <= incident.closed
+        covered = incident.covers_from <= verdict.time <= incident.closed
         if incident.began or current or not covered:
             change = _suspect(incident, verdict, max(offset_km, LEAST_OFFSET_KM), reason, issued)
-    elif verdict.verdict == Verdict.CLEAN.value and incident.began and current:
+    elif verdict.verdict == Verdict.CLEAN.value and current and not incident.began:
+        incident.honest_until = verdict.time
+    elif verdict.verdict == Verdict.CLEAN.value and current:
         if incident.clean_at:
             incident.clean_s += min(verdict.time - incident.clean_at, _LONGEST_STEP_S)
         incident.clean_at, incident.paused = verdict.time, True
@@ -65,6 +67,8 @@ def _suspect(
         incident.began = incident.last_began = max(int(issued), incident.last_began + 1)
         recent = time - _UNSEEN_S < incident.onset < time
         incident.spoofed_from = incident.onset if recent else time
+        apart_until = min(incident.honest_until, incident.spoofed_from) - _CLEARING_S
+        incident.covers_from = max(incident.spoofed_from - _UNSEEN_S, apart_until)
         incident.spoofed_until, incident.largest_offset_km = time, offset_km
         incident.renewed, incident.level_km, incident.at_level = 0.0, offset_km, time
         change = Change.OPENED.value

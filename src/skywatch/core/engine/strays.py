@@ -47,8 +47,7 @@ def weigh(
         if _is_same_transmitter(strays, (claim.x, claim.y, claim.z), GROSS_M, claim.time):
             strays.misplaced.messages = 0
         return nothing
-    usable = cpr.has_position(message.body) and not math.isnan(cpr.altitude_m(message.body))
-    if not usable or message.hurried or message.spread_s >= UNKNOWN_AGE_S:
+    if not cpr.has_position(message.body) or message.hurried or message.spread_s >= UNKNOWN_AGE_S:
         return nothing
     wild = message.third != NONE and message.prompt and _is_wild(strays, message)
     place, radius_m, error_m = _locate(message, copies, tick, work)
@@ -77,7 +76,7 @@ def _is_wild(strays: Record, message: Record) -> bool:
     last, apart_s = strays.bodies[odd], time - strays.times[odd]
     strays.bodies[odd], strays.times[odd] = message.body, time
     climb_m = abs(cpr.altitude_m(message.body) - cpr.altitude_m(last))
-    if not (_SAME_PARITY_S < apart_s < _LAPSES_S and climb_m < _CLIMB_M_S * (1.0 + apart_s)):
+    if not _SAME_PARITY_S < apart_s < _LAPSES_S or climb_m > _CLIMB_M_S * (1.0 + apart_s):
         run.messages = 0
         return False
     excused_m = 300.0 + cpr.declared_error_m(message.body) + cpr.declared_error_m(last)
@@ -97,7 +96,7 @@ def _locate(message: Record, copies: Array, tick: Tick, work: Work) -> tuple[Poi
     timed = ranges.load(
         work.ranges, work.heard, heard, tick.clocks, message.claim.time, tick.issued
     )
-    if timed < _AGREEING:
+    if timed < _AGREEING or math.isnan(cpr.altitude_m(body)):
         return _NOWHERE, math.inf, 0.0
     middle = (0.0, 0.0, 0.0)
     for entry in work.ranges[:timed]:

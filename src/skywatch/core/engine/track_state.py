@@ -120,7 +120,8 @@ INCIDENT = np.dtype(
         ("reason", "u1"),  # of its latest suspect verdict
         ("onset", "f8"),  # when the claims of the latest conviction began to be false
         # Times of messages. They outlast the incident, so that a late verdict cannot repeat it.
-        *((name, "f8") for name in ("spoofed_from", "spoofed_until", "closed")),
+        *((name, "f8") for name in ("spoofed_from", "spoofed_until", "covers_from", "closed")),
+        ("honest_until", "f8"),  # of the last clean verdict outside an incident
     ],
     align=True,
 )

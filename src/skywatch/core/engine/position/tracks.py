@@ -25,6 +25,7 @@ LEAST_INTERVAL_S = 0.2
 _FORGOTTEN_S = 40.0
 _INTERVAL_S = 0.8  # from one position to the next, with room for rough times
 _FULL_CREDIT = 10
+_HELD_S = 3.0  # for which what two receivers heard gives no way to what one did
 _BOTH = 0b11
 _TEARING_STRAYS = 3
 _FASTEST_M_S = 450.0
@@ -62,12 +63,7 @@ def place(
     if which == NONE:
         lat, lon, partner_corroborated = _decode_stray(aircraft, tracks, messages, open_, message)
         parities = _BOTH if message.corroborated and partner_corroborated else 0
-        aircraft.loose_corroborated[odd] = message.corroborated
-        aircraft.loose_clock[odd] = message.stamp.clock
-        aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, claim.time
-        if message.corroborated:
-            _note_stray(tracks[0], message)
-            _note_stray(tracks[1], message)
+        _keep_stray(aircraft, tracks, message)
         if math.isnan(lat):
             return
         if pairs.is_ghost(messages, open_, message, lat, lon, tick.sites):
@@ -75,9 +71,13 @@ def place(
         which = int(
             _worth(aircraft, tracks[0], claim.time) > _worth(aircraft, tracks[1], claim.time)
         )
+        held = tracks[which].corroborated and claim.time - tracks[which].motion.time < _HELD_S
+        if held and not (message.corroborated or partner_corroborated):
+            return
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
         tracks[which].alt_m = _USUAL_HEIGHT_M
+        tracks[which].corroborated = partner_corroborated and not message.corroborated
         tracks[which].jumped = _is_live(tracks[1 - which], claim.time)
     elif claim.time - tracks[which].motion.time > GAP_S:
         work.old_track[0] = tracks[which]
@@ -178,6 +178,20 @@ def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point
             if miss_m < reach_m and cost < least and not _has_changed_zone(track, message):
                 best, least = (which, lat, lon, point, miss_m / reach_m), cost
     return best
+
+
+@inner
+def _keep_stray(aircraft: Record, tracks: Array, message: Record) -> None:
+    """For a partner. One receiver's frame does not displace a recent one that two heard."""
+    odd, time = cpr.is_odd(message.body), message.claim.time
+    if message.corroborated:
+        _note_stray(tracks[0], message)
+        _note_stray(tracks[1], message)
+    elif aircraft.loose_corroborated[odd] and time - aircraft.loose_time[odd] < _HELD_S:
+        return
+    aircraft.loose_corroborated[odd] = message.corroborated
+    aircraft.loose_clock[odd] = message.stamp.clock
+    aircraft.loose_body[odd], aircraft.loose_time[odd] = message.body, time
 
 
 @inner
