@@ -55,6 +55,15 @@ def test_a_declared_error_may_swing_from_one_side_to_the_other():
     assert not stage.incidents
 
 
+def test_a_jump_is_not_decoded_with_a_frame_that_an_earlier_one_left():
+    stage = Stage()
+    for k, km in enumerate(np.random.default_rng(0).uniform(-90, 90, (60, 2))):
+        how = {"head": HEAD + k, "by": range(4)}
+        stage.fly(0, 5, partial(cruise, north_km=20), **how).fly(5, 13, **how)
+        stage.fly(13, 15, partial(cruise, east_km=km[0], north_km=km[1]), **how)
+    assert all(v["lat"] is None or abs(v["lat"] - 50) + abs(v["lon"] - 8) < 3 for v in stage.run())
+
+
 def hopping(every_s):
     hops_km = np.random.default_rng(0).uniform(-150, 150, (100, 2))
     return lambda t: cruise(t, *hops_km[int(t / every_s)])

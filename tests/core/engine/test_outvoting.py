@@ -37,7 +37,7 @@ def test_a_liar_neither_keeps_a_departed_suspect_alive_nor_takes_over_its_incide
 def test_two_receivers_that_are_left_with_a_flickering_spoof_go_on_giving_it_verdicts():
     stage, other = Stage().fly(0, 10).fly(10, 30, SPOOF), partial(cruise, east_km=30)
     for t in range(30, 38):
-        stage.fly(t, t + 1, other if t % 2 else SPOOF, by=[0, 1])
+        stage.fly(t, t + 1, SPOOF if t % 2 else other, by=[0, 1])
     verdicts = stage.fly(38, 100, other, by=[0, 1]).run()
     assert len(standing(verdicts, 50)) == 100
 
@@ -51,6 +51,13 @@ def test_one_liar_cannot_hide_a_jump_that_two_receivers_hear_now_and_then(every,
         stage.send(t, SPOOF(t), cruise(t), [0] if k % every else [0, 4], clocked=clocked)
     stage.fly(0.2, 40, LIE, by=[7], clocked=clocked).run()
     assert [change.issued - T0 < 26 for change in stage.incidents[:1]] == [True]
+
+
+def test_two_feeders_cannot_hide_a_jump_by_making_its_track_look_like_a_backlog():
+    stage = Stage().fly(0, 18, by=CROWD, clocked=False).fly(18, 18.5, by=[0, 1], clocked=False)
+    stage.fly(18.1, 18.5, by=LIARS, clocked=False).fly(18.5, 20, by=CROWD, clocked=False)
+    stage.fly(20, 40, SPOOF, by=CROWD, clocked=False).run()
+    assert [change.issued - T0 < 24 for change in stage.incidents[:1]] == [True]
 
 
 def test_a_doubt_lapses_once_no_crowd_bears_it_out():

@@ -23,6 +23,7 @@ _FASTEST_M_S = 400.0
 _SLIP_S = 4.0  # how wrong a time can be when nothing shows that its feed has stalled
 _LONGEST_STALL_S = 20.0
 _STEADY_MESSAGES = 6
+_CROWD_PACE_S, _CROWD_LASTS_S = 0.3, 2.5
 _BEHIND = 0.8  # the cosine of the widest angle from straight behind that counts
 _GROSS_JUMP_M = 30_000.0
 _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
@@ -49,6 +50,9 @@ def follow(aircraft: Record, tracks: Array, message: Record) -> None:
     _note_declared(track, cpr.declared_error_m(message.body), time)
     if message.hurried or message.spread_s >= UNKNOWN_AGE_S:
         track.unsteady = track.messages
+    if message.third != NONE and time > track.crowd_time:
+        paced = time - track.crowd_time > _CROWD_PACE_S and message.spread_s < UNKNOWN_AGE_S
+        track.crowd_run, track.crowd_time = (track.crowd_run + 1) * paced, time
     if track.messages == 1:
         _note_jump(track, tracks[1 - message.track], message, aircraft.incident.began != 0)
     clearing.note_heading(track)
@@ -68,9 +72,11 @@ def is_shared(aircraft: Record, time: float) -> bool:
 def is_steady(track: Record, messages: int) -> bool:
     """Whether this many of its latest messages came at a transponder's pace.
 
-    A backlog that no clock dates puts old places at new times, and looks like a jump.
+    A backlog that no clock dates puts old places at new times, and looks like a jump. One or two
+    feeders cannot make a track seem so while a crowd hears it at the right pace.
     """
-    return bool(track.messages >= track.unsteady + messages)
+    crowded = track.crowd_run >= messages and track.motion.time < track.crowd_time + _CROWD_LASTS_S
+    return bool(crowded or track.messages >= track.unsteady + messages)
 
 
 @inner

@@ -76,6 +76,7 @@ def place(
             return
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
+        aircraft.loose_body[0] = aircraft.loose_body[1] = 0  # or a later jump could pair with them
         tracks[which].alt_m = _USUAL_HEIGHT_M
         tracks[which].corroborated = partner_corroborated and not message.corroborated
         tracks[which].jumped = _is_live(tracks[1 - which], claim.time)
@@ -184,10 +185,11 @@ def _continued(tracks: Array, message: Record) -> tuple[int, float, float, Point
 def _keep_stray(aircraft: Record, tracks: Array, message: Record) -> None:
     """For a partner. One receiver's frame does not displace a recent one that two heard."""
     odd, time = cpr.is_odd(message.body), message.claim.time
+    held = aircraft.loose_body[odd] and time - aircraft.loose_time[odd] < _HELD_S
     if message.corroborated:
         _note_stray(tracks[0], message)
         _note_stray(tracks[1], message)
-    elif aircraft.loose_corroborated[odd] and time - aircraft.loose_time[odd] < _HELD_S:
+    elif held and aircraft.loose_corroborated[odd]:
         return
     aircraft.loose_corroborated[odd] = message.corroborated
     aircraft.loose_clock[odd] = message.stamp.clock
@@ -243,6 +245,7 @@ def _decode_stray(
     """
     other = 1 - cpr.is_odd(message.body)
     apart_s = pairs.seconds_apart(message, aircraft.loose_time[other], aircraft.loose_clock[other])
+    apart_s = apart_s if aircraft.loose_body[other] else math.inf
     lat, lon, apart_m = pairs.decode(message, aircraft.loose_body[other], apart_s)
     corroborated = aircraft.loose_corroborated[other] != 0
     for index in open_[::-1]:
