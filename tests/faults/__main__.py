@@ -95,30 +95,50 @@ def _run(out, world, crowd, seed, faults):
 @out_option
 @jobs_option
 def bugs(names, out, jobs):
-    """Plant each bug in a cluster of its own. Passes if each breaks the promise that it should."""
+    """Plant each bug in a cluster of its own.
+
+    Passes if each breaks its promise, and the same run with no bug keeps that promise.
+    """
+    chosen = {name: BUGS[name] for name in names or BUGS}
     with ProcessPoolExecutor(jobs) as pool:
-        runs = [pool.submit(_catch, out, name) for name in names or BUGS]
-    sys.exit(not all(run.result() for run in runs))
+        trials = {(bug.fault, bug.route) for bug in chosen.values()}
+        controls = {each: pool.submit(_try, out / "-".join(each), *each) for each in trials}
+        runs = {
+            name: pool.submit(_try, _place(out, name), bug.fault, bug.route, bug)
+            for name, bug in chosen.items()
+        }
+        caught = [
+            _judge(out, name, runs[name].result(), controls[bug.fault, bug.route].result())
+            for name, bug in chosen.items()
+        ]
+    sys.exit(not all(caught))
 
 
-def _catch(out, name):
-    bug, folder = BUGS[name], out / name.replace(" ", "-")
+def _place(out, name):
+    return out / name.replace(" ", "-")
+
+
+def _try(folder, fault, route, bug=None):
+    """Returns the breaches. Only the record of a sound run with no bug is deleted."""
     shutil.rmtree(folder, ignore_errors=True)
-    os.environ["PYTHONPATH"] = str(plant(bug, folder))
-    rig.run_locally(
-        folder,
-        rig.WORLDS["medium"],
-        [bug.fault],
-        other_processor=False,
-        crowd=Crowd(route=bug.route),
-    )
-    broken = check(folder).breaches
-    caught = bug.breaks in broken
-    counts = ", ".join(f"{name} ({breach.during.total()})" for name, breach in broken.items())
-    click.echo(f"{'caught' if caught else 'MISSED'}: {name}: broke {counts or 'nothing'}")
-    if caught:
+    os.environ["PYTHONPATH"] = str(plant(bug, folder)) if bug else ""
+    crowd = Crowd(route=route)
+    rig.run_locally(folder, rig.WORLDS["medium"], [fault], other_processor=False, crowd=crowd)
+    if not (breaches := check(folder).breaches) and not bug:
         shutil.rmtree(folder)
-    return caught
+    return breaches
+
+
+def _judge(out, name, broken, broken_anyway):
+    promise = BUGS[name].breaks
+    outcome = (
+        "UNPROVEN" if promise in broken_anyway else "caught" if promise in broken else "MISSED"
+    )
+    counts = ", ".join(f"{each} ({breach.during.total()})" for each, breach in broken.items())
+    click.echo(f"{outcome}: {name}: broke {counts or 'nothing'}")
+    if outcome == "caught":
+        shutil.rmtree(_place(out, name))
+    return outcome == "caught"
 
 
 @main.command()

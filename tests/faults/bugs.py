@@ -35,8 +35,8 @@ BUGS = {
     "export keeps both connections' rows": Bug(
         "recorded once",
         "crash-gateway",
-        "history/archive/recording.py",
-        "    _merge(alike, is_named, kept)\n",
+        "history/archive/twins.py",
+        "    kept[chosen] = True\n",
         "    kept[:] = True\n",
         Route.TWICE,
     ),
@@ -50,9 +50,9 @@ BUGS = {
     "export keeps the later time": Bug(
         "first time kept",
         "freeze-ingest",
-        "history/archive/recording.py",
-        "rows[row].server_time < rows[first].server_time",
-        "rows[row].server_time > rows[first].server_time",
+        "history/archive/twins.py",
+        "row.server_time < rows[root.earliest].server_time",
+        "row.server_time > rows[root.earliest].server_time",
         Route.TWICE,
     ),
     "segments have two copies": Bug(
@@ -210,6 +210,13 @@ BUGS = {
         "live/gateway/sending.py",
         "return self._gateway.rivals.send_offs != self._send_offs or self._gateway.cut_off()",
         "return False",
+    ),
+    "cut-off nodes keep their feeders": Bug(
+        "cut-off nodes send feeders on (speed)",
+        "cut-ingest-machine",
+        "live/ingest/node.py",
+        "if self._should_refuse(others_keep_up):",
+        "if False:",
     ),
     "old alerts wait behind an ok": Bug(
         "old alerts come at once (speed)",

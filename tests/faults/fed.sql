@@ -4,11 +4,11 @@ create table exported as
 select id, server_time, hash(frame) as bytes, hash(receiver, frame, coalesce(clock, 0)::bigint, signal::int) as copy
 from receptions where mine(frame[2:4]);
 
--- With two connections a copy is owed whatever became of either, unless several machines were harmed.
+-- With two connections a copy is owed whatever became of either, unless two ingest nodes were harmed at once.
 -- `nodes` are the ingest nodes that it was written to. Some decoders report a frame twice with one
 -- counter value, and that is one reception.
 create table copies as
-with risks as (select began - 5 as since, ended + 20 as until from faults where several),
+with risks as (select began - 5 as since, ended + 20 as until from periods where several and bit_count(sick) > 1),
 risky as (select list(struct_pack(since, until)) as spans from risks)
 select copy, any_value(bytes) as bytes, any_value(receiver) as receiver, count(written)::int as sent,
     if(bool_or(counted), 1, sent) as distinct_copies,

@@ -17,7 +17,7 @@ from skywatch.core.intake.records import FRAME
 from skywatch.testbed.simulator import beast, live
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.faults.habits import HabitualLinks
-from tests.faults.record import FLOOD, FLOOD_ADDRESSES
+from tests.faults.record import FLOOD, FLOOD_ADDRESSES, MOVED
 from tests.support.cluster import uuid_of
 
 
@@ -28,7 +28,8 @@ def run_feeders(part, folder, scenario, crowd, addresses, together, start, stop)
     together.wait()
     together.wait()
     with contextlib.ExitStack() as stack:
-        stack.enter_context(mock.patch.object(live, "Links", partial(HabitualLinks, feeding)))
+        links = partial(HabitualLinks, feeding, folder / MOVED)
+        stack.enter_context(mock.patch.object(live, "Links", links))
         sent = stack.enter_context(_table_file(folder / f"sent-{part[0]}.parquet"))
         messages = stack.enter_context(_table_file(folder / "messages.parquet"))
         writing = stack.enter_context(ThreadPoolExecutor(1))

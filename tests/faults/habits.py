@@ -6,7 +6,7 @@ import time
 from enum import StrEnum
 from typing import NamedTuple
 
-from skywatch.testbed.simulator.links import Links
+from skywatch.testbed.simulator.links import Links, _resolve
 from skywatch.testbed.simulator.live import Route
 
 
@@ -27,11 +27,14 @@ class Crowd(NamedTuple):
 
 
 class HabitualLinks(Links):
-    def __init__(self, feeding, uuids, addresses):
+    def __init__(self, feeding, moved, uuids, addresses):
+        """`moved` is a file that lists other addresses, once machines have changed."""
         super().__init__(uuids, addresses)
-        self._feeding, self._rng = feeding, random.Random(0)
+        self._feeding, self._moved, self._rng = feeding, moved, random.Random(0)
 
     def _dial(self, link):
+        if self._moved.exists():
+            self._addresses = [(each, *_resolve(each)) for each in self._moved.read_text().split()]
         if self._feeding.of(link.receiver) is Feeding.LOYAL:
             link.turn = 0
         super()._dial(link)

@@ -7,6 +7,7 @@ from tests.faults.catalogue import bounce, crash, empty_disks, machine, one
 from tests.support.cluster import SKYWATCH
 
 _PATIENCE_S = 300
+_PARTING_S = 15  # for a receiver's two connections to find different nodes
 
 
 def add_machine(n):
@@ -49,7 +50,9 @@ def _remove(n, leaving):
     with _begin(n, "machines", "remove", leaving) as removing:
         assert removing.wait() == 0, removing.stderr.read()
     n.settle()
-    n.fault.several = True  # feeders were given no address of m4, so both of theirs may be gone
+    n.publish_addresses()
+    time.sleep(_PARTING_S)
+    n.settle()
     empty_disks(machine, n)
 
 

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.faults.record import Fault, append
+from tests.faults.record import MOVED, Fault, append
 from tests.support.cluster import is_gone, wait_until
 
 RECOVERY_S = 120
@@ -50,6 +50,10 @@ class Nemesis:
         self.cluster.wait_ready()
         self.survey()
         self._ailing.clear()
+
+    def publish_addresses(self):
+        (draft := self.folder / f"{MOVED}.part").write_text("\n".join(self.status["feed"]))
+        draft.rename(self.folder / MOVED)
 
     def note_harm(self, names):
         self._ailing |= {self.nodes[name]["machine"] for name in names}

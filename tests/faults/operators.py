@@ -15,8 +15,8 @@ import zstandard
 
 from tests.faults.record import append
 
-SILENCE_S = 3.0
-"""Both streams speak once a second, so a client leaves a gateway that is silent for this long."""
+SILENCE_S = 1.5
+"""A client leaves a gateway that is silent for this long, as docs/api.md tells it to."""
 LAST_WORDS_S = 240.0
 _RESUMING_S = 25.0
 _KINDS = "verdicts", "late", "status", "lost", "alerts", "pauses", "visits", "refusals"

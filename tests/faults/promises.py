@@ -10,7 +10,7 @@ PROMISES = dict(
     part.split("\n", 1)
     for part in Path(__file__).with_suffix(".sql").read_text().split("-- promise: ")[1:]
 )
-INFERRED_SHARE, INFERRED_SHARE_OF_A_SECOND, INFERRED_FEW = 0.001, 0.01, 5
+INFERRED_SHARE, INFERRED_SHARE_OF_A_SECOND, INFERRED_FEW = 0.0002, 0.01, 5
 """How many messages may break an inferred promise: in the run, and in any one second of it."""
 _EXAMPLES = 4
 _SUMS = {
@@ -32,6 +32,17 @@ _SUMS = {
     "verdicts replayed": "select sum(given) from replays where mine(what)",
     "faults": "select count(*) from faults where mine(began)",
 }
+_NEEDS = {
+    "archived thrice": "archivable",
+    "archive keeps up (speed)": "archivable",
+    "partial is shown": "absences",
+    "cut-off gateways send clients on (speed)": "faults where len(cut_off) > 0",
+    "cut-off nodes send feeders on (speed)": "faults where len(cut_off) > 0",
+    "old alerts come at once (speed)": "resumed",
+    "no majority, no pretence": "outages",
+    "bounded memory": "memory, faults where harmless",
+}
+"""What a record must have for a promise to be tried at all."""
 _SECONDS = "select round(max(time) - min(time))::int from 'messages.parquet'"
 _PARTS = {
     "waited": """
@@ -98,6 +109,7 @@ class Breach(NamedTuple):
 class Report(NamedTuple):
     breaches: dict[str, Breach]
     allowed: dict[str, Breach]
+    untried: list[str]
     figures: dict[str, int]
     costs: list[tuple]  # the heading first
 
@@ -107,7 +119,9 @@ class Report(NamedTuple):
             lines.append(f"  {name:30}" + "".join(f"{_cell(each):>10}" for each in cells))
         lines += [f"  inexact: {name}: {dict(each.during)}" for name, each in self.allowed.items()]
         lines += [f"  BROKEN: {name}: {breach}" for name, breach in self.breaches.items()]
-        lines.append(f"  {len(PROMISES) - len(self.breaches)} of {len(PROMISES)} promises held")
+        lines += [f"  not tried: {name}" for name in self.untried]
+        tried = len(PROMISES) - len(self.untried)
+        lines.append(f"  {tried - len(self.breaches)} of {tried} promises held")
         return "\n".join(lines)
 
 
@@ -132,8 +146,11 @@ def check(folder):
     }
     if slowest := _number(db, "select max(first_s) from resumed"):
         figures["ms to a resumed stream's first alert, at most"] = round(1000 * slowest)
+    untried = [
+        name for name, rows in _NEEDS.items() if not _number(db, f"select exists (from {rows})")
+    ]
     costs = db.sql(_COSTS)
-    return Report(breaches, allowed, figures, [tuple(costs.columns), *costs.fetchall()])
+    return Report(breaches, allowed, untried, figures, [tuple(costs.columns), *costs.fetchall()])
 
 
 def _gather(db, table, query):

@@ -10,7 +10,7 @@ select written as time, case when recorded < owed then 'lost' else 'extra' end a
 from copies where recorded < owed or recorded > sent
 union all
 select c.written, 'echo', sent, recorded from copies c join messages using (bytes)
-where repeats = 1 and recorded > distinct_copies and recorded <= sent and c.written > (select upgraded from run)
+where repeats = 1 and recorded > distinct_copies and recorded <= sent
 union all
 select min(server_time), 'one id, two receptions', null, count(*) from receptions where mine(id)
 group by id having count(*) > 1;
@@ -31,29 +31,28 @@ where server_time > issued + 1;
 
 -- promise: archived thrice
 -- Three archivers' own files hold each reception once, but for those of the last 150 s.
-with old as (from receptions where mine(id) and server_time < (select ended from run) - 150)
 select any_value(server_time) as time, id, count(distinct node) as archivers, count(node) as copies
-from old left join (from archived where mine(id)) using (id) where exists (from memory)
+from archivable left join (from archived where mine(id)) using (id) where mine(id)
 group by id having archivers < 3 or copies > archivers;
 
 -- promise: archive keeps up (speed)
 -- A reception is in an archiver's files within 150 s, however often nodes restart.
 select any_value(server_time) as time, id, min(saved - server_time) as after_s
-from receptions join archived using (id) where mine(id) group by id having after_s > 150;
+from archivable left join archived using (id) where mine(id) group by id having coalesce(after_s > 150, true);
 
 -- promise: no silence
 -- Every recorded message has a verdict, with a `seq` or late.
 with judged as (select bytes, count(*) as verdicts from verdicts where revision = 0 group by all)
 select time, aircraft, copies, repeats, shown, coalesce(verdicts, 0) as verdicts, first_seen - time as came_after_s
 from messages left join judged using (bytes)
-where coalesce(verdicts, 0) < shown and aircraft not in (from flooded) and time > (select upgraded from run);
+where coalesce(verdicts, 0) < shown and aircraft not in (from flooded);
 
 -- promise: one verdict a message
 -- No message takes two `seq`s, or a late verdict as well, and none is judged that was never recorded.
 select coalesce(any_value(time), min(issued)) as time, min(id) as id, max(id) as other_id,
     count_if(not late) as seqs, count_if(late) as lates, any_value(repeats) as messages
 from verdicts left join messages using (bytes) where revision = 0
-group by bytes having count(*) > coalesce(any_value(repeats), 0) and min(issued) > (select upgraded from run);
+group by bytes having count(*) > coalesce(any_value(repeats), 0);
 
 -- promise: never against both orders
 -- No message is numbered after one that was both sent later and first seen 0.1 s later.
@@ -66,7 +65,7 @@ passed as (
 )
 select a.time, a.id, min(b.id) as after, max(b.time - a.time) as sent_later_s, max(b.first_seen - a.first_seen) as seen_later_s
 from passed a join placed b on a.aircraft = b.aircraft
-where b.seq < a.seq and b.time > a.time and b.first_seen >= a.first_seen + 0.1 and a.time > (select upgraded from run)
+where b.seq < a.seq and b.time > a.time and b.first_seen >= a.first_seen + 0.1
 group by all;
 
 -- promise: late verdicts are placed
@@ -91,7 +90,7 @@ select min(received), id, 'twice to ' || client, null, null from received where 
 -- With no fault, 99.9% of messages do.
 with quiet as (
     select late, time from verdicts join messages using (bytes) asof join periods p on time + 5 >= p.began
-    where revision = 0 and (harmless or time > ended + 20) and time > (select upgraded from run)
+    where revision = 0 and (harmless or time > ended + 20)
 )
 select min(time) as time, count_if(late) as late_verdicts, count(*) as verdicts from quiet
 having late_verdicts > 0.001 * verdicts;
@@ -138,8 +137,8 @@ union all
 select received, client, data from refusals where mine(client);
 
 -- promise: sent where heard
--- An operator gets a suspect that is truly in its region, whatever it claims. The crowd's idea of
--- where it is may be rough, so this asks for half of the verdicts made 1 degree or more inside.
+-- An operator gets every suspect verdict that the crowd hears in its region, whatever it claims. Lest the
+-- crowd be wrong throughout, it also gets half of an aircraft's while that is truly 1 degree or more inside.
 with inside as (
     select v.id, v.aircraft, time, c.client
     from verdicts v join messages using (bytes) join transmitted t using (bytes, time)
@@ -147,59 +146,47 @@ with inside as (
     join clients c on c.operator = g.id
     where verdict = 'suspect' and revision = 0 and plain
 )
-select min(time) as time, client, i.aircraft, count(*) as suspect, count(r.id) as sent
-from inside i left join received r using (client, id)
-group by all having suspect >= 10 and sent < suspect / 2;
+select issued as time, c.client, v.id as what
+from suspects s join verdicts v using (id)
+join regions g on s.south > g.south and s.north < g.north and s.west > g.west and s.east < g.east
+join clients c on c.operator = g.id
+anti join received r on r.client = c.client and r.id = v.id
+union all
+select min(time), client, 'most of ' || i.aircraft from inside i left join received r using (client, id)
+group by client, i.aircraft having count(*) >= 10 and count(r.id) < count(*) / 2;
 
 -- promise: nothing foreign
--- An operator gets no verdict that claims to be outside its region, unless it is suspect.
+-- An operator gets no verdict that claims to be outside its region, unless it is a suspect heard there.
 select received as time, client, r.id
-from received r join regions g on g.id = split_part(client, '.', 1)
-where revision = 0 and verdict != 'suspect'
-    and not (lat between south - 1e-4 and north + 1e-4 and lon between west - 1e-4 and east + 1e-4);
+from received r join regions g on g.id = split_part(client, '.', 1) left join suspects s on s.id = r.id
+where revision = 0
+    and not (lat between g.south - 1e-4 and g.north + 1e-4 and lon between g.west - 1e-4 and g.east + 1e-4)
+    and (s.north > g.south and s.south < g.north and s.east > g.west and s.west < g.east) is not true;
 
 -- promise: lost is told
--- Whoever got an aircraft's last verdict before 12 s unheard is told that it is lost, and only once.
--- It is not owed if the aircraft is heard again before any client has been told that all is on time.
--- A `lost` follows its verdict and has 2 s to come, so for a verdict from a backlog those count from `issued`.
--- It is also owed for an earlier verdict that stood meanwhile, for 2 s after all was called on time.
-with spans as materialized (
-    select v.aircraft, bytes, seq, issued, lead(issued) over in_turn as replaced,
-        max(last_seen) over in_turn as since, lead(first_seen, 1, (select ended from run)) over in_turn as until
-    from numbered v join messages using (bytes)
-    window in_turn as (partition by v.aircraft order by seq)
-    qualify bool_and(plain) over (partition by v.aircraft)
-),
-silences as (from spans where until > since + 12),
-owed as (
-    select aircraft, bytes, since, until from silences where until > issued + 2
-    union all
-    select aircraft, v.bytes, s.since, least(s.until, v.replaced) - 2
-    from silences s join spans v using (aircraft)
-    where v.seq < s.seq and least(s.until, v.replaced) > greatest(s.since + 12, v.issued) + 2
+-- Whoever holds a verdict while its aircraft has been unheard for 12 s is told that it is lost, and only
+-- once. That comes before any status which says that the stream has got so far.
+select due as time, client, id, if(lost_at is null, 'not told', 'told late') as what, lost_at - due as after_s
+from told t join stale using (id)
+where lost_at is null or exists (
+    from statuses s where s.client = t.client and not delayed and s.received < lost_at and s.time - lag_s > due
 )
-select since as time, client, aircraft, 'not told' as what
-from told join owed using (aircraft, bytes)
-where lost_at is null and exists (from statuses where not delayed and time between since + 12 and until)
 union all
-select received, client, aircraft, 'told twice' from told where bytes is null and lost_at is not null;
+select received, client, aircraft, 'told twice', null from told where id is null and lost_at is not null;
 
 -- promise: lost is deserved
 -- `lost` comes only 10 s after the last message that a client was told of, and with none between.
--- One between is excused if the cluster was then `delayed` or `partial`, since a stalled node may have held it.
-with heard as (
-    select v.aircraft, bytes, first_seen, lead(first_seen) over (partition by v.aircraft order by seq) as next
-    from numbered v join messages using (bytes)
-    qualify bool_and(plain) over (partition by v.aircraft)
-),
-early as materialized (
-    from told join heard using (aircraft, bytes) where lost_at is not null and least(lost_at, next) < first_seen + 10
-),
-shown as (select distinct round(time) as second from statuses where delayed or partial)
-select lost_at as time, client, aircraft, least(lost_at, next) - first_seen as unheard_s
-from early
-where lost_at < first_seen + 10
-    or not exists (from shown where second between first_seen + 9 and first_seen + 11);
+-- One between is excused if the cluster was then `delayed`, or `partial` and no healthy ingest node heard it.
+with ended as materialized (from told join judged using (id, aircraft) where lost_at is not null),
+shown as (select round(time) as second, bool_or(delayed) as delayed from statuses where delayed or partial group by all)
+select lost_at as time, client, id, lost_at - first_seen as unheard_s from ended where lost_at < first_seen + 10
+union all
+select e.lost_at, client, e.id, min(n.first_seen - e.first_seen)
+from ended e join judged n on n.aircraft = e.aircraft and n.seq > e.seq and n.first_seen < e.first_seen + 10
+where not n.outvoted and not exists (
+    from shown where second between e.first_seen + 9 and e.first_seen + 11 and (delayed or n.hidden)
+)
+group by all;
 
 -- promise: streams stay alive (speed)
 -- An open stream gives a status or a comment every second, whatever has failed behind its gateway.
@@ -236,8 +223,8 @@ where mine(client) and delayed and ingest_only and not several and not harmless;
 -- promise: one failure delays nothing (speed)
 -- While one machine fails in any way, verdicts come within 5 s: all of them with two connections, and
 -- otherwise all that another ingest node heard.
-select time, client, id, hidden, wait_s, held_s, issued_s from overdue join periods using (began)
-where held_s > 5 and not several and not harmless and time <= ended + 20
+select time, client, id, hidden, wait_s, issued_s from overdue join periods using (began)
+where not several and not harmless and time <= ended + 20
     and (not hidden or (from two_connections));
 
 -- promise: cut-off gateways send clients on (speed)
@@ -246,13 +233,19 @@ select greatest(opened, began + 3) as time, client, url, least(closed, ended) - 
 from visits, faults, unnest(cut_off) as gateways (base)
 where mine(client) and starts_with(url, base || '/') and kept_s > 1;
 
+-- promise: cut-off nodes send feeders on (speed)
+-- From 3 s after an ingest node is cut from its peers, it keeps no feeder that reads for over a second.
+select greatest(opened, began + 3) as time, receiver, address, least(closed, ended) - time as kept_s
+from connections join faults on address in sick
+where mine(receiver) and len(cut_off) > 0 and habit != 'deaf' and kept_s > 1;
+
 -- promise: old alerts come at once (speed)
 -- An alert stream that starts from an old cursor is sent an alert within a second, or stops saying `ok`.
 from resumed where mine(time) and ok_s > 1;
 
 -- promise: on time (speed)
 -- With no fault, and from 20 s after a repair, verdicts come within 5 s and none is `delayed` or `partial`.
--- An alert comes within 5 s of the first verdict that names its incident.
+-- An alert comes within 5 s of the first verdict that names its incident, and a `lost` when it is due.
 with shown as materialized (from statuses where (delayed or partial) and mine(client)),
 named as (select client, incident, min(received) as time from received group by all),
 alerted as materialized (
@@ -263,26 +256,36 @@ select time, client, id, wait_s from overdue where not excused(time)
 union all
 from alerted where not excused(time)
 union all
+select due, client, 'lost after ' || id, lost_at - since from told join stale using (id)
+where lost_at > due and client not like '%.latecomer' and not excused(since) and not excused(due)
+union all
 select received, client, if(delayed, 'called delayed', 'called partial'), lag_s from shown
 where not excused(received) and received > (select began from run);
 
 -- promise: no false clean
--- No message that is 100 km or more out is clean, and none is called clean that coarsely.
-select time, id, error_km, resolution_km from verdicts join messages using (bytes)
-where verdict = 'clean' and (error_km >= 100 or not coalesce(resolution_km <= 100, false));
+-- No message that is 100 km or more out is clean, and none is called clean that coarsely. At most one
+-- spoofed aircraft in 20 is ever clean while it is further out than the verdict's `resolution_km`.
+with clean as (from verdicts join messages using (bytes, aircraft) where verdict = 'clean'),
+beyond as (from clean semi join episodes using (aircraft) where error_km >= resolution_km)
+select time, id, error_km, resolution_km from clean where error_km >= 100 or not coalesce(resolution_km <= 100, false)
+union all
+select time, id, error_km, resolution_km from beyond
+where (select count(distinct aircraft) from beyond) > (select ceil(count(*) / 20) from episodes);
 
 -- promise: no false incident
--- Only an aircraft that has been spoofed has an incident.
-select issued as time, incident from incidents left join episodes using (aircraft)
-where aircraft not in (from flooded) and (onset is null or issued < onset);
+-- An incident is opened only by a message that was sent during a spoof, or as its aircraft jumped back.
+select i.issued as time, i.incident, dated - last as after_s
+from incidents i left join episodes using (aircraft) left join verdicts v on v.id = verdict_id
+where i.aircraft not in (from flooded) and (onset is null or i.issued < onset or dated not between onset - 1 and last + 5);
 
 -- promise: one incident an episode
--- Never two, and one for every gross spoof of which 20 messages were each heard by 6 in good time.
+-- Never two. There is one for every spoof of which 20 messages were each heard in good time: by 6 from
+-- 5 km out, or by 4 from 100 km.
 select max(issued) as time, aircraft, count(*) as incidents from incidents
 where aircraft in (select aircraft from episodes) group by aircraft having count(*) > 1
 union all
 select min(time), aircraft, 0 from messages anti join incidents using (aircraft)
-where plain and error_km >= 150 and copies >= 6 and last_seen < time + 2
+where plain and episode >= 0 and copies >= if(error_km >= 100, 4, 6) and error_km >= 5 and last_seen < time + 2
 group by aircraft having count(*) >= 20;
 
 -- promise: closes when cleared
@@ -377,8 +380,8 @@ where mine(began) and not mute and not exists (from statuses where delayed and r
 select began as time, called_ready, recovered from faults where mine(began) and (called_ready or not recovered);
 
 -- promise: bounded memory
--- Stalled clients swell no node by more than 200 MiB. A flood may also fill a gateway's 256 MiB ring.
+-- Neither stalled clients nor a flood swell any node by more than 200 MiB.
 select min(m.time) as time, node, max(mib) - arg_min(mib, m.time) as grew_mib
 from memory m join faults on harmless and m.time between began and ended
 where mine(pid)
-group by pid, node, name, began having grew_mib > 200 + if(name = 'flood', 256, 0);
+group by pid, node, name, began having grew_mib > 200;

@@ -8,43 +8,76 @@ select distinct on (id) * exclude (client, turn, received) from received;
 
 create view numbered as from verdicts where revision = 0 and not late;
 
+-- Each verdict with its message. Of several with the same bytes, that is the last one sent before
+-- the first copy that the verdict names. `hidden` is one that only the harmed ingest nodes heard.
+create table judged as
+with firsts as materialized (from verdicts where revision = 0),
+repeated as (
+    select v.id, v.bytes, min(e.server_time) as first_seen, bit_or(c.nodes) as nodes
+    from (select id, bytes, unnest(receptions) as reception from firsts join messages using (bytes) where repeats > 1) v
+    join exported e on e.id = reception join copies c using (copy) group by all
+),
+paired as (
+    select id, time, written, first_seen, nodes from firsts join messages using (bytes) where repeats = 1
+    qualify row_number() over (partition by bytes order by issued, seq) = 1
+    union all
+    select id, t.time, first_seen, first_seen, nodes
+    from repeated r asof join transmitted t on r.bytes = t.bytes and r.first_seen >= t.time
+)
+select id, aircraft, seq, late, outvoted, issued, time, written, first_seen, p.began,
+    coalesce(nodes & ~sick = 0 or (sick = 0 and bit_count(nodes) = 1 and not harmless), true) as hidden
+from paired join firsts using (id) asof join periods p on time + 5 >= p.began;
+
 -- When each message's verdict, late or not, reached each client that was keeping up. A message whose
 -- first recorded copy was over 2 s on its way is promised no time.
--- `hidden` is one that only the harmed ingest nodes heard.
 create table waits as
-select client, id, late, m.time, received, received - m.time as wait_s, issued - m.time as issued_s, p.began,
-    nodes & ~sick = 0 or (sick = 0 and bit_count(nodes) = 1 and not harmless) as hidden
-from received join messages m using (bytes)
-semi join (select bytes, arg_min(id, (issued, seq)) as id from verdicts where revision = 0 group by all) using (bytes, id)
-asof join periods p on m.time + 5 >= p.began
-where plain and m.written - m.time <= 2 and client not like '%.latecomer';
+select client, id, j.late, time, received, received - time as wait_s, j.issued - time as issued_s, began, hidden
+from received join judged j using (id)
+where written - time <= 2 and client not like '%.latecomer';
 
-create table overdue as
-select *, wait_s - (
-    select coalesce(sum(least(until, received) - greatest(since, time)), 0)
-    from dawdled d where d.client = w.client and since < received and until > time
-) as held_s
-from waits w where wait_s > 5;
+create table overdue as from waits where wait_s > 5;
 
-create table lost as
-select client, event * 1000000 as turn, received, aircraft
-from read_json('lost-*.jsonl.zst', format = 'newline_delimited', columns = {
-    client: 'text', event: 'bigint', received: 'double', data: 'text[]'
-}), unnest(data) as named (aircraft)
-where mine(unhex(aircraft));
+-- Verdicts that stood when their aircraft had been unheard for 12 s, and when a `lost` fell due. None does
+-- if the aircraft is heard again, or the verdict replaced, before any client is told that all is on time.
+create table stale as
+with silences as (
+    select aircraft, server_time as since,
+        lead(server_time, 1, (select ended from run)) over (partition by aircraft order by server_time) as until
+    from exported join (select distinct aircraft, bytes from numbered) using (bytes)
+    qualify until > since + 12
+),
+standing as (
+    select id, aircraft, issued, lead(issued, 1, 'inf') over (partition by aircraft order by seq) as replaced
+    from numbered where not outvoted
+)
+select id, since, greatest(since + 12, issued) as due from silences join standing using (aircraft)
+where due < least(until, replaced)
+    and exists (from statuses where not delayed and time between since + 12 and least(until, replaced));
+
+-- Where the crowd hears each suspect, as a box: the position that its verdict gives, or else around
+-- the receivers that it names. Their sites may have been surveyed since they were typed.
+create table suspects as
+with firsts as (from verdicts where verdict = 'suspect' and revision = 0)
+select id, put_lat - 1e-3 as south, put_lat + 1e-3 as north, put_lon - 1e-3 as west, put_lon + 1e-3 as east
+from firsts where put_lat is not null
+union all
+select v.id, min(lat) - 0.25, max(lat) + 0.25, min(lon) - 0.25, max(lon) + 0.25
+from (select id, unnest(receptions) as reception from firsts where put_lat is null) v
+join exported e on e.id = reception join copies using (copy) join 'receivers.csv' s on s.id = printf('rx%05d', receiver)
+group by v.id;
 
 -- What each client was told of an aircraft, in turn. `lost_at` is set if a `lost` came next.
 create table told as
-select client, aircraft, received, bytes,
-    lead(if(bytes is null, received, null)) over (partition by client, aircraft order by turn) as lost_at
+select client, aircraft, received, id,
+    lead(if(id is null, received, null)) over (partition by client, aircraft order by turn) as lost_at
 from (
-    select client, aircraft, turn, received, bytes from received where revision = 0 and not late
-    union all select client, aircraft, turn, received, null from lost
+    select client, aircraft, turn, received, id from received where revision = 0 and not late and not outvoted
+    union all select client, aircraft, turn, received, null from lost where mine(unhex(aircraft))
 )
 where aircraft not in (from flooded);
 
 create table incidents as
-select incident, aircraft, min(issued) as issued from alerts
+select incident, aircraft, min(issued) as issued, arg_min(verdict_id, issued) as verdict_id from alerts
 where state = 'opened' and mine(unhex(aircraft)) group by all;
 
 create table episodes as

@@ -44,7 +44,14 @@ from tests.faults.network import NETWORK_FAULTS, RoutedFleet
 from tests.faults.operators import Habit, Listener, authority_of, run_operators
 from tests.faults.record import FLOOD, Replay, append
 from tests.faults.tables import verdicts_after_faults
-from tests.faults.upgrades import UPGRADES, ReleasedCluster, ReleasedFleet, check_out
+from tests.faults.upgrades import (
+    PYTHON,
+    RELEASES,
+    UPGRADES,
+    ReleasedCluster,
+    ReleasedFleet,
+    check_out,
+)
 from tests.faults.webhooks import endpoints
 from tests.support.cluster import SKYWATCH, Cluster, uuid_of
 
@@ -133,8 +140,8 @@ def run_locally(
 ):
     """Start a cluster, put it through the named faults in turn, and leave the record."""
     inputs = write_inputs(folder, scenario)
-    if UPGRADES.keys() & faults:
-        os.environ["SKYWATCH_OLD_PYTHON"] = str(check_out(folder))
+    for name in UPGRADES.keys() & faults:
+        check_out(folder, RELEASES[name])
     with _cluster_for(faults, folder / "cluster", *inputs) as cluster:
         nemesis = Nemesis(cluster, folder, random.Random(scenario.seed))
         with load(folder, scenario, cluster, crowd), _weighing(folder, cluster):
@@ -149,9 +156,9 @@ def run_locally(
 
 
 def _cluster_for(faults, *paths):
-    if "upgrade-machines" in faults:
+    if any(name.startswith("upgrade-machines") for name in faults):
         return ReleasedFleet.up(*paths)
-    if "upgrade-up" in faults:
+    if UPGRADES.keys() & faults:
         return ReleasedCluster.up(*paths, "--no-restart")
     if NETWORK_FAULTS.keys() & faults:
         return RoutedFleet.up(*paths)
@@ -245,12 +252,13 @@ def _weighing(folder, cluster):
 def collect(folder, cluster_folder, other_processor=True):
     """Ask the cluster for its receptions, and to replay verdicts that operators were sent."""
     generic = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""} if other_processor else {}
+    old = ["--old-python", python] if (python := folder / PYTHON).exists() else []
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         exported = threads.submit(_export, folder, cluster_folder)
-        sample = "a sample", 200, cluster_folder, ["--sample", "200"], generic
+        sample = "a sample", 200, cluster_folder, [*old, "--sample", "200"], generic
         replays = [threads.submit(_replay, *sample)]
         for fault, ids in verdicts_after_faults(folder):
-            replays.append(threads.submit(_replay, fault, len(ids), cluster_folder, ids))
+            replays.append(threads.submit(_replay, fault, len(ids), cluster_folder, old + ids))
     exported.result()
     (folder / "replay.json").write_bytes(msgspec.json.encode([each.result() for each in replays]))
 

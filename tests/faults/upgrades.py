@@ -1,6 +1,6 @@
-"""Upgrades from the last release, which is taken from the repository's history.
+"""Upgrades from each release, which is taken from the repository's history.
 
-A run that names one of these starts on that release. The whole cluster stops for it.
+A run that names one of these starts on its release. The whole cluster stops for it.
 """
 
 import subprocess
@@ -11,19 +11,25 @@ from pathlib import Path
 from tests.faults.fleet import Fleet
 from tests.support.cluster import SKYWATCH, Cluster
 
-RELEASE = "cb68ade"
+RELEASES = {
+    "upgrade-up": "4e097ac",
+    "upgrade-machines": "4e097ac",
+    "upgrade-up-from-first": "cb68ade",
+    "upgrade-machines-from-first": "cb68ade",
+}
+PYTHON = "released/python"
+"""In the record: a Python that runs the release."""
 
 
-def check_out(record):
-    """Its source is kept beside the record. Returns a Python that runs it."""
+def check_out(record, release):
+    """Its source is kept beside the record."""
     (source := record / "released").mkdir()
     repository = Path(__file__).parents[2]
-    archive = subprocess.check_output(["git", "archive", f"{RELEASE}:src"], cwd=repository)
+    archive = subprocess.check_output(["git", "archive", f"{release}:src"], cwd=repository)
     subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
-    python = source / "python"
+    python = record / PYTHON
     python.write_text(f'#!/bin/sh\nPYTHONPATH="{source}" exec "{sys.executable}" "$@"\n')
     python.chmod(0o755)
-    return python
 
 
 class ReleasedCluster(Cluster):
@@ -53,7 +59,7 @@ class ReleasedFleet(Fleet):
 
 
 def _python_above(folder):
-    return str(next(path for up in folder.parents if (path := up / "released/python").exists()))
+    return str(next(path for up in folder.parents if (path := up / PYTHON).exists()))
 
 
 def _run(python, *arguments, check):
@@ -71,4 +77,4 @@ def upgrade(n):
         supervisor.launch()
 
 
-UPGRADES = {"upgrade-machines": upgrade, "upgrade-up": upgrade}
+UPGRADES = dict.fromkeys(RELEASES, upgrade)

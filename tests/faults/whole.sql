@@ -26,11 +26,15 @@ from faults
 union all
 select 'no fault', 0, 0, false, true, 0;
 
--- What a feeder wrote from `unsafe` on may be lost: the feeder itself gave up on it, or it was
--- the last second before its ingest node crashed.
+-- What a feeder wrote from `unsafe` on may be lost: it was the last second before its ingest node
+-- crashed, or it never left the feeder, which gave up on a node while that was being harmed.
 create table links as
-select part, number, bit, coalesce(least(any_value(stuck_since), min(k.time) - 1), 'inf') as unsafe
-from connections c join addresses using (address) left join crashes k
+with stuck as (
+    select *, exists (from faults where address in sick and stuck_since between began and ended) as harmed
+    from connections
+)
+select part, number, bit, coalesce(least(any_value(stuck_since) filter (harmed), min(k.time) - 1), 'inf') as unsafe
+from stuck c join addresses using (address) left join crashes k
     on k.address = c.address and c.opened < k.repaired and coalesce(c.closed, 'inf') > k.time - 1
 group by all;
 
@@ -38,6 +42,12 @@ create table statuses as
 select client, received, data.* from read_json('status-*.jsonl.zst', format = 'newline_delimited', columns = {
     client: 'text', received: 'double', data: 'struct(delayed bool, partial bool, lag_s double, time double)'
 }) where client not like '%.latecomer';
+
+create view lost as
+select client, event * 1000000 as turn, received, aircraft
+from read_json('lost-*.jsonl.zst', format = 'newline_delimited', columns = {
+    client: 'text', event: 'bigint', received: 'double', data: 'text[]'
+}), unnest(data) as named (aircraft);
 
 create table pauses as
 select client, received, data.* from read_json('pauses-*.jsonl.zst', format = 'newline_delimited', columns = {
@@ -48,14 +58,6 @@ create table visits as
 select client, received as closed, data.* from read_json('visits-*.jsonl.zst', format = 'newline_delimited', columns = {
     client: 'text', received: 'double', data: 'struct(url text, opened double, heard double)'
 }) where client not like '%.latecomer';
-
--- A client may leave a gateway that has been silent for a second. These are slower, and stay for 3 s.
-create table dawdled as
-select client, heard + 1 as since, closed as until from visits
-where url like '%/verdicts' and closed > heard + 1 and exists (
-    from faults, unnest(hushed) as gateways (base)
-    where starts_with(url, base || '/') and closed between began and ended + 5
-);
 
 create table alerts as
 select client, split_part(client, '.', 1) as operator, event, received, data::text as content,
@@ -88,3 +90,7 @@ create view receptions as from 'export-*.parquet' where receiver != getvariable(
 create table run as
 select (select min(time) from 'messages.parquet') as began, (select max(server_time) from receptions) as ended,
     (select coalesce(max(ended), 0) from faults where name like 'upgrade-%') as upgraded;
+
+-- What the archive owes. Its files are listed only where the cluster ran on the rig's own machine.
+create view archivable as
+from receptions where server_time < (select ended from run) - 150 and exists (from glob('archived.parquet'));
