@@ -160,3 +160,15 @@ def test_sites_that_are_all_blurred_at_random_open_no_incident():
         north, east = sky.random.uniform(-0.005, 0.005, 2)
         receiver.listed = receiver.lat + north, receiver.lon + east
     assert_no_incident(sky)
+
+
+@pytest.mark.parametrize("km", [3, 150])
+def test_aircraft_that_are_spoofed_from_the_start_are_not_taken_for_wrong_sites(km):
+    sky = h.Sky(1, 100)
+    sky.add_receivers(16, 70)
+    honest = sky.add_traffic(40, 120)
+    for other in sky.add_traffic(20, 120):
+        other.claim = h.shifted(other.course, h.step(*sky.random.uniform(-km, km, 2)))
+    late = [row for row in h.score(sky).of(*honest) if row["t"] > 70]
+    assert len(h.clean(late)) > 0.9 * len(late)
+    assert np.median([row["resolution_km"] for row in h.clean(late)]) < 1.0

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from skywatch.core.engine.samples import SUSPECT
 from skywatch.core.learning.clocks.offsets import differences, fit
 from tests.core.learning.clocks.test_poisoning import assert_unharmed
 from tests.core.learning.clocks.world import START, World
@@ -65,3 +66,18 @@ def test_a_sparse_network_that_is_all_dragged_and_then_freed_keeps_its_clocks():
     world.spoof_m[:] = 0
     world.run(30)
     assert_unharmed(world, 1.0, error_m=250)
+
+
+def test_clocks_do_not_wait_for_a_survey_that_only_known_suspects_spoil():
+    world = small_world(45)
+    suspects = len(world.spoof_m) // 2
+    world.spoof_m[:suspects] = world.rng.uniform(-200e3, 200e3, (suspects, 2))
+    for _ in range(16):
+        training = world.half_second()
+        for messages, _ in (training.prompt, training.settled):
+            messages["standing"] = SUSPECT * (messages["aircraft"] <= suspects)
+            messages["true_radius_m"] = np.inf
+        world.calibrator.observe(training)
+        if world.elapsed_s.is_integer():
+            world.clocks = world.calibrator.publish(START + world.elapsed_s + 0.5)
+    assert world.usable.mean() > 0.9

@@ -8,7 +8,14 @@ import numpy as np
 from skywatch.base.geo import LIGHT_M_S, dot, east_north_up, minus
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.learning.clocks.history import recall
-from skywatch.core.learning.clocks.window import Window, claim_of, copy_at, message_of, point_of
+from skywatch.core.learning.clocks.window import (
+    Basis,
+    Window,
+    claim_of,
+    copy_at,
+    message_of,
+    point_of,
+)
 
 SPAN_S: Final = 12.0
 """Longer would blur a drag, and the end of an attack."""
@@ -30,6 +37,7 @@ _PAIR = np.dtype(
         ("sight", "f8", (3, 2)),  # range, and its east and north parts, from each receiver
         ("pair", "i8"),
         ("aircraft", "i8"),
+        ("suspect", "?"),
     ],
     align=True,
 )
@@ -41,6 +49,7 @@ class Differences(NamedTuple):
     miss_m: Array  # 0 if both claims are true
     excess_m: Array  # of that, over what old positions and known errors of sites can explain
     leverage: Array  # the miss for each metre by which the sites are out
+    suspect: Array  # either claim is known to be false
     range_m: Array
     east_m: Array  # of the line from receiver to claim
     north_m: Array
@@ -82,8 +91,9 @@ def observed(window: Window, tracks: Array, members: Array, now: float) -> Traff
     leverage = np.sqrt(turns.sum(axis=1))
     sites_m = np.sqrt((turns * tracks["site_m2"][receivers] / 2.0).sum(axis=1))
     excess_m = (np.abs(miss_m - aged_m) - _SITE_SIGMAS * sites_m).clip(min=0)
+    suspect = pairs["suspect"][rows].any(axis=1)
     found = Differences(
-        miss_m, excess_m, leverage, range_m, east_m, north_m, aircraft[rows], receivers
+        miss_m, excess_m, leverage, suspect, range_m, east_m, north_m, aircraft[rows], receivers
     )
     telling = np.hypot(*(twice(part / range_m) for part in (east_m, north_m))) > _TELLING
     return Traffic(found.only(telling), addresses, pairs["claim"][first])
@@ -149,6 +159,7 @@ def _describe(pair: Record, window: Window, tracks: Array, serial: int, other: i
     pair.lag_m_s = message.east_m_s * (east_m[0] / range_m[0] - east_m[1] / range_m[1])
     pair.lag_m_s += message.north_m_s * (north_m[0] / range_m[0] - north_m[1] / range_m[1])
     pair.claim[0], pair.claim[1], pair.claim[2] = claim
+    pair.suspect = message.basis >= Basis.LOCATED.value
     pair.reading_s, pair.aircraft = one.reading_s, message.aircraft
     pair.lead_m = (one.reading_s - two.reading_s) * LIGHT_M_S - pair.sight[0, 0] + pair.sight[0, 1]
     pair.pair = one.receiver * len(tracks) + two.receiver

@@ -43,6 +43,12 @@ def is_honest(traffic: Traffic) -> bool:
     return bool(np.mean(_is_excused(traffic.differences)) > _HONEST_SHARE)
 
 
+def is_honest_but_for_suspects(traffic: Traffic) -> bool:
+    found = traffic.differences
+    rest = traffic._replace(differences=found.only(~found.suspect))
+    return is_enough(rest) and is_honest(rest)
+
+
 def is_misscaled(traffic: Traffic) -> bool:
     """Whether the misses grow with the ranges, as they do if no counter runs at 12 MHz.
 
@@ -60,16 +66,21 @@ def is_misscaled(traffic: Traffic) -> bool:
     return bool(abs(np.median(error)) > _MOST_RATE_ERROR and explained)
 
 
-def site_error_m(traffic: Traffic, offsets: Offsets | None) -> float | None:
-    """How far out most sites are, each way, by what no offset explains. None if nothing shows."""
+def site_error_m(traffic: Traffic, offsets: Offsets | None, most_m: float) -> float | None:
+    """How far out most sites are, each way, by what no offset explains. None if nothing shows.
+
+    Misses that sites `most_m` out could not cause are taken for spoofing.
+    """
     found = traffic.differences
-    found = found.only(found.leverage > _TELLING_LEVERAGE)
-    if len(found.miss_m) < _FEWEST_DIFFERENCES:
-        return None
+    found = found.only((found.leverage > _TELLING_LEVERAGE) & ~found.suspect)
     left_m = found.miss_m
     if offsets:
         left_m = left_m - _lengthening(found, offsets.offset_m[found.aircraft])[0].sum(axis=1)
-    sigma_m = 1.48 * float(np.median(np.abs(left_m) / found.leverage))
+    errors_m = np.abs(left_m) / found.leverage
+    errors_m = errors_m[errors_m < 2.5 * most_m]
+    if len(errors_m) < max(_FEWEST_DIFFERENCES, len(left_m) / 3):
+        return None
+    sigma_m = 1.48 * float(np.median(errors_m))
     return math.sqrt(max(sigma_m**2 - _USUAL_ERROR_M**2, 0.0))
 
 

@@ -120,11 +120,13 @@ class Surveyor:
             district.offset_until = now + corrections.LASTS_S
             district.failures, district.due = 0, now + _FOLLOW_EVERY_S
         elif now < district.first_tried + _PATIENCE_S and not district.cleared:
-            tracks["due"][district.receivers] = now + 1.5
+            if not fit.is_honest_but_for_suspects(traffic):  # which teach nothing
+                tracks["due"][district.receivers] = now + 1.5
         else:
             district.failures += 1
             district.due = now + min(1.5 ** min(district.failures, 20), _LONGEST_WAIT_S)
-        if (error_m := fit.site_error_m(traffic, found)) is not None:
+        likely_m = float(tracks["likely_m"][district.receivers].mean())
+        if (error_m := fit.site_error_m(traffic, found, likely_m)) is not None:
             district.site_errors_m.append(error_m)
             tracks["district_m"][district.receivers] = median(district.site_errors_m)
 
