@@ -1,14 +1,15 @@
-# Spoofed aircraft at a start leave good clocks ten times coarser for minutes, and drag-offs are missed
+# Spoofed aircraft at a start left good clocks ten times coarser for minutes
 
-Open. Rank 2. Found by an independent test of the engine's fixes. It is new since 4e097ac.
+Found by an independent test of the engine's fixes, and caused by one: [measuring a district's sites](shared-errors.md). With 16 of 68
+aircraft spoofed from the start, honest traffic was clean only to 6 to 15 km, and drag-offs took 50 to 85 s or were missed.
 
-- **Promise:** a well-covered drag-off is alerted within seconds.
-- **Trigger:** 16 good clocks, rightly listed, stand in a square of 140 km. When the engine starts with no model, 16 of 68 aircraft are
-  spoofed, each by its own offset of up to 210 km. After 100 s, twelve others are dragged away at 100 m/s.
-- **Expected:** all twelve are alerted about 10 s later, as at 4e097ac, and honest traffic is clean to about 1 km.
-- **Got:** two or three are not alerted by 15 km out, and the rest take 50 to 85 s. Honest traffic is clean only to 6 to 15 km, and a
-  third of it is `insufficient_coverage`. In the town of `clean-before-clocks.py`, 5% of honest verdicts are clean, against 70%.
-- **Cause:** not traced. It came with 1a045d7, b0aabef or 3db8c84, which changed how far sites are doubted. The spoofed claims probably
-  count against the sites, and that doubt outlasts their conviction.
-- **Runs:** it showed on seeds 1 to 3, and also with 30 spoofed. It did not at 4e097ac, nor when those spoofs begin at 90 s.
-- **Script:** `tests/finds/verdicts/spoofed-start-hides-drag.py`
+The estimate was the median of all double differences. With a quarter of the aircraft spoofed, nearly half of the pairs have one, so it
+came to 20 km, and every site was given the most that is allowed, 500 m. The project's own worlds never have that many for long.
+
+It now leaves out known suspects, and misses that no believable site could cause. Drag-offs take 10 s again and the resolution is 1 km,
+with 16 or 30 spoofed, on four seeds.
+
+The same differences made clocks wait 15 s after a restart in a siege, for a survey that could not succeed. They no longer wait if the
+aircraft that are not suspect agree.
+
+Tests: tests/core/engine/test_shared_errors.py, tests/core/learning/clocks/test_offsets.py.

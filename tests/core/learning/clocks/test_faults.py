@@ -38,6 +38,14 @@ def test_a_jump_or_wrap_is_quarantined_at_once_and_soon_forgiven(world, step_s):
     assert world.errors()[0].max() < 250
 
 
+@pytest.mark.xfail(reason="quarantine-slow-or-blind", strict=True)
+def test_a_jump_on_a_slow_feed_is_quarantined_within_two_seconds(world):
+    world.slow[SICK] = True
+    world.run(10)
+    world.counter_s[SICK] += 5e-6
+    assert not watch(world, 2)[-1].any()
+
+
 def test_a_restart_may_change_the_rate_too(world):
     world.counter_s[SICK], world.rate[SICK] = 0.0, -world.rate[SICK]
     usable = watch(world, 10)
