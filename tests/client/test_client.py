@@ -235,3 +235,9 @@ async def test_a_stream_that_wants_only_the_present_skips_an_outage(rig, within_
         await until(lambda: gateway.app[GATEWAY].streams["west"] or waiting.done())
         await rig.shards[0].say([verdict(1, WEST, seq=2)])
         assert (await waiting).data[0]["seq"] == first
+
+
+async def test_addresses_that_all_refuse_give_no_event(rig):
+    wrong = [url(await rig.gateway(machine)).replace("http", "https") for machine in "ab"]
+    with pytest.raises(RefusedError, match="no TLS handshake"):
+        await anext(Client(wrong, "west").verdicts())

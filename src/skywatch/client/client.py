@@ -145,9 +145,12 @@ class Client:
                     reason = f"{url}: the stream ended or stalled"
                 except _FAILURES as error:
                     reason, lasting = _reason(url, error)
-                    refusing |= {url} if lasting else set()
-                    if not served and refusing == set(self._urls):
-                        raise RefusedError(reason) from error
+                    if lasting and not served and url not in refusing:
+                        refusing.add(url)
+                        if refusing == set(self._urls):
+                            raise RefusedError(reason) from error
+                        self._demote(url)
+                        continue
                 self._demote(url)
                 self._note(reason)
                 yield Event("disconnected", cursor.last, msgspec.json.encode(reason))

@@ -21,13 +21,18 @@ class Writer:
     async def start(self):
         self.registry, self.log = Registry(), await World(0).store("a").log("shard-0-0")
         self.registry.apply(Change(operators=OPERATORS))
+        self.registry.confirm, self.now, self.unheard = self.confirm, 0.0, []
         self.writer = await self.log.take_over()
         self.progress = Progress(BEGAN, BEGAN, {}, 1, Bookmark(0, 0))
         self.fail_over()
         return self
 
+    async def confirm(self):
+        while self.unheard:
+            self.registry.apply(self.unheard.pop())
+
     def fail_over(self):
-        self.routing = Routing(self.registry, self.log)
+        self.routing = Routing(self.registry, self.log, lambda: self.now)
 
     async def tick(self, verdicts=(), gone=(), after_s=1.0):
         """Each operator's rows of the verdicts, and of the lost."""
@@ -98,3 +103,11 @@ async def test_each_tick_has_the_limits_that_it_was_made_under(writer):
         await writer.tick()
         found.append((writer.progress.terms.limits_km, writer.progress.terms.limits_from))
     assert found == [({}, 1), ({}, 1), ({"west": 5}, 3), ({"west": 5}, 3), ({}, 5)]
+
+
+async def test_the_first_tick_after_a_pause_has_what_changed_during_it(writer):
+    await writer.tick()
+    writer.unheard.append(Change(operators=[replace(SWAPPED[0], resolution_km=5)]))
+    writer.now += 4
+    assert await writer.tick([verdict(1, WEST)]) == [{}, {}]
+    assert writer.progress.terms.limits_km == {"west": 5}

@@ -85,3 +85,21 @@ async def test_a_region_is_made_into_json_once(rig, api, monkeypatch):
     answers.append(await api.ask("get", "/v1/operator"))
     assert [each["region"]["coordinates"][0][0][0] for each in answers] == [10, 10, 10, 20]
     assert len(made) == 2
+
+
+@pytest.mark.parametrize("late", [False, True], ids=["after a stall", "in late verdicts"])
+async def test_evidence_shows_a_spoof_that_was_judged_long_after_it(rig, api, late):
+    sent = int(time.time()) + 1
+    began = sent + 600
+    await commit(rig, outcome([verdict(1, WEST, time=sent - 1)], issued=sent))
+    if late:
+        await commit(rig, outcome([verdict(1, WEST, seq=2, time=sent)], issued=sent + 1))
+        await commit(rig, outcome(issued=sent + 300))
+    opened = replace(change(1, "opened", WEST, began=began, issued=began), time=sent)
+    spoof = verdict(1, WEST, seq=2, began=began, time=sent)
+    spoof["late"] = late
+    await commit(rig, outcome([spoof], [opened], issued=began))
+    await (await Stream.open(api.gateway, "alerts", 0)).next("alert")
+    found = await api.ask("get", EVIDENCE, incident=opened.incident)
+    samples = [(each["time"], each["verdict"]) for each in found["samples"]]
+    assert samples == [(sent - 1, "clean"), (sent, "suspect")]

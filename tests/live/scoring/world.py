@@ -85,6 +85,7 @@ class Cluster:
         machines = [Machine(name, name, 7400) for name in MACHINES]
         self.layout = plan.plan(machines, SKY.receivers, shards)
         self.registry = Registry()
+        self.registry.confirm = lambda: asyncio.sleep(0)  # every node shares this one
         operator = Operator("world", pack_region({"type": "Polygon", "coordinates": WORLD}))
         self.registry.apply(Change(dict(enumerate(receivers()[:known])), [operator]))
         self.start(Role.INGEST, *ROLES)

@@ -5,7 +5,7 @@ import contextlib
 from typing import Final
 
 from skywatch.base.packing import pack, unpack
-from skywatch.storage.log import Conflict, Ledger
+from skywatch.storage.log import Conflict, Ledger, Trimmed
 
 FORMAT: Final = "cursors/1"
 _TRIM_ENTRIES = 1000
@@ -38,7 +38,7 @@ class Cursors:
         self._wanted[name] = max(seq, self._wanted.get(name, 0))
         async with self._saving:
             while self._saved.get(name, -1) < seq:
-                with contextlib.suppress(Conflict):
+                with contextlib.suppress(Conflict, Trimmed):  # either way, another wrote first
                     await self._save()
 
     async def _save(self) -> None:

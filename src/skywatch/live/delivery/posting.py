@@ -47,7 +47,9 @@ class Endpoint:
 
     def __init__(self, address: str) -> None:
         self._address, self._connector = address, _Connector()
-        self._http = aiohttp.ClientSession(connector=self._connector)
+        self._http = aiohttp.ClientSession(
+            connector=self._connector, cookie_jar=aiohttp.DummyCookieJar()
+        )
 
     async def aclose(self) -> None:
         await self._http.close()

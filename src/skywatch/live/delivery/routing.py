@@ -5,11 +5,13 @@ verdicts before a change is read from the log, so a successor finds the same.
 """
 
 import asyncio
+import math
+from collections.abc import Callable
 from typing import Final
 
 from msgspec.structs import replace
 
-from skywatch.cluster.registry import Registry
+from skywatch.cluster.access import StoredRegistry
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.silence import LOST_S
 from skywatch.core.intake.records import TICK_S
@@ -21,11 +23,13 @@ from skywatch.storage.log.search import bisect_log
 
 FOLLOWS_S: Final = 2 * LOST_S
 """By the shard's watermark, a verdict's revisions and its `lost` come within this."""
+_AWAY_S: Final = 1.0  # between two ticks; the registry may then have missed a change
 _WAIT_S: Final = 0.1  # small regions are ready sooner, and so hold from the very next tick
 
 
 class Routing:
-    def __init__(self, registry: Registry, log: Log) -> None:
+    def __init__(self, registry: StoredRegistry, log: Log, now: Callable[[], float]) -> None:
+        self._now, self._prepared_at = now, -math.inf
         self._registry, self._log, self._regions = registry, log, Regions([])
         self._version = -1
         self._limits_km: dict[str, float] = {}
@@ -42,11 +46,13 @@ class Routing:
         self._version, self._building, self._rerouting = -1, None, None
 
     async def prepare(self, number: int, progress: Progress) -> None:
-        """Call this before each tick, even one that is skipped, with the log's last entry."""
+        """Call this just before each tick, even a skipped one, with the log's last entry."""
+        before, self._prepared_at = self._prepared_at, self._now()
+        if self._prepared_at > before + _AWAY_S:
+            await self._registry.confirm()
         self._number, self._terms = number, progress.terms if number else None
         if self._version != self._registry.version and not self._building:
             first, self._version = self._version < 0, self._registry.version
-            self._limits_km = self._registry.limits_km
             self._building = asyncio.create_task(self._build(progress, first))
             await asyncio.wait([self._building], timeout=None if first else _WAIT_S)
         if self._building and self._building.done():
@@ -55,6 +61,7 @@ class Routing:
                 await self._read(sent, read + 1, number)
                 self._rerouting = await asyncio.to_thread(Rerouting, sent)
                 self._rerouting_until = progress.now + FOLLOWS_S
+        self._limits_km = self._registry.limits_km
 
     def tick(self, progress: Progress, outcome: Outcome) -> SavedTick:
         routes = self._regions.route(outcome)

@@ -58,9 +58,9 @@ async def incident(request: web.Request) -> web.Response:
 @routes.get(INCIDENT + "/evidence")
 async def evidence(request: web.Request) -> web.Response:
     gateway, operator, story, _ = await find(request)
-    aircraft, began = int(story.opened.aircraft, 16), _began(story.opened.incident)
+    opened, began = story.opened, _began(story.opened.incident)
     async with reading_the_past(gateway):
-        return json_response(await read_evidence(gateway, operator, aircraft, began))
+        return json_response(await read_evidence(gateway, operator, opened, began))
 
 
 @routes.post("/v1/marks")

@@ -56,7 +56,7 @@ class Scorer:
         self._node, self._shard = node, shard
         self._standby = Standby(node, shard, log)
         self._leading: Replica | None = None
-        self._routing = Routing(node.registry, log)
+        self._routing = Routing(node.registry, log, node.now)
 
     async def run(self) -> None:
         self._node.ready(self._problem)
@@ -139,8 +139,8 @@ class Scorer:
             tasks.create_task(checkpointer.run())
             while True:
                 inputs.include(each.index for each in node.newest_layout.with_role(Role.INGEST))
-                await self._routing.prepare(replica.number, replica.progress)
                 due = await inputs.step(node.now)
+                await self._routing.prepare(replica.number, replica.progress)
                 node.way.claim(node.now() - due.now > LATE_S)
                 recent = not replica.dirty and due.now < replica.progress.now + IDLE_TICK_S
                 if recent and replica.can_skip(due):
