@@ -108,9 +108,13 @@ class Engine:
         """
         engine = cls()
         engine._roster.resume(ledger)
-        for outcome in recent:
-            take_up(engine._roster, outcome)
+        engine.take_up(recent)
         return engine
+
+    def take_up(self, recent: Iterable[Outcome]) -> None:
+        """More of the ticks that `from_ledger` takes."""
+        for outcome in recent:
+            take_up(self._roster, outcome)
 
     def _use(self, model: Model) -> None:
         if model is not self._model:

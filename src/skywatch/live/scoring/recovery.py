@@ -6,8 +6,9 @@ after entries that this release's engine cannot run again.
 
 import asyncio
 import random
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from contextlib import closing, suppress
+from functools import reduce
 from typing import Final
 
 import msgspec
@@ -17,10 +18,11 @@ from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import Shard, reception_log
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.history.chains import KEPT_S
 from skywatch.core.engine.ledger import ledger_after
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.engine.snapshot import Keep, Snapshot
+from skywatch.core.engine.snapshot import Keep
 from skywatch.core.intake.records import Batch, empty_batch, joined
 from skywatch.formats.checkpoint import Checkpoint, decode_ledger
 from skywatch.formats.tick import (
@@ -36,19 +38,19 @@ from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.checkpoints import save
 from skywatch.live.scoring.inputs import read_slice
 from skywatch.live.scoring.replica import Diverged, Replica
-from skywatch.storage.log import Entry, Fenced, Store
+from skywatch.storage.log import Fenced, Log, Store
 from skywatch.storage.log.search import bisect_log
 
 _RIVALS_PAUSE_S: Final = 0.5
 _UNJUDGED_S: Final = 8.0  # longer than any release's engine keeps a message waiting
-_REMEMBERED_S: Final = 60.0  # a further copy of a message judged before this gets a late verdict
+_TICKS_AT_ONCE: Final = 300
 
 
 async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
     """The state after an entry, with every `seq` and incident but no evidence. Runs no tick.
 
-    The engine is told what the last ticks judged, and is owed their input once more. So it judges
-    the messages that were still waiting, and no others.
+    The engine is told what the last ten minutes' ticks judged, and is owed the last input once more.
+    So it judges the messages that were still waiting, and no others.
     """
     log = await store.log(shard.log)
     progress = decode_progress((await log.get(last)).data)
@@ -60,10 +62,15 @@ async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
             log.get, oldest, last, lambda data: decode_progress(data).now > since
         )
 
-    first = min(await first_tick_within(_REMEMBERED_S), bookmark.tick + 1)
-    entries = [entry async for entry in log.read(first, last)]
     saved = await (await store.ledger(shard.checkpoints)).get(bookmark.number)
-    snapshot = await asyncio.to_thread(_state_after, entries, saved.data, bookmark.tick)
+    ledger = await asyncio.to_thread(decode_ledger, saved.data)
+    async for outcomes in _outcomes(log, bookmark.tick + 1, last):
+        ledger = await asyncio.to_thread(reduce, ledger_after, outcomes, ledger)
+    engine = await asyncio.to_thread(Engine.from_ledger, ledger)
+    first = min(await first_tick_within(KEPT_S), bookmark.tick + 1)
+    async for outcomes in _outcomes(log, first, last):
+        await asyncio.to_thread(engine.take_up, outcomes)
+    snapshot = await asyncio.to_thread(engine.snapshot)
     before, consumed = await first_tick_within(_UNJUDGED_S) - 1, dict[int, Consumed]()
     if before or shard.generation:  # otherwise the cluster is so new that all its input is owed
         consumed = decode_progress((await log.get(max(before, oldest))).data).consumed
@@ -71,13 +78,10 @@ async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
     return Checkpoint(last, progress, snapshot, owed)
 
 
-def _state_after(entries: list[Entry], checkpoint: bytes, saved_at: int) -> Snapshot:
-    ledger = decode_ledger(checkpoint)
-    for entry in entries:
-        if entry.number > saved_at:
-            ledger = ledger_after(ledger, decode_tick(entry.data).outcome)
-    outcomes = (decode_tick(entry.data).outcome for entry in entries)
-    return Engine.from_ledger(ledger, outcomes).snapshot()
+async def _outcomes(log: Log, first: int, last: int) -> AsyncIterator[list[Outcome]]:
+    for start in range(first, last + 1, _TICKS_AT_ONCE):
+        entries = log.read(start, min(start + _TICKS_AT_ONCE - 1, last))
+        yield [decode_tick(entry.data).outcome async for entry in entries]
 
 
 async def begin(store: Store, shard: Shard, counts: Sequence[int]) -> Checkpoint:
