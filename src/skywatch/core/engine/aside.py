@@ -9,7 +9,7 @@ from skywatch.core.engine.history import chains
 from skywatch.core.engine.late import issue_late, reconsider
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr, pairs
-from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S, Role, Sky
+from skywatch.core.engine.state import NONE, SURE_S, UNKNOWN_AGE_S, Role, Sky
 
 _NEIGHBOURS = 8
 
@@ -41,7 +41,8 @@ def outvote_before(
         elif message.clocked and next_.clocked and outvoting.collides(message, next_):
             outvoting.doubt(aircraft, message, tick.now)
         # A numbered verdict names the open incident, whose alerts would follow it anywhere.
-        late = not message.prompt or (message.dissents and aircraft.incident.began)
+        undated = not message.prompt and message.spread_s >= SURE_S
+        late = undated or (message.dissents and aircraft.incident.began)
         late = late or not _may_go_first(sky, aircraft, message, open_, tick.clocks)
         _answer(sky, slot, line, place, late, tick, work, out)
 
@@ -111,6 +112,9 @@ def _answer(
         verdict.seq, verdict.outvoted = aircraft.next_seq, True
         verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
         chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, tick.now, work.entries[0])
+        if not message.prompt:  # the other spools may yet bear it out
+            message.seq, message.judged = aircraft.next_seq, True
+            reconsider(sky, aircraft, message, tick, work, out)
         aircraft.next_seq += 1
         aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
     message.role = Role.ANSWERED.value

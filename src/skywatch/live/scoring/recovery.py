@@ -49,8 +49,8 @@ _TICKS_AT_ONCE: Final = 300
 async def salvage(store: Store, shard: Shard, last: int) -> Checkpoint:
     """The state after an entry, with every `seq` and incident but no evidence. Runs no tick.
 
-    The engine is told what the last ten minutes' ticks judged, and is owed the last input once more.
-    So it judges the messages that were still waiting, and no others.
+    The engine is told what was judged in the last ten minutes, and is owed the last input once
+    more. So it judges the messages that were still waiting, and no others.
     """
     log = await store.log(shard.log)
     progress = decode_progress((await log.get(last)).data)
