@@ -10,7 +10,7 @@ from skywatch.core.engine.copies import CLAIM, COPY
 from skywatch.core.engine.fingerprint.crowd import Crowd
 from skywatch.core.engine.fingerprint.panel import Scratch
 from skywatch.core.engine.fingerprint.tally import TALLY
-from skywatch.core.engine.history.chains import MOST_ENTRIES, OPENED
+from skywatch.core.engine.history.chains import MOST_ENTRIES
 from skywatch.core.engine.history.pages import CURSOR, ENTRY
 from skywatch.core.engine.outcome import LOST, VERDICT
 from skywatch.core.engine.samples import OUTVOTED, SAMPLE, SAMPLED_COPY
@@ -70,7 +70,6 @@ class Work(NamedTuple):
     open: Array  # those of them that are neither late nor contested
     cursor: Array  # for reading history
     entries: Array
-    opened: Array
     cursors: Array
     heard: Array  # COPY: one message's witnesses
     ranges: Array
@@ -87,7 +86,6 @@ def new_work(messages: int) -> Work:
         np.zeros(messages, np.int32),
         np.zeros(1, CURSOR),
         np.zeros(MOST_ENTRIES, ENTRY),
-        np.zeros(4, OPENED),
         np.zeros(BLOCK, np.int32),
         np.zeros(MAX_COPIES, COPY),
         np.zeros(MAX_RANGES + 1, RANGE),

@@ -21,15 +21,14 @@ from skywatch.core.engine.resuming import take_up
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.samples import Samples, Training
 from skywatch.core.engine.snapshot import Keep, Snapshot
-from skywatch.core.engine.state import MAX_COPIES, SETTLE_S
+from skywatch.core.engine.state import MAX_COPIES
 from skywatch.core.engine.visit import visit
 from skywatch.core.engine.wording import describe
-from skywatch.core.intake.records import BACKLOG, EXCESS, Batch
+from skywatch.core.intake.records import EXCESS, Batch
 from skywatch.core.model.model import ENGINE_VERSION, Model
 
 _LEAST_GROWTH = 64  # messages
 _CROWDED = 32  # open messages of one aircraft, as in a flood
-_MOSTLY = 0.5
 _SHRINK_AFTER_TICKS = 300
 
 
@@ -126,10 +125,7 @@ class Engine:
         roster, done = self._roster, 0
         slots, count = roster.slots_for(receptions["head"]), len(receptions)
         sampled = roster.sky.aircraft["open"][slots[::64]]
-        late = receptions["server_time"][::64] - receptions["lag_s"][::64] < tick.now - SETTLE_S
-        late |= receptions["flags"][::64] & BACKLOG != 0
-        # So that each long list of messages, or each page of history, is fetched once.
-        if sampled.sum() > _CROWDED * len(sampled) or late.sum() > _MOSTLY * len(late):
+        if sampled.sum() > _CROWDED * len(sampled):  # so that each long list is fetched once
             order = np.argsort(slots, kind="stable")
             receptions, slots = receptions.take(order), slots[order]
         while (done := group(roster.sky, receptions, slots, done, tick, self._work)) < count:

@@ -8,7 +8,6 @@ import math
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine import dating, pools
 from skywatch.core.engine.context import BLOCK, Tick, Work
-from skywatch.core.engine.history import chains
 from skywatch.core.engine.identity.matching import match, own_copy, receiver_of
 from skywatch.core.engine.identity.repeats import SURPLUS
 from skywatch.core.engine.ordering import GATHERING_S
@@ -31,7 +30,6 @@ _SLIGHT_S = 0.05  # a message in line with three witnesses needs no visit for le
 def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, work: Work) -> int:
     """Take in receptions from the `first` on. Returns the row at which room or rows ran out."""
     feeds = tick.feeds
-    chains.close_pages(work.opened)
     for row in range(first, len(receptions)):
         if not pools.has_room(sky):
             return row

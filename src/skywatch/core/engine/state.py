@@ -12,7 +12,7 @@ import numpy as np
 from skywatch.base.cache import whole_lines
 from skywatch.base.jit import Array, inner
 from skywatch.core.engine.copies import CLAIM, COPY
-from skywatch.core.engine.history.pages import CURSOR
+from skywatch.core.engine.history.pages import BOOKMARK, CURSOR
 from skywatch.core.engine.track_state import INCIDENT, SHARING, STILL, STRAYS
 
 NONE: Final = -1
@@ -157,6 +157,8 @@ AIRCRAFT = whole_lines(
         ("loose_clock", "i8", 2),
         ("loose_corroborated", "u1", 2),
         ("doubted", "i4", 2),  # the receivers that were last outvoted about it
+        ("bookmark", BOOKMARK),
+        ("pages_begun", "u4"),
         ("generations", "u4"),
         ("late_verdicts", "u4"),
         ("votes", VOTE, 6),

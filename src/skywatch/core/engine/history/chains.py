@@ -27,8 +27,6 @@ _MOST_PAGES: Final = 256  # room for several aircraft on one address
 _MOST_DOUBTFUL_PAGES: Final = 24  # one aircraft's ten minutes, twice over
 MOST_ENTRIES: Final = _MOST_PAGES * paging.MOST_ENTRIES
 
-OPENED = np.dtype([("page", "i4"), ("entries", paging.ENTRY, paging.MOST_ENTRIES)], align=True)
-
 # An entry's `standing`. Each one from CLEAN up stands for one of these resolutions.
 UNDECODED, DECODED, SUSPECT, CLEAN = range(4)
 RESOLUTIONS_KM: Final = np.append(np.round(0.5 * 2.0 ** (np.arange(16) / 2), 2), 100.0)
@@ -64,6 +62,7 @@ def remember(
         index = pools.take(sky.spare_pages)
         paging.start(sky.pages, index, aircraft.cursors, chain, verdict.time)
         sky.pages[index].older, aircraft.pages[chain] = newest, index
+        sky.pages[index].serial = aircraft.pages_begun = aircraft.pages_begun + 1
         trusted = chain != DOUBTFUL and aircraft.corroborated
         _trim(sky, index, now - KEPT_S, _MOST_PAGES if trusted else _MOST_DOUBTFUL_PAGES)
     page = sky.pages[aircraft.pages[chain]]
@@ -84,41 +83,34 @@ def look_up(
     aircraft: Record,
     key: int,
     since: float,
+    every: bool,
     cursors: Array,
-    opened: Array,
     found: Array,
 ) -> int:
-    """Put the judged messages that had these bytes in `found`, and return their count.
+    """Put the judged messages that had these bytes in `found`, and return their count. Unless
+    `every` one is wanted, some may be left out if any is found.
 
     The time of one that was not numbered in its own right is a guess. So it is given no `seq`, and
-    a time by which it had arrived. `opened` keeps the pages last read, since a backlog asks about
-    many messages of each.
+    a time by which it had arrived.
     """
-    count = hits = 0
+    count, bookmark = 0, aircraft.bookmark
     for chain, newest in enumerate(aircraft.pages):
         index = newest
         while index != NONE and pages[index].written >= since:
-            page = pages[index]
+            page, before = pages[index], count
             if paging.may_hold(page, key):
-                held, hits = opened[hits % len(opened)], hits + 1
-                if held.page != index:
-                    paging.read(page, cursors, held.entries)
-                    held.page = index
-                for entry in held.entries[: page.count]:
-                    if entry.key == key and count < len(found):
-                        found[count] = entry
-                        if chain != NUMBERED:
-                            found[count].seq, found[count].time = 0, page.written
-                        count += 1
+                at_once = not every and paging.search_on(
+                    page, key, bookmark, cursors, found[count:]
+                )
+                count += (
+                    1 if at_once else paging.search(page, key, bookmark, cursors, found[count:])
+                )
+                for entry in found[before : count * (chain != NUMBERED)]:
+                    entry.seq, entry.time = 0, page.written
+                if at_once:
+                    return count
             index = page.older
     return count
-
-
-@inner
-def close_pages(opened: Array) -> None:
-    """After any visit, since their rows may then hold other pages."""
-    for held in opened:
-        held.page = NONE
 
 
 @inner

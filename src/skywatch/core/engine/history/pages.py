@@ -22,7 +22,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
 
-_DATA_BYTES: Final = 472
+_DATA_BYTES: Final = 468
 _LONGEST_RECORD: Final = 32
 MOST_ENTRIES: Final = _DATA_BYTES // 3
 FEWEST_ENTRIES: Final = _DATA_BYTES // _LONGEST_RECORD
@@ -37,6 +37,7 @@ PAGE = np.dtype(
         ("most", "u2", 4),
         ("written", "f8"),  # the engine's time at its last record
         ("began", "f8"),  # the time of its first message
+        ("serial", "u4"),  # counts its aircraft's pages
         ("data", "u1", _DATA_BYTES),
     ],
     align=True,
@@ -73,6 +74,10 @@ CURSOR = np.dtype(
 )
 """What the next record is measured from. Writer and reader move theirs alike."""
 
+BOOKMARK = np.dtype([("cursor", CURSOR, (1,)), ("serial", "u4"), ("at", "i4")], align=True)
+"""A few records before the one that was last searched for."""
+
+_BEHIND, _AHEAD = 3, 24  # records
 _BLANK_CURSOR, _BLANK_PAGE = np.zeros(1, CURSOR), np.zeros(1, PAGE)
 _BLANK_PAGE["least"] = 0xFFFF
 _ODD, _TOP, _CONTEXT, _DECIDED = 1, 2, 4, 8
@@ -135,31 +140,71 @@ def write(page: Record, cursor: Record, entry: Record) -> None:
 @inner
 def read(page: Record, cursors: Array, entries: Array) -> None:
     """Fill the first `page.count` entries. `cursors` is scratch space."""
-    cursors[0] = _BLANK_CURSOR[0]
-    cursor, data, at = cursors[0], page.data, 0
+    cursors[0], at = _BLANK_CURSOR[0], 0
     for entry in entries[: page.count]:
-        flags, at = np.int64(data[at]), at + 1
-        odd, step = int(flags & _ODD), int(flags >> 4)
-        if step == _LONG_STEP:
-            step, at = _get(data, at)
-        y_miss, at = _get(data, at)
-        x_miss, at = _get(data, at)
-        _advance(cursor, odd, cursor.tick + step, y_miss, x_miss)
-        cursor.seq = _next_seq(cursor)
-        if flags & _TOP:
-            change, at = _get(data, at)
-            cursor.top += change
-        if flags & _CONTEXT:
-            skipped, at = _get(data, at)
-            cursor.standing, at = _get(data, at)
-            north, at = _get(data, at)
-            east, at = _get(data, at)
-            cursor.seq += skipped
-            cursor.lat, cursor.lon = cursor.lat + north, cursor.lon + east
-        entry.key = cursor.top << 35 | odd << 34 | cursor.y[odd] << 17 | cursor.x[odd]
-        entry.time, entry.seq = cursor.tick / _TICKS_PER_S, cursor.seq
-        entry.lat, entry.lon = cursor.lat, cursor.lon
-        entry.standing, entry.decided = cursor.standing, flags & _DECIDED != 0
+        at = _read_one(page.data, cursors[0], at, entry)
+
+
+@inner
+def search(page: Record, key: int, bookmark: Record, cursors: Array, found: Array) -> int:
+    """Put the entries with this key in `found`, as far as they fit. Returns their count."""
+    cursors[0], at, count, hit = _BLANK_CURSOR[0], 0, 0, 0
+    for place in range(page.count):
+        if count < len(found):
+            at = _read_one(page.data, cursors[0], at, found[count])
+            if found[count].key == key:
+                count, hit = count + 1, place
+    if 0 < count < len(found):
+        bookmark.cursor[0], bookmark.serial, bookmark.at = _BLANK_CURSOR[0], page.serial, 0
+        _skip(page, bookmark, hit - _BEHIND, found[count])
+    return count
+
+
+@inner
+def search_on(page: Record, key: int, bookmark: Record, cursors: Array, found: Array) -> bool:
+    """Look for one entry just after the bookmark, where a late stream's next copy will be."""
+    cursors[0], at = bookmark.cursor[0], int(bookmark.at)
+    for step in range(_AHEAD * (bookmark.serial == page.serial and len(found) > 1)):
+        if at < page.used:
+            at = _read_one(page.data, cursors[0], at, found[0])
+            if found[0].key == key:
+                _skip(page, bookmark, step - _BEHIND, found[1])
+                return True
+    return False
+
+
+@inner
+def _skip(page: Record, bookmark: Record, count: int, entry: Record) -> None:
+    for _ in range(count):
+        bookmark.at = _read_one(page.data, bookmark.cursor[0], int(bookmark.at), entry)
+
+
+@inner
+def _read_one(data: Array, cursor: Record, at: int, entry: Record) -> int:
+    """Returns where the next record begins."""
+    flags, at = np.int64(data[at]), at + 1
+    odd, step = int(flags & _ODD), int(flags >> 4)
+    if step == _LONG_STEP:
+        step, at = _get(data, at)
+    y_miss, at = _get(data, at)
+    x_miss, at = _get(data, at)
+    _advance(cursor, odd, cursor.tick + step, y_miss, x_miss)
+    cursor.seq = _next_seq(cursor)
+    if flags & _TOP:
+        change, at = _get(data, at)
+        cursor.top += change
+    if flags & _CONTEXT:
+        skipped, at = _get(data, at)
+        cursor.standing, at = _get(data, at)
+        north, at = _get(data, at)
+        east, at = _get(data, at)
+        cursor.seq += skipped
+        cursor.lat, cursor.lon = cursor.lat + north, cursor.lon + east
+    entry.key = cursor.top << 35 | odd << 34 | cursor.y[odd] << 17 | cursor.x[odd]
+    entry.time, entry.seq = cursor.tick / _TICKS_PER_S, cursor.seq
+    entry.lat, entry.lon = cursor.lat, cursor.lon
+    entry.standing, entry.decided = cursor.standing, flags & _DECIDED != 0
+    return at
 
 
 @inner

@@ -51,9 +51,10 @@ def match(
             repeats.begin_with_open(register, message, sky.copies)
         else:
             since, found = min(sent, tick.now) - chains.KEPT_S, work.entries[:_MOST_RECALLED]
-            count = chains.look_up(sky.pages, aircraft, key, since, work.cursor, work.opened, found)
+            every = _is_repeated(reception) or aircraft.hovering
+            count = chains.look_up(sky.pages, aircraft, key, since, every, work.cursor, found)
             earlier = _other_counter(register, aircraft, reception) if count else 0
-            plain = not (_is_repeated(reception) or aircraft.hovering or earlier)
+            plain = not (every or earlier)
             if plain and not count:
                 _note_counter(register, aircraft, reception)
                 return NONE, NONE, False
@@ -147,9 +148,10 @@ def _is_copy(
     apart_s = timings.apart_s(message, sky.copies, reception, sent, tick.clocks)
     if apart_s == math.inf:
         return False
-    repeating = tick.now < aircraft.registered_until
-    doubted = not message.corroborated and sent < message.first_seen  # its one copy may be misdated
-    return bool(not repeating or doubted or apart_s < timings.tolerance_s(message, spread_s))
+    held = reception.flags & BACKLOG != 0
+    wary = tick.now < aircraft.registered_until or (held and message.clocked)
+    corrects = not (held or message.corroborated) and sent < message.first_seen  # a misdated copy
+    return bool(not wary or corrects or apart_s < timings.tolerance_s(message, spread_s))
 
 
 @inner

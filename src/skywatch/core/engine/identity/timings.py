@@ -15,6 +15,7 @@ from skywatch.core.model.clocks import arrival_m
 
 _FLIGHT_S = 0.01  # longer than any signal takes
 _AGREED_S = 0.1
+_NEXT_SENDING_S = 0.5
 _VOTERS = 4
 
 
@@ -37,7 +38,7 @@ def apart_s(message: Record, copies: Array, reception: Record, sent: float, cloc
 @inner
 def tolerance_s(message: Record, spread_s: float) -> float:
     """Within which a copy's time fits the message's."""
-    return float(SAME_S + 1.5 * min(spread_s + message.spread_s, 1.0))
+    return float(min(SAME_S + 1.5 * (spread_s + message.spread_s), _NEXT_SENDING_S))
 
 
 @inner
