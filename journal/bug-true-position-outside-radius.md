@@ -4,7 +4,7 @@ Found by an independent test of verdicts: 53 to 56% were outside, by up to 0.6 k
 
 The true position is kept as an offset from the claim. Its radius grew by 300 m/s, while the two parted at 480 m/s. It now grows by the
 claim's speed and an aircraft's, and none of 175 was outside. Keeping the place itself would need no such sum, but would be 0.4 km
-behind in the usual case, where the claim moves with the aircraft. The cost is a radius about 0.5 km larger.
+behind in the usual case, where the claim moves with the aircraft. On paper the radius is about 0.5 km larger.
 
 The radius also failed [from one town](bug-town-clean-130-km-out.md) and among [rounded sites](bug-rounded-sites.md), and now holds there.
 

@@ -1,6 +1,6 @@
 # Errors that aircraft and receivers share
 
-Eleven wrong answers had one cause. A wrong height, a wrong site, or an offset that all of a clock's teachers have was either
+Seven wrong answers had one cause. A wrong height, a wrong site, or an offset that all of a clock's teachers have was either
 left out or added to each range as its own noise. Sixteen ranges and six messages then averaged it away on paper.
 
 ## What each became
