@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
-from skywatch.cluster.config import Config
+from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.node import warm
 from tests.live.delivery.outcomes import change
 from tests.live.gateway.rig import WAIT_S, Rig
@@ -28,7 +28,7 @@ async def opened(monkeypatch):
     async with Rig.running() as rig, async_playwright() as playwright:
         rig.gateways, problems = [await rig.gateway(machine) for machine in "ab"], []
         addresses = tuple(str(gateway.make_url("/")) for gateway in rig.gateways)
-        monkeypatch.setattr(Config, "api_urls", addresses)
+        monkeypatch.setattr(Addresses, "urls", lambda _: addresses)
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
         page = await browser.new_page(base_url=addresses[0])
         page.on("pageerror", lambda error: problems.append(error))
