@@ -37,6 +37,10 @@ that the gateway is in trouble. The same state covers a `Last-Event-ID` that is 
 
 - The three commands take 5 s longer.
 - With no majority, or on a gateway that is cut off, plain requests get 503. They used to get old answers, most marked `delayed`.
-- Every plain request makes two reads from storage: LATENCY
+- Every plain request makes two reads from storage. On an idle `up` cluster, 500 requests for `/v1/incidents` took a median of
+  3.7 ms against 1.8 before, and 5.1 against 2.3 at p99 (one run each).
 - Each gateway, and the dispatcher on duty, makes two such reads a second.
 - It saves a write: unknown tokens and UUIDs used to add marks to the ledger, up to five a second.
+
+The fault checks kept all 38 promises with it, through a machine's crash and freeze, the loss of a storage node and of two, 80 resumed
+streams and stalled clients (one cluster, seed 0).

@@ -16,11 +16,8 @@ OPEN = """
 backlog-fills-wrong-gap
 clean-before-clocks
 delay-not-shown
-evidence-misses-delayed-spoof
-evidence-omits-late-verdicts
 hopping-spoof-never-cleared
 late-spoof-before-incident
-limit-late-after-pause
 lone-frozen-backlog-unjudged
 reused-name-holds-balance
 shared-address-called-wild
