@@ -1,14 +1,11 @@
-# A spoof in a backlog opens no incident, if the aircraft had another up to a minute later
+# A spoof in a backlog opened no incident, if another followed within a minute
 
-Open. Rank 2. Found by an independent check of clients' records.
+Found by an independent check of clients' records. An ingest node was paused while only it heard a spoof of 8 s. After
+37 s of honest flight came another, which was alerted and cleared. The first one's late verdicts were `suspect`, and
+named no incident.
 
-- **Promise:** every well-heard gross spoof has an incident, and a late verdict opens one unless one covers its `time`.
-- **Trigger:** ingest-0 is paused from 35 to 130 s. From 40 to 48 s four aircraft, heard then only by its eight receivers,
-  claim to be 250 km or more away. After 37 s of honest flight they are spoofed again for 3 s, which the other node hears.
-  Those incidents are cleared at 120 s.
-- **Expected:** each aircraft's first episode opens an incident when the backlog is judged.
-- **Got:** each has 13 or 14 late `suspect` verdicts that name no incident, and no alert tells of that episode.
-- **Cause:** `follow` in `core/engine/incidents.py` takes the last incident to cover `_UNSEEN_S`, 60 s, before its
-  `spoofed_from`, even where clean verdicts in between show a separate episode.
-- **Runs:** it showed in each of two runs, for all four aircraft. The control, with no second episode, opened all four.
-- **Script:** `tests/finds/record/late-spoof-before-incident.py`
+An incident was taken to cover the minute before it, in which a spoof may have gone unseen. It now covers no further
+back than 30 s before the last clean verdict, since that much would have closed an earlier one. If the later incident is
+still open, the late verdicts name it: an aircraft has one at a time.
+
+Tests: tests/core/engine/test_late.py.

@@ -90,6 +90,32 @@ def test_a_claim_that_hops_is_alerted_though_it_gives_no_altitude():
     assert kinds(stage.run(), 6) == {"suspect"}
 
 
+@pytest.mark.parametrize(("clocked", "type_code"), [(True, 11), (False, 15)])
+def test_the_incident_of_a_claim_that_hopped_is_cleared_by_the_size_of_its_hops(clocked, type_code):
+    stage = Stage().fly(0, 30, hopping(1), clocked=clocked).fly(30, 80, type_code=type_code)
+    verdicts = stage.run()
+    assert "suspect" not in kinds(verdicts, 30 if clocked else 31)
+    assert stage.incidents[-1].ending == "cleared"
+
+
+def test_aircraft_that_take_turns_on_an_address_at_one_transponders_pace_do_not_hop():
+    stage, places = Stage(), [passing_by(60 * k - 60, 25 * k * k - 40, k) for k in range(3)]
+    for k in range(120):
+        place = places[k % 3](k / 2)
+        stage.send(k / 2, place, place, clocked=False)
+    stage.run()
+    assert not stage.incidents
+
+
+@pytest.mark.xfail(reason="shared-address-hides-spoof", strict=True)
+def test_without_clocks_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address():
+    stage = Stage()
+    for start_s, place in (0.15, passing_by(40, 30)), (0.3, passing_by(-50, -20)):
+        stage.fly(start_s, 60, place, place, clocked=False)
+    stage.fly(20, 60, partial(cruise, north_km=900), clocked=False).run()
+    assert opened(stage)
+
+
 def test_two_feeders_cannot_invent_a_claim_that_hops():
     assert kinds(Stage().fly(0, 30, hopping(1), by=[0, 1]).run()) == {"insufficient_coverage"}
 

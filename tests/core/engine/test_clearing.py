@@ -110,3 +110,17 @@ def test_a_spoof_is_renewed_when_it_grows_again_or_returns_from_silence(spells):
         stage.fly(since, until, out_by(km))
     stage.run()
     assert 0 < (stage.incidents[-1].renewed or 0) - T0 - spells[-1][0] < 6
+
+
+def test_steady_spoofs_of_720_m_are_not_cleared_by_verdicts_that_cannot_see_them():
+    sky = h.Sky(1, 600)
+    sky.add_receivers(20, 300)
+    sky.add_traffic(30, 255)
+    flights = sky.add_traffic(16, 200, age_s=0.0)
+    for flight in flights:
+        bearing = sky.random.uniform(0, math.tau)
+        offset = h.step(0.72 * math.cos(bearing), 0.72 * math.sin(bearing), 60)
+        flight.claim = h.shifted(flight.course, offset)
+    result = h.score(sky)
+    assert len(result.opened()) >= 4
+    assert not result.alerts_of(*flights, state="closed")

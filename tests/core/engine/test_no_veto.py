@@ -79,8 +79,10 @@ ATTACKS = {
 class Baseline:
     def __init__(self, seed):
         self.world = world = World(replace(SCENARIO, seed=seed, world_seed=seed))
-        self.rng = np.random.default_rng(seed)
-        self.liars = self.rng.choice(SCENARIO.receivers, 2, replace=False)
+        rng = np.random.default_rng(seed)
+        self.liars = rng.choice(SCENARIO.receivers, 2, replace=False)
+        sent = world.messages[world.messages["time"] > LIES_FROM]
+        self.lies = {attack: attack(sent, self.liars, rng) for attack in ATTACKS.values()}
         self.batches, self.models = list(world.take_in(world.frames)), []
         pipeline = Pipeline(world.model)
         for batch, now in zip(self.batches, world.times, strict=True):
@@ -101,8 +103,7 @@ class Baseline:
         ]
 
     def attacked(self, attack):
-        sent = self.world.messages
-        frames = attack(sent[sent["time"] > LIES_FROM], self.liars, self.rng)
+        sent, frames = self.world.messages, self.lies[attack]
         frames["id"] = len(self.world.frames) + np.arange(len(frames))
         db = duckdb.connect(config={"threads": 1})
         db.register("sent_rows", table(sent))

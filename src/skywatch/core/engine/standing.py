@@ -27,7 +27,7 @@ _COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what 
 _UNSEEN_DRAG_KM_S = 0.04
 _STRAIN_GAIN = 4.0  # a freeze first looks like a turn, and is up to this many `strain_m` out
 _TRUTH_LASTS_S = 60.0
-_FROZEN_FAR_S = 120.0
+_FASTEST_M_S = 450.0
 _CRAWL_M_S, _CRUISE_HEIGHT_M = 45.0, 6000.0
 
 
@@ -61,6 +61,8 @@ def resolution_km(track: Record, time: float) -> float:
         return by_timing
     if track.in_spot or is_crawling(track) or steady.is_disputed(track, time):
         return math.inf
+    if motion.ground_speed_m_s(track.motion) > _FASTEST_M_S:
+        return math.inf  # it could be dragged far between two tallies
     if track.reason and (track.reason != Reason.FINGERPRINT.value or is_convicted(track, time)):
         return math.inf  # coarse evidence cannot overturn fine
     return float(fingerprint_resolution_km(track.fingerprint, time))
@@ -117,9 +119,8 @@ def is_convicted(track: Record, time: float) -> bool:
 
 @inner
 def is_unlocated(track: Record, time: float) -> bool:
-    """Whether it may be far from its claim, and only the fingerprint can say where."""
-    frozen = track.reason == Reason.FROZEN.value and time - track.onset > _FROZEN_FAR_S
-    far = frozen or track.in_spot or track.misfit_m > 1e3 * _COARSEST_TIMING_KM
+    """Whether it is known to be far from its claim, and only the fingerprint can say where."""
+    far = track.in_spot or track.misfit_m > 1e3 * _COARSEST_TIMING_KM
     return bool(far and is_convicted(track, time) and radius_at(track.truth, time) > 1e4)
 
 
@@ -135,7 +136,8 @@ def truth(track: Record, claim: Record) -> tuple[float, float, float, float]:
     """A suspect's true latitude, longitude and radius in km (NaN if unknown), and its offset."""
     found, finding = track.truth, track.fingerprint.finding
     radius_km = 1e-3 * radius_at(found, claim.time)
-    coarse_km = finding.radius_km if finding.radius_km > 0 else math.nan
+    far = finding.suspect or is_unlocated(track, claim.time)  # or it is located only as a rival
+    coarse_km = finding.radius_km if far and finding.radius_km > 0 else math.nan
     if claim.time - found.time < _TRUTH_LASTS_S and not coarse_km < radius_km:
         lat, lon = to_lat_lon((claim.x + found.dx, claim.y + found.dy, claim.z + found.dz))
         offset_m = math.sqrt(found.dx * found.dx + found.dy * found.dy + found.dz * found.dz)

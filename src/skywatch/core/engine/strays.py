@@ -3,7 +3,7 @@
 | a run of its frames | convicts when |
 | --- | --- |
 | *misplaced*: five clocks put each far from any reading of it | one transmitter sent them all |
-| *wild*: each is out of reach of the last | three receivers hear each, at one height and pace |
+| *wild*: each is out of reach of the last few | three receivers hear each, at one height and pace |
 
 An honest aircraft has a lasting track within seconds, which ends either run.
 """
@@ -13,6 +13,7 @@ from typing import TypeAlias
 
 from skywatch.base.geo import Point, distance_m, moved, to_lat_lon, to_point
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine import kinematics
 from skywatch.core.engine.context import Reason, Tick, Work
 from skywatch.core.engine.grouping import gather
 from skywatch.core.engine.history.pages import cpr_steps
@@ -49,41 +50,63 @@ def weigh(
         return nothing
     if not cpr.has_position(message.body) or message.hurried or message.spread_s >= UNKNOWN_AGE_S:
         return nothing
-    wild = message.third != NONE and message.prompt and _is_wild(strays, message)
+    wild = _is_wild(strays, message) and not kinematics.is_shared(aircraft, claim.time)
     place, radius_m, error_m = _locate(message, copies, tick, work)
     if radius_m < math.inf:
         same = _is_same_transmitter(strays, place, radius_m, claim.time)
+        if error_m < honest.least_error_m(cpr.declared_error_m(message.body)) + 2.0 * radius_m:
+            strays.misplaced.messages *= not same
+            strays.wild.messages = 0
+            return nothing
+        strays.error_m = error_m - radius_m
+        free = not strays.misplaced.messages or _has_lapsed(strays.misplaced, claim.time)
         if error_m < GROSS_M + cpr.declared_error_m(message.body) + 2.0 * radius_m:
             strays.misplaced.messages *= not same
-        elif same or not strays.misplaced.messages or _has_lapsed(strays.misplaced, claim.time):
+        elif same or free:
             strays.x, strays.y, strays.z = place
             _extend(strays.misplaced, claim.time)
             if _has_lasted(strays.misplaced):
                 aircraft.incident.onset = strays.misplaced.since
-                return Reason.TIMING.value, place, radius_m, error_m - radius_m
+                return Reason.TIMING.value, place, radius_m, strays.error_m
     if not wild:
         return nothing
     aircraft.incident.onset = strays.wild.since
-    if radius_m == math.inf:
-        return Reason.WILD.value, _NOWHERE, math.nan, 0.0
-    return Reason.WILD.value, place, radius_m, error_m - radius_m
+    return Reason.WILD.value, place, radius_m if radius_m < math.inf else math.nan, strays.error_m
 
 
 @inner
 def _is_wild(strays: Record, message: Record) -> bool:
-    """Compare it with the last frame of its parity, which takes no decoding."""
+    """Compare it with the last frames of its parity, which takes no decoding.
+
+    Aircraft that share an address take turns, so each is soon back within reach of its own frames.
+    """
     odd, time, run = cpr.is_odd(message.body), message.claim.time, strays.wild
-    last, apart_s = strays.bodies[odd], time - strays.times[odd]
-    strays.bodies[odd], strays.times[odd] = message.body, time
+    last, apart_s = strays.bodies[odd, 0], time - strays.times[odd, 0]
+    hopped, returned = not _is_in_reach(message, last, apart_s), False
+    for place in range(strays.bodies.shape[1] - 1, 0, -1):
+        earlier, earlier_s = strays.bodies[odd, place], time - strays.times[odd, place]
+        returned |= earlier_s < _LAPSES_S and _is_in_reach(message, earlier, earlier_s)
+        strays.bodies[odd, place] = strays.bodies[odd, place - 1]
+        strays.times[odd, place] = strays.times[odd, place - 1]
+    strays.bodies[odd, 0], strays.times[odd, 0] = message.body, time
     climb_m = abs(cpr.altitude_m(message.body) - cpr.altitude_m(last))
-    if not _SAME_PARITY_S < apart_s < _LAPSES_S or climb_m > _CLIMB_M_S * (1.0 + apart_s):
+    paced = _SAME_PARITY_S < apart_s < _LAPSES_S
+    if (hopped and returned) or not paced or climb_m > _CLIMB_M_S * (1.0 + apart_s):
         run.messages = 0
-        return False
-    excused_m = 300.0 + cpr.declared_error_m(message.body) + cpr.declared_error_m(last)
-    reach_m = excused_m + _FASTEST_M_S * (apart_s + 2.0 * message.spread_s)
-    if _STEP_M * cpr_steps(message.body, last) > reach_m:
+    elif hopped and message.third != NONE and message.prompt:
         _extend(run, time)
-    return _has_lasted(run) and not _has_lapsed(run, time)
+        if _has_lapsed(strays.misplaced, time):
+            half_m = 0.5 * _STEP_M * cpr_steps(message.body, last)
+            strays.error_m += (half_m - strays.error_m) / run.messages
+        return _has_lasted(run)
+    return False
+
+
+@inner
+def _is_in_reach(message: Record, earlier: int, apart_s: float) -> bool:
+    excused_m = 300.0 + cpr.declared_error_m(message.body) + cpr.declared_error_m(earlier)
+    reach_m = excused_m + _FASTEST_M_S * (apart_s + 2.0 * message.spread_s)
+    return bool(_STEP_M * cpr_steps(message.body, earlier) < reach_m)
 
 
 @inner

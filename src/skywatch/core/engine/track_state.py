@@ -85,8 +85,9 @@ STRAYS = np.dtype(
         ("wild", _RUN),
         ("misplaced", _RUN),
         *((name, "f8") for name in "xyz"),  # where the last misplaced frame was sent from
-        ("bodies", "i8", 2),  # by parity: the last frame that three receivers heard
-        ("times", "f8", 2),
+        ("error_m", "f8"),  # the latest that was measured, or else half of the usual hop
+        ("bodies", "i8", (2, 4)),  # by parity: the last frames, newest first
+        ("times", "f8", (2, 4)),
     ],
     align=True,
 )

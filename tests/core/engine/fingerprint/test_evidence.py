@@ -321,3 +321,16 @@ def test_a_claim_with_no_altitude_is_judged_at_the_height_that_suits_it_best(km,
     crowd = Crowd(reach_km=410).fly(0, 120, claim=north(km))
     crowd._rows = [(*row[:3], int(row[3]) & ~(0xFFF << 36), *row[4:]) for row in crowd._rows]
     assert kinds(crowd.run(), 20) == {kind}
+
+
+def test_receivers_that_have_learned_nothing_call_nothing_clean():
+    crowd = Crowd(state=RadioState.LEARNING)
+    crowd.model.radios["gain_db"] = np.nan
+    assert kinds(crowd.fly(0, 240).run()) == {"insufficient_coverage"}
+
+
+def test_a_claim_that_outruns_any_airliner_is_not_clean():
+    def fast(t):
+        return near(-15 + 0.6 * t, 0)
+
+    assert "clean" not in kinds(Crowd().fly(0, 90, fast, fast).run())

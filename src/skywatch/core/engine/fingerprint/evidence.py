@@ -65,6 +65,7 @@ FINGERPRINT = np.dtype(
         ("rest_until", "f8"),
         ("finding", FINDING),
         ("heightless", "?"),  # no message of the tally gave an altitude
+        ("untaught", "?"),  # the last tally's hearers had learned nothing
         ("tally", TALLY),
         ("rivals", rivals.RIVALS),
     ],
@@ -160,6 +161,9 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
     hearers = finding.witnesses = seat_hearers(panel, tally, crowd, spans, False)
     if hearers < 2:
         return
+    untaught, state.untaught = state.untaught, _is_untaught(panel[:hearers], crowd)
+    if untaught and not state.untaught:
+        since_s, tally.weight = math.inf, 1.0  # what physics alone made of it is forgotten
     if state.heightless:
         _assume_best_height(tally, hearers, crowd, spans, scratch)
     claim, height_km = claimed(tally)
@@ -181,8 +185,17 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
         lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
         needed = crowd.margin + _MARGIN_PER_COPY * lacking
         needed += _MARGIN_IF_UNEXPLAINED * state.rivals.unexplained
-        if hearers >= 3 and tally.margin > needed:
+        if hearers >= 3 and not state.untaught and tally.margin > needed:
             finding.resolution_km = rivals.ruled_out_km(state.rivals)
+
+
+@inner
+def _is_untaught(hearers: Array, crowd: Crowd) -> bool:
+    """Physics alone guesses at ranges. That can convict a gross spoof, but clears nothing."""
+    taught = 0
+    for witness in hearers:
+        taught += witness.trusted or not math.isnan(crowd.radios[witness.receiver].gain_db)
+    return 2 * taught < len(hearers)
 
 
 @inner

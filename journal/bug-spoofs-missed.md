@@ -1,0 +1,12 @@
+# Some well-heard spoofs are alerted late, or never
+
+Open. Known from the project's own simulations, and from independent ones.
+
+We measured it again in the independent simulator, for aircraft with four hearers. With clocks, 125 of 127 drags and 124
+of 124 freezes were alerted in 30 s, as most traffic was spoofed and four receivers dropped out. Without clocks, 79 of
+85 aircraft that entered 200 km out were alerted in 30 s, and 83 ever.
+
+Nothing was tried here. Lower bars for the fingerprint were [tried before](fingerprint-thresholds.md), and convict
+honest aircraft.
+
+Script: tests/finds/verdicts/spoofs-missed.py.
