@@ -14,13 +14,12 @@ import pytest
 
 OPEN = """
 backlog-fills-wrong-gap
-clean-before-clocks
+clockless-false-clean
 delay-not-shown
-hopping-spoof-never-cleared
-late-spoof-before-incident
 lone-frozen-backlog-unjudged
 reused-name-holds-balance
-shared-address-called-wild
+spoofs-missed
+two-feeders-hide-spoof
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
