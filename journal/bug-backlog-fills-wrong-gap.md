@@ -11,6 +11,5 @@ Open. Rank 2. Found by an independent test of the engine's fixes.
   known sendings, which is at the end of the backlog. `_overlap` in `history/archive/twins.py` will not pair two named rows, so it also fails
   to line up those before them.
 - **Runs:** it showed in each run. It did not with counters, nor when the second connection stayed up.
-- **Tests:** `test_a_frozen_positions_late_repeats_are_not_taken_for_copies` had such a gap, with the same receivers live and in the backlog.
-  It now uses other receivers for the backlog, and its earlier form fails, with 38 late verdicts in place of 10.
+- **Not tried:** the engine would need each sending's level from each receiver to tell which copies are missing. The count of verdicts is right.
 - **Script:** `tests/finds/record/backlog-fills-wrong-gap.py`

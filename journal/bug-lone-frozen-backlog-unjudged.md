@@ -1,12 +1,8 @@
-# A frozen aircraft's repeats in a backlog get no verdicts, if its hearers hear no other aircraft
+# A frozen aircraft's backlog got no verdicts if its hearers heard no other
 
-Open. Rank 2. Found by an independent test of the engine's fixes.
+Found by an independent test of the engine's fixes. With no counters, 29 of 67 messages had one. A repeat in
+a burst was taken for a decoder's echo if the feed's last position had the same address, even when that was the other parity.
 
-- **Promise:** every recorded message gets one verdict, and a repeat on one connection shows two messages.
-- **Trigger:** three receivers with no counter hear one aircraft, which is frozen. Their connections stall for 20 s, and then deliver all.
-- **Expected:** 67 verdicts for the frozen position, as each connection brought 67 messages.
-- **Got:** 29. Every reception is recorded, but no message from the stall has a verdict.
-- **Cause**, from reading: `count` in `core/intake/repeats.py` takes a repeat in a burst for a decoder's echo if the feed's last position
-  had the same address (`next_`), even when that was the other parity. With one aircraft in view it always has.
-- **Runs:** it showed in each run. The control, with four other aircraft in view, passed. A like scene lost verdicts at 4e097ac too.
-- **Script:** `tests/finds/record/lone-frozen-backlog-unjudged.py`
+An echo must now follow the very same bytes. Two true repeats of one parity in a row, with nothing between and no counter, still look like one.
+
+Tests: tests/core/intake/test_repeats.py.

@@ -16,7 +16,6 @@ OPEN = """
 backlog-fills-wrong-gap
 clockless-false-clean
 delay-not-shown
-lone-frozen-backlog-unjudged
 reused-name-holds-balance
 spoofs-missed
 two-feeders-hide-spoof

@@ -113,10 +113,17 @@ def test_copies_up_to_ten_minutes_late_get_no_verdict_of_their_own(end_s, path, 
     assert bodies(verdicts) == sent and not late(verdicts)
 
 
-def test_a_frozen_positions_late_repeats_are_not_taken_for_copies():
-    others = range(3, 8)
-    stage = Stage().fly(0, 30, frozen, frozen, others).fly(35, 60, frozen, frozen, others)
-    verdicts = hold(stage, 20, 40, 50, frozen, frozen).run()
+@pytest.mark.parametrize("live", [range(8), range(3, 8)], ids=["the same receivers", "others"])
+def test_a_frozen_positions_late_repeats_are_not_taken_for_copies(live):
+    stage = Stage().fly(0, 60, frozen, frozen)
+    heard, stage._rows = stage._rows, []
+    for _, seen, clock, body, _, receiver, *_ in heard:
+        time, t = seen - 0.01, round(seen - T0, 1)
+        if receiver in live and not 30 <= t < 35:
+            stage.hear(time, body, receiver, clock)
+        if receiver < 3 and 20 <= t < 40:
+            stage.hear(time, body, receiver, clock, late_s=50 - t, flags=BACKLOG)
+    verdicts = stage.run()
     assert [round(v["time"] - T0, 1) for v in late(verdicts)] == np.arange(30, 35, 0.5).tolist()
 
 
@@ -191,3 +198,32 @@ def test_a_late_verdict_with_no_position_goes_where_its_aircraft_is():
     (row,) = rows[rows["late"]]
     assert np.isnan(row["lat"])
     assert (row["route_lat"], row["route_lon"]) == pytest.approx(distant(10), abs=0.01)
+
+
+@pytest.mark.xfail(reason="spoof-in-spools-unseen", strict=True)
+def test_a_jump_whose_late_verdicts_all_precede_its_third_spool_opens_an_incident():
+    stage = Stage().fly(0, 10).fly(45, 100)
+    for receiver in range(8):
+        hold(stage, 10, 30, 50 + 1.5 * receiver, FAR, by=[receiver])
+    stage.run()
+    assert stage.incidents
+
+
+@pytest.mark.xfail(reason="late-though-newest", strict=True)
+def test_a_lone_message_that_steps_back_is_not_late_while_no_later_one_has_a_seq():
+    stage = Stage().fly(0, 10)
+    stage.send(10, cruise(9), cruise(10), [3], clocked=False, alt_m=10_020)
+    assert not late(stage.run())
+
+
+@pytest.mark.xfail(reason="separate-delays-are-late", strict=True)
+def test_few_messages_are_late_when_each_copy_is_delayed_separately():
+    stage, rng = Stage(), np.random.default_rng(0)
+    stage.model.radios[["delay_s", "delay_spread_s"]] = 0.75, 0.43
+    for t, head in product(np.arange(0, 60, 0.5), range(20)):
+        for receiver in rng.choice(8, rng.integers(1, 4), replace=False):
+            how = {"late_s": rng.uniform(0, 1.5), "clocked": False, "head": 0x8D4CA000 + head}
+            stage.send(t, cruise(t), cruise(t), [receiver], **how)
+    stage._rows = [(*row[:2], 0, *row[3:]) for row in stage._rows]
+    verdicts = stage.run()
+    assert len(late(verdicts)) <= 0.005 * len(first(verdicts))

@@ -132,3 +132,11 @@ def test_a_further_copy_of_a_closed_message_opens_nothing():
     for _, batch in Stage().fly(0, 10, connection=1).batches():
         engine.tick(batch, stage.model, T0 + 30, T0 + 30)
         assert not engine.unsettled
+
+
+@pytest.mark.xfail(reason="verdict-names-other-message", strict=True)
+def test_a_first_repeat_from_another_receiver_is_not_named_with_the_sending_before():
+    stage = Stage().fly(0, 10, clocked=False)
+    for receiver, t in enumerate((10, 10.9)):
+        stage.send(t, cruise(10), cruise(t), [receiver], odd=0, clocked=False)
+    assert {len(v["receptions"]) for v in without_counters(stage).run()[20:]} == {1}

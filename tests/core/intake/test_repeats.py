@@ -37,3 +37,9 @@ def test_frames_that_are_sent_again_on_a_new_connection_keep_their_turns(counted
 def test_merged_radios_with_no_counters_soon_stop_counting():
     sent = [(step, address, step) for step in range(100) for address in (1, 2, 1, 2)]
     assert set(turns(sent, counted=False)[100:]) == {1}
+
+
+def test_a_lone_aircrafts_repeats_in_a_burst_are_no_echoes():
+    odd = 1 << 34
+    sent = [(step / 2, 1, 7 + odd * (step % 2)) for step in range(6)]
+    assert turns(sent, START + 30, counted=False) == [1, 1, 2, 2, 3, 3]

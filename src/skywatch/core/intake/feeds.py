@@ -22,6 +22,7 @@ FEED = np.dtype(
         ("quarantine", QUARANTINE),
         ("connected", "f8"),  # 0 in a recording
         ("connections", "u2"),
+        ("last_body", "i8"),  # of its last position
         ("doubling", "f4"),  # see repeats.py
         ("live", "f8"),  # the time of its last frame that was not a backlog
         ("likeness", LIKENESS),

@@ -37,6 +37,7 @@ def count(last: Record, feed: Record, body: int, time: float, reading_s: float, 
 
     Returns the flags for its turn, and HEARSAY if it only echoes the last.
     """
+    next_, feed.last_body = next_ and body == feed.last_body, body
     turn, doubled, echo = 1, False, False
     if body == last.body:
         waited_s, step_s = time - last.time, reading_s - last.reading_s
