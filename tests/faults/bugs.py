@@ -162,6 +162,13 @@ BUGS = {
         "share.late, share.lost)",
         'share.late, share.lost if self._since else b"")',
     ),
+    "lost is not told of a backlog": Bug(
+        "lost follows a backlog",
+        "crash-two-replicas",
+        "core/engine/visit.py",
+        "    aircraft.lost = False\n",
+        "    aircraft.lost = issued > aircraft.last_heard + 10\n",
+    ),
     "aircraft are given up early": Bug(
         "lost is deserved",
         "crash-scorer",

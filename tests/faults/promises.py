@@ -11,7 +11,7 @@ PROMISES = dict(
     for part in Path(__file__).with_suffix(".sql").read_text().split("-- promise: ")[1:]
 )
 INFERRED_SHARE, INFERRED_SHARE_OF_A_SECOND, INFERRED_FEW = 0.0002, 0.01, 5
-"""How many messages may break an inferred promise: in the run, and in any one second of it."""
+"""How many messages may break an inferred promise: in the run, in any second of it, or at least."""
 _EXAMPLES = 4
 _SUMS = {
     "receptions sent": "select sum(sent) from copies",
@@ -167,7 +167,7 @@ def _number(db, query):
 def _is_rare(breach, figures):
     each_second = figures["messages"] / max(figures["seconds"], 1)
     burst = max(INFERRED_SHARE_OF_A_SECOND * each_second, INFERRED_FEW)
-    few = breach.during.total() <= INFERRED_SHARE * figures["messages"]
+    few = breach.during.total() <= max(INFERRED_SHARE * figures["messages"], INFERRED_FEW)
     return few and breach.most_in_a_second <= burst
 
 

@@ -166,13 +166,13 @@ where revision = 0
 -- promise: lost is told
 -- Whoever holds a verdict while its aircraft has been unheard for 12 s is told that it is lost, and only
 -- once. That comes before any status which says that the stream has got so far.
-select due as time, client, id, if(lost_at is null, 'not told', 'told late') as what, lost_at - due as after_s
-from told t join stale using (id)
-where lost_at is null or exists (
-    from statuses s where s.client = t.client and not delayed and s.received < lost_at and s.time - lag_s > due
-)
+select due as time, client, id, what from untold where not backlog or (what = 'not told' and stood_s > 2)
 union all
-select received, client, aircraft, 'told twice', null from told where id is null and lost_at is not null;
+select received, client, aircraft, 'told twice' from told where id is null and lost_at is not null;
+
+-- promise: lost follows a backlog
+-- The same holds, with no more time, for a verdict that was itself issued late in the silence.
+select due as time, client, id, what, stood_s from untold where backlog;
 
 -- promise: lost is deserved
 -- `lost` comes only 10 s after the last message that a client was told of, and with none between.

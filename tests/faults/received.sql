@@ -50,7 +50,9 @@ standing as (
     select id, aircraft, issued, lead(issued, 1, 'inf') over (partition by aircraft order by seq) as replaced
     from numbered where not outvoted
 )
-select id, since, greatest(since + 12, issued) as due from silences join standing using (aircraft)
+select id, since, greatest(since + 12, issued) as due, issued > since + 9 as backlog,
+    least(until, replaced) - issued as stood_s
+from silences join standing using (aircraft)
 where due < least(until, replaced)
     and exists (from statuses where not delayed and time between since + 12 and least(until, replaced));
 
@@ -75,6 +77,12 @@ from (
     union all select client, aircraft, turn, received, null from lost where mine(unhex(aircraft))
 )
 where aircraft not in (from flooded);
+
+create view untold as
+select *, if(lost_at is null, 'not told', 'told late') as what from told t join stale using (id)
+where lost_at is null or exists (
+    from statuses s where s.client = t.client and not delayed and s.received < lost_at and s.time - lag_s > due
+);
 
 create table incidents as
 select incident, aircraft, min(issued) as issued, arg_min(verdict_id, issued) as verdict_id from alerts

@@ -142,6 +142,8 @@ def run_locally(
     inputs = write_inputs(folder, scenario)
     for name in UPGRADES.keys() & faults:
         check_out(folder, RELEASES[name])
+        with Cluster.up(folder / "rehearsal", *inputs):
+            pass  # which compiles this release beforehand, as the runbook says to
     with _cluster_for(faults, folder / "cluster", *inputs) as cluster:
         nemesis = Nemesis(cluster, folder, random.Random(scenario.seed))
         with load(folder, scenario, cluster, crowd), _weighing(folder, cluster):
