@@ -140,3 +140,12 @@ def test_a_first_repeat_from_another_receiver_is_not_named_with_the_sending_befo
     for receiver, t in enumerate((10, 10.9)):
         stage.send(t, cruise(10), cruise(t), [receiver], odd=0, clocked=False)
     assert {len(v["receptions"]) for v in without_counters(stage).run()[20:]} == {1}
+
+
+def test_a_copy_that_was_named_with_the_sending_before_is_not_named_again_by_its_twin():
+    stage = Stage().fly(0, 10, clocked=False)
+    sendings = (10, [0], {}), (10.9, [1], {}), (10.9, [0], {"late_s": 0.15})
+    for t, by, how in (*sendings, (10.9, [1], {"late_s": 0.16, "connection": 1})):
+        stage.send(t, cruise(10), cruise(t), by, odd=0, clocked=False, **how)
+    named = [id_ for v in without_counters(stage).run()[20:] for id_ in v["receptions"]]
+    assert named == [160, 161, 162]

@@ -26,6 +26,7 @@ from skywatch.core.intake.repeats import SAME_S
 SURPLUS: Final = -2
 """In place of a message: the copy's message is closed, or it cannot be told which that is."""
 
+_NEWEST: Final = 8
 _SIGMAS: Final = 5.0
 _REACH: Final = int(SETTLE_S * MOMENTS_PER_S)
 
@@ -88,7 +89,8 @@ def assign(
                 and abs(moment / MOMENTS_PER_S - sent) < SAME_S
             ):
                 registers.note_fitted(register, source)
-            return index if source != NONE else SURPLUS, NONE  # an echo may seem nearer another
+            doubled = source == NONE or _has_twin(aircraft, sky, reception)  # or it is an echo
+            return SURPLUS if doubled else index, NONE
         if heard <= known and _dates_an_undated(register, source, sent, doubt_s):
             return SURPLUS, NONE
         again = heard > 1 or reception.flags >= TURN
@@ -151,6 +153,26 @@ def _nearest(
         return int(best) if fits else SURPLUS, int(message.moment), 0
     clashes = registers.nearest(brought, first, own_moment, 1) != NONE
     return SURPLUS, moment, -2 if clashes else trust
+
+
+@inner
+def _has_twin(aircraft: Record, sky: Sky, reception: Record) -> bool:
+    """With no counter, whether another connection's copy of it has just joined a message."""
+    index, heard = (
+        NONE if reception.clock else aircraft.newest,
+        reception.server_time - reception.lag_s,
+    )
+    for _ in range(_NEWEST):
+        if index != NONE:
+            message = sky.messages[index]
+            equal = message.body == np.int64(reception.body)
+            for copy in sky.copies[message.copies : message.copies + message.count * equal]:
+                alike = (copy.receiver, copy.signal) == (reception.receiver, reception.signal)
+                other = copy.connection != reception.connection and copy.id != NONE
+                if alike and other and abs(copy.heard - heard) < SAME_S:
+                    return True
+            index = message.older
+    return False
 
 
 @inner
