@@ -3,9 +3,16 @@
 The skies come from a generator that uses none of Skywatch's code, and go through `skywatch score`.
 """
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from skywatch.core.model.model import Model
+from skywatch.core.model.sites import make_sites
+from skywatch.offline.pipeline import Pipeline
+from skywatch.testbed.simulator.scenario import SCENARIOS
+from skywatch.testbed.simulator.simulation import Simulation
 from tests.finds.verdicts import harness as h
 
 
@@ -172,3 +179,16 @@ def test_aircraft_that_are_spoofed_from_the_start_are_not_taken_for_wrong_sites(
     late = [row for row in h.score(sky).of(*honest) if row["t"] > 70]
     assert len(h.clean(late)) > 0.9 * len(late)
     assert np.median([row["resolution_km"] for row in h.clean(late)]) < 1.0
+
+
+def test_clocks_that_warm_air_has_bent_convict_no_distant_aircraft():
+    simulation = Simulation(
+        replace(SCENARIOS["warm-city"], seed=1000, world_seed=1000, other_frames=0.5)
+    )
+    pipeline = Pipeline(Model.blank(make_sites(*simulation.listed)))
+    outcomes = pipeline.run(second.frames for second in simulation)
+    opened = [each for o in outcomes for each in o.incidents if each.state == "opened"]
+    assert len(opened) > 20
+    for change in opened:
+        episodes = [e for e in simulation.episodes if e.aircraft == int(change.aircraft, 16)]
+        assert any(e.onset < change.time < e.end + 30 for e in episodes), change

@@ -88,7 +88,10 @@ def test_the_last_release_s_model_logs_and_saved_model_are_read(tmp_path):
     sites, cells = read_cells(versions[CELLS])
     clocks, radios = read_calibration(versions[CALIBRATION])
     as_that_release_read_them = 1474073419, 4073768691
-    assert (zlib.crc32(clocks), zlib.crc32(cells.coverage)) == as_that_release_read_them
+    layout = versions[CALIBRATION].arrays["clocks"].dtype
+    in_that_layout = clocks[list(layout.names)].astype(layout)
+    assert (zlib.crc32(in_that_layout), zlib.crc32(cells.coverage)) == as_that_release_read_them
+    assert clocks.dtype == CLOCK and (clocks["strangers"] == -1).all()
     saved = Model.load(folder / "model")
     assert saved.sites.ids == sites.ids
     assert np.nanmedian(np.abs(saved.radios["gain_db"] - radios["gain_db"])) < 3

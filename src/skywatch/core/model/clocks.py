@@ -56,6 +56,9 @@ _REASONS = {
 
 _SAMPLED_WHOLLY = 8000  # receivers
 
+UNTRIED_SITE_M = 2000.0
+"""One sigma, of a site that no traffic has confirmed."""
+
 SECTORS = 32
 BEARINGS = np.array([sin_cos(360.0 * sector / SECTORS) for sector in range(SECTORS)])
 """East and north of the middle of each sector of the compass."""

@@ -2,7 +2,7 @@
 
 The calibration log holds clocks, radios and zones, and names an entry of the cells log, which holds
 the sites and the cells. A part that another release lacked, or laid out differently, is read as
-never learned.
+never learned, but for the clocks of engines 1 and 2.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.cells import Cells, blank_cells
-from skywatch.core.model.clocks import CLOCK, unknown_clocks
+from skywatch.core.model.clocks import CLOCK, UNTRIED_SITE_M, ClockState, unknown_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, unknown_radios
 from skywatch.core.model.sites import Sites
@@ -23,6 +23,7 @@ from skywatch.history.models.source import Source
 from skywatch.history.models.versions import Version, Versions
 
 _DUE_POLL_S: Final = 0.1
+_EARLIER_FIT_M: Final = 280.0  # the vaguest site that was ever adopted, each way
 
 
 class Saved(NamedTuple):
@@ -83,9 +84,24 @@ def read_cells(version: Version) -> tuple[Sites, Cells]:
 def read_calibration(version: Version) -> tuple[Array, Array]:
     clocks, radios = version.arrays["clocks"], version.arrays["radios"]
     return (
-        clocks if clocks.dtype == CLOCK else unknown_clocks(len(clocks)),
+        clocks if clocks.dtype == CLOCK else _earlier_clocks(clocks),
         radios if radios.dtype == RADIO else unknown_radios(len(radios)),
     )
+
+
+def _earlier_clocks(earlier: Array) -> Array:
+    """Engines 1 and 2 did not note how a clock had been tried, so it counts as tried nowhere."""
+    clocks = unknown_clocks(len(earlier))
+    names = earlier.dtype.names or ()
+    if not {"island", "island_s"} <= set(names) <= set(CLOCK.names or ()):
+        return clocks
+    for name in names:
+        clocks[name] = earlier[name]
+    clocks["untried"], clocks["strangers"] = np.iinfo(np.uint32).max, -1
+    clocks["unseen_m"] = UNTRIED_SITE_M
+    clocks["fitted"] = clocks["state"] == ClockState.RELOCATED
+    clocks["site_m"] = _EARLIER_FIT_M * clocks["fitted"]
+    return clocks
 
 
 def _read_zones(version: Version) -> Array:

@@ -14,6 +14,7 @@ _BACKED_S = 60.0
 _TOLD_APART_M, _TOLD_APART_GAPS = 3000.0, 10.0
 _SURE_M, _FAIRLY_SURE_M = 450.0, 900.0
 _BEYOND_SEAM = 2.0
+_LEAST_GAP_M = 250.0  # warm air bends a city's clocks by less, in the pattern of a far offset
 _WRONG_SITE_M = 3000.0  # can pass unnoticed where receivers stand in a chain
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
 
@@ -111,6 +112,8 @@ def _convicts(
         return bool(without_any or misfit.is_wide(run))
     if grounds == Grounds.LEAP.value and not run.sudden:
         return misfit.has_lasted(run, grounds, shared)
+    if run.peak_m < _LEAST_GAP_M:
+        return False
     backers, others = window.sides(track.window)
     contested = backers > 0 and misfit.is_gross(run) and (run.sudden or not located)
     if not misfit.has_lasted(run, grounds, shared or contested):

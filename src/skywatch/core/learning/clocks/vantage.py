@@ -17,7 +17,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.model.clocks import BEARINGS, SECTORS, peer_bit
+from skywatch.core.model.clocks import BEARINGS, SECTORS, UNTRIED_SITE_M, peer_bit
 
 VANTAGE = np.dtype(
     [
@@ -43,7 +43,6 @@ _USUAL_MISFIT_M: Final = 250.0  # beyond which an offset is already showing
 _MISFIT_GAIN: Final = 2.0
 _WORST_MISFIT: Final = 4.0  # times the mean variance, so that a few spoofed aircraft count little
 _MOST_HIDDEN_M: Final = 1e6
-_UNTRIED_SITE_M: Final = 2000.0  # one sigma
 _LEAST_NOISE_M: Final = 50.0
 
 
@@ -105,7 +104,7 @@ def describe(vantage: Record, noise_m: float, clock: Record) -> None:
     unnoticed_m += _MISFIT_GAIN * max(math.sqrt(vantage.misfit_m2) - _USUAL_MISFIT_M, 0.0)
     spread = _least_spread(vantage.ee, vantage.en, vantage.nn)
     clock.hidden_m = min(unnoticed_m / spread, _MOST_HIDDEN_M)
-    clock.unseen_m = min(max(noise_m, _LEAST_NOISE_M) / _width(clock.untried), _UNTRIED_SITE_M)
+    clock.unseen_m = min(max(noise_m, _LEAST_NOISE_M) / _width(clock.untried), UNTRIED_SITE_M)
 
 
 @inner
