@@ -5,7 +5,7 @@ So their log-likelihood ratios add up along the track. Fading lasts minutes, and
 only as much as it is new.
 
 A sum over minutes says where the claim was, and a drag-off may have taken it far since. So each
-rival also has a mean over the last half minute, which must agree.
+rival also has a mean over the last 45 s, which must agree.
 """
 
 import math
@@ -35,7 +35,7 @@ CLAIM: Final = 0
 _AMONG_HEARERS: Final = len(_OFFSETS_KM)
 _BEFORE_JUMP: Final = _AMONG_HEARERS + 1
 
-_MEMORY_S, _RECENT_S = 240.0, 30.0
+_MEMORY_S, _RECENT_S = 240.0, 45.0
 _DRAGGED_KM: Final = 75.0  # the inner ring, and a drag-off that recent tallies may have missed
 _BLOCKED: Final = 3  # a cell with this grade of sight or less is hidden by terrain
 _BEHIND_HILLS_KM: Final = 300.0
@@ -52,7 +52,7 @@ _MARGIN_PER_WEIGHT: Final = 1.5
 """The model's own errors last too, so a slight lead does not become a large one by lasting."""
 _RECENT_MIDDLE, _RECENT_DRAGGED, _RECENT_INNER = 1.5, 1.0, 3.0
 _LUCKIEST_TALLY: Final = 6.0
-_INNER_REFUTES: Final = -2.0
+_RECENT_INNER_REFUTES: Final = -1.0
 _OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
 _CONVICTS, _CONVICTS_PER_WEIGHT = 7.5, 0.6
@@ -221,12 +221,12 @@ def ruled_out_km(rivals: Record) -> float:
     """
     if rivals.support <= 0 or _jump_km(rivals) > LONG_JUMP_KM:
         return math.inf
-    inner = _margin_over(rivals.ratio, _INNER)
-    slight = margin(rivals) < _MARGIN_PER_WEIGHT * rivals.weight or inner < _INNER_REFUTES
-    if slight or _margin_over(rivals.recent, _MIDDLE) < _RECENT_MIDDLE:
+    inner, lately = _margin_over(rivals.ratio, _INNER), _margin_over(rivals.recent, _INNER)
+    refuted = lately < _RECENT_INNER_REFUTES
+    slight = margin(rivals) < _MARGIN_PER_WEIGHT * rivals.weight
+    if slight or refuted or _margin_over(rivals.recent, _MIDDLE) < _RECENT_MIDDLE:
         return math.inf
     finer = inner > _INNER_MARGIN and not _jump_km(rivals)
-    lately = _margin_over(rivals.recent, _INNER)
     if not finer or lately < _RECENT_DRAGGED:
         return _RING_KM[_MIDDLE]
     return _RING_KM[_INNER] if lately > _RECENT_INNER else _DRAGGED_KM
