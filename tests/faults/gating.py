@@ -6,7 +6,7 @@ from tests.faults.promises import PROMISES
 
 _UNSURE = {
     **{name: "faults-not-in-ci: a busy host breaks it" for name in PROMISES if "(speed)" in name},
-    "lost follows a backlog": "lost-check-loosened: only some runs show lost-wrong-or-missing",
+    "lost follows a backlog": "lost-waits-for-settling: only some runs show it",
 }
 
 

@@ -366,7 +366,7 @@ group by id having count(distinct content) > 1;
 -- `replay` agrees with itself, and with what operators were sent.
 select null::double as time, what, errors from replays where mine(what) and (code != 0 or given != asked)
 union all
-select issued, id, 'not what was sent' from replayed join verdicts on id = v.id where hash(v) != content;
+select issued, id, 'not what was sent' from replayed join verdicts on id = v.id where content_of(v) != content;
 
 -- promise: no majority, no pretence
 -- With no majority, nothing new is judged, and clients are told.

@@ -22,7 +22,7 @@ _DELIVERIES = f"""
         v.after_seq, parse_filename(filename) like 'late-%' as late,
         v.verdict, v.resolution_km, v.time as dated, v.issued, v.lat, v.lon, v.model, v.incident,
         v.true_lat as put_lat, v.true_lon as put_lon, v.outvoted is true as outvoted,
-        v.receptions, hash(unhex(v.frame)) as bytes, hash(v) as content,
+        v.receptions, hash(unhex(v.frame)) as bytes, content_of(v) as content,
         slice_of(unhex(v.aircraft)) as slice
     from (
         select * exclude (data), unnest(data) as v, generate_subscripts(data, 1) as place
@@ -96,6 +96,8 @@ def _connect(folder):
         set variable slices = {slices};
         set variable slice = 0;
         create macro slice_of(key) as hash(key) % {slices};
+        -- The first release had no `outvoted`, which means the same as false.
+        create macro content_of(v) as hash(struct_update(v, outvoted := v.outvoted is true));
         create macro mine(key) as slice_of(key) = getvariable('slice');
     """)
     _add_deliveries(db, scratch / f"deliveries-in-{slices}")
