@@ -227,3 +227,13 @@ def test_few_messages_are_late_when_each_copy_is_delayed_separately():
     stage._rows = [(*row[:2], 0, *row[3:]) for row in stage._rows]
     verdicts = stage.run()
     assert len(late(verdicts)) <= 0.005 * len(first(verdicts))
+
+
+def test_a_verdict_on_what_a_node_held_for_over_ten_seconds_is_followed_by_lost_at_once():
+    stage, engine = Stage().fly(0, 5), Engine()
+    held = joined(batch for _, batch in stage.batches())
+    outcomes = [engine.tick(held, stage.model, T0 + 30, T0 + 30)[0]]
+    for now in T0 + 30 + np.arange(1, 40) / 10:
+        outcomes.append(engine.tick(joined([]), stage.model, now, now)[0])
+    (lost,) = (o.issued for o in outcomes if len(o.lost))
+    assert lost == max(o.issued for o in outcomes if (o.verdicts["revision"] == 0).any())

@@ -23,17 +23,24 @@ _TRACKS_KEPT_S = 180.0
 
 
 @inner
-def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
-    """For an aircraft with no message in line. Returns when it is next due, or GONE."""
-    aircraft, tracks, address = sky.aircraft[slot], sky.tracks[slot], sky.addresses[slot]
+def tell_lost(sky: Sky, slot: int, now: float, out: Output) -> float:
+    """For an aircraft with no message waiting. Returns when it will be lost, unless it is."""
+    aircraft = sky.aircraft[slot]
     if not aircraft.lost:
         if now < aircraft.last_heard + LOST_S:
             return float(aircraft.last_heard + LOST_S)
         aircraft.lost = True
         lost, route = out.lost[out.counts[0].lost], aircraft.route
         out.counts[0].lost += 1
-        lost.aircraft, lost.route_lat, lost.route_lon = address, route.lat, route.lon
+        lost.aircraft, lost.route_lat, lost.route_lon = sky.addresses[slot], route.lat, route.lon
         lost.route_true_lat, lost.route_true_lon = route.true_lat, route.true_lon
+    return math.inf
+
+
+@inner
+def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
+    """For a lost aircraft with no message in line. Returns when it is next due, or GONE."""
+    aircraft, tracks, address = sky.aircraft[slot], sky.tracks[slot], sky.addresses[slot]
     if tracks[0].generation or tracks[1].generation:
         if now < aircraft.last_heard + _TRACKS_KEPT_S:
             return float(aircraft.last_heard + _TRACKS_KEPT_S)

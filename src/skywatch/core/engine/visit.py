@@ -79,7 +79,11 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     if not all_in_line:
         due = min(due, aside.answer_overdue(sky, slot, line, tick, work, out))
     _close(sky, sky.aircraft[slot], line)
-    return due if count else min(due, silence.mind(sky, slot, tick.now, work, out))
+    if not waiting:
+        due = min(due, silence.tell_lost(sky, slot, tick.now, out))
+    if count or not sky.aircraft[slot].lost:
+        return due
+    return min(due, silence.mind(sky, slot, tick.now, work, out))
 
 
 @inner
