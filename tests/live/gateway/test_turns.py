@@ -84,6 +84,7 @@ async def test_a_slow_writer_is_asked_once_and_its_log_is_left_alone(rig, monkey
                 queries.append(message)
                 await asyncio.sleep(1.2)
             await reply(self, message)
+            await asyncio.sleep(0.02)  # a link keeps its order, which the fake bus does not
 
     monkeypatch.setattr(Publisher, "_reply", choked)
     after = await shard.say([verdict(1, WEST)]) - 1
