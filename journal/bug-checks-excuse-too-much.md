@@ -30,6 +30,10 @@ exactly. The half by true position stays, against a crowd that is wrong througho
 were just inside 0.02%, hence the floor of five.
 
 **Limits.** The 5% is counted in each slice of the aircraft, rounded up. Jumps of 2 to 5 km are [measured offline](../docs/detection.md).
-The whole of `bugs` has not been rerun on these checks.
+Of the planted bugs, only "cut-off nodes keep their feeders" was run on these checks, and it was caught.
+
+Its run with no bug still broke "most get a seq": 23 of 15,597 in one slice, 0.15%. Nearly all were in the cluster's first 10 s and
+had one or two copies, and most were outvoted. A run with one fault has under 20 s without one, so the start weighs heavily. The
+check stays as it is, and `bugs` will call that promise's bug unproven when this happens in its own run.
 
 **Tests.** tests/faults/promises.sql. tests/faults/test_faults.py spoils a real record in 16 ways, and each must break its promise.

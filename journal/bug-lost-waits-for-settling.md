@@ -3,7 +3,8 @@
 **Open.** Found by the fault rig, once ["lost is told" had no grace](bug-lost-check-loosened.md).
 
 **How it showed.** After two replicas had crashed, a client was sent a verdict on a message 26 s old, with no `lost` behind
-it. It stood for 1.2 s under `delayed: false`, until the aircraft's next verdict. One record in ten showed it, once.
+it. It stood for 1.2 s under `delayed: false`, until the aircraft's next verdict. One record in ten showed it, once. An eleventh,
+of a cut on the medium world, had two whose `lost` came late.
 
 **Cause.** The last line of `_visit` in core/engine/visit.py minds an aircraft's silence only when it has no open message. A
 message stays open after its verdict, for late copies. A live one settles long before 10 s have passed. One from a backlog
