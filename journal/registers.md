@@ -60,3 +60,9 @@ copy was 1,100 to 1,600 ns both before and after, on a busy machine. Nothing was
 `test_a_frozen_positions_late_repeats_are_not_taken_for_copies` sent each receiver's copy twice on one connection, with two different
 counters, since the stage draws new timing noise for each call. No radio does that, and by the interface it shows two messages. The test now sends
 the same counter both times, and asserts the same ten late verdicts, both for the same receivers and for others.
+
+## On a cluster
+
+Four runs of four minutes under random faults, with 30% of receivers without a counter and a fifth of the aircraft repeating, had about 116,000 messages
+each. None was short of a verdict or had one too many. Each had 2 to 7 verdicts that [named another sending's copy](bug-verdict-names-other-message.md); the
+last run had 2. The second had 2 messages out of order, both of them such verdicts, and the third had 4 receptions [named twice](bug-reception-in-two-verdicts.md).

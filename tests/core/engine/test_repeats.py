@@ -8,7 +8,7 @@ import pytest
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.identity import marks
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, HEARSAY
+from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG
 from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, first, late
 
 UNDATED = {"flags": BACKLOG, "clocked": False}
@@ -149,3 +149,24 @@ def test_a_copy_that_was_named_with_the_sending_before_is_not_named_again_by_its
         stage.send(t, cruise(10), cruise(t), by, odd=0, clocked=False, **how)
     named = [id_ for v in without_counters(stage).run()[20:] for id_ in v["receptions"]]
     assert named == [160, 161, 162]
+
+
+@pytest.mark.parametrize(
+    ("hearers", "flags"),
+    [([0, 5], YOUNG), ([5, 6], 0)],
+    ids=["the same counter", "others' counters"],
+)
+def test_an_aircraft_that_freezes_as_an_outage_begins_gets_its_first_verdicts_after_it(
+    hearers, flags
+):
+    stage = Stage().fly(0, 10, by=range(3)).fly(10, 11, still, by=range(3))
+    stage.fly(37, 42, still, by=hearers, connection=1, flags=flags)
+    assert bodies(stage.run()) == stage.frames
+
+
+def test_a_second_connection_that_is_far_behind_and_seems_prompt_brings_no_repeats():
+    stage = Stage().fly(0, 20, by=range(3))
+    for _, time, clock, body, _, receiver, *_ in list(stage._rows):
+        stage.hear(time + 12, body, receiver, clock, connection=1)
+    verdicts = stage.run()
+    assert bodies(verdicts) == stage.frames and not late(verdicts)

@@ -137,7 +137,7 @@ def note_further_copy(aircraft: Record, reception: Record) -> None:
     copy = aircraft.last_copies[min(aircraft.last_count, len(aircraft.last_copies) - 1)]
     aircraft.last_count = min(aircraft.last_count + 1, len(aircraft.last_copies))
     copy.id, copy.receiver, copy.connection = reception.id, reception.receiver, reception.connection
-    copy.heard, copy.lag_s = reception.server_time, 0.0
+    copy.heard, copy.lag_s, copy.flags = reception.server_time, 0.0, 0
 
 
 @inner

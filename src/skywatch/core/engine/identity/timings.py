@@ -9,13 +9,14 @@ from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.state import NONE, SETTLE_S, Sky
 from skywatch.core.intake.clock import clock_seconds
-from skywatch.core.intake.records import CLOCKED, HEARSAY
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.model.clocks import arrival_m
 
 _FLIGHT_S = 0.01  # longer than any signal takes
 _AGREED_S = 0.1
 _NEXT_SENDING_S = 0.5
+_IN_STEP_S, _SILENCE_S = 1.0, 10.0
 _VOTERS = 4
 
 
@@ -47,12 +48,24 @@ def has_come_again(
 ) -> bool:
     """Whether bytes that were last known at `latest` have been sent again, well after that.
 
-    A stalled feed's copy would seem so too. But this connection has kept up with the aircraft: it
-    has already brought a message that took its `seq` since then.
+    A stalled feed's copy would seem so too. So its counter must agree with its time since the last
+    numbered message, or its connection must have brought one that took its `seq` since `latest`.
+    After a silence nothing can have, and a steady counter is believed about the last bytes heard.
     """
-    since, last = latest + SETTLE_S, aircraft.last_stamp
-    if sent <= since:
+    if sent <= latest + SETTLE_S:
         return False
+    for copy in aircraft.last_copies[: aircraft.last_count]:
+        if copy.receiver == reception.receiver and reception.clock:
+            counted_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
+            waited_s = reception.server_time - reception.lag_s - copy.heard
+            if abs(counted_s - waited_s) < _IN_STEP_S:
+                return True
+            if -_SILENCE_S < counted_s < SAME_S:
+                return False
+    silent = latest + SETTLE_S > aircraft.last_time and sent > aircraft.last_time + _SILENCE_S
+    if silent and reception.flags & (CLOCKED | BACKLOG | YOUNG | HEARSAY) == CLOCKED:
+        return True
+    last = aircraft.last_stamp
     if (last.receiver, last.connection) == (reception.receiver, reception.connection):
         return bool(aircraft.last_time > latest)
     index = aircraft.newest
