@@ -14,6 +14,7 @@ import pytest
 
 OPEN = """
 backlog-fills-wrong-gap
+blurred-towns-false-incidents
 clockless-false-clean
 delay-not-shown
 reused-name-holds-balance
