@@ -1,6 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what went wrong.
+Each bug has one too, named `bug-*.md`. The [README](../README.md#known-issues) lists those still open.
 Figures here are as measured at the time. Current ones are in [docs](../README.md#documentation).
 
 | area | entries |
@@ -13,4 +14,5 @@ Figures here are as measured at the time. Current ones are in [docs](../README.m
 | delivery | [alerts once each](alerts-exactly-once.md), [the verdict stream](verdict-stream.md), [gateways after a fault](gateways-after-faults.md), [each reader's own rows](excerpts.md), [a stream's status](stream-status.md), [wide regions](wide-regions.md), [area events](area-events.md), [finding past incidents](incident-index.md), [the console](console-redrawing.md) |
 | storage | [two lanes](two-lanes.md), [old and damaged disks](old-and-damaged-disks.md), [power cuts](power-cuts.md), [refilling a server](refilling-a-server.md), [the archive](archive-layout.md) and [its speed](archive-speed.md), [replay](replay-speed.md), [backup](backup.md), [small segments](archive-segments.md) |
 | running it | [cluster time](cluster-time.md), [supervision](supervision.md), [restarting at peak](restarting-at-peak.md), [with no core to spare](right-of-way.md), [moving machines](moving-machines.md), [bottlenecks](cluster-bottlenecks.md), [first use](first-use.md), [idling](idle-cost.md), [forking nodes](forking-nodes.md), [growth on real machines](growth-runs.md), [the first release's figures](first-release-figures.md) |
+| mending it | [which message a copy is of](registers.md), [errors that ranges share](shared-errors.md), [clearing](clearing.md), [proving the registry current](registry-proof.md), [the spool's files](spool-files.md), [what it all cost](cost-of-the-fixes.md) |
 | testing it | [the simulator](simulator.md), [a second simulator](second-simulator.md), [fault checks](fault-checks.md) |

@@ -1,6 +1,6 @@
 # `lost` waits for a backlog's message to settle
 
-**Open.** Found by the fault rig, once ["lost is told" had no grace](bug-lost-check-loosened.md).
+Found by the fault rig, once ["lost is told" had no grace](bug-lost-check-loosened.md).
 
 **How it showed.** After two replicas had crashed, a client was sent a verdict on a message 26 s old, with no `lost` behind
 it. It stood for 1.2 s under `delayed: false`, until the aircraft's next verdict. One record in ten showed it, once. An eleventh,
@@ -10,8 +10,8 @@ of a cut on the medium world, had two whose `lost` came late.
 message stays open after its verdict, for late copies. A live one settles long before 10 s have passed. One from a backlog
 is already that old, so its `lost` is 1.1 s late in the test, and is never sent if the aircraft is heard again first.
 
-**Not tried.** Telling `lost` as soon as no message waits for a verdict would cure this. But the message may still be
-revised, and a client that takes the newest verdict as current would then hold one with no `lost` to end it. A cure has to
-settle such a message at once, or allow a second `lost`.
+**Fix.** `lost` is told as soon as no message waits for a verdict. The price is that a revision of that verdict can follow
+its `lost`. It has the same `seq`, and the console leaves such an aircraft lost.
 
-**Tests.** tests/core/engine/test_lost.py is expected to fail. On a cluster it is the promise "lost follows a backlog".
+**Tests.** tests/core/engine/test_lost.py. On a cluster it is the promise "lost follows a backlog", which has had too few runs
+since to gate CI.

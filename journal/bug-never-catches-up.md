@@ -15,3 +15,5 @@ about 900 before. A late stream's next copy lies a few records after its last, s
 A first copy took 1,094 ns in that run. These are the least of five runs on a busy machine. The pacer's budget is unchanged.
 
 Test: `test_a_further_copy_of_a_closed_message_opens_nothing` in tests/core/engine/test_repeats.py.
+
+Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.

@@ -6,7 +6,10 @@ from tests.faults.promises import PROMISES
 
 _UNSURE = {
     **{name: "faults-not-in-ci: a busy host breaks it" for name in PROMISES if "(speed)" in name},
-    "lost follows a backlog": "lost-waits-for-settling: only some runs show it",
+    "lost follows a backlog": "faults-not-in-ci: it has had too few runs since its cure",
+    # These three show only at peak or growth, which `python -m tests.faults load` runs.
+    "one failure delays nothing (speed)": "one-failure-breaks-5-s never-catches-up",
+    "on time (speed)": "growth-stragglers",
 }
 
 

@@ -1,11 +1,8 @@
-import pytest
-
 from skywatch.core.engine.engine import Engine
 from skywatch.core.intake.records import empty_batch
 from tests.core.engine.stage import T0, Stage
 
 
-@pytest.mark.xfail(reason="lost-waits-for-settling", strict=True)
 def test_lost_comes_at_once_after_a_verdict_on_an_aircraft_that_has_long_been_unheard():
     """The last message is in a log that stalls for 18 s."""
     stage, engine = Stage().fly(0, 12), Engine()

@@ -1,0 +1,12 @@
+# Some stated figures were not measured on this code
+
+Found by a review of the documents.
+
+**How it showed.** Growth, the faults at peak and the longest runs of honest flight predated the last changes.
+
+**Cause.** They take hours, or many machines.
+
+**Open.** The peak with no fault, and most detection with clocks, are measured again. Pages say which figures
+are of engine 2: those without clocks, the faults, and growth.
+
+**Test.** tests/test_figures.py. It is expected to fail while any page says so.

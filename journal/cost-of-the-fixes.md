@@ -1,0 +1,20 @@
+# What engine 3 and its fixes cost at peak
+
+`skywatch bench peak --set other_frames=6`, with the cluster and the load on one idle 32-core AMD EPYC machine. 4e097ac and
+c50eb94 ran in turn, three times each. Two small changes to the engine came after c50eb94.
+
+| | 4e097ac | c50eb94 |
+| --- | --- | --- |
+| cores | 2.50, 2.45, 2.43 | 2.50, 2.55, 2.57 |
+| of them the scorers' | 0.94, 0.95, 0.94 | 1.00, 1.02, 1.03 |
+| GiB | 3.54, 3.42, 3.21 | 3.63, 3.64, 3.43 |
+| verdict p50, s | 0.43, 0.42, 0.41 | 0.41, 0.42, 0.42 |
+| verdict p99, s | 1.96, 1.95, 1.95 | 1.95, 1.96, 1.95 |
+| onset to alert, median, s | 1.90, 1.88, 1.89 | 1.92, 1.91, 1.92 |
+| of 137 attacks, alerted in 5 s | 88.3% each time | 84.7% each time |
+| alerted in 30 s | 94.2, 94.2, 94.9% | 92.0% each time |
+
+No run had a wrong answer. The runs last 130 s, so they miss the larger checkpoints of [registers](registers.md) after ten minutes.
+
+The real cost is in alerts: five attacks in 137 at 5 s, and three or four at 30 s. Offline, most of that is the margin that keeps
+an error under 680 m from being convicted: see [shared errors](shared-errors.md). No better rule has been found yet.
