@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from skywatch.cluster.config import Config, Layout, Machine, NodeSpec, Role
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Receiver, Registry
-from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
+from skywatch.core.engine.outcome import LOST, VERDICT, Outcome, Verdict
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, SQUITTER
 from skywatch.formats.receptions import Header, decode_batch, encode_entry, first_id_of
@@ -44,6 +44,7 @@ def random_outcome(random, issued, heard, suspect=0):
             verdicts[name] = np.where(random.random(count) < 0.2, np.nan, random.normal(size=count))
         elif name != "callsign":
             verdicts[name] = random.integers(0, 3, count)
+    verdicts["resolution_km"][verdicts["verdict"] == Verdict.CLEAN] = 2.0
     verdicts["time"] = issued - random.random(count)
     for verdict in verdicts:
         one = random.choice(heard)

@@ -185,7 +185,8 @@ def test_an_old_incidents_evidence_comes_from_the_archive(run):
         feed = SimpleNamespace(judged_through=rig.now, partial=lambda: False)
         gateway = SimpleNamespace(node=rig.nodes["b"], feed=feed)
         rig.registry.apply(Change(operators=OPERATORS))
-        ask = partial(read_evidence, gateway, "west", int(AIRCRAFT[0]), began)
+        opened = SimpleNamespace(aircraft=f"{AIRCRAFT[0]:06x}", time=began)
+        ask = partial(read_evidence, gateway, "west", opened, began)
         from_log = await ask()
         rig.skipped_s = 7200
         await asyncio.sleep(40)

@@ -63,11 +63,17 @@ def source_of(register: Register, copy: Record, counter: int) -> int:
         first = get(register, name)
         if not first:
             put(register, name, connection)
-            return receiver << 17
+            return counted_source(copy)
         if first != _STUCK and (first != connection or copy.flags & CLOCKED):
             return NONE
         put(register, name, _STUCK)
-    return receiver << 17 | connection
+    return counted_source(copy) | connection
+
+
+@inner
+def counted_source(copy: Record) -> int:
+    """Its receiver, as the source of all copies that have a counter."""
+    return int(np.int64(copy.receiver)) + 1 << 17
 
 
 @inner

@@ -38,9 +38,13 @@ def begin_with_open(register: Register, message: Record, copies: Array) -> None:
     for copy in copies[message.copies : message.copies + message.count]:
         if not copy.flags & HEARSAY:
             source = registers.source_of(register, copy, int(np.int64(copy.counter)))
+            counted = registers.counted_source(copy)  # its receiver's next copy may have a counter
             if source != NONE:
                 registers.count(register, source, 0)
                 _bring(register, source, message.moment)
+            if source != NONE and source != counted:
+                registers.count(register, counted, 0)
+                _bring(register, counted, message.moment)
 
 
 @inner
