@@ -132,3 +132,18 @@ def test_input_that_is_owed_again_after_a_stop_of_over_ten_minutes_gets_no_secon
     assert (
         len({v["frame"] for v in verdicts}) == len(verdicts) == sum(28 - 2 * k for k in range(12))
     )
+
+
+def test_an_engine_that_takes_up_anothers_ticks_reports_no_loss_sooner_and_all_in_12_s():
+    engine = Engine()
+    stage = Stage().fly(0, 5, late_s=0.3)
+    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, 8)
+    for outcome in before:
+        ledger = ledger_after(ledger, outcome)
+
+    def lost_at(engine):
+        ticks = T0 + np.arange(8, 18, 0.01)
+        return [now for now in ticks if len(engine.tick(joined([]), stage.model, now, now)[0].lost)]
+
+    (due,), (told,) = lost_at(engine), lost_at(Engine.from_ledger(ledger, before))
+    assert due <= told < due + 2

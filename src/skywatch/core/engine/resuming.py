@@ -9,6 +9,10 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.state import NONE, Sky
 
+# A verdict does not say when its message was first seen: after its time, and before it was issued.
+# Silence counts from the later end, as far as still lets `lost` come within 12 s.
+_HEARD_WITHIN_S = 1.5
+
 
 def take_up(roster: Roster, outcome: Outcome) -> None:
     """Its messages take no second `seq`, and its aircraft are `lost` in due course."""
@@ -31,7 +35,8 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
         if not (verdict.late or verdict.outvoted):
             chain, route = chains.NUMBERED, aircraft.route
             aircraft.last_seq, aircraft.last_issued, aircraft.lost = verdict.seq, issued, False
-            aircraft.last_time = aircraft.last_heard = verdict.time
+            aircraft.last_time = verdict.time
+            aircraft.last_heard = min(issued, verdict.time + _HEARD_WITHIN_S)
             route.lat, route.lon = verdict.route_lat, verdict.route_lon
             route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
         chains.remember(sky, aircraft, chain, verdict, issued, entries[0])
