@@ -293,6 +293,10 @@ class FakeBus(Bus):
     def connected(self):
         return any(len(self.world.peers(server)) > 1 for server in self.store.servers())
 
+    async def is_cut_off(self):
+        unreached = [each for each in MACHINES if not self.world.linked(self.store.machine, each)]
+        return not self.connected and len(unreached) > 1
+
     @property
     def slow(self):
         return self.store.machine in self.world.slow

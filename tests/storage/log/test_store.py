@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest import mock
 
 import pytest
 
@@ -57,6 +58,18 @@ async def test_the_bus_gets_round_a_frozen_local_server(servers):
             servers.freeze("a")
             assert await ask(b"after") == b"after"
             assert one.bus.connected
+
+
+@pytest.mark.cluster
+async def test_a_process_is_not_cut_off_just_because_the_other_servers_are_down(servers):
+    async with Store.connect(servers.access, "a") as store, asyncio.timeout(60):
+        servers.kill("b")
+        servers.freeze("c")
+        while store.bus.connected:
+            await asyncio.sleep(0.05)
+        assert not await store.bus.is_cut_off()
+        with mock.patch("socket.create_connection", side_effect=TimeoutError):
+            assert await store.bus.is_cut_off()
 
 
 @pytest.mark.cluster

@@ -61,6 +61,13 @@ class Bus(ABC):
     def connected(self) -> bool:
         """Whether this process can reach a server that can reach another."""
 
+    @abstractmethod
+    async def is_cut_off(self) -> bool:
+        """Whether it is not connected, and processes on other machines may be.
+
+        They cannot be unless two servers' machines are out of its reach.
+        """
+
     @property
     @abstractmethod
     def slow(self) -> bool:

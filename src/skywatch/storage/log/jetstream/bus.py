@@ -1,15 +1,21 @@
 """The bus on NATS."""
 
 import asyncio
+import socket
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 
 from nats.aio.msg import Msg
 
+from skywatch.storage.log.access import Server
 from skywatch.storage.log.bus import Bus, Inbox, Message
 from skywatch.storage.log.jetstream.link import status_of
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.traffic import BUS_RECEIVED, BUS_SENT
+
+_KNOCK_S = 0.4
+_KNOCKERS = ThreadPoolExecutor(32)  # of their own, so that no write to a disk waits behind them
 
 
 class NatsBus(Bus):
@@ -19,6 +25,14 @@ class NatsBus(Bus):
     @property
     def connected(self) -> bool:
         return any(link.linked for link in self._links.all.values())
+
+    async def is_cut_off(self) -> bool:
+        if self.connected:
+            return False
+        loop, links = asyncio.get_running_loop(), self._links.all.values()
+        knocks = [loop.run_in_executor(_KNOCKERS, _is_in_reach, link.server) for link in links]
+        done, _ = await asyncio.wait(knocks, timeout=3 * _KNOCK_S)  # a name may take longer
+        return len(knocks) - sum(each.result() for each in done) > 1 and not self.connected
 
     @property
     def slow(self) -> bool:
@@ -59,6 +73,15 @@ class NatsBus(Bus):
             yield inbox
         finally:
             self._links.unsubscribe(deliver)
+
+
+def _is_in_reach(server: Server) -> bool:
+    """Its kernel answers for a server that is dead or frozen."""
+    try:
+        socket.create_connection((server.host, server.port), _KNOCK_S).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return True
 
 
 def _topic(subject: str) -> str:
