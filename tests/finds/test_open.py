@@ -15,8 +15,12 @@ import pytest
 OPEN = """
 backlog-fills-wrong-gap
 blurred-towns-false-incidents
+broken-ipv6-stops-feeder
 clockless-false-clean
+console-never-loads-region
 delay-not-shown
+detailed-region-kills-console
+restart-enrols-revoked-uuid
 reused-name-holds-balance
 spoofs-missed
 two-feeders-hide-spoof
