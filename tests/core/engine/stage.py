@@ -111,10 +111,11 @@ class Stage:
         clocked=True,
         flags=0,
         connection=0,
+        signal=60,
     ):
         lag_s, flags = late_s * clocked, flags | CLOCKED * clocked
         self._rows.append(
-            (0, time + late_s + 0.01, clock, body, head, receiver, lag_s, 60, flags, connection)
+            (0, time + late_s + 0.01, clock, body, head, receiver, lag_s, signal, flags, connection)
         )
 
     def identify(self, t, callsign, by):

@@ -9,6 +9,7 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.identity import marks
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG
+from skywatch.history.archive.twins import once
 from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, first, late
 
 UNDATED = {"flags": BACKLOG, "clocked": False}
@@ -134,7 +135,6 @@ def test_a_further_copy_of_a_closed_message_opens_nothing():
         assert not engine.unsettled
 
 
-@pytest.mark.xfail(reason="verdict-names-other-message", strict=True)
 def test_a_first_repeat_from_another_receiver_is_not_named_with_the_sending_before():
     stage = Stage().fly(0, 10, clocked=False)
     for receiver, t in enumerate((10, 10.9)):
@@ -142,13 +142,50 @@ def test_a_first_repeat_from_another_receiver_is_not_named_with_the_sending_befo
     assert {len(v["receptions"]) for v in without_counters(stage).run()[20:]} == {1}
 
 
-def test_a_copy_that_was_named_with_the_sending_before_is_not_named_again_by_its_twin():
+def test_a_copy_that_may_be_of_the_sending_after_is_named_once_with_its_twin():
     stage = Stage().fly(0, 10, clocked=False)
     sendings = (10, [0], {}), (10.9, [1], {}), (10.9, [0], {"late_s": 0.15})
     for t, by, how in (*sendings, (10.9, [1], {"late_s": 0.16, "connection": 1})):
         stage.send(t, cruise(10), cruise(t), by, odd=0, clocked=False, **how)
     named = [id_ for v in without_counters(stage).run()[20:] for id_ in v["receptions"]]
-    assert named == [160, 161, 162]
+    assert named == [160, 162, 163]
+
+
+@pytest.mark.parametrize(("next_at", "named"), [(10, 1), (10.5, 2)], ids=["frozen", "moving"])
+def test_an_unsteady_feeds_slow_copy_is_named_only_if_the_aircraft_has_moved_on(next_at, named):
+    stage = Stage().fly(0, 10, clocked=False)
+    stage.model.radios["delay_spread_s"] = 0.4
+    stage.send(10, cruise(10), cruise(10), [0], clocked=False)
+    stage.send(10, cruise(10), cruise(10), [1], clocked=False, late_s=0.9)
+    stage.send(10.5, cruise(next_at), cruise(10.5), [2], clocked=False)
+    assert len(first(without_counters(stage).run())[20]["receptions"]) == named
+
+
+def test_an_undated_copy_that_joined_before_its_bytes_showed_a_repeat_is_not_named():
+    stage = Stage().fly(0, 10, clocked=False)
+    for t, receiver in (11, 1), (10, 0), (11, 0):
+        stage.send(t, cruise(10), cruise(t), [receiver], **UNDATED)
+        stage.hold_back(1, 20)
+    assert [len(v["receptions"]) for v in without_counters(stage).run()[20:]] == [1, 1]
+
+
+@pytest.mark.parametrize("levels", [200, 8, 1], ids=["distinct", "recurring", "steady"])
+def test_a_backlog_that_fills_the_other_connections_gap_has_each_reception_exported_once(levels):
+    stage, heard = Stage(), np.random.default_rng(0).permutation(200)[:100] % levels
+    for t, level in zip(np.arange(0, 50, 0.5), heard, strict=True):
+        how = {"by": [0], "signal": level}
+        if 15 <= t < 45:
+            stage.send(t, still(t), cruise(t), **how, **UNDATED)
+            stage.hold_back(1, 44.9)
+        else:
+            stage.send(t, still(t), cruise(t), **how, clocked=False)
+        if not 25 <= t < 30:
+            stage.send(t, still(t), cruise(t), **how, clocked=False, connection=1 + (t > 25))
+    verdicts = without_counters(stage).run()
+    rows = np.concatenate([batch.receptions for _, batch in stage.batches()])
+    named = np.array([id_ for v in verdicts for id_ in v["receptions"]])
+    exported = once(rows, named)
+    assert sorted(exported["signal"]) == sorted(heard) and sorted(named) == sorted(exported["id"])
 
 
 @pytest.mark.parametrize(

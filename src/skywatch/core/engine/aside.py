@@ -6,6 +6,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import ordering, outvoting, precedence, verdicts
 from skywatch.core.engine.context import Output, Tick, Work
 from skywatch.core.engine.history import chains
+from skywatch.core.engine.identity import attribution
 from skywatch.core.engine.late import issue_late, reconsider
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr, pairs
@@ -100,6 +101,7 @@ def _answer(
 ) -> None:
     aircraft, message = sky.aircraft[slot], sky.messages[line[place]]
     claim = message.claim
+    attribution.vet(aircraft, message, sky, tick)
     if message.role == Role.CONTESTED.value and message.fit != NONE:
         outvoting.count_message(sky.tracks[slot, message.fit].crowd, claim.time)
     else:

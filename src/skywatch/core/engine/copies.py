@@ -1,10 +1,17 @@
 """What evidence and learning see of a message: its claim, and each receiver's copy."""
 
+from typing import Final
+
 import numpy as np
+
+from skywatch.core.intake.records import EXCESS
+
+UNNAMED: Final = EXCESS
+"""A copy's flag: it may be of another sending of these bytes. No EXCESS reception is a copy."""
 
 COPY = np.dtype(
     [
-        ("id", "i8"),  # -1 once it seems to be of another message
+        ("id", "i8"),
         ("reading_s", "f8"),  # the receiver's clock in seconds; NaN if it has none
         ("heard", "f8"),  # `server_time - lag_s`
         ("lag_s", "f4"),

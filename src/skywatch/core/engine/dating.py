@@ -1,6 +1,6 @@
 """When a message was sent, from each copy's server time less its lag and its feed's delay."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import UNKNOWN_SPREAD_S
@@ -15,26 +15,43 @@ _SECOND_HAND_S = 3.0
 _LAST_RESORT_S = 1e4
 
 
+class Arrival(NamedTuple):
+    """A reception, the time of sending that it suggests, and one sigma of that."""
+
+    reception: Record
+    sent: float
+    spread_s: float
+
+
 @inner
 def sent_at(reception: Record, feeds: Array) -> tuple[float, float]:
-    """The time of sending that one copy suggests, and one sigma of it."""
-    if reception.flags & (BACKLOG | CLOCKED) == BACKLOG:
-        return float(reception.server_time - reception.lag_s), UNKNOWN_AGE_S  # at the latest
-    delay_s, spread_s = 0.0, UNKNOWN_SPREAD_S
-    if reception.receiver < len(feeds):
-        delay_s, spread_s = feeds[reception.receiver].delay_s, feeds[reception.receiver].spread_s
-    if reception.flags & YOUNG:
-        spread_s = max(spread_s, UNKNOWN_SPREAD_S)
-    return float(reception.server_time - reception.lag_s - delay_s), spread_s
+    return _sent_at(reception, reception.server_time - reception.lag_s, feeds)
 
 
 @inner
-def date(message: Record, reception: Record, flags: int, sent: float, spread_s: float) -> None:
+def copy_sent_at(copy: Record, feeds: Array) -> tuple[float, float]:
+    return _sent_at(copy, copy.heard, feeds)
+
+
+@inner
+def _sent_at(copy: Record, heard: float, feeds: Array) -> tuple[float, float]:
+    if copy.flags & (BACKLOG | CLOCKED) == BACKLOG:
+        return float(heard), UNKNOWN_AGE_S  # at the latest
+    delay_s, spread_s = 0.0, UNKNOWN_SPREAD_S
+    if copy.receiver < len(feeds):
+        delay_s, spread_s = feeds[copy.receiver].delay_s, feeds[copy.receiver].spread_s
+    if copy.flags & YOUNG:
+        spread_s = max(spread_s, UNKNOWN_SPREAD_S)
+    return float(heard - delay_s), spread_s
+
+
+@inner
+def date(message: Record, arrival: Arrival, flags: int) -> None:
     """Take the time of sending from the promptest copy, unless two agree on an earlier one.
 
     A long lag may be a clock that jumped back, so one such copy alone is not believed.
     """
-    lag_s = reception.lag_s
+    sent, spread_s, lag_s = arrival.sent, arrival.spread_s, arrival.reception.lag_s
     rank = sent + lag_s + 2.0 * spread_s + (lag_s if lag_s > LONGEST_BATCH_S else 0.0)
     agreed = abs(sent - message.earliest) + spread_s < SAME_S and flags & CLOCKED
     if agreed and sent < message.claim.time - SAME_S:

@@ -43,8 +43,8 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             feed = feeds[reception.receiver]
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
         sent, spread_s = dating.sent_at(reception, feeds)
-        aircraft = sky.aircraft[slots[row]]
-        index, moment, repeat = match(aircraft, sky, reception, sent, spread_s, tick, work)
+        arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
+        index, moment, repeat = match(aircraft, sky, arrival, tick, work)
         if index == SURPLUS:
             continue
         if index == NONE:
@@ -68,7 +68,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             if held:
                 message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:
-                dating.date(message, reception, flags, sent, spread_s)
+                dating.date(message, arrival, flags)
             if telling or abs(message.claim.time - time) > _SLIGHT_S:
                 sky.due[slots[row]] = 0.0
     return len(receptions)

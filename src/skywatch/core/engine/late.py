@@ -6,6 +6,7 @@ from skywatch.base.jit import Record, inner
 from skywatch.core.engine import incidents, late_jumps, verdicts
 from skywatch.core.engine.context import Output, Reason, Tick, Work
 from skywatch.core.engine.history import chains, hindsight
+from skywatch.core.engine.identity import attribution
 from skywatch.core.engine.outcome import UNTOLD, Verdict
 from skywatch.core.engine.state import Role, Sky
 
@@ -58,6 +59,7 @@ def reconsider(
     """Weigh a message that has had its verdict, and revise that if it has a `seq`."""
     found = late_jumps.weigh(sky, aircraft, message, tick, work)
     if message.judged and not math.isnan(found[0]):
+        attribution.vet(aircraft, message, sky, tick)
         verdict = verdicts.begin(message, sky.copies, Verdict.SUSPECT.value, math.nan, out)
         verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
         aircraft.incident.onset, message.wanted = aircraft.late_case.since, False

@@ -16,13 +16,12 @@ with proof that it follows the last numbered message.
 import math
 from typing import Final
 
-from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.dating import LONGEST_BATCH_S
+from skywatch.core.engine.identity import timings
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import BACKLOG
-from skywatch.core.model.clocks import arrival_m
 
 TOGETHER_S: Final = 0.09
 """Messages that arrive closer than this have no order of arrival."""
@@ -205,11 +204,9 @@ def _by_calibrated_clocks(message: Record, other: Record, copies: Array, clocks:
     """How long after `message` the `other` was sent. NaN if no two clocks compare."""
     for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
         for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
-            if max(own.receiver, others.receiver) < len(clocks):
-                one, two = clocks[own.receiver], clocks[others.receiver]
-                apart_m = arrival_m(two, others.reading_s) - arrival_m(one, own.reading_s)
-                if one.island and one.island == two.island and not math.isnan(apart_m):
-                    return apart_m / LIGHT_M_S
+            apart_s = timings.counted_s(own, others, clocks)
+            if not math.isnan(apart_s):
+                return apart_s
     return math.nan
 
 

@@ -6,6 +6,7 @@ from skywatch.base.geo import distance_m, moved, to_lat_lon, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import incidents
 from skywatch.core.engine.context import Output
+from skywatch.core.engine.copies import UNNAMED
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr
 from skywatch.core.engine.state import NONE
@@ -36,7 +37,7 @@ def begin(message: Record, copies: Array, kind: int, resolution_km: float, out: 
     verdict.late = verdict.outvoted = False
     ids, used = out.receptions[counts.receptions :], 0
     for copy in copies[message.copies : message.copies + message.count]:
-        if copy.id != NONE:
+        if not copy.flags & UNNAMED:
             place, used = used, used + 1
             while place and ids[place - 1] > copy.id:  # the archive packs ascending ids best
                 ids[place] = ids[place - 1]

@@ -21,6 +21,7 @@ from skywatch.core.engine import (
 )
 from skywatch.core.engine.context import BLOCK, Output, Tick, Work
 from skywatch.core.engine.history import chains
+from skywatch.core.engine.identity import attribution
 from skywatch.core.engine.judging import judge
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import tracks as tracking
@@ -104,6 +105,7 @@ def _take_turn(
         if message.claim.time != time:
             tracking.fit(tracks, message)
         tracking.place(aircraft, tracks, sky.messages, index, open_, tick, work)
+    attribution.vet(aircraft, message, sky, tick)
     message.seq, row = aircraft.next_seq, out.counts[0].verdicts
     wait_until = judge(sky, slot, index, count, tick, work, out)
     if not message.judged:
@@ -144,6 +146,7 @@ def _settle(
     which = tracking.track_of(sky.tracks[slot], message)
     if which != NONE and message.count_judged < min(message.count, outvoting.CROWD):
         outvoting.note_hearers(sky.tracks[slot, which].crowd, message)
+    attribution.vet(sky.aircraft[slot], message, sky, tick)
     settle(sky, slot, open_[place], tick, work, out)
     if message.seq == sky.aircraft[slot].last_seq:
         precedence.note_last_copies(sky.aircraft[slot], message, sky.copies)

@@ -56,6 +56,7 @@ def once(rows: Array, named: Array) -> Array:
     roots = np.flatnonzero(found["root"] == np.arange(len(found)))
     chosen, earliest, kept = found["chosen"][roots], found["earliest"][roots], found["named"].copy()
     kept[chosen] = True
+    alike["id"] = found["id"]
     for name in ("server_time", "lag_s"):
         alike[name][chosen] = found[name][earliest]
     return join([rows.compress(~suspected), alike.compress(kept)])
@@ -74,6 +75,7 @@ def _merge(rows: Array) -> None:
                     _join(rows, place, start)
             else:
                 _line_up_all(rows, start, end)
+                _pass_on_names(rows, start, end)
             start = end
 
 
@@ -141,12 +143,14 @@ def _overlap(
         if _sent(rows[twin]) > _sent(row) + SAME_WITHIN_S:
             break
         most, length, changes = min(own[1] - place, other[1] - twin, _COMPARED), 0, 0
+        unnamed = most  # how far they agree before two rows that are both named
         while length < most and _may_be_twins(rows, place + length, twin + length, own[0]):
             if rows[place + length].named and rows[rows[rows[twin + length].root].chosen].named:
-                break
+                unnamed = min(unnamed, length)
             changes += length and rows[place + length].signal != rows[place + length - 1].signal
             length += 1
         proven = length == most and changes >= _TELLING_CHANGES
+        length = length if proven else min(length, unnamed)
         apart_s = abs(_sent(row) - _sent(rows[twin]))
         if _is_undated(row) or _is_undated(rows[twin]):
             begins = place == own[0] or twin == other[0] or rows[place - 1].root != place - 1
@@ -158,6 +162,35 @@ def _overlap(
         if (fits or proven) and (best == _NONE or (proven, length == most, merit) > best_rank):
             best, best_rank = twin, (proven, length == most, merit)
     return best, best_rank[0]
+
+
+@inner
+def _pass_on_names(rows: Array, start: int, end: int) -> None:
+    """The engine counts an undated backlog's repeats, and names whichever copies bring the count
+    past its own. If such a copy's twin is named too, its id goes to a copy that was passed over."""
+    for place in range(start, end):
+        row = rows[place]
+        if row.named and _is_undated(row) and rows[row.root].chosen != place:
+            spare = _passed_over(rows, start, place)
+            if spare != _NONE:
+                other = rows[spare]
+                row.id, row.named, other.id, other.named = other.id, False, row.id, True
+                rows[other.root].chosen = spare
+
+
+@inner
+def _passed_over(rows: Array, start: int, place: int) -> int:
+    """An earlier copy of its backlog that no verdict names, if possible one with no twin."""
+    found = _NONE
+    for spare in range(place - 1, start - 1, -1):
+        other, root = rows[spare], rows[rows[spare].root]
+        if other.connection != rows[place].connection or not _is_undated(other):
+            break
+        if not rows[root.chosen].named:
+            if root.joined_by == _NONE:
+                return spare
+            found = spare
+    return found
 
 
 @inner

@@ -12,6 +12,7 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import precedence
 from skywatch.core.engine.context import Tick, Work
+from skywatch.core.engine.dating import Arrival
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.identity import marks, registers, repeats, timings
 from skywatch.core.engine.identity.registers import Register
@@ -26,25 +27,20 @@ _MOST_RECALLED = marks.MOST_AT_ONCE // 2
 
 @inner
 def match(
-    aircraft: Record,
-    sky: Sky,
-    reception: Record,
-    sent: float,
-    spread_s: float,
-    tick: Tick,
-    work: Work,
+    aircraft: Record, sky: Sky, arrival: Arrival, tick: Tick, work: Work
 ) -> tuple[int, int, bool]:
     """The open message that this is a copy of, or SURPLUS, or NONE if it is of a new one.
 
     For a new one, also its moment in a register or NONE, and whether it repeats another's bytes.
     """
+    reception, sent, spread_s = arrival
     key = chains.key_of(reception.head, reception.body)
     register = registers.register_of(sky, int(np.int64(reception.head)), key, tick.now)
     if tick.now >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
         index = _open_with_bytes(aircraft, sky.messages, reception)
         if index != NONE:
             message = sky.messages[index]
-            if _is_copy(aircraft, message, sky, reception, sent, spread_s, tick):
+            if _is_copy(aircraft, message, sky, arrival, tick):
                 if message.third == NONE:
                     _note_counter(register, aircraft, reception)
                 return index, NONE, False
@@ -68,7 +64,7 @@ def match(
             if earlier and not _is_repeated(reception):
                 repeats.begin_with_counter(register, reception, earlier)
     aircraft.registered_until = int(tick.now) + marks.KEPT_S
-    index, moment = repeats.assign(register, aircraft, sky, reception, sent, spread_s, tick)
+    index, moment = repeats.assign(register, aircraft, sky, arrival, tick)
     return index, moment, index == NONE and registers.get(register, registers.SENDINGS) > 1
 
 
@@ -128,16 +124,9 @@ def _open_with_bytes(aircraft: Record, messages: Array, reception: Record) -> in
 
 
 @inner
-def _is_copy(
-    aircraft: Record,
-    message: Record,
-    sky: Sky,
-    reception: Record,
-    sent: float,
-    spread_s: float,
-    tick: Tick,
-) -> bool:
+def _is_copy(aircraft: Record, message: Record, sky: Sky, arrival: Arrival, tick: Tick) -> bool:
     """Whether nothing suggests that it is of another sending than the only one that is known."""
+    reception, sent, spread_s = arrival
     if reception.flags & HEARSAY or _is_repeated(reception):
         return bool(reception.flags & HEARSAY)
     own = own_copy(message, sky.copies, reception, tick.feeds)

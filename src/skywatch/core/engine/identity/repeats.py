@@ -17,6 +17,8 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import Tick
+from skywatch.core.engine.copies import UNNAMED
+from skywatch.core.engine.dating import Arrival
 from skywatch.core.engine.identity import registers, timings
 from skywatch.core.engine.identity.registers import EVERYONE, MOMENTS_PER_S, ROUGH, VIEW, Register
 from skywatch.core.engine.state import NONE, SETTLE_S, SURE_S, UNKNOWN_AGE_S, Sky
@@ -62,15 +64,10 @@ def begin_with_counter(register: Register, reception: Record, counter: int) -> N
 
 @inner
 def assign(
-    register: Register,
-    aircraft: Record,
-    sky: Sky,
-    reception: Record,
-    sent: float,
-    spread_s: float,
-    tick: Tick,
+    register: Register, aircraft: Record, sky: Sky, arrival: Arrival, tick: Tick
 ) -> tuple[int, int]:
     """The open message, or SURPLUS, or NONE and the moment of a new one."""
+    reception, sent, spread_s = arrival
     source, heard, unseen = NONE, 0, 0
     if not reception.flags & HEARSAY:
         source = registers.source_of(register, reception, reception.clock & 0xFFFF_FFFF)
@@ -82,9 +79,7 @@ def assign(
     if spread_s >= UNKNOWN_AGE_S and known and heard <= known:
         return SURPLUS, NONE
     if spread_s < UNKNOWN_AGE_S and known and heard - unseen <= known:
-        index, moment, trust = _nearest(
-            register, source, aircraft, sky, reception, sent, spread_s, tick
-        )
+        index, moment, trust = _nearest(register, source, aircraft, sky, arrival, tick)
         if index != SURPLUS or (heard <= known and moment != NONE):
             _bring(register, source, moment)
             if (
@@ -103,8 +98,6 @@ def assign(
         trust += timings.has_come_again(aircraft, sky, reception, sent, latest)
         if heard <= known and trust <= 0:
             return SURPLUS, NONE
-    if known and spread_s < UNKNOWN_AGE_S:
-        _disown_nearer(aircraft, sky, reception, sent, tick.feeds)
     moment = registers.add(register, sent, doubt_s, reception.server_time)
     _bring(register, source, moment)
     return NONE, moment
@@ -112,20 +105,14 @@ def assign(
 
 @inner
 def _nearest(
-    register: Register,
-    source: int,
-    aircraft: Record,
-    sky: Sky,
-    reception: Record,
-    sent: float,
-    spread_s: float,
-    tick: Tick,
+    register: Register, source: int, aircraft: Record, sky: Sky, arrival: Arrival, tick: Tick
 ) -> tuple[int, int, int]:
     """The message that it is a witness of or SURPLUS, and the sending's moment or NONE.
 
     Also what speaks for its time: calibrated clocks do, and nothing can if its source has already
     brought another sending from that very time.
     """
+    reception, sent, spread_s = arrival
     own_moment, doubt_s = registers.moment_of(sent), _doubt_s(spread_s, reception.clock)
     if reception.flags & BACKLOG and not registers.has_fitted(register, source):
         doubt_s = SETTLE_S  # its clock may have jumped during the stall
@@ -172,31 +159,11 @@ def _has_twin(aircraft: Record, sky: Sky, reception: Record) -> bool:
             equal = message.body == np.int64(reception.body)
             for copy in sky.copies[message.copies : message.copies + message.count * equal]:
                 alike = (copy.receiver, copy.signal) == (reception.receiver, reception.signal)
-                other = copy.connection != reception.connection and copy.id != NONE
+                other = copy.connection != reception.connection and not copy.flags & UNNAMED
                 if alike and other and abs(copy.heard - heard) < SAME_S:
                     return True
             index = message.older
     return False
-
-
-@inner
-def _disown_nearer(
-    aircraft: Record, sky: Sky, reception: Record, sent: float, feeds: Array
-) -> None:
-    """Copies of a new sending that came before the one that showed it joined the one before."""
-    index = aircraft.newest
-    while index != NONE:
-        message = sky.messages[index]
-        equal = message.body == np.int64(reception.body) and message.head == reception.head
-        if equal and SAME_S < abs(sent - message.claim.time) < SETTLE_S:
-            unnamed = message.copies + max(message.count_judged, 1)
-            for copy in sky.copies[unnamed : message.copies + message.count]:
-                own = copy.heard - (
-                    feeds[copy.receiver].delay_s if copy.receiver < len(feeds) else 0
-                )
-                if abs(own - sent) < abs(own - message.claim.time):
-                    copy.id, copy.flags = NONE, copy.flags | HEARSAY
-        index = message.older
 
 
 @inner

@@ -4,6 +4,7 @@ Any one time may be wrong: a clock jumps, and a feed with no counter stalls unse
 """
 
 import math
+from typing import Final
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
@@ -13,9 +14,12 @@ from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.model.clocks import arrival_m
 
-_FLIGHT_S = 0.01  # longer than any signal takes
+FLIGHT_S: Final = 0.01
+"""Longer than any signal takes."""
+NEXT_SENDING_S: Final = 0.5
+"""A copy that is this far from a message's time is nearer to where a repeat would be."""
+
 _AGREED_S = 0.1
-_NEXT_SENDING_S = 0.5
 _IN_STEP_S, _SILENCE_S = 1.0, 10.0
 _VOTERS = 4
 
@@ -25,7 +29,7 @@ def apart_s(message: Record, copies: Array, reception: Record, sent: float, cloc
     """0 if calibrated clocks show one sending. Infinite if they and the server agree on two."""
     by_server_s = sent - message.claim.time
     by_clocks_s = _by_calibrated_clocks_s(message, copies, reception, clocks)
-    if abs(by_clocks_s) < _FLIGHT_S:
+    if abs(by_clocks_s) < FLIGHT_S:
         return 0.0
     agreed = abs(by_clocks_s) > 1.5 * SAME_S and abs(by_server_s - by_clocks_s) < _AGREED_S
     # They also agree if the earlier one's only clock has just jumped back, but then it seems slow.
@@ -39,7 +43,7 @@ def apart_s(message: Record, copies: Array, reception: Record, sent: float, cloc
 @inner
 def tolerance_s(message: Record, spread_s: float) -> float:
     """Within which a copy's time fits the message's."""
-    return float(min(SAME_S + 1.5 * (spread_s + message.spread_s), _NEXT_SENDING_S))
+    return float(min(SAME_S + 1.5 * (spread_s + message.spread_s), NEXT_SENDING_S))
 
 
 @inner
@@ -56,11 +60,11 @@ def has_come_again(
         return False
     for copy in aircraft.last_copies[: aircraft.last_count]:
         if copy.receiver == reception.receiver and reception.clock:
-            counted_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
+            ticked_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
             waited_s = reception.server_time - reception.lag_s - copy.heard
-            if abs(counted_s - waited_s) < _IN_STEP_S:
+            if abs(ticked_s - waited_s) < _IN_STEP_S:
                 return True
-            if -_SILENCE_S < counted_s < SAME_S:
+            if -_SILENCE_S < ticked_s < SAME_S:
                 return False
     silent = latest + SETTLE_S > aircraft.last_time and sent > aircraft.last_time + _SILENCE_S
     if silent and reception.flags & (CLOCKED | BACKLOG | YOUNG | HEARSAY) == CLOCKED:
@@ -80,17 +84,31 @@ def has_come_again(
 
 
 @inner
+def counted_s(copy: Record, other: Record, clocks: Array) -> float:
+    """How long after one copy the other was heard, by calibrated clocks. NaN if they cannot say."""
+    return _counted_s(copy, other.receiver, other.reading_s, clocks)
+
+
+@inner
+def _counted_s(copy: Record, receiver: int, reading_s: float, clocks: Array) -> float:
+    if max(copy.receiver, receiver) >= len(clocks):
+        return math.nan
+    one, two = clocks[copy.receiver], clocks[receiver]
+    if not one.island or one.island != two.island:
+        return math.nan
+    return (arrival_m(two, reading_s) - arrival_m(one, copy.reading_s)) / LIGHT_M_S
+
+
+@inner
 def _by_calibrated_clocks_s(
     message: Record, copies: Array, reception: Record, clocks: Array
 ) -> float:
     """How long after the message this copy was heard, by the nearest clock. NaN if none tells."""
-    nearest_s = math.nan
-    if reception.flags & (CLOCKED | HEARSAY) == CLOCKED and reception.receiver < len(clocks):
-        own = clocks[reception.receiver]
-        own_m = arrival_m(own, clock_seconds(reception.clock, reception.flags))
+    nearest_s, reading_s = math.nan, clock_seconds(reception.clock, reception.flags)
+    if reception.flags & (CLOCKED | HEARSAY) == CLOCKED:
         for copy in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
-            usable = copy.flags & (CLOCKED | HEARSAY) == CLOCKED
-            if usable and own.island and clocks[copy.receiver].island == own.island:
-                step_s = (own_m - arrival_m(clocks[copy.receiver], copy.reading_s)) / LIGHT_M_S
-                nearest_s = nearest_s if abs(nearest_s) < abs(step_s) else step_s
+            if copy.flags & (CLOCKED | HEARSAY) == CLOCKED:
+                step_s = _counted_s(copy, reception.receiver, reading_s, clocks)
+                nearer = math.isnan(nearest_s) or abs(step_s) < abs(nearest_s)
+                nearest_s = step_s if nearer else nearest_s
     return nearest_s
