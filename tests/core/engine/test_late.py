@@ -200,13 +200,16 @@ def test_a_late_verdict_with_no_position_goes_where_its_aircraft_is():
     assert (row["route_lat"], row["route_lon"]) == pytest.approx(distant(10), abs=0.01)
 
 
-@pytest.mark.xfail(reason="spoof-in-spools-unseen", strict=True)
 def test_a_jump_whose_late_verdicts_all_precede_its_third_spool_opens_an_incident():
     stage = Stage().fly(0, 10).fly(45, 100)
     for receiver in range(8):
         hold(stage, 10, 30, 50 + 1.5 * receiver, FAR, by=[receiver])
-    stage.run()
-    assert stage.incidents
+    verdicts = stage.run()
+    opened, closed = stage.incidents
+    (cause,) = (v for v in late(verdicts) if v["id"] == opened.verdict_id)
+    assert (opened.state, opened.time, closed.state) == ("opened", cause["time"], "closed")
+    assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(opened.time - T0), abs=0.1)
+    assert len(first(verdicts)) + len(late(verdicts)) == len(set(stage.frames))
 
 
 @pytest.mark.xfail(reason="late-though-newest", strict=True)

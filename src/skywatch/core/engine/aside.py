@@ -7,7 +7,7 @@ from skywatch.core.engine import ordering, outvoting, precedence, verdicts
 from skywatch.core.engine.context import Output, Tick, Work
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.identity import attribution
-from skywatch.core.engine.late import issue_late, reconsider
+from skywatch.core.engine.late import conclude, issue_late, reconsider
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import cpr, pairs
 from skywatch.core.engine.state import NONE, SURE_S, UNKNOWN_AGE_S, Role, Sky
@@ -66,6 +66,8 @@ def answer_overdue(sky: Sky, slot: int, line: Array, tick: Tick, work: Work, out
                     outvoting.doubt(aircraft, message, tick.now)
                 _answer(sky, slot, line, place, True, tick, work, out)
         if _waits_until(message) <= tick.now:
+            if message.wanted:
+                conclude(sky, aircraft, message, tick, work, out)
             message.role = Role.CLOSED.value
         else:
             due = min(due, _waits_until(message))

@@ -41,14 +41,13 @@ def issue_late(
     if not outvoted:
         aircraft.last_heard = max(aircraft.last_heard, min(claim.time, message.first_seen))
     verdict.late, verdict.late_number, verdict.outvoted = True, aircraft.late_verdicts, outvoted
-    verdict.seq = after_seq
-    verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
-    verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
+    verdict.seq, message.seq, message.answered = after_seq, verdict.late_number, int(tick.issued)
     if convicted:
-        aircraft.incident.onset = aircraft.late_case.since
-        incidents.follow(aircraft.incident, verdict, offset_km, Reason.JUMP.value, tick.issued, out)
-    elif gap.on_path and not outvoted and claim.time >= aircraft.incident.spoofed_from:
-        verdict.incident = aircraft.incident.began
+        _accuse(sky, aircraft, message, verdict, found, tick, out)
+    else:
+        verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
+        if gap.on_path and not outvoted and claim.time >= aircraft.incident.spoofed_from:
+            verdict.incident = aircraft.incident.began
     chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])
 
 
@@ -64,3 +63,46 @@ def reconsider(
         verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
         aircraft.incident.onset, message.wanted = aircraft.late_case.since, False
         verdicts.finish(aircraft, message, verdict, offset_km, Reason.JUMP.value, tick.issued, out)
+
+
+@inner
+def conclude(
+    sky: Sky, aircraft: Record, message: Record, tick: Tick, work: Work, out: Output
+) -> None:
+    """A `wanted` message closes. Its hearers may have convicted it since its late verdict.
+
+    That is never revised. So if no suspect verdict has opened an incident, one opens in its name.
+    """
+    if aircraft.incident.began or not message.answered:
+        return
+    found = late_jumps.weigh(sky, aircraft, message, tick, work)
+    if not math.isnan(found[0]):
+        counts = out.counts[0]
+        verdicts_before, receptions_before, change = (
+            counts.verdicts,
+            counts.receptions,
+            counts.changes,
+        )
+        verdict = verdicts.begin(message, sky.copies, Verdict.SUSPECT.value, math.nan, out)
+        verdict.late, verdict.late_number = True, message.seq
+        _accuse(sky, aircraft, message, verdict, found, tick, out)
+        counts.verdicts, counts.receptions = verdicts_before, receptions_before  # it is not issued
+        if counts.changes > change:
+            out.changes[change].verdict_issued = message.answered
+
+
+@inner
+def _accuse(
+    sky: Sky,
+    aircraft: Record,
+    message: Record,
+    verdict: Record,
+    found: tuple[float, float, float, float],
+    tick: Tick,
+    out: Output,
+) -> None:
+    """Finish a late verdict that the late case has convicted."""
+    verdict.true_lat, verdict.true_lon, verdict.true_radius_km, offset_km = found
+    verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
+    aircraft.incident.onset = aircraft.late_case.since
+    incidents.follow(aircraft.incident, verdict, offset_km, Reason.JUMP.value, tick.issued, out)

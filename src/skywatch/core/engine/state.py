@@ -89,7 +89,7 @@ MESSAGE = whole_lines(
         ("hurried", "?"),  # it followed its track's last sooner than a transponder can
         ("prompt", "?"),  # some copy of it is no backlog
         ("generation", "u4"),  # of that track
-        ("seq", "u4"),
+        ("seq", "u4"),  # or the `late_number` of its late verdict
         ("route", ROUTE),
         ("lead_s", "f4"),  # see `tracks.fit`, for these four
         ("blur_s", "f4"),
@@ -109,6 +109,7 @@ MESSAGE = whole_lines(
         ("stamp", STAMP),
         ("moment", "i8"),  # in the register of its bytes, or NONE
         ("fitted", "u4"),  # 1 more than its aircraft's `last_seq` at its last `fit`; 0 if redated
+        ("answered", "u4"),  # the second in which its late verdict was issued
     ]
 )
 """A search of the open messages needs only the first line, which ends with `claim.time`.
