@@ -17,13 +17,19 @@ backlog-fills-wrong-gap
 blurred-towns-false-incidents
 broken-ipv6-stops-feeder
 clockless-false-clean
+clocks-jump-together
 console-never-loads-region
 delay-not-shown
 detailed-region-kills-console
+flicker-hides-jump
 restart-enrols-revoked-uuid
 reused-name-holds-balance
 spoofs-missed
+true-position-is-last-hop
+true-position-is-mirror
 two-feeders-hide-spoof
+weak-transmitter-convicted
+wrong-heights-convict
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
