@@ -24,10 +24,13 @@ detailed-region-kills-console
 flicker-hides-jump
 restart-enrols-revoked-uuid
 reused-name-holds-balance
+second-lap-unjudged
 spoofs-missed
+stuck-counter-export-drops
 true-position-is-last-hop
 true-position-is-mirror
 two-feeders-hide-spoof
+upgrade-leaves-incident-open
 weak-transmitter-convicted
 wrong-heights-convict
 """
