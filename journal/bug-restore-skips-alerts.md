@@ -16,11 +16,15 @@ A bare number beyond the backup's last cannot say which cluster it counts.
 
 The Python client and `watch` always send the stream's name, or `unknown`, so they are safe. Acks are checked too.
 
-**What remains.** A program that sends no `Skywatch-Stream` can still skip, if another such program with the same token has already
-read across the restore, or if it is given a new token after any has. Those two requests are the same bytes as a sound resume, so no
-server can tell them apart. An ack is believed once any stream of the operator has read across.
+At first a token that was newer than the restore, and any ack, were believed once any stream of the operator had read across. That spared those who change
+tokens. But a program whose token was issued after the backup needs a new one, and has an old `seq`. And a program that retries its last ack moved the shared cursor past
+new alerts. Now each token must have read across for itself.
+
+**What remains.** A program that sends no `Skywatch-Stream` can still skip, if another such program with the same token has already read across the restore. That
+request is the same bytes as a sound resume, so no server can tell them apart. Spelling the ids `07` after a restore would tell only clients that echo them from
+those that do not, and a bare `7` would be as unclear as before.
 
 **The cost.** On a restored cluster `Client.alerts(after=N)` needs a cursor file beside it, for an N beyond the backup. A token's first
-stream there makes a write, and its first resume at each gateway another.
+stream there makes a write, and its first resume at each gateway another. A program that sends no header and changes its token must open one stream with no `Last-Event-ID` first.
 
 Tests: the two about a restore in `tests/live/gateway/test_resuming.py`.

@@ -8,6 +8,6 @@ Found by an independent test of storage faults.
 
 **Fix.** They are valid from 1970. Turning off the check of dates would not have reached the storage server.
 
-**Limit.** A cluster that an earlier release made keeps its certificates, until it is restored from a backup.
+`serve` signs an earlier release's certificates again with that date. Keys and names stay, so machines may be upgraded in turn, and operators' copies of `ca.pem` still work.
 
-**Test.** `test_certificates_are_valid_on_a_clock_that_starts_at_1970` in tests/cluster/test_clock.py.
+**Test.** `test_certificates_are_valid_on_a_clock_that_starts_at_1970` and the one after it, in tests/cluster/test_clock.py.

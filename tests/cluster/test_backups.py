@@ -59,7 +59,7 @@ def test_every_field_of_the_registry_is_restored():
     layout = Layout("one", 0, [1], [], [])
     registry, restored = Registry(), Registry()
     everything = Change(
-        predecessors=[Predecessor("zero", 7, frozenset([b"digest"]))],
+        predecessors=[Predecessor("zero", 7)],
         receivers={0: Receiver("r0", 60, 25, 0, b"uuid")},
         hubs=[Hub("north", b"hub", {b"source": b"uuid"})],
         operators=[Operator("west", pack_region({}))],

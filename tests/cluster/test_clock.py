@@ -1,12 +1,15 @@
 import asyncio
+import datetime
 import time
 from contextlib import asynccontextmanager
 
 import pytest
+from cryptography import x509
 
 from skywatch.cluster.clock import SLEW_S_PER_S, Clock
-from skywatch.cluster.config import Config, Machine
+from skywatch.cluster.config import Config, Machine, Tls
 from skywatch.cluster.health import Clocks, MachineStatus
+from skywatch.cluster.planning import certificates
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.supervision import timekeeper
@@ -125,6 +128,31 @@ async def test_a_machine_steps_to_the_time_that_a_majority_bear_out(tmp_path, le
 
 def test_certificates_are_valid_on_a_clock_that_starts_at_1970():
     assert Authority.create("test").certificate.not_valid_before_utc.timestamp() == 0
+
+
+async def test_an_earlier_releases_certificates_are_backdated_and_trusted(tmp_path, monkeypatch):
+    names = "ca.pem", "cert.pem", "key.pem"
+    old, new = (Tls(*(tmp_path / machine / name for name in names)) for machine in "ab")
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "_VALID_FROM", datetime.datetime(2020, 1, 1))
+        authority = Authority.create("test")
+        for tls in (old, new):
+            authority.enrol(Machine("a", "127.0.0.1", 0), tls)
+    certificates.backdate(new)
+    for path in (new.ca, new.cert):
+        assert x509.load_pem_x509_certificate(path.read_bytes()).not_valid_before_utc.year == 1970
+
+    def greet(_reader, writer):
+        writer.write(b"hello")
+        writer.close()
+
+    for server, client in ((old, new), (new, old)):
+        context = server.server_context(members_only=True)
+        async with await asyncio.start_server(greet, "127.0.0.1", 0, ssl=context) as serving:
+            address = serving.sockets[0].getsockname()
+            reader, writer = await asyncio.open_connection(*address, ssl=client.client_context())
+            assert await reader.read() == b"hello"
+            writer.close()
 
 
 async def test_a_slow_first_answer_does_not_set_the_time(tmp_path):

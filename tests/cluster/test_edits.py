@@ -53,11 +53,45 @@ def test_a_restart_undoes_no_command(registry):
     assert list(registry.operators) == ["north"]
 
 
+@pytest.mark.parametrize("earlier_release", [False, True])
+def test_a_row_that_changes_in_another_column_undoes_no_command(registry, earlier_release):
+    if earlier_release:
+        del registry.listed["uuids"]
+    commit(registry, edits.revoke_receivers, ["a"])
+    commit(registry, edits.revoke_operators, ["south"])
+    commit(registry, edits.put_receivers, [receiver("b", uuid="fresh")])
+    for lat, first in ((51.0, "a"), (52.0, "renamed")):
+        rows = [receiver(first, lat, "uuid-a"), receiver("b", lat)]
+        commit(registry, edits.from_files, rows, [NORTH, Operator("south", REGION, lat)])
+        assert [registry.row_of(f"uuid-{name}") for name in "ab"] == [None, None]
+        assert registry.receivers[registry.row_of("fresh")].lat == lat
+        assert list(registry.operators) == ["north"]
+
+
+def test_the_file_withdraws_and_restores_only_the_uuids_that_it_gave(registry):
+    def bare(name, lat=50.0):
+        return Receiver(name, lat, 8.0, 100.0, None)
+
+    commit(registry, edits.from_files, [bare("a"), bare("b")], FILES[1])
+    assert registry.row_of("uuid-a") is None
+    commit(registry, edits.put_receivers, [receiver("b", uuid="fresh")])
+    commit(registry, edits.from_files, [receiver("a"), bare("b", 51.0)], FILES[1])
+    assert [registry.row_of(uuid) for uuid in ("uuid-a", "fresh")] == [0, 2]
+
+
 def test_what_leaves_a_file_is_revoked_and_may_come_back(registry):
     commit(registry, edits.from_files, [receiver("b")], [NORTH])
     assert (registry.row_of("uuid-a"), list(registry.operators)) == (None, ["north"])
     commit(registry, edits.from_files, *FILES)
     assert (registry.row_of("UUID-A"), len(registry.operators)) == (0, 2)
+
+
+def test_an_operators_file_that_lists_none_revokes_nobody(registry):
+    with pytest.raises(InputError, match="lists none, which would revoke 2"):
+        edits.from_files(registry, FILES[0], [])
+    commit(registry, edits.revoke_operators, ["north", "south"])
+    commit(registry, edits.from_files, FILES[0], [])
+    assert not registry.operators
 
 
 def test_a_receiver_that_moves_gets_a_new_row(registry):

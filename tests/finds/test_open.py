@@ -15,17 +15,12 @@ import pytest
 OPEN = """
 backlog-fills-wrong-gap
 blurred-towns-false-incidents
-broken-ipv6-stops-feeder
 cells-learn-one-offset
 clockless-false-clean
 clocks-jump-together
-console-never-loads-region
 delay-not-shown
-detailed-region-kills-console
 flicker-hides-jump
 repeated-glitch-convicted
-restart-enrols-revoked-uuid
-reused-name-holds-balance
 second-lap-unjudged
 spoofed-start-never-alerted
 spoofs-missed

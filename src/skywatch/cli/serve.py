@@ -9,6 +9,7 @@ from skywatch.base.log_format import configure_logging
 from skywatch.cli._cluster import config_option, restart_option
 from skywatch.cli._paths import FOLDER
 from skywatch.cluster.config import Config
+from skywatch.cluster.planning.certificates import backdate
 from skywatch.cluster.planning.folders import first_registry
 from skywatch.cluster.supervision.host import claim, run_host
 
@@ -34,7 +35,7 @@ def command(
 
     The folder remembers --listen, --data and --proxy-protocol.
     """
-    if config.machine is None:
+    if config.machine is None or config.tls is None:
         raise InputError(f"{config.folder} holds a whole cluster: start it with `skywatch up`")
     configure_logging(machine=config.machine)
     with claim(config.folder):
@@ -49,6 +50,7 @@ def command(
             raise InputError(f"this machine's data is in {old_data}: move it to {new_data} first")
         if chosen != config:
             chosen.save()
+        backdate(config.tls)
         run_host(chosen, functools.partial(first_registry, chosen), restart=restart)
 
 

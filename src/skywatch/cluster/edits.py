@@ -27,6 +27,7 @@ from skywatch.cluster.registry import (
 )
 
 _Item = TypeVar("_Item", Receiver, Operator)
+_UUIDS, _SHORT = "uuids", 8  # in `listed`: so many bytes of the digest of each in the last file
 
 
 def from_files(
@@ -38,13 +39,48 @@ def from_files(
     """
     new_receivers, gone_receivers, listed = _differences(registry, "receiver:", receivers)
     new_operators, gone_operators, also_listed = _differences(registry, "operator:", operators)
+    if not operators and (in_force := [id for id in gone_operators if id in registry.operators]):
+        raise InputError(
+            f"the operators' file lists none, which would revoke {len(in_force)} with their tokens "
+            "and webhooks. Give the right file, or use `skywatch operators revoke`"
+        )
     revoked = revoke_operators(registry, gone_operators)
+    new_operators = [
+        each
+        for each in new_operators
+        if each.id in registry.operators or not registry.listed.get(f"operator:{each.id}")
+    ]
+    uuids = b"".join(sorted(r.uuid_digest[:_SHORT] for r in receivers if r.uuid_digest))
+    if registry.listed.get(_UUIDS) != uuids:
+        listed[_UUIDS] = uuids
     return Change(
-        receivers=_receiver_rows(registry, new_receivers, gone_receivers),
+        receivers=_receiver_rows(registry, _sparing_uuids(registry, new_receivers), gone_receivers),
         operators=[*revoked.operators, *put_operators(registry, new_operators).operators],
         tokens=revoked.tokens,
         listed=listed | also_listed,
     )
+
+
+def _sparing_uuids(registry: Registry, changed: Sequence[Receiver]) -> list[Receiver]:
+    """A row that has changed in another column leaves its receiver's UUID as commands have made it.
+
+    Earlier releases kept no list of the file's UUIDs, so then any may have been in it.
+    """
+    uuids = registry.listed.get(_UUIDS)
+    before = {uuids[at : at + _SHORT] for at in range(0, len(uuids), _SHORT)} if uuids else set()
+    in_force = {receiver.id: receiver.uuid_digest for receiver in registry.receivers}
+
+    def was_listed(digest: bytes | None) -> bool:
+        return digest is not None and (uuids is None or digest[:_SHORT] in before)
+
+    def spared(row: Receiver) -> Receiver:
+        own, given = in_force.get(row.id), row.uuid_digest
+        if given and not (registry.is_withdrawn(given) and was_listed(given)):
+            return row
+        is_dropped = was_listed(own) and (uuids is not None or not given)
+        return replace(row, uuid_digest=None if is_dropped else own)
+
+    return [*map(spared, changed)]
 
 
 def put_receivers(registry: Registry, receivers: Sequence[Receiver]) -> Change:
@@ -195,7 +231,7 @@ def succeed(registry: Registry, step: int) -> Change:
     operators = registry.operators.values()
     return Change(
         operators=[replace(each, webhooks=(*map(within, each.webhooks),)) for each in operators],
-        predecessors=[Predecessor(registry.layout.cluster_id, step, frozenset(registry.tokens))],
+        predecessors=[Predecessor(registry.layout.cluster_id, step)],
     )
 
 

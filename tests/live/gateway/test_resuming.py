@@ -134,9 +134,11 @@ async def test_a_seq_that_may_be_from_before_a_restore_is_refused(rig, patient):
     assert (await gateway.post("/v1/alerts/ack", json={"seq": 3})).status == 400
     assert await status_of(gateway, "alerts", 2) == 200  # from here on it counts this cluster's
     elsewhere = await rig.gateway("b")
-    for token, status in [("west", 200), ("other", 400), ("new", 200)]:
+    for token, status in [("west", 200), ("other", 400), ("new", 400)]:
         assert await status_of(elsewhere, "alerts", 3, token) == status
     assert (await gateway.post("/v1/alerts/ack", json={"seq": 3})).status == 200
+    late_ack = await gateway.post("/v1/alerts/ack", json={"seq": 3}, headers=bearer("other"))
+    assert late_ack.status == 400
     for stream, status in [("cafe0123/west", 200), ("beef0123/west", 400)]:
         assert await status_of(gateway, "alerts", 3, "other", Skywatch_Stream=stream) == status
     assert await status_of(gateway, "alerts", 3, "other") == 400

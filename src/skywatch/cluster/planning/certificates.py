@@ -1,11 +1,13 @@
 """A cluster's own certificate authority, and the certificate of each machine."""
 
+import contextlib
 import datetime
 import ipaddress
 from pathlib import Path
 from typing import Final, NamedTuple, Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -56,6 +58,30 @@ class Authority(NamedTuple):
         write_private(tls.ca, self.certificate.public_bytes(_PEM))
         _write_key(tls.key, key)
         _write_key(tls.ca.with_name(_AUTHORITY_KEY), self.key)
+
+
+def backdate(tls: Tls) -> None:
+    """Earlier releases' certificates were valid only from when they were made.
+
+    Keys and names stay, so every copy of the old authority still vouches for the new ones. A full
+    disk, or files that are not the cluster's own, must not keep the machine from starting.
+    """
+    with contextlib.suppress(OSError, ValueError, InvalidSignature):
+        authority = Authority.read(tls)
+        for path in (tls.ca, tls.cert):
+            old = x509.load_pem_x509_certificate(path.read_bytes())
+            if old.not_valid_before_utc.timestamp() > 0:
+                new = x509.CertificateBuilder(
+                    issuer_name=old.issuer,
+                    subject_name=old.subject,
+                    public_key=old.public_key(),
+                    serial_number=x509.random_serial_number(),
+                    not_valid_before=_VALID_FROM,
+                    not_valid_after=old.not_valid_after_utc.replace(tzinfo=None),
+                    extensions=list(old.extensions),
+                ).sign(authority.key, hashes.SHA256())
+                new.verify_directly_issued_by(authority.certificate)
+                write_private(path, new.public_bytes(_PEM))
 
 
 def _new_key() -> ec.EllipticCurvePrivateKey:

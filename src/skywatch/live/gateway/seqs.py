@@ -2,7 +2,8 @@
 
 A restored cluster uses the numbers after its backup again. A client shows that it counts this
 cluster's alerts by naming the stream. One that names none is believed once its token has read
-across the restore here, which a cursor in the ledger of acks records.
+across the restore here, which a cursor in the ledger of acks records. A token that is newer than
+the restore is no exception, since it may replace one that was issued after the backup.
 """
 
 from aiohttp import web
@@ -16,10 +17,9 @@ class Seqs:
         self._gateway, self._operator = request.app[GATEWAY], operator
         self._named = request.headers.get(STREAM_HEADER)
         self._predecessors = self._gateway.node.registry.predecessors
-        self._anyone = self._reader = f"restores\n{operator}"  # no operator's id has a line break
-        digest = token_digest(bearer(request))
-        if not self._named and self._predecessors and digest in self._predecessors[-1].tokens:
-            self._reader += f"\n{digest[:6].hex()}"
+        token = token_digest(bearer(request))[:6].hex()
+        self._token = f"restores\n{token}"  # no operator's id has a line break
+        self._reader = self._token if self._named else f"{self._token}\nbare"
 
     async def start(self, seq: int | None) -> int:
         """The alert that a stream starts after: this one, or else the last acknowledged."""
@@ -28,12 +28,12 @@ class Seqs:
             seq = await acks.get(self._operator) or 0
         else:
             await self._require(seq, self._reader)
-        for reader in {self._anyone, self._reader} if self._predecessors else ():
+        for reader in {self._token, self._reader} if self._predecessors else ():
             await acks.advance(reader, len(self._predecessors))
         return seq
 
     async def acknowledge(self, seq: int) -> None:
-        await self._require(seq, self._anyone)
+        await self._require(seq, self._token)
         await self._gateway.acks.advance(self._operator, seq)
 
     async def _require(self, seq: int, reader: str) -> None:
