@@ -1,12 +1,8 @@
-# The console never starts for a detailed region
+# The console never started for a detailed region
 
-**Open.** Found by an independent test of the clients, in Chromium. An operator's border was one ring of 150,000 vertices, where a
-[file may hold 1,000,000](../docs/files.md#operators). The API sent 55 alerts. The console showed no card, no red strip and no banner, and a reload
-does the same. With 50,000 vertices it works.
+Found by an independent test of the clients, in Chromium. With a border of 150,000 vertices, it showed no card, no strip and no banner.
 
-It breaks the promise that the console names unacknowledged incidents in every view.
+`Math.min(...longitudes)` put every vertex on the stack. It is now a loop. The error was also thrown before any banner could be drawn, so any error that stops
+the console now shows as one.
 
-`middle` in console/map.js calls `Math.min(...longitudes)`, which puts every vertex on the stack: "Maximum call stack size exceeded". That is
-thrown in `App`'s constructor, before any stream is followed, and `main` shows no error but a 401.
-
-Script: `tests/finds/clients/detailed-region-kills-console.py`.
+Test: `test_a_region_of_many_vertices_opens_on_a_slow_line` in tests/live/console/test_truth.py.

@@ -1,12 +1,15 @@
 """The console says only what is true, and says when it cannot know."""
 
 import json
+import math
 import time
 
 import pytest
+import shapely
 from msgspec.structs import replace
 from playwright.async_api import expect
 
+from skywatch.cluster.registry import pack_region
 from skywatch.live.delivery import saved
 from tests.live.console.browser import NOW, fly, lone, say
 from tests.live.delivery.outcomes import EAST, WEST, change, verdict
@@ -210,13 +213,38 @@ async def test_a_broken_stream_does_not_date_the_last_suspect(opened):
     )
 
 
-@pytest.mark.xfail(reason="acknowledged-jam-alarms", strict=True)
-async def test_an_acknowledged_jam_is_quiet_as_more_aircraft_join(opened):
+@pytest.mark.parametrize(
+    "sent",
+    [
+        pytest.param(lambda _: AIRPORT, id="to one place"),
+        pytest.param(lambda at: (at[0] + 1, at[1]), id="by one offset"),
+        pytest.param(
+            lambda at: (at[0] + 0.02 * math.sin(99 * at[1]), at[1] + 0.03 * math.cos(99 * at[1])),
+            id="dragged off",
+            marks=pytest.mark.xfail(reason="acknowledged-jam-alarms", strict=True),
+        ),
+    ],
+)
+async def test_an_acknowledged_jam_is_quiet_as_more_aircraft_join(opened, sent):
     rig, page = opened
-    await say(rig, *ring(12, "opened"))
+    await say(rig, *ring(12, "opened", at=sent))
     await page.goto("/#token=west")
     await page.get_by_role("button", name="Acknowledge").click()
     await expect(page).to_have_title("Skywatch")
-    await say(rig, change(99, "opened", WEST, at=AIRPORT))
+    await say(rig, joined := change(99, "opened", WEST, at=sent(WEST)))
     await expect(page.locator("article")).to_contain_text("1 more since")
     assert await page.title() == "Skywatch"
+    await say(rig, replace(joined, state="updated", renewed=time.time()))
+    await expect(page).to_have_title("(1) Skywatch")
+
+
+async def test_a_region_of_many_vertices_opens_on_a_slow_line(opened):
+    rig, page = opened
+    region = shapely.Point(5, 50).buffer(4).segmentize(1.5e-4).__geo_interface__  # 168,000
+    await rig.set_operator("west", region=pack_region(region))
+    line = {"downloadThroughput": 1.5e6, "uploadThroughput": 1.5e6, "offline": False, "latency": 0}
+    tools = await page.context.new_cdp_session(page)
+    await tools.send("Network.enable")
+    await tools.send("Network.emulateNetworkConditions", line)
+    await page.goto("/#token=west")
+    await expect(page.locator("#operator")).to_have_text("west", timeout=90_000)

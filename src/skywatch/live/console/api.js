@@ -26,17 +26,18 @@ export class Api {
     this.#gateways = [...new Set([...this.#gateways, ...urls.map((url) => new URL(url).href)])];
   }
 
-  /** Tries each gateway in turn. Every request of the console is safe to make twice. */
+  /**
+   * Tries each gateway in turn, until it is silent for `timeoutMs`. A long answer on a slow line
+   * may take longer. Every request of the console is safe to make twice.
+   */
   async request(path, { method = "GET", body, timeoutMs = REQUEST_MS } = {}) {
     let failure = new Refused(0, "No gateway is answering. Check this computer's connection.");
     for (const gateway of [...this.#gateways]) {
-      const options = {
-        method,
-        body: JSON.stringify(body),
-        signal: AbortSignal.timeout(timeoutMs),
-      };
+      const options = { method, body: JSON.stringify(body) };
       try {
-        return await (await this.#fetch(gateway, path, options)).json();
+        let text = "";
+        for await (const piece of this.#pieces(gateway, path, timeoutMs, options)) text += piece;
+        return JSON.parse(text);
       } catch (error) {
         if (error.status < 500) throw error;
         if (error.status) failure = error;
@@ -67,27 +68,36 @@ export class Api {
 
   // Each connection starts from now: a map needs the present, not what it missed.
   async #read(gateway, onEvent) {
-    const abort = new AbortController();
-    let silence = setTimeout(() => abort.abort(), SILENCE_MS);
     let [rest, stalls] = ["", 0];
     const dated = dating();
+    for await (const piece of this.#pieces(gateway, "verdicts", SILENCE_MS)) {
+      const blocks = (rest + piece).split("\n\n");
+      rest = blocks.pop();
+      for (const block of blocks) {
+        const [, kind, text] = block.match(/^event: (.*)\nid: .*\ndata: (.*)$/) ?? [];
+        if (!kind) continue;
+        const data = JSON.parse(text);
+        if (kind === "status") stalls = data.stalled ? stalls + 1 : 0;
+        onEvent(kind, kind === "status" ? dated(data) : data);
+      }
+      if (stalls >= 8) return;
+    }
+  }
+
+  /** An answer's text as it comes. Throws if none does for that long. */
+  async *#pieces(gateway, path, silenceMs, options = {}) {
+    const abort = new AbortController();
+    let silence = setTimeout(() => abort.abort(), silenceMs);
     try {
-      const response = await this.#fetch(gateway, "verdicts", { signal: abort.signal });
+      const response = await this.#fetch(gateway, path, { ...options, signal: abort.signal });
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-      for (let read; stalls < 8 && !(read = await reader.read()).done;) {
+      for (let read; !(read = await reader.read()).done;) {
         clearTimeout(silence);
-        silence = setTimeout(() => abort.abort(), SILENCE_MS);
-        const blocks = (rest + read.value).split("\n\n");
-        rest = blocks.pop();
-        for (const block of blocks) {
-          const [, kind, text] = block.match(/^event: (.*)\nid: .*\ndata: (.*)$/) ?? [];
-          if (!kind) continue;
-          const data = JSON.parse(text);
-          if (kind === "status") stalls = data.stalled ? stalls + 1 : 0;
-          onEvent(kind, kind === "status" ? dated(data) : data);
-        }
+        silence = setTimeout(() => abort.abort(), silenceMs);
+        yield read.value;
       }
     } finally {
+      clearTimeout(silence);
       abort.abort();
     }
   }

@@ -5,7 +5,7 @@ import { byId, html, link, problem, render, timeOfDay, utc } from "./dom.js";
 import { EventPage } from "./event.js";
 import { HistoryPage } from "./history.js";
 import { IncidentPage } from "./incident.js";
-import { itemsOf, unseen } from "./items.js";
+import { alarming, itemsOf } from "./items.js";
 import { ListPage, named } from "./list.js";
 import { Scope } from "./scope.js";
 import { Traffic } from "./traffic.js";
@@ -95,13 +95,13 @@ export class App {
   }
 
   async #load() {
-    const poll = ++this.#polls.sent;
+    const [poll, asked] = [++this.#polls.sent, performance.now()];
     const [{ incidents, delayed }, { area_events }] = await Promise.all(
       ["incidents", "area-events"].map((path) => this.api.request(path, { timeoutMs: DOUBT_MS })),
     );
     if (poll < this.#polls.shown) return; // it may be from before a mark
     this.#polls.shown = poll;
-    if (!delayed) this.#heard.incidents = performance.now();
+    if (!delayed) this.#heard.incidents = Math.min(performance.now(), asked + DOUBT_MS);
     this.#told = incidents;
     this.events = new Map(area_events.map((each) => [each.area_event, each]));
     this.#frame(); // a hidden tab's timers are slowed, but its title must not be
@@ -155,7 +155,7 @@ export class App {
 
   #frame() {
     this.#update();
-    const [trouble, live, news] = [this.#trouble(), this.isLive(), unseen(this.items)];
+    const [trouble, live, news] = [this.#trouble(), this.isLive(), alarming(this.items)];
     show("banner", trouble);
     show("notice", !trouble && this.#status?.partial && PARTIAL);
     show("link", live ? `Live · ${this.#status.lag_s.toFixed(1)} s behind` : "Not live");

@@ -3,6 +3,7 @@
 import { STANDS_S } from "./traffic.js";
 
 const QUIET_S = 90; // a suspect aircraft has an alert each minute
+const [SPOT_KM, DEGREE_KM, RADIAN] = [20, 111.2, Math.PI / 180];
 const URGENCY = ["closed", "ended", "dismissed", "acknowledged", "new"];
 
 export const isOpen = ({ state }) => state !== "closed";
@@ -47,6 +48,29 @@ export function unseen(items) {
   return items
     .flatMap(({ incidents }) => incidents.filter((each) => !each.mark))
     .sort((a, b) => b.began - a.began || a.incident.localeCompare(b.incident));
+}
+
+/** Those of them that the mark on their event does not speak for. */
+export const alarming = (items) =>
+  unseen(
+    items.map(({ event, incidents }) => ({
+      incidents: incidents.filter((each) => !(event?.mark && isMoreOf(event, each))),
+    })),
+  );
+
+/** Being near is not enough: it must be sent to the event's one place, or by its one offset. */
+function isMoreOf({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }, { worst, renewed }) {
+  const { lat, lon, true_lat, true_lon } = worst;
+  if (renewed || lat === null) return false;
+  if (sent_to_lat !== null)
+    return L.latLng(lat, lon).distanceTo([sent_to_lat, sent_to_lon]) <= SPOT_KM * 1000;
+  if (shift_km === null || true_lat === null) return false;
+  const [east, north] = [(lon - true_lon) * Math.cos(true_lat * RADIAN), lat - true_lat];
+  const miss = Math.hypot(
+    east * DEGREE_KM - shift_km * Math.sin(shift_bearing * RADIAN),
+    north * DEGREE_KM - shift_km * Math.cos(shift_bearing * RADIAN),
+  );
+  return miss <= shift_km / 16;
 }
 
 /** Both the claims and where the aircraft are heard. */

@@ -32,16 +32,15 @@ function signIn(refusal = "") {
   dialog.showModal();
 }
 
+const warn = (textContent) => Object.assign(byId("banner"), { hidden: false, textContent });
+
 async function connect(api) {
   for (;;) {
     try {
       return await api.request("operator", { timeoutMs: CONNECT_MS });
     } catch (error) {
       if (error.status === 401) throw error;
-      Object.assign(byId("banner"), {
-        hidden: false,
-        textContent: `${error.message} Still trying…`,
-      });
+      warn(`${error.message} Still trying…`);
       await pause(RETRY_MS);
     }
   }
@@ -74,8 +73,9 @@ async function main() {
     keepCopy().catch(() => {}); // browsers allow it only over HTTPS and on loopback
     await new App(api, operator).run();
   } catch (error) {
-    if (error.status !== 401) throw error;
-    signIn(error.message);
+    if (error.status === 401) return signIn(error.message);
+    warn(`The console has failed, and is not live: ${error.message}`);
+    throw error;
   }
 }
 

@@ -41,8 +41,8 @@ async function addLand(map, centre) {
 const polygonsOf = ({ type, coordinates }) => (type === "Polygon" ? [coordinates] : coordinates);
 
 function middle(ring) {
-  const longitudes = ring.map(([lon]) => lon);
-  return (Math.min(...longitudes) + Math.max(...longitudes)) / 2;
+  const extreme = (pick) => ring.reduce((most, [lon]) => pick(most, lon), ring[0][0]);
+  return (extreme(Math.min) + extreme(Math.max)) / 2;
 }
 
 /** The atlas lets rings jump across the antimeridian. */
