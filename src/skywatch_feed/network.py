@@ -9,6 +9,7 @@ from typing import Final, NamedTuple, Self
 from urllib.parse import urlsplit
 
 CONNECT_S: Final = 3.0
+_NEXT_ADDRESS_S = 0.25
 
 
 class Address(NamedTuple):
@@ -36,8 +37,14 @@ class Address(NamedTuple):
 async def connection(
     address: Address, tls: ssl.SSLContext | None
 ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
-    async with asyncio.timeout(CONNECT_S):
-        reader, writer = await asyncio.open_connection(*address, ssl=tls)
+    """A name's addresses are raced, and the time that it takes to look up is allowed besides."""
+    loop = asyncio.get_running_loop()
+    asked = loop.time()
+    await loop.getaddrinfo(*address)
+    async with asyncio.timeout(CONNECT_S + loop.time() - asked):
+        reader, writer = await asyncio.open_connection(
+            *address, ssl=tls, happy_eyeballs_delay=_NEXT_ADDRESS_S
+        )
     try:
         yield reader, writer
     finally:
