@@ -106,3 +106,19 @@ async def test_a_backlog_is_not_sent_as_new(monkeypatch):
     blocks = [block async for block in asterix.live_blocks(events(), 25, 201)]
     sent = REPORT, REPORT | {"time": began + 58}
     assert blocks == [block for each in sent for block in data_blocks([each], 25, 201)]
+
+
+async def test_a_gateway_whose_clock_was_ahead_is_forgotten(monkeypatch):
+    monkeypatch.setattr(asterix, "monotonic", lambda: 50.0)
+
+    async def events():
+        for kind, data in [
+            ("status", {"time": REPORT["time"] + 300}),
+            ("disconnected", "stalled"),
+            ("status", {"time": REPORT["time"] + 1}),
+            ("verdicts", [REPORT]),
+        ]:
+            yield Event(kind, "id", json.dumps(data).encode())
+
+    blocks = [block async for block in asterix.live_blocks(events(), 25, 201)]
+    assert blocks == [*data_blocks([REPORT], 25, 201)]

@@ -1,9 +1,11 @@
 import asyncio
+import itertools
 import json
 import math
 import os
 import signal
 import sys
+import time
 from contextlib import aclosing
 
 import pytest
@@ -19,6 +21,7 @@ from skywatch.formats.alerts import Alert, Delivery
 from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import WEST, change, late, verdict
 from tests.live.gateway.rig import WAIT_S, Rig, until
+from tests.storage.log.servers import free_ports
 
 
 @pytest.fixture
@@ -241,3 +244,38 @@ async def test_addresses_that_all_refuse_give_no_event(rig):
     wrong = [url(await rig.gateway(machine)).replace("http", "https") for machine in "ab"]
     with pytest.raises(RefusedError, match="no TLS handshake"):
         await anext(Client(wrong, "west").verdicts())
+
+
+async def test_a_replay_may_take_longer_than_other_requests(monkeypatch):
+    async def slowly(_request):
+        await asyncio.sleep(0.3)
+        return web.json_response({"identical": True})
+
+    monkeypatch.setattr("skywatch.client.client.REQUEST_S", 0.1)
+    app = web.Application()
+    app.router.add_post("/v1/incidents/a/replay", slowly)
+    async with TestServer(app) as server:
+        answer = await Client([url(server)], "west").request("POST", "/v1/incidents/a/replay", {})
+    assert answer == {"identical": True}
+
+
+async def test_asterix_says_when_nothing_listens(rig):
+    (port,) = free_ports(1)
+    command = "asterix", "127.0.0.1", str(port), "--sac", "1", "--sic", "1", "--token", "west"
+    command += "--api", url(await rig.gateway())
+    sender = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "skywatch", *command, stderr=asyncio.subprocess.PIPE
+    )
+
+    async def fly():
+        for seq in itertools.count(1):
+            await rig.shards[0].say([verdict(1, WEST, seq=seq, time=time.time())])
+            await asyncio.sleep(0.1)
+
+    rig.create_task(fly())
+    try:
+        async with asyncio.timeout(2 * WAIT_S):
+            assert await sender.stderr.readuntil(b"not getting through")
+    finally:
+        sender.kill()
+        await sender.wait()

@@ -33,6 +33,8 @@ async def live_blocks(events: AsyncIterable[Event], sac: int, sic: int) -> Async
     async for event in events:
         if event.kind == "status":
             ahead_s = max(ahead_s - _DRIFT_S, event.data["time"] - monotonic())
+        elif event.kind == "disconnected":
+            ahead_s = -math.inf  # that gateway's clock may have been ahead
         elif event.kind == "verdicts":
             waiting += event.data
         if waiting and ahead_s > -math.inf:

@@ -22,6 +22,8 @@ SILENCE_S = 1.5
 """A gateway speaks several times a second, so one silent for this long is frozen or unreachable."""
 RETRY_S = 0.2
 REQUEST_S = 15.0
+REPLAY_S = 135.0
+"""A gateway may keep a replay waiting for two minutes."""
 _STREAM_HEADER = "Skywatch-Stream"
 _NO_GATEWAY = "the answer is not a gateway's"
 _FINAL_STATUSES = 400, 401, 410
@@ -107,7 +109,8 @@ class Client:
     async def request(self, method: str, path: str, body: object = None) -> Any:
         """One JSON request, put to each gateway in turn until one answers it."""
         refusal = None
-        async with self._session(aiohttp.ClientTimeout(REQUEST_S, sock_connect=SILENCE_S)) as http:
+        limit_s = REPLAY_S if path.endswith("/replay") else REQUEST_S
+        async with self._session(aiohttp.ClientTimeout(limit_s, sock_connect=SILENCE_S)) as http:
             for url in self._urls:
                 try:
                     async with http.request(method, url + path, json=body) as response:
