@@ -102,6 +102,14 @@ def test_an_edge_that_could_go_either_way_is_refused_with_its_cure(read):
             read(feature("wide", [ring(west, -60, east, 60)[::winding]]))
 
 
+@pytest.mark.parametrize("row", [0, "0"])
+def test_a_rows_number_is_not_taken_for_an_operators_name(read, row):
+    unnamed = feature("a", [ring(0, 0, 1, 1)]) | {"properties": {"name": "north"}}
+    assert sent_to(read(unnamed | {"id": "north"}), 0.5, 0.5) == ["north"]
+    with pytest.raises(InputError, match="needs the property `id`"):
+        read(unnamed | {"id": row})
+
+
 def test_a_limit_that_is_text_is_refused_as_such(read):
     operator = feature("a", [ring(0, 0, 1, 1)]) | {
         "properties": {"id": "a", "resolution_km": "2.5"}

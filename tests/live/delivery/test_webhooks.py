@@ -24,6 +24,7 @@ class Endpoints:
     def __init__(self):
         self.tries = {"good": [], "flaky": [], "hung": []}
         self.answers = {}  # for one request each, by endpoint
+        self.takes_s = {}  # by seq
         self.times = []
 
     async def handle(self, request):
@@ -31,6 +32,7 @@ class Endpoints:
         body = standardwebhooks.Webhook(SECRET).verify(await request.read(), dict(request.headers))
         self.tries[name].append((body["data"]["seq"], request.headers["webhook-id"], body["type"]))
         self.times.append(time.monotonic())
+        await asyncio.sleep(self.takes_s.get(body["data"]["seq"], 0))
         if name in self.answers:
             return self.answers.pop(name)
         if name == "hung":
@@ -232,3 +234,12 @@ async def test_an_alert_in_a_backup_keeps_its_webhook_id_and_a_later_one_does_no
     await until(lambda: 2 in endpoints.seqs("flaky"))
     before, after = ({seq: id for seq, id, _ in endpoints.tries[at]} for at in ("good", "flaky"))
     assert before[1] == after[1] and before[2] != after[2]
+
+
+async def test_the_cursor_moves_within_a_burst_so_that_a_successor_repeats_little(served):
+    rig, endpoints, hook = served
+    await add(rig, good := hook("good"))
+    endpoints.takes_s = {1: 2 * webhooks.SAVE_CURSOR_S, 2: 3600}
+    await rig.shards[0].say(changes=[change(1, "opened", WEST), change(1, "closed", WEST)])
+    await asyncio.wait_for(cursors_saved(rig, good, alert=1), 12)
+    assert endpoints.seqs("good")[0] == 1

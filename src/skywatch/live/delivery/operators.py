@@ -51,7 +51,8 @@ def _properties(feature: Any) -> tuple[str, float]:
         raise InputError("expected a GeoJSON Feature")
     properties = feature.get("properties")
     named = {k.lower(): v for k, v in properties.items()} if isinstance(properties, dict) else {}
-    value = named.get("id", feature.get("id"))
+    own = feature.get("id")  # GIS programs put the row's number there, which changes with the order
+    value = named.get("id", None if str(own).isdigit() else own)
     name = str(value).strip() if type(value) in (str, int) else ""
     if not 0 < len(name) <= MAX_ID_LENGTH or not name.isprintable():
         raise InputError(f"it needs the property `id`: 1 to {MAX_ID_LENGTH} printable characters")

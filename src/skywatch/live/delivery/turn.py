@@ -20,6 +20,9 @@ POSITION_STEP_S = 15.0
 most this much, which the shards' writers still have in memory."""
 MAX_UNSAVED = 2000
 """Reading pauses while this many deliveries wait for the log."""
+ABREAST_S = 3.0
+"""A shard that is being caught up on waits this long after each excerpt for those further back.
+Otherwise its incidents could close before the rest of their attack has opened."""
 
 _ALERTS = Counter("skywatch_alerts", "Alerts saved", ["state"])
 
@@ -32,7 +35,8 @@ class Turn:
         self._reached = [0.0]  # by shard, the time of the last tick taken
         self._judged = [0.0]  # and how far its input had got by then
         self._moved = False  # whether the position differs from the saved one
-        self._news, self._room = asyncio.Event(), asyncio.Event()
+        self._behind: set[int] = set()  # shards that may have more ticks than have been taken
+        self._news, self._room, self._took = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
     @property
     def issued(self) -> float:
@@ -53,6 +57,7 @@ class Turn:
             shards = range(len(self._position.numbers))
             self._reached = [min(self._reached) for _ in shards]
             self._judged = [min(self._judged) for _ in shards]
+            self._behind = set(shards)
             async with asyncio.TaskGroup() as group:
                 readers = [group.create_task(self._read_to_seal(shard)) for shard in shards]
             self._position = self._position.successor(readers[0].result())
@@ -69,6 +74,15 @@ class Turn:
             self._take(shard, excerpt)
             if excerpt.watermark.successors:
                 return excerpt.watermark.successors
+            if excerpt.more and self._node.now() - self._reached[shard] > DELAYED_S:
+                await self._let_others_catch_up(self._reached[shard])
+
+    async def _let_others_catch_up(self, time: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(ABREAST_S):
+                while any(self._reached[other] < time for other in self._behind):
+                    self._took.clear()
+                    await self._took.wait()
 
     def _take(self, shard: int, excerpt: Excerpt) -> None:
         for part in excerpt.parts:
@@ -78,6 +92,8 @@ class Turn:
         before = min(self._reached)
         self._reached[shard] = max(excerpt.watermark.issued, self._reached[shard])
         self._judged[shard] = max(excerpt.watermark.now, self._judged[shard])
+        (self._behind.add if excerpt.more else self._behind.discard)(shard)
+        self._took.set()
         if (through := min(self._reached)) and (excerpt.parts or int(through) > int(before)):
             self._notices += self._state.review(through, through - min(self._judged))
         if self._unsaved or self._notices:

@@ -32,6 +32,8 @@ from skywatch.live.delivery.saved import Counts, SavedAlerts
 FIRST_RETRY_S, LAST_RETRY_S = 0.5, 60.0
 LONGEST_RETRY_AFTER_S = 3600.0
 FAILING_S = 2.0
+SAVE_CURSOR_S = 0.5
+"""A successor posts again what was accepted in this long."""
 _REGISTRY_POLL_S = 0.25
 
 _FAILING = Gauge(
@@ -126,7 +128,9 @@ class Webhooks:
         await self._cursors.advance(name, seq)
         async with contextlib.aclosing(Endpoint(hook.url)) as http:
             while True:
-                for message in await topic.after(operator, seq):
+                messages = await topic.after(operator, seq)
+                saved_at = self._node.now()
+                for message in messages:
                     self._trying_since[sender] = self._node.now()
                     try:
                         accepted = await self._send(http, sender, message)
@@ -137,6 +141,9 @@ class Webhooks:
                         await self._node.registry.edit(lambda r: edits.mark_gone(r, operator, hook))
                         return
                     seq += 1
+                    if self._node.now() - saved_at > SAVE_CURSOR_S:
+                        await self._cursors.advance(name, seq)
+                        saved_at = self._node.now()
                 await self._cursors.advance(name, seq)
 
     async def _start(self, sender: _Sender, cursor: int | None) -> int:
