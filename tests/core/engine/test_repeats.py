@@ -8,7 +8,7 @@ import pytest
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.identity import marks
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG
+from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, joined
 from skywatch.history.archive.twins import once
 from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, first, late
 
@@ -207,3 +207,20 @@ def test_a_second_connection_that_is_far_behind_and_seems_prompt_brings_no_repea
         stage.hear(time + 12, body, receiver, clock, connection=1)
     verdicts = stage.run()
     assert bodies(verdicts) == stage.frames and not late(verdicts)
+
+
+def test_a_long_entry_that_lists_its_copies_by_receiver_is_judged_as_they_came():
+    stage = Stage().fly(0, 10)
+    stage.model.clocks["island"] = 0
+    for t, by in (10, [1, 2]), (10.55, [0, 1, 2]):
+        stage.send(t, cruise(10), cruise(t), by, odd=0)
+    prompt = [(now, batch) for now, batch in stage.batches() if now < T0 + 10]
+    entry = joined(batch for now, batch in stage.batches() if now >= T0 + 10)
+
+    def judge(order):
+        entry.receptions.sort(order=order)
+        engine, ticks = Engine(), [*prompt, (T0 + 12, entry), (T0 + 20, joined([]))]
+        outcomes = [engine.tick(batch, stage.model, now, now)[0] for now, batch in ticks]
+        return first(verdict_table(*outcomes).to_pylist(), 10)
+
+    assert judge(["receiver", "id"]) == judge("id") and len(judge("id")) == 2

@@ -122,6 +122,8 @@ class Engine:
     def _group(self, receptions: Array, tick: Tick) -> None:
         if (excess := receptions["flags"] & EXCESS).any():
             receptions = receptions.compress(excess == 0)
+        if (np.diff(receptions["server_time"]) < 0.0).any():  # a log's entry is by receiver
+            receptions = receptions.take(np.argsort(receptions["server_time"], kind="stable"))
         roster, done = self._roster, 0
         slots, count = roster.slots_for(receptions["head"]), len(receptions)
         sampled = roster.sky.aircraft["open"][slots[::64]]

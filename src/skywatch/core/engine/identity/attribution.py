@@ -25,7 +25,7 @@ from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Sky
 from skywatch.core.intake.repeats import SAME_S
 
 _REPEATS, _MOVED_ON, _UNKNOWN = range(3)
-_SOONEST_REPEAT_S: Final = 0.8  # since the two parities alternate
+_USUAL_REPEAT_S: Final = 0.8  # at the soonest, where the two parities take turns
 _SAME_PLACE_M: Final = 15.0
 _NEIGHBOURS: Final = 16
 _SIGMAS: Final = 2.0
@@ -51,22 +51,22 @@ def vet(aircraft: Record, message: Record, sky: Sky, tick: Tick) -> None:
             conduct = _conduct(aircraft, message, sky.messages, tick.now)
         jitter_s = _SIGMAS * (spread_s + anchor_spread_s)
         if conduct == _REPEATS:
-            doubtful = apart_s > min(_SOONEST_REPEAT_S - jitter_s, timings.NEXT_SENDING_S)
+            doubtful = apart_s > min(SAME_S + jitter_s, _USUAL_REPEAT_S - jitter_s)
         else:
             learned = max(spread_s, anchor_spread_s) < UNKNOWN_SPREAD_S
-            explained = undated or apart_s < max(jitter_s * learned, timings.NEXT_SENDING_S)
-            doubtful = conduct == _UNKNOWN and not explained
+            usual_s = max(jitter_s, 1.5 * SAME_S) if learned else timings.NEXT_SENDING_S
+            doubtful = conduct == _UNKNOWN and not undated and apart_s > usual_s
         copy.flags |= UNNAMED * doubtful
 
 
 @inner
 def _anchor(message: Record, copies: Array, feeds: Array) -> int:
-    """The copy that says which sending this is: the one nearest to its time, or else the first."""
+    """The copy that says which sending this is: the one that gave the message its time."""
     best, least_s = 0, math.inf
     for place, copy in enumerate(copies[: message.count_judged or message.count]):
         sent, spread_s = dating.copy_sent_at(copy, feeds)
-        apart_s = abs(sent - message.claim.time)
-        if spread_s < UNKNOWN_AGE_S and apart_s < least_s and not copy.flags & UNNAMED:
+        apart_s = abs(sent - message.claim.time) + SAME_S * (spread_s >= UNKNOWN_AGE_S)
+        if apart_s < least_s and not copy.flags & UNNAMED:
             best, least_s = place, apart_s
     return best
 
