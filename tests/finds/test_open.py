@@ -22,6 +22,7 @@ delay-not-shown
 flicker-hides-jump
 repeated-glitch-convicted
 second-lap-unjudged
+slow-feed-second-seq
 spoofed-start-never-alerted
 spoofs-missed
 stuck-counter-export-drops
