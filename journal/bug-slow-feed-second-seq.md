@@ -15,6 +15,8 @@ Open. Rank 1, as [an old backlog's second seq](bug-old-backlog-second-seq.md) wa
   | 3 | 20 s | 1,600 to 2,000, and 0, 2 and 14 incidents: "jumped further than an aircraft can fly" |
   | 3 | 1.9 s; 2.4 s | 0 |
 
+- **Also:** two prompt feeds that fall 6 s behind at once and stay so (93 and 301 messages with two verdicts), or that start 20 s behind and slowly catch up.
+  A delay that grows by 0.2 s a second, and bursts every 5 s, held.
 - **Cause**, from reading and not traced: `core/intake/lag.py` measures lag from the feed's own fastest frame, so a standing delay looks like none. Then
   `has_come_again` in `core/engine/identity/timings.py` believes the copy's time. It does so if the same feed brought the last numbered message, which it
   may have heard alone, or after 10 s of silence. Each such copy is then the last numbered message, and vouches for the next.
