@@ -1,4 +1,4 @@
-"""Verdicts from a crowd with no clocks, judged by physics alone."""
+"""Verdicts from a crowd with no clocks, judged by physics alone or by its learned ranges."""
 
 import math
 from functools import partial
@@ -8,7 +8,7 @@ import pytest
 
 from skywatch.base.geo import distance_m, to_point
 from skywatch.core.intake.records import BACKLOG, CLOCKED, UPTIME
-from skywatch.core.model.cells import FIRST_MARGIN
+from skywatch.core.model import cells as grid
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
@@ -56,6 +56,17 @@ class Crowd(Stage):
             yield now, batch._replace(uptimes=uptimes)
 
 
+class Taught(Crowd):
+    """Its model knows roughly how far each receiver hears. Physics alone is too vague for clean."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        coverage = self.model.cells.coverage
+        coverage["share"] = grid.grade(0.9 / (1 + (grid.ring_ranges_km() / 300) ** 6), grid.SHARES)
+        coverage["plateau"], coverage["sight"] = len(grid.PLATEAUS) - 1, len(grid.SIGHTS) - 1
+        coverage["level_spread_db"] = 2.0
+
+
 def states(crowd):
     return [change.state for change in crowd.incidents if change.state != "updated"]
 
@@ -65,23 +76,27 @@ def north(km):
 
 
 def test_an_honest_flight_is_clean_but_only_coarsely():
-    verdicts = Crowd().fly(0, 90).run()
+    verdicts = Taught().fly(0, 90).run()
     assert kinds(verdicts, 0, 4) == {"insufficient_coverage"}
     assert kinds(verdicts, 10) == {"clean"}
     assert {v["resolution_km"] for v in first(verdicts, 10)} <= {50, 75, 100}
 
 
-def test_a_new_model_asks_for_more_before_it_says_clean():
-    settled, new = (Crowd(margin=margin).fly(0, 240).run() for margin in (1.5, FIRST_MARGIN))
-    cleans = [sum(v["verdict"] == "clean" for v in verdicts) for verdicts in (settled, new)]
+def test_a_network_that_can_spare_more_asks_for_more_before_it_says_clean():
+    poor, good = (Taught(margin=margin).fly(0, 240).run() for margin in (1.5, 11.0))
+    cleans = [sum(v["verdict"] == "clean" for v in verdicts) for verdicts in (poor, good)]
     assert cleans[0] > cleans[1] > 0
+
+
+def test_a_slight_lead_is_not_clean_however_little_the_network_can_spare():
+    assert kinds(Crowd(margin=1.5).fly(0, 240).run()) == {"insufficient_coverage"}
 
 
 @pytest.mark.parametrize("km", [100, 150, 200, 300])
 @pytest.mark.parametrize("bearing", [0.3, 2.0, 4.4])
 def test_a_claim_100_km_out_from_the_start_is_never_clean(km, bearing):
     claim = partial(cruise, east_km=km * math.sin(bearing), north_km=km * math.cos(bearing))
-    assert "clean" not in kinds(Crowd().fly(0, 60, claim=claim).run())
+    assert "clean" not in kinds(Taught().fly(0, 60, claim=claim).run())
 
 
 @pytest.mark.parametrize("km", [450, 3000], ids=["among other receivers", "far from any"])
@@ -153,13 +168,13 @@ def test_a_twin_that_appears_nearby_while_the_first_flies_on_is_no_spoof():
 
 
 def test_another_aircraft_that_takes_over_an_address_is_no_spoof():
-    crowd = Crowd().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
+    crowd = Taught().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
     assert kinds(crowd.run(), 75) == {"clean"}
     assert not crowd.incidents
 
 
 def test_the_incident_closes_once_the_claim_is_true_again():
-    crowd = Crowd().fly(0, 30, claim=north(600)).fly(30, 110)
+    crowd = Taught().fly(0, 30, claim=north(600)).fly(30, 110)
     assert kinds(crowd.run(), 90) == {"clean"}
     assert states(crowd) == ["opened", "closed"]
 
@@ -187,16 +202,16 @@ def test_silence_alone_never_convicts():
 
 
 def test_three_receivers_cannot_invent_an_aircraft_that_more_should_have_heard():
-    crowd = Crowd()
+    crowd = Taught()
     crowd.fly(0, 240)
     assert "clean" in kinds(crowd.run())
-    liars = Crowd(reach_km=0)
+    liars = Taught(reach_km=0)
     liars.liars = dict.fromkeys(liars.nearest(cruise(120), 3), cruise(120))
     assert "clean" not in kinds(liars.fly(0, 240).run())
 
 
 def test_two_hearers_never_make_a_claim_clean():
-    crowd = Crowd(sites=[near(0, 20), near(10, -20)]).fly(0, 60)
+    crowd = Taught(sites=[near(0, 20), near(10, -20)]).fly(0, 60)
     assert kinds(crowd.run()) == {"insufficient_coverage"}
 
 
@@ -209,7 +224,7 @@ def test_one_site_cannot_convict_however_many_receivers_it_has(radios):
 
 
 def test_one_receiver_cannot_vouch_for_a_false_claim():
-    crowd, claim = Crowd(), north(200)
+    crowd, claim = Taught(), north(200)
     crowd.liars = {crowd.nearest(claim(30), 1)[0]: claim(30)}
     assert "clean" not in kinds(crowd.fly(0, 120, claim=claim).run())
 
@@ -222,7 +237,7 @@ def test_quarantined_receivers_are_no_witnesses():
 @pytest.mark.parametrize(("km", "kind"), [(0, "clean"), (400, "suspect")])
 def test_a_hub_with_hundreds_of_hearers(km, kind):
     scatter_km = np.random.default_rng(0).normal(0, 60, (300, 2))
-    crowd = Crowd(sites=[*(near(*km) for km in scatter_km), *GRID])
+    crowd = Taught(sites=[*(near(*km) for km in scatter_km), *GRID])
     assert kinds(crowd.fly(0, 15, claim=north(km)).run(), 10) == {kind}
 
 
@@ -231,7 +246,7 @@ def test_across_the_antimeridian(km, kind):
     def moved(place):
         return place[0], (place[1] + 172.1 + 180) % 360 - 180
 
-    crowd = Crowd(sites=[moved(site) for site in GRID])
+    crowd = Taught(sites=[moved(site) for site in GRID])
     crowd.fly(0, 120, claim=lambda t: moved(north(km)(t)), truth=lambda t: moved(cruise(t)))
     assert kinds(crowd.run(), 10) == {kind}
 
@@ -253,7 +268,7 @@ def test_one_odd_tally_after_a_gap_does_not_outweigh_a_good_record():
 
 
 def test_a_gap_ends_clean_until_there_is_a_new_tally():
-    verdicts = Crowd().fly(0, 60).fly(80, 100).run()
+    verdicts = Taught().fly(0, 60).fly(80, 100).run()
     assert kinds(verdicts, 80, 84) == {"insufficient_coverage"}
     assert kinds(verdicts, 90) == {"clean"}
 
@@ -262,7 +277,7 @@ def test_a_track_that_follows_a_brief_one_takes_more_to_be_clean():
     def cleans(crowd):
         return sum(v["verdict"] == "clean" for v in first(crowd.fly(10, 240).run(), 10))
 
-    assert cleans(Crowd()) > cleans(Crowd().fly(8, 9.5, claim=north(110)))
+    assert cleans(Taught(margin=5)) > cleans(Taught(margin=5).fly(8, 9.5, claim=north(110)))
 
 
 def test_a_jump_just_after_a_gap_is_alerted():
@@ -271,9 +286,9 @@ def test_a_jump_just_after_a_gap_is_alerted():
     assert states(crowd) == ["opened"]
 
 
-def timed(receivers, seconds, error_s=0.0):
+def timed(receivers, seconds, error_s=0.0, kind=Crowd):
     """A crowd of which the nearest few timed the flight's first seconds."""
-    crowd = Crowd()
+    crowd = kind()
     crowd.trust_clocks()
     crowd.clock_errors_s = np.arange(len(GRID)) * error_s
     for t in np.arange(0, seconds, 0.5):
@@ -294,7 +309,7 @@ def test_two_clocks_that_agree_with_the_claim_overrule_the_fingerprint(seconds, 
 
 
 def test_a_gap_does_not_settle_what_arrival_times_disputed():
-    crowd = timed(2, 5, error_s=1e-4)
+    crowd = timed(2, 5, error_s=1e-4, kind=Taught)
     crowd.model.clocks["vouched"] = T0
     verdicts = crowd.fly(35, 90).run()
     assert "clean" not in kinds(verdicts, 0, 60)
@@ -310,7 +325,7 @@ def test_a_drag_off_is_not_clean_on_the_strength_of_where_it_was(bearing):
         return cruise(t - 300, out_km(t) * math.sin(bearing), out_km(t) * math.cos(bearing))
 
     sites = [near(east, north) for east in range(-500, 501, 90) for north in range(-500, 501, 90)]
-    verdicts = Crowd(sites).fly(0, 640, claim, lambda t: cruise(t - 300)).run()
+    verdicts = Taught(sites).fly(0, 640, claim, lambda t: cruise(t - 300)).run()
     clean = [v for v in first(verdicts) if v["verdict"] == "clean"]
     assert len(clean) > 450
     assert all(out_km(v["time"] - T0) < v["resolution_km"] for v in clean)
@@ -318,13 +333,13 @@ def test_a_drag_off_is_not_clean_on_the_strength_of_where_it_was(bearing):
 
 @pytest.mark.parametrize(("km", "kind"), [(0, "insufficient_coverage"), (900, "suspect")])
 def test_a_claim_with_no_altitude_is_judged_at_the_height_that_suits_it_best(km, kind):
-    crowd = Crowd(reach_km=410).fly(0, 120, claim=north(km))
+    crowd = Taught(reach_km=410).fly(0, 120, claim=north(km))
     crowd._rows = [(*row[:3], int(row[3]) & ~(0xFFF << 36), *row[4:]) for row in crowd._rows]
     assert kinds(crowd.run(), 20) == {kind}
 
 
 def test_receivers_that_have_learned_nothing_call_nothing_clean():
-    crowd = Crowd(state=RadioState.LEARNING)
+    crowd = Taught(state=RadioState.LEARNING)
     crowd.model.radios["gain_db"] = np.nan
     assert kinds(crowd.fly(0, 240).run()) == {"insufficient_coverage"}
 
@@ -333,4 +348,13 @@ def test_a_claim_that_outruns_any_airliner_is_not_clean():
     def fast(t):
         return near(-15 + 0.6 * t, 0)
 
-    assert "clean" not in kinds(Crowd().fly(0, 90, fast, fast).run())
+    assert "clean" not in kinds(Taught().fly(0, 90, fast, fast).run())
+
+
+@pytest.mark.parametrize(("km", "clean"), [(0, True), (75, False), (150, False)])
+def test_receivers_along_a_coast_do_not_clear_a_mirror_image(km, clean):
+    """No ring of rivals passes near the aircraft, 150 or 300 km from its claim."""
+    coast = Taught([near(east, 0) for east in range(-400, 401, 20)])
+    coast.model.cells.coverage["level_spread_db"] = 1.0
+    verdicts = coast.fly(0, 120, north(km), north(-km)).run()
+    assert ("clean" in kinds(verdicts)) == clean

@@ -130,10 +130,10 @@ def test_a_receiver_that_never_hears_anything_is_told_so():
 
 
 def test_liars_and_wrong_sites_raise_no_incident_and_get_no_other_receiver_blamed():
-    changes = {"liars": 0.1, "misplaced": 0.1, "moving": 0.03, "duration_s": 120}
+    changes = {"liars": 0.1, "misplaced": 0.1, "moving": 0.03}
     run, truth = score(**changes), record(**changes)[0].receivers
     assert not run.alerted
-    assert run.clean_share(40, 120) > 0.9
+    assert run.clean_share(120, 240) > 0.9
     assert (run.radios["state"][-1, truth["flaw"] == Flaw.NONE] < RadioState.DEAF).all()
 
 

@@ -20,6 +20,7 @@ from skywatch.core.engine.fingerprint.locate import locate, put
 from skywatch.core.engine.fingerprint.panel import (
     Scratch,
     centre_of_hearers,
+    line_of_hearers,
     seat_hearers,
     seat_silent,
 )
@@ -171,7 +172,8 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
     size = seat_silent(panel, hearers, tally, claim, crowd, spans, False)
     if distance_m(claim, centre) > 200_000:
         size = seat_silent(panel, size, tally, centre, crowd, spans, False)
-    count = rivals.lay_out(state.rivals, scratch.places, claim, centre)
+    to_line = line_of_hearers(panel[:hearers], claim, crowd)
+    count = rivals.lay_out(state.rivals, scratch.places, claim, centre, to_line)
     fit_rivals(scratch, hearers, size, count, height_km, crowd)
     _count_oddities(finding, panel[:size])
     finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)

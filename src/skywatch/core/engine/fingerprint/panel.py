@@ -6,11 +6,12 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.cache import prefetch
-from skywatch.base.geo import Point, to_lat_lon
+from skywatch.base.geo import Point, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.fingerprint.crowd import MOST_LISTED, Crowd, square_of
 from skywatch.core.engine.fingerprint.link import band_of, range_km
 from skywatch.core.engine.fingerprint.tally import MOST_HEARERS
+from skywatch.core.engine.timing.mirror import across_line
 from skywatch.core.model.cells import COVERAGE, OUTCOME_OF_COUNT, WINDOW
 from skywatch.core.model.radios import RadioState, is_witness
 
@@ -181,3 +182,19 @@ def centre_of_hearers(panel: Array, hearers: int, radius_m: float, crowd: Crowd)
         scale = radius_m / math.sqrt(x * x + y * y + z * z)
         centre = (x * scale, y * scale, z * scale)
     return centre
+
+
+@inner
+def line_of_hearers(hearers: Array, claim: Point, crowd: Crowd) -> tuple[float, float, float]:
+    """The way from the claim to the line that they stand nearest: east, north, and kilometres."""
+    east, north, _ = east_north_up(claim)
+    east_m = north_m = ee = en = nn = 0.0
+    share = 1.0 / len(hearers)
+    for witness in hearers:
+        mast = crowd.masts[witness.receiver]
+        e, n = dot((mast.x, mast.y, mast.z), east), dot((mast.x, mast.y, mast.z), north)
+        east_m, north_m = east_m + share * e, north_m + share * n
+        ee, en, nn = ee + share * e * e, en + share * e * n, nn + share * n * n
+    e, n = across_line(ee - east_m * east_m, en - east_m * north_m, nn - north_m * north_m)
+    km = 1e-3 * (east_m * e + north_m * n)
+    return (e, n, km) if km >= 0 else (-e, -n, -km)

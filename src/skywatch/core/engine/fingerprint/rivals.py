@@ -33,7 +33,8 @@ _OFFSETS_KM: Final = np.array(
 )
 CLAIM: Final = 0
 _AMONG_HEARERS: Final = len(_OFFSETS_KM)
-_BEFORE_JUMP: Final = _AMONG_HEARERS + 1
+_MIRRORED: Final = _AMONG_HEARERS + 1
+_BEFORE_JUMP: Final = _MIRRORED + 1
 
 _MEMORY_S, _RECENT_S = 240.0, 45.0
 _DRAGGED_KM: Final = 75.0  # the inner ring, and a drag-off that recent tallies may have missed
@@ -48,8 +49,11 @@ LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
 _INNER_MARGIN: Final = 2.5
-_MARGIN_PER_WEIGHT: Final = 1.5
-"""The model's own errors last too, so a slight lead does not become a large one by lasting."""
+_LEAD, _LEAD_PER_WEIGHT = 1.0, 1.75
+"""Over every far rival, however little the network can spare.
+
+The model's own errors last too, so a slight lead does not become a large one by lasting.
+"""
 _RECENT_MIDDLE, _RECENT_DRAGGED, _RECENT_INNER = 1.5, 1.0, 3.0
 _LUCKIEST_TALLY: Final = 6.0
 _RECENT_INNER_REFUTES: Final = -1.0
@@ -82,11 +86,22 @@ RIVALS = np.dtype(
 
 
 @inner
-def lay_out(rivals: Record, places: Array, claim: Point, among_hearers: Point) -> int:
-    """Fill in the claim and its rivals, and return how many places they are."""
+def lay_out(
+    rivals: Record,
+    places: Array,
+    claim: Point,
+    among_hearers: Point,
+    to_line: tuple[float, float, float],
+) -> int:
+    """Fill in the claim and its rivals, and return how many places they are.
+
+    Hearers along a coast or a valley hear the claim's mirror image alike, and no ring may be near.
+    """
     for index in range(len(_OFFSETS_KM)):
         put(places[index], claim, _OFFSETS_KM[index, 0], _OFFSETS_KM[index, 1])
     put(places[_AMONG_HEARERS], among_hearers, 0.0, 0.0)
+    across_km = max(2.0 * to_line[2], _RING_KM[_MIDDLE])
+    put(places[_MIRRORED], claim, across_km * to_line[0], across_km * to_line[1])
     put(places[_BEFORE_JUMP], claim, float(rivals.jump_east_km), float(rivals.jump_north_km))
     return _place_count(rivals)
 
@@ -223,13 +238,22 @@ def ruled_out_km(rivals: Record) -> float:
         return math.inf
     inner, lately = _margin_over(rivals.ratio, _INNER), _margin_over(rivals.recent, _INNER)
     refuted = lately < _RECENT_INNER_REFUTES
-    slight = margin(rivals) < _MARGIN_PER_WEIGHT * rivals.weight
+    slight = _least_lead(rivals) < _LEAD + _LEAD_PER_WEIGHT * rivals.weight
     if slight or refuted or _margin_over(rivals.recent, _MIDDLE) < _RECENT_MIDDLE:
         return math.inf
     finer = inner > _INNER_MARGIN and not _jump_km(rivals)
     if not finer or lately < _RECENT_DRAGGED:
         return _RING_KM[_MIDDLE]
     return _RING_KM[_INNER] if lately > _RECENT_INNER else _DRAGGED_KM
+
+
+@inner
+def _least_lead(rivals: Record) -> float:
+    """Of the claim over any one place that is 100 km or more away."""
+    best = float(rivals.ratio[_MIRRORED])
+    for index in range(_RING_STARTS[_MIDDLE], _RING_STARTS[_OUTER + 1]):
+        best = max(best, float(rivals.ratio[index]))
+    return -best
 
 
 @inner

@@ -35,6 +35,14 @@ def image_m(layout: Record) -> float:
     along_m2, across_m2 = 0.5 * (ee + nn) + half, 0.5 * (ee + nn) - half
     if not across_m2 < min(_IN_LINE_M * _IN_LINE_M, along_m2 / (_SLENDER * _SLENDER)):
         return 0.0
-    east, north = (along_m2 - nn, en) if ee > nn else (en, along_m2 - ee)
-    off_line = layout.east_m * north - layout.north_m * east
-    return float(2.0 * abs(off_line) / math.sqrt(east * east + north * north))
+    east, north = across_line(ee, en, nn)
+    return float(2.0 * abs(layout.east_m * east + layout.north_m * north))
+
+
+@inner
+def across_line(ee: float, en: float, nn: float) -> tuple[float, float]:
+    """A unit vector, east and north, across the line that best fits places with this scatter."""
+    along = 0.5 * (ee + nn) + math.sqrt(0.25 * (ee - nn) * (ee - nn) + en * en)
+    east, north = (-en, along - nn) if ee > nn else (along - ee, -en)
+    length = math.sqrt(east * east + north * north)
+    return (east / length, north / length) if length else (0.0, 1.0)
