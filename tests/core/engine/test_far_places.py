@@ -17,6 +17,15 @@ def alerted(result):
     return {alert["aircraft"] for alert in result.opened()}
 
 
+def inside_radius(verdicts):
+    return [
+        h.distance_km(row["sent"].lat, row["sent"].lon, row["true_lat"], row["true_lon"])
+        < row["true_radius_km"] + 0.02
+        for row in verdicts
+        if row["true_lat"] is not None
+    ]
+
+
 @pytest.mark.parametrize("rural", [0, 4])
 def test_one_town_cannot_confirm_how_far_away_an_aircraft_is(rural):
     sky = h.Sky(1, 160)
@@ -77,12 +86,19 @@ def test_the_true_radius_holds_an_aircraft_whose_claim_flies_the_other_way():
         victims.append(
             sky.add_flight(real, claim=lambda t, a=real, b=false: np.where(t < 50, a(t), b(t)))
         )
-    inside = [
-        h.distance_km(row["sent"].lat, row["sent"].lon, row["true_lat"], row["true_lon"])
-        < row["true_radius_km"] + 0.02
-        for row in h.score(sky).of(*victims)
-        if row["true_lat"] is not None
-    ]
+    inside = inside_radius(h.score(sky).of(*victims))
+    assert len(inside) > 500 and np.mean(inside) >= 0.95
+
+
+def test_a_town_does_not_put_a_distant_aircraft_at_its_own_edge():
+    sky = h.Sky(3, 160)
+    sky.add_receivers(12, 2)
+    sky.add_traffic(40, 100)
+    victims = sky.add_traffic(20, 100)
+    for victim in victims:
+        offset = h.step(*towards(sky.random.uniform(0, 360), 20), 70)
+        victim.claim, victim.alt_m = h.shifted(victim.course, offset), 1000
+    inside = inside_radius(h.score(sky).of(*victims))
     assert len(inside) > 500 and np.mean(inside) >= 0.95
 
 
@@ -124,4 +140,4 @@ def test_receivers_in_one_line_do_not_confirm_a_mirror_image(off_line_km):
         victims.append(sky.add_flight(real, claim=image, start=80))
     verdicts = h.score(sky).of(*victims)
     assert len(verdicts) > 1000
-    assert all(row["resolution_km"] >= 50 for row in h.clean(verdicts))  # so not by arrival times
+    assert not h.clean(verdicts)

@@ -11,7 +11,7 @@ An honest aircraft has a lasting track within seconds, which ends either run.
 import math
 from typing import TypeAlias
 
-from skywatch.base.geo import Point, distance_m, moved, to_lat_lon, to_point
+from skywatch.base.geo import Point, distance_m, to_lat_lon, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import kinematics
 from skywatch.core.engine.context import Reason, Tick, Work
@@ -121,9 +121,7 @@ def _locate(message: Record, copies: Array, tick: Tick, work: Work) -> tuple[Poi
     )
     if timed < _AGREEING or math.isnan(cpr.altitude_m(body)):
         return _NOWHERE, math.inf, 0.0
-    middle = (0.0, 0.0, 0.0)
-    for entry in work.ranges[:timed]:
-        middle = moved(middle, (entry.x, entry.y, entry.z), 1.0 / timed)
+    middle = fix.middle_of(work.ranges, timed)
     guess, alt_m = _reading_near(body, middle), cpr.altitude_m(body)
     if math.isnan(guess[0]):
         guess = middle
