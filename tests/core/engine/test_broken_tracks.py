@@ -107,7 +107,6 @@ def test_aircraft_that_take_turns_on_an_address_at_one_transponders_pace_do_not_
     assert not stage.incidents
 
 
-@pytest.mark.xfail(reason="shared-address-hides-spoof", strict=True)
 def test_without_clocks_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address():
     stage = Stage()
     for start_s, place in (0.15, passing_by(40, 30)), (0.3, passing_by(-50, -20)):

@@ -37,6 +37,15 @@ def test_a_spoof_that_flickers_is_not_cleared(on, period, one_place):
     assert endings(stage) == [None]
 
 
+@pytest.mark.parametrize(("every_s", "ends"), [(25, []), (35, ["cleared"])])
+def test_only_30_s_without_a_bad_fix_clear_an_incident(every_s, ends):
+    """Nothing tells a bad fix from a spoof that flickers."""
+    stage = Stage().fly(0, 20).fly(20, 30, out_by(20))
+    for t in np.arange(30, 130, 0.5):
+        stage.send(t, cruise(t, north_km=20 * ((t - 30) % every_s == 0)), cruise(t))
+    assert endings(stage) == [None, *ends]
+
+
 def test_one_receivers_stray_frames_do_not_hold_an_incident_open():
     stage = Stage().fly(0, 20).fly(20, 30, out_by(20)).fly(30, 80).fly(30.25, 80, out_by(9), by=[3])
     assert endings(stage) == [None, "cleared"]

@@ -60,6 +60,15 @@ def test_two_feeders_cannot_hide_a_jump_by_making_its_track_look_like_a_backlog(
     assert [change.issued - T0 < 24 for change in stage.incidents[:1]] == [True]
 
 
+@pytest.mark.parametrize("before_s", [0.4, 1.4, 2.4])
+def test_one_hurried_message_of_the_crowd_does_not_hide_the_next_jump(before_s):
+    """As when a feeder guesses a frame's bytes, and its early copy misdates the crowd's."""
+    stage = Stage().fly(0, 20, by=CROWD, clocked=False)
+    stage.send(20 - before_s, cruise(20 - before_s), cruise(20), CROWD, clocked=False)
+    stage.fly(20, 40, SPOOF, by=CROWD, clocked=False).run()
+    assert [change.issued - T0 < 24 for change in stage.incidents[:1]] == [True]
+
+
 def test_a_doubt_lapses_once_no_crowd_bears_it_out():
     """They may have been hearing another aircraft with the address."""
     stage = Stage().fly(0, 10, by=CROWD).fly(10, 30, SPOOF, by=CROWD).fly(20.2, 200, LIE, by=LIARS)

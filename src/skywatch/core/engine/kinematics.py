@@ -24,6 +24,7 @@ _SLIP_S = 4.0  # how wrong a time can be when nothing shows that its feed has st
 _LONGEST_STALL_S = 20.0
 _STEADY_MESSAGES = 6
 _CROWD_PACE_S, _CROWD_LASTS_S = 0.3, 2.5
+_FULL_RUN, _HURRIED_COSTS = 16, 5
 _BEHIND = 0.8  # the cosine of the widest angle from straight behind that counts
 _GROSS_JUMP_M = 30_000.0
 _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
@@ -51,8 +52,7 @@ def follow(aircraft: Record, tracks: Array, message: Record) -> None:
     if message.hurried or message.spread_s >= UNKNOWN_AGE_S:
         track.unsteady = track.messages
     if message.third != NONE and time > track.crowd_time:
-        paced = time - track.crowd_time > _CROWD_PACE_S and message.spread_s < UNKNOWN_AGE_S
-        track.crowd_run, track.crowd_time = (track.crowd_run + 1) * paced, time
+        _note_crowd_pace(track, message)
     if track.messages == 1:
         _note_jump(track, tracks[1 - message.track], message, aircraft.incident.began != 0)
     clearing.note_heading(track)
@@ -85,6 +85,15 @@ def is_behind(old: Record, new: Record) -> bool:
     speed = motion.velocity(old.motion)
     step = new.motion.x - old.motion.x, new.motion.y - old.motion.y, new.motion.z - old.motion.z
     return bool(dot(step, speed) < -_BEHIND * math.sqrt(dot(step, step) * dot(speed, speed)))
+
+
+@inner
+def _note_crowd_pace(track: Record, message: Record) -> None:
+    """A backlog hurries many messages. A feeder that guesses a frame's bytes can hurry one."""
+    time = message.claim.time
+    step = 1 if time - track.crowd_time > _CROWD_PACE_S else -_HURRIED_COSTS
+    credit = min(max(track.crowd_run + step, 0), _FULL_RUN)
+    track.crowd_run, track.crowd_time = credit * (message.spread_s < UNKNOWN_AGE_S), time
 
 
 @inner

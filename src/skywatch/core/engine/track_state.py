@@ -41,7 +41,7 @@ TRACK = whole_lines(
         ("allowed_m", "f4"),  # the error that its type code has lately declared, if that is large
         ("leap_m", "f4"),  # how far it began beyond the reach of the track before it
         ("unsteady", "u4"),  # its count of `messages` at the last one that came from a backlog
-        ("crowd_run", "u4"),  # its latest messages that three heard, and that came at a fair pace
+        ("crowd_run", "i4"),  # credit for messages that three heard, and that came at a fair pace
         ("crowd_time", "f8"),  # of the last of them
         ("in_spot", "?"),  # it claims a place that several aircraft falsely claim
         ("reason", "u1"),  # the `Reason` of its conviction, until it is cleared

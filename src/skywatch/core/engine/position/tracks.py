@@ -26,6 +26,7 @@ _FORGOTTEN_S = 40.0
 _INTERVAL_S = 0.8  # from one position to the next, with room for rough times
 _FULL_CREDIT = 10
 _HELD_S = 3.0  # for which what two receivers heard gives no way to what one did
+_TURN_S, _MISSED_S = 12.0, 1.3
 _BOTH = 0b11
 _TEARING_STRAYS = 3
 _FASTEST_M_S = 450.0
@@ -73,6 +74,8 @@ def place(
         )
         held = tracks[which].corroborated and claim.time - tracks[which].motion.time < _HELD_S
         if held and not (message.corroborated or partner_corroborated):
+            return
+        if held and _has_the_turn(aircraft, tracks[which], claim.time):
             return
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
@@ -289,7 +292,19 @@ def _is_live(track: Record, time: float) -> bool:
 def _worth(aircraft: Record, track: Record, time: float) -> float:
     """Seconds of credit. A lone receiver's inventions cannot push out a corroborated track."""
     besieged = track.generation == aircraft.main_generation and time - aircraft.doubted_at < GAP_S
-    return float(track.corroborated + 1e3 * besieged - min(time - track.motion.time, 1e3))
+    credit = 1e3 if besieged and track.corroborated else float(track.corroborated)
+    return float(credit - min(time - track.motion.time, 1e3))
+
+
+@inner
+def _has_the_turn(aircraft: Record, track: Record, time: float) -> bool:
+    """Three aircraft on one address take turns on its tracks, each for long enough to be tallied.
+
+    Otherwise two of them would push each other out at every pair, and neither be judged.
+    """
+    heard = is_confirmed(track) and time - track.motion.time < _MISSED_S
+    crowded = time < aircraft.sharing.until
+    return bool(crowded and heard and time - track.began < _TURN_S)
 
 
 @inner
