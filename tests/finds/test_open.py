@@ -19,6 +19,7 @@ cells-learn-one-offset
 clockless-false-clean
 clocks-jump-together
 delay-not-shown
+first-repeat-two-seqs
 flicker-hides-jump
 repeated-glitch-convicted
 second-lap-unjudged
