@@ -21,6 +21,7 @@ clocks-jump-together
 delay-not-shown
 first-repeat-two-seqs
 flicker-hides-jump
+full-disk-reshard-stops-verdicts
 repeated-glitch-convicted
 second-lap-unjudged
 slow-feed-second-seq
