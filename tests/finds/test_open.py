@@ -14,7 +14,6 @@ import pytest
 
 OPEN = """
 backlog-fills-wrong-gap
-blurred-towns-false-incidents
 cells-learn-one-offset
 clockless-false-clean
 clocks-jump-together

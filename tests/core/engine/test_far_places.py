@@ -76,6 +76,25 @@ def test_the_least_error_is_measured_from_the_claim():
     assert alerted(h.score(sky)) == {furthest.name}
 
 
+def test_a_drag_is_alerted_soon_after_the_least_error_and_one_that_stops_short_never():
+    sky = h.Sky(1, 130)
+    for receiver in sky.add_receivers(14, 350):
+        receiver.noise_ns = 100
+    sky.add_traffic(80, 300)
+    dragged, stopped = (sky.add_traffic(16, 200, age_s=0.0) for _ in range(2))
+    for flights, most_km in (dragged, 9), (stopped, 0.64):
+        for flight in flights:
+            way = towards(sky.random.uniform(0, 360), 1)
+            flight.claim = h.shifted(
+                flight.course,
+                lambda t, way=way, km=most_km: np.outer(way, np.clip(0.02 * (t - 60), 0, km)),
+            )
+    result = h.score(sky)
+    assert alerted(result) <= {flight.name for flight in dragged}
+    out_m = [20 * (alert["issued"] - sky.epoch - 60) for alert in result.opened()]
+    assert sum(error_m < 800 for error_m in out_m) >= 10
+
+
 def test_the_true_radius_holds_an_aircraft_whose_claim_flies_the_other_way():
     sky = h.Sky(1, 100)
     sky.add_receivers(30, 400)

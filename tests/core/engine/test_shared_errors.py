@@ -169,6 +169,27 @@ def test_sites_that_are_all_blurred_at_random_open_no_incident():
     assert_no_incident(sky)
 
 
+def blur(sky, km):
+    for receiver in sky.receivers:
+        north_km, east_km = sky.random.normal(0, 1, 2) * km
+        receiver.listed = receiver.lat + north_km / 111.2, receiver.lon + east_km / 74.4
+
+
+@pytest.mark.parametrize("seed", [5, 12])
+def test_towns_whose_blurred_sites_are_fitted_to_each_other_open_no_incident(seed):
+    sky = h.Sky(seed, 200)
+    for town in (60, 10), (125, -25), (-75, -45):
+        for _ in range(5):
+            sky.add_receiver(*(np.array(town) + sky.random.normal(0, 4, 2)))
+    blur(sky, 0.2)
+    sky.add_traffic(40, 200)
+    spoofed = sky.add_flight(h.straight(20, -20, 0, 200, at=150), start=120)
+    spoofed.claim = h.shifted(spoofed.course, h.step(3, 0))
+    result = h.score(sky)
+    assert [alert["aircraft"] for alert in result.opened()] == [spoofed.name]
+    assert len(h.clean(result.verdicts)) > 0.5 * len(result.verdicts)
+
+
 @pytest.mark.parametrize("km", [3, 150])
 def test_aircraft_that_are_spoofed_from_the_start_are_not_taken_for_wrong_sites(km):
     sky = h.Sky(1, 100)

@@ -7,20 +7,29 @@ aircraft that is being judged, so it is worked out here, for ranges that are alr
 import math
 
 from skywatch.base.exact import atan2_degrees
+from skywatch.base.geo import dot, minus
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.model.clocks import BEARINGS, SECTORS, peer_bit
 
 _HALF_SECTOR = math.pi / SECTORS
 _SEAM_M = 6000.0  # one sigma, between clocks that only a third one ties together
 _WELL_TAUGHT_M = 1500.0  # a smaller hidden offset is mostly the teachers' own honest errors
+_TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
 _LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
 
 
 @inner
 def allow_for_sites(ranges: Array, count: int) -> None:
-    """Lower the weights of ranges whose sites could be wrong in this direction."""
+    """Lower the weights of ranges whose sites could be wrong in this direction.
+
+    Neighbours' sites and clocks are fitted to each other, so a town is one witness of their errors.
+    """
+    town_m2 = min(_TOWN_M * _TOWN_M, _TOWN_SHARE * _TOWN_SHARE * _widest_m2(ranges[:count]))
     for entry in ranges[:count]:
-        entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * _site_m2(entry))
+        clock, site_m2 = entry.clock, _site_m2(entry)
+        line_m2 = max(clock.bias_m * clock.bias_m - clock.site_m * clock.site_m, 0.0)
+        repeated_m2 = _echoes(entry, ranges[:count], town_m2) * (site_m2 + line_m2)
+        entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * (site_m2 + repeated_m2))
 
 
 @inner
@@ -52,6 +61,30 @@ def allow_for_clocks(ranges: Array, count: int) -> float:
             doubt_m2 += _SEAM_M * _SEAM_M
         entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * doubt_m2)
     return hidden_m * math.sqrt(min(taught / seen, 1.0))
+
+
+@inner
+def _widest_m2(ranges: Array) -> float:
+    widest_m2 = 1.0
+    for index, entry in enumerate(ranges):
+        for other in ranges[:index]:
+            widest_m2 = max(widest_m2, _between_m2(entry, other))
+    return widest_m2
+
+
+@inner
+def _echoes(entry: Record, ranges: Array, town_m2: float) -> float:
+    """How many others repeat its error. That matters only against receivers out of town."""
+    town = 0.0
+    for other in ranges:
+        town += max(1.0 - _between_m2(entry, other) / town_m2, 0.0)
+    return (town - 1.0) * min(2.0 * (1.0 - town / len(ranges)), 1.0)
+
+
+@inner
+def _between_m2(one: Record, two: Record) -> float:
+    line = minus((one.x, one.y, one.z), (two.x, two.y, two.z))
+    return dot(line, line)
 
 
 @inner

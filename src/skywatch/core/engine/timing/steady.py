@@ -73,7 +73,9 @@ def weigh(
     east_m, north_m, chi2 = honest.best_in(disc, sums)
     step_s = max(time - track.window.time, 0.0)
     window.absorb(track.window, ranges, count, time, chi2, blind_m)
-    together = _assess(track, disc, honest.near_claim(track, place), time)
+    near = honest.near_claim(track, place)
+    window.note_error(track.window, near, step_s)
+    together = _assess(track, disc, near, time)
     if not misfit.contradicts(sums, chi2):
         misfit.shorten(track.misfit, step_s, count > 3 or together < window.WAVERING)
         return Reason.NONE.value

@@ -22,6 +22,7 @@ WINDOW = np.dtype(
         ("time", "f8"),
         ("range_m", "f4"),  # typical of its latest message
         ("blind_m", "f4"),  # the error that its clocks could have been taught
+        ("room_m", "f4"),  # by how much its error has usually been under the least that is spoofing
         ("layout", mirror.LAYOUT),
         ("sums", "f8", (1 + _LINKS, 7)),  # the total, then each receiver's share
         ("receivers", "i4", 1 + _LINKS),  # plus one, so that 0 is a free row
@@ -39,7 +40,11 @@ _LOUDEST_CHI2 = 40.0  # a message counts for at most this much for each degree o
 _BACKING_S = 10.0
 _GROSS_CHI2 = 14.0
 _SHIFTED_CHI2 = 14.0
-_BEYOND_CHI2 = 2.5  # for an error to be over the least that is spoofing, and not only seem so
+# For an error to be over the least that is spoofing, and not only seem so. A steady one is
+# estimated anew for minutes, and one that is growing only a few times.
+_STEADY_CHI2, _GROWING_CHI2 = 5.0, 2.5
+_WITHOUT_ONE_CHI2 = 0.2  # the least of ten estimates has a margin already
+_GROWN_CHI2, _USUAL_S = 9.0, 10.0
 _CLOSE_M = 200.0
 
 
@@ -91,16 +96,28 @@ def forget(window: Record) -> None:
 
 
 @inner
+def note_error(window: Record, near: honest.Disc, step_s: float) -> None:
+    """Follow the claim's error slowly, so that `assess` can tell when it grows."""
+    east, north, _ = rg.solve(_row(window, 0), FREE_M2)
+    east, north = east - near[0], north - near[1]
+    room_m = max(near[2] - math.sqrt(east * east + north * north), 0.0)
+    window.room_m += (room_m - window.room_m) * min(step_s, 2.0) / _USUAL_S
+
+
+@inner
 def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float, float, float]:
     """The case against the claim (1 is decisive) of all receivers, and of all but any one.
 
     Last comes the error that they rule out, also without any one. An honest aircraft is in `disc`,
     and one that is `near` its claim is too little out to be called spoofed.
     """
-    inflation = _inflation(window)
+    inflation, usual = _inflation(window), (near[0], near[1], max(near[2] - window.room_m, 1.0))
     near = near[0], near[1], max(near[2], min(rg.unbent_m(window.blind_m, window.range_m), 1e6))
     whole = _row(window, 0)
-    together = _case(whole, inflation, disc, near)[0]
+    together, beyond, _ = _case(whole, inflation, disc, near)
+    growing = beyond < _STEADY_CHI2 and _case(whole, inflation, disc, usual)[1] > _GROWN_CHI2
+    enough = beyond / (_GROWING_CHI2 if growing else _STEADY_CHI2)
+    together = min(together, enough)
     against, resolution_m = math.inf, 0.0
     for row in range(1, 1 + _LINKS):
         if not window.receivers[row]:
@@ -108,7 +125,8 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
         sums = rg.add(whole, _row(window, row), -1.0)
         if sums[6] < 0.9:
             return together, 0.0, math.inf
-        case, seen_m = _case(sums, inflation, disc, near)
+        case, beyond, seen_m = _case(sums, inflation, disc, near)
+        case = min(case, enough, beyond / _WITHOUT_ONE_CHI2)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
     resolution_m = rg.unbent_m(max(resolution_m, window.blind_m), window.range_m)
     return together, against, resolution_m + mirror.image_m(window.layout)
@@ -169,8 +187,11 @@ def _further_m(clock: Record, claim: Point, rival: Point) -> float:
 @inner
 def _case(
     sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc
-) -> tuple[float, float]:
-    """Either the claim is clearly shifted, and far enough to matter, or nothing near it fits."""
+) -> tuple[float, float, float]:
+    """The case that the claim is clearly shifted, or that nothing near it fits.
+
+    Then the chi-square by which it is more than `near` out, and the error that is ruled out.
+    """
     east, north, free_chi2 = rg.solve(sums, FREE_M2)
     scatter = inflation * max(1.0, free_chi2 / sums[6])
     offset_m2 = east * east + north * north
@@ -179,12 +200,13 @@ def _case(
     honest_chi2 = free_chi2 if inside else honest.best_in(disc, sums)[2]
     shifted = (honest_chi2 - free_chi2) / (_SHIFTED_CHI2 * scatter)
     gross_chi2 = _GROSS_CHI2 * (sums[6] + 1.0)
+    beyond = math.inf
     if shifted > WAVERING or honest_chi2 > gross_chi2:  # good clocks see a small error clearly
         near_chi2 = honest.best_in(near, sums)[2]
-        shifted = min(shifted, (near_chi2 - free_chi2) / (_BEYOND_CHI2 * scatter))
         honest_chi2 = min(honest_chi2, near_chi2)
+        beyond = max((near_chi2 - free_chi2) / scatter, _STEADY_CHI2 * honest_chi2 / gross_chi2)
     case = max(shifted, honest_chi2 / gross_chi2)
-    return case, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
+    return case, beyond, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
 
 
 @inner

@@ -38,6 +38,7 @@ from skywatch.core.learning.clocks.tracks import (
     is_fresh,
     note_move,
 )
+from skywatch.core.learning.clocks.vantage import inherited
 from skywatch.core.learning.clocks.window import MAX_COPIES, Window, copy_at, message_of, point_of
 
 _MOST_COPIES: Final = 256
@@ -161,7 +162,8 @@ def _try_fit(
         note_move(track, distance_m(line.site, point_of(track)), line.site_m2)
         # Each aircraft repeats its own errors, and the other receivers' sites placed them all.
         repeats = line.agreeing / line.aircraft
-        track.site_m2 = repeats * line.site_m2 + neighbours_site_m2(window, tracks, serials)
+        theirs_m2 = 2.0 * neighbours_site_m2(window, tracks, serials)
+        track.site_m2 = repeats * line.site_m2 + inherited(track.vantage) ** 2 * theirs_m2
     begin(track, island, message_of(window, serials[0]).time, reading_s)
     _adopt(track, line)
     track.due = now + _REVIEW_S / 4.0

@@ -10,7 +10,7 @@ import numpy as np
 
 from skywatch.base.geo import EQUATOR_RADIUS_M, LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.learning.clocks.vantage import VANTAGE
+from skywatch.core.learning.clocks.vantage import VANTAGE, inherited
 from skywatch.core.model.clocks import first_share
 
 VOUCHERS: Final = 3
@@ -37,6 +37,7 @@ TRACK = np.dtype(
         ("fit_m2", "f8"),  # the variance of a fitted site, if its marks' errors were independent
         ("site_m2", "f8"),  # of a site that was rounded or fitted, all told
         ("district_m", "f8"),  # how far out the sites around it seem to be, each way
+        ("listed_m", "f8"),  # and how far they were, before they were fitted to each other
         ("likely_m", "f8"),  # the most of that which is believed of its own
         ("offset_m2", "f8"),
         ("cross_m2_s", "f8"),
@@ -121,7 +122,8 @@ def keep_sites(tracks: Array, clocks: Array) -> None:
 @inner
 def site_error_m(track: Record) -> float:
     """One sigma, each way."""
-    return float(max(math.sqrt(track.site_m2 / 2.0), min(track.district_m, track.likely_m)))
+    around_m = max(track.district_m, inherited(track.vantage) * track.listed_m)
+    return float(max(math.sqrt(track.site_m2 / 2.0), min(around_m, track.likely_m)))
 
 
 @inner

@@ -28,6 +28,7 @@ VANTAGE = np.dtype(
         ("north", "f8"),
         *((name, "f8") for name in ("ee", "en", "nn")),  # what they show of a shared offset
         ("misfit_m2", "f8"),  # by how much the clocks disagree with their claims
+        ("ways", "f8"),  # in how many sectors its vouchers have a hearer
         ("copies", "f8"),  # behind those means
     ],
     align=True,
@@ -44,12 +45,14 @@ _MISFIT_GAIN: Final = 2.0
 _WORST_MISFIT: Final = 4.0  # times the mean variance, so that a few spoofed aircraft count little
 _MOST_HIDDEN_M: Final = 1e6
 _LEAST_NOISE_M: Final = 50.0
+_INHERITED, _FEW_WAYS = 0.7, 4.0
 
 
 @inner
 def note(tracks: Array, witnesses: Array, sent_m: float, honest: bool) -> None:
     """Take in one message's consensus. It is `honest` if that bears out the claim itself."""
     count, peers, east, north, ee, en, nn = 0, 0, 0.0, 0.0, 0.0, 0.0, 0.0
+    ways = sectors = 0
     for witness in witnesses:
         if witness.agrees:
             vantage = tracks[witness.receiver].vantage
@@ -60,6 +63,8 @@ def note(tracks: Array, witnesses: Array, sent_m: float, honest: bool) -> None:
             count, east, north = count + 1, east + de, north + dn
             ee, en, nn = ee + de * de, en + de * dn, nn + dn * dn
             peers |= peer_bit(witness.receiver) * witness.confirms
+            sector = _sector_bit(witness)
+            ways, sectors = ways + (not sectors & sector), sectors | sector
     if count < 2:
         return
     # What all the receivers see alike passes for the time of sending.
@@ -70,14 +75,29 @@ def note(tracks: Array, witnesses: Array, sent_m: float, honest: bool) -> None:
         if witness.agrees:
             worst_m2 = _WORST_MISFIT * vantage.misfit_m2 + _USUAL_MISFIT_M**2
             vantage.misfit_m2 += (min(misfit_m2, worst_m2) - vantage.misfit_m2) / vantage.copies
+            vantage.ways += (ways - vantage.ways) / vantage.copies
             vantage.ee += (ee / (count - 1) - vantage.ee) / vantage.copies
             vantage.en += (en / (count - 1) - vantage.en) / vantage.copies
             vantage.nn += (nn / (count - 1) - vantage.nn) / vantage.copies
         if witness.confirms and honest:
             vantage.peers[0] |= peers
             if witness.east**2 + witness.north**2 > _LEVEL**2:
-                turns = math.atan2(witness.east, witness.north) / math.tau
-                vantage.sectors[0] |= 1 << math.floor(turns * SECTORS + 0.5) % SECTORS
+                vantage.sectors[0] |= _sector_bit(witness)
+
+
+@inner
+def inherited(vantage: Record) -> float:
+    """The part of its neighbours' error that a site keeps, when it is made to agree with them.
+
+    Their errors cancel only if they stand in more directions than it takes to place an aircraft.
+    """
+    return float(_INHERITED * _FEW_WAYS / max(vantage.ways, _FEW_WAYS))
+
+
+@inner
+def _sector_bit(witness: Record) -> int:
+    turns = math.atan2(witness.east, witness.north) / math.tau
+    return 1 << math.floor(turns * SECTORS + 0.5) % SECTORS
 
 
 @inner

@@ -16,6 +16,7 @@ _TOLERANCE_M: Final = 350.0  # for the usual latency and height errors of two ho
 _EXCESS_M: Final = 150.0
 _LEAST_M: Final = 400.0  # the clocks' own fits allow every claim this much
 _USUAL_ERROR_M: Final = 150.0  # what noise and latency look like, where the sites are right
+_SIXTH_SIGMAS: Final = 1.89  # one site in six is further out
 _TELLING_LEVERAGE: Final = 0.5
 _LARGEST_M: Final = 300e3
 _MOST_RATE_ERROR: Final = 0.001
@@ -82,6 +83,17 @@ def site_error_m(traffic: Traffic, offsets: Offsets | None, most_m: float) -> fl
         return None
     sigma_m = 1.48 * float(np.median(errors_m))
     return math.sqrt(max(sigma_m**2 - _USUAL_ERROR_M**2, 0.0))
+
+
+def listed_error_m(moves_m: Array, most_m: float) -> float:
+    """How far out sites were listed, each way, by how far fits have moved them.
+
+    It is 0 unless a sixth were moved. Blunders, far beyond `most_m`, say nothing of the rest.
+    """
+    moves_m = moves_m[moves_m < 2.5 * most_m]
+    return (
+        float(np.quantile(moves_m, 5 / 6, method="lower")) / _SIXTH_SIGMAS if len(moves_m) else 0.0
+    )
 
 
 def no_offset(traffic: Traffic) -> Offsets:

@@ -44,13 +44,15 @@ class Surveyor:
     def __init__(self, receivers: int) -> None:
         self._districts: list[_District] = []
         self._home = np.zeros(0, np.int64)
+        self._listed, self._moves_m = np.zeros((0, 3)), np.zeros(0)
         self._corrections = new_table(corrections.CORRECTION, receivers)
         self._routine_at = -np.inf
 
     def add_sites(self, places: Array) -> None:
         """A district is the receivers round one of them, that no earlier district has taken."""
         self._corrections = grown(self._corrections, len(places))
-        points = np.column_stack([places[axis] for axis in "xyz"])
+        self._listed = points = _points(places)
+        self._moves_m = np.zeros(len(places))
         self._home = home = np.append(self._home, np.full(len(places) - len(self._home), -1))
         seeds = [district.receivers[0] for district in self._districts]
         squares_m2 = (points**2).sum(axis=1)
@@ -69,9 +71,11 @@ class Surveyor:
     def restart(self) -> None:
         """Forget what was found, since every clock is to be learned again."""
         self._districts = [_District(old.receivers, old.surroundings) for old in self._districts]
+        self._moves_m[:] = 0.0
 
     def survey(self, window: Window, tracks: Array, now: float) -> None:
         """Call this once a second, before the new messages are used."""
+        self._measure_moves(tracks, now)
         for district in self._chosen(tracks, now):
             self._survey(district, window, tracks, now)
         for district in self._districts:
@@ -102,7 +106,7 @@ class Surveyor:
         return urgent[:_SURVEYS_A_SECOND] + routine[:1]
 
     def _survey(self, district: _District, window: Window, tracks: Array, now: float) -> None:
-        members = district.surroundings[now - tracks["heard"][district.surroundings] < SPAN_S]
+        members = _members(district, tracks, now)
         traffic = observed(window, tracks, members[:: 1 + len(members) // _MOST_MEMBERS], now)
         district.surveyed, district.first_tried = now, min(district.first_tried, now)
         enough, found = fit.is_enough(traffic), None
@@ -130,9 +134,27 @@ class Surveyor:
             district.site_errors_m.append(error_m)
             tracks["district_m"][district.receivers] = median(district.site_errors_m)
 
+    def _measure_moves(self, tracks: Array, now: float) -> None:
+        """Fits hide the sites' errors from a survey, but show how large they were."""
+        moves_m = np.linalg.norm(_points(tracks) - self._listed, axis=1)
+        for row in np.unique(self._home[moves_m != self._moves_m]):
+            district = self._districts[row]
+            likely_m = float(tracks["likely_m"][district.receivers].mean())
+            error_m = fit.listed_error_m(moves_m[_members(district, tracks, now)], likely_m)
+            tracks["listed_m"][district.receivers] = error_m
+        self._moves_m = moves_m
+
     def _note(self, traffic: Traffic, found: fit.Offsets, now: float) -> None:
         addresses, offsets_m = traffic.addresses[found.known], found.offset_m[found.known]
         corrections.note(self._corrections, addresses, offsets_m, now)
+
+
+def _members(district: _District, tracks: Array, now: float) -> Array:
+    return np.asarray(district.surroundings[now - tracks["heard"][district.surroundings] < SPAN_S])
+
+
+def _points(rows: Array) -> Array:
+    return np.column_stack([rows[axis] for axis in "xyz"])
 
 
 def _forget_lines(tracks: Array, receivers: Array, due: float) -> None:
