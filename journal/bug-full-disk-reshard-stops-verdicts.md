@@ -8,7 +8,8 @@ Open. Rank 1. Found by an independent test of the runbook.
 - **Expected:** verdicts again within seconds, as when that machine is killed, frozen or stopped. Or else a refusal.
 - **Got:** `reshard` exits 0, and the old scorers are stopped. Every new scorer stays at `starting`, and no operator gets a
   verdict or an alert until room is made and the full server has restarted. Streams do say `delayed`. Nothing is lost, but
-  `status` does not say why, and a second `reshard` would need new logs too.
+  `status` does not say why, and a second `reshard` would need new logs too. `export` fails meanwhile, and wrongly
+  says that no majority answers.
 - **Cause:** the new shards' logs cannot be created. JetStream answers `no suitable peers for placement, peer offline`
   (10005), since it will not place a replica on the full server. `NatsLane._make`
   (`storage/log/jetstream/lanes.py`) asks again for ever, in silence. `reshard` (`cli/reshard.py`) commits the layout

@@ -17,10 +17,12 @@ backlog-fills-wrong-gap
 cells-learn-one-offset
 clockless-false-clean
 clocks-jump-together
+copy-exports-the-original
 delay-not-shown
 first-repeat-two-seqs
 flicker-hides-jump
 full-disk-reshard-stops-verdicts
+leak-cure-holds-webhooks
 repeated-glitch-convicted
 second-lap-unjudged
 slow-feed-second-seq

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import harness as h
 
-WAIT_S = 60
+WAIT_S = 40
 
 
 def fill(disk: Path) -> None:
@@ -44,8 +44,9 @@ def scenario(folder: Path) -> str | None:
         began = time.time()
         world.play(feeds, WAIT_S)
         problems = admin.status()["problems"]
-        if is_judging():
-            return None
+        with contextlib.suppress(h.SetupFailed):  # `export` fails too while the logs are missing
+            if is_judging():
+                return None
         h.say(f"status says {problems}")
         (disk / "junk").unlink(missing_ok=True)
         cured = time.time()
