@@ -42,7 +42,7 @@ class Calibrator:
         for samples in (training.prompt, training.settled):
             screen_claims(samples.messages, model.zones)
         screen_tallies(training.tallies, model.zones, model.sites.places)
-        self._company.screen(training.tallies, len(model.radios))
+        self._radios.unlearn(self._company.screen(training.tallies, model.sites.places))
         self._clocks.observe(training)
         self._radios.observe(training, spans, model)
 
@@ -69,7 +69,7 @@ class Learner:
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
         screen_tallies(training.tallies, model.zones, model.sites.places)
-        self._company.screen(training.tallies, len(model.radios))
+        self._company.screen(training.tallies, model.sites.places)
         self._cells.observe(training, spans, model)
         if self.due == math.inf and len(training.tallies):
             time = float(training.tallies["end"][0])

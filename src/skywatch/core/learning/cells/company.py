@@ -11,6 +11,7 @@ import numpy as np
 from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.fingerprint.tally import claimed
+from skywatch.core.learning.cells import lean
 
 _PLACES: Final = 3
 _APART_M: Final = 40e3
@@ -23,24 +24,36 @@ _HEARD = np.dtype([*((name, "f8", _PLACES) for name in ("x", "y", "z", "times"))
 
 class Company:
     def __init__(self) -> None:
-        self._heard = np.zeros(0, _HEARD)
+        self._heard, self._leans = np.zeros(0, _HEARD), np.zeros(0, lean.LEAN)
 
-    def screen(self, tallies: Array, receivers: int) -> None:
-        """Doubt each unverified tally that most of its hearers have nothing to compare with."""
-        if receivers > len(self._heard):
-            self._heard = np.append(self._heard, np.zeros(receivers - len(self._heard), _HEARD))
-        _screen(tallies, self._heard)
+    def screen(self, tallies: Array, places: Array) -> Array:
+        """Doubt each unverified tally whose hearers have no company for it, or none but false.
+
+        Returns the receivers whose traffic has just been found to `lean`.
+        """
+        if (added := len(places) - len(self._heard)) > 0:
+            self._heard = np.append(self._heard, np.zeros(added, _HEARD))
+            self._leans = np.append(self._leans, np.zeros(added, lean.LEAN))
+        lean.note(tallies, self._leans, places)
+        misled = np.zeros(len(places), bool)
+        _screen(tallies, self._heard, self._leans, misled)
+        return np.flatnonzero(misled)
 
 
 @kernel
-def _screen(tallies: Array, heard: Array) -> None:
+def _screen(tallies: Array, heard: Array, leans: Array, misled: Array) -> None:
     for tally in tallies:
         accompanied = 0
         for receiver in tally.receiver[: tally.hearers]:
             if receiver < len(heard) and not tally.doubted:
                 _note(heard[receiver], claimed(tally)[0], tally.end)
                 accompanied += tally.end < heard[receiver].until
-        tally.doubted |= 2 * accompanied < tally.hearers and tally.resolution_km >= _VERIFIED_KM
+        if tally.resolution_km >= _VERIFIED_KM:
+            leaning = lean.is_leaning(tally, leans)
+            tally.doubted |= 2 * accompanied < tally.hearers or leaning
+            for receiver in tally.receiver[: tally.hearers * leaning]:
+                if receiver < len(misled):
+                    misled[receiver] = True
 
 
 @inner

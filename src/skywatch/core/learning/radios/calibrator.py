@@ -50,6 +50,13 @@ class RadioCalibrator:
         self._outvoted.append(training.outvoted)
         self._latest = model, spans
 
+    def unlearn(self, receivers: Array) -> None:
+        """Their traffic has turned out false, and those not yet trusted have known no other."""
+        new = receivers[self._radios["state"][receivers] == RadioState.LEARNING]
+        if len(new):
+            self._gains[new] = 0
+            self._health["agreed"][new] = self._health["rounds"][new] = 0
+
     def publish(self, now: float) -> Array:
         """Call this about once a second."""
         radios = self._radios
