@@ -14,6 +14,7 @@ from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
 from skywatch.testbed.simulator.squitter import position_body
 from tests.core.engine.stage import HEAD, HEIGHT_M, T0, Stage, cruise, first, kinds, near
+from tests.finds.verdicts import harness as h
 
 GRID = [
     near(east + 20, north + 30) for east in range(-600, 601, 150) for north in range(-600, 601, 150)
@@ -358,3 +359,15 @@ def test_receivers_along_a_coast_do_not_clear_a_mirror_image(km, clean):
     coast.model.cells.coverage["level_spread_db"] = 1.0
     verdicts = coast.fly(0, 120, north(km), north(-km)).run()
     assert ("clean" in kinds(verdicts)) == clean
+
+
+def test_light_aircraft_with_weak_transmitters_get_no_incident():
+    sky = h.Sky(1, 150)
+    sky.add_receivers(40, 250)
+    sky.remove_clocks()
+    sky.add_traffic(70, 250)
+    for east, north, heading, alt_m in sky.random.uniform(
+        (-200, -200, 0, 1000), (200, 200, 360, 5000), (50, 4)
+    ):
+        sky.add_flight(h.straight(east, north, heading, 60, 100), alt_m=alt_m, power_db=-15)
+    assert not h.score(sky).alerts

@@ -12,9 +12,9 @@ from skywatch.core.engine.fingerprint.crowd import Crowd
 from skywatch.core.engine.fingerprint.link import band_of, decades, range_km, ring_of, sector_of
 from skywatch.core.engine.fingerprint.panel import HEARD_SOME, LEVEL, MOST_PLACES, ORDER, Scratch
 
-_POWER_SHIFTS: Final = np.array([0, -3, 3, 6])
-"""Transponders differ by over 10 dB, which moves every receiver's rings in or out together."""
-_POWER_LOG_PRIOR: Final = np.array([0.0, -1.5, -1.5, -4.0])
+_POWER_SHIFTS: Final = np.array([0, -3, 3, 6, 12])
+"""Transponders differ by up to 20 dB, which moves every receiver's rings in or out together."""
+_POWER_LOG_PRIOR: Final = np.array([0.0, -1.5, -1.5, -4.0, -6.0])
 _COMMON_WEIGHT: Final = np.array([1 / 3.5**2, 1e-3])
 """One over the variance of a transponder's power in dB, and of the time of sending."""
 
