@@ -171,10 +171,20 @@ def test_an_attack_that_comes_and_goes_in_a_backlog_is_still_announced():
     assert run.at(1, *ring(3, "closed")) == [("opened", {"west": 1}), ("ended", {"west": 2})]
 
 
-@pytest.mark.xfail(reason="area-events-misgroup", strict=True)
 def test_a_few_aircraft_that_are_dragged_one_way_are_one_event():
     run = Run()
     for n, opened in enumerate(ring(3, "opened")):
         claim = opened.true_lat + 0.01 * (n + 1), opened.true_lon
         run.at(30 * n, replace(opened, lat=claim[0], lon=claim[1], true_radius_km=0.3))
     assert None not in run.events() and len(set(run.events())) == 1
+
+
+@pytest.mark.parametrize(("apart_s", "events"), [(0.1, 1), (2, 0)])
+def test_a_few_aircraft_far_apart_are_one_event_if_they_froze_in_one_instant(apart_s, events):
+    run = Run()
+    for n in range(4):
+        here = 48.0 + 1.2 * n, 5.0
+        opened = change(n + 1, "opened", here, at=(here[0] + 0.3, 5.5 - n))
+        unplaced = dict.fromkeys(["true_lat", "true_lon", "true_radius_km"])
+        run.at(5 + 8 * n, replace(opened, spoofed_from=BEGAN + apart_s * n, **unplaced))
+    assert len(set(run.events())) == 1 and len(set(run.events()) - {None}) == events

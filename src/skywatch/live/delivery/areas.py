@@ -3,7 +3,8 @@
 Being near one another is not enough, or unrelated spoofs would chain across a busy region. Two
 incidents that are suspect at the same time are linked if either:
 
-- they are heard within a spoofer's reach, and claim one place or are out by one offset; or
+- they are heard within a spoofer's reach, and claim one place or are out by one offset;
+- they are among several within that reach that creep off on one bearing; or
 - they are among a burst of incidents that began together in one area.
 
 An incident with no such link still joins an event whose aircraft surround it, unless what is known
@@ -34,6 +35,9 @@ REACH_KM = 400.0
 NEAR_KM = 200.0
 """About as well as who heard an aircraft can place it when no clock is usable."""
 BURST_S, BURST_INCIDENTS = 5.0, 4
+INSTANT_S, INSTANT_KM = 0.75, 500.0
+"""Messages are at most 0.6 s apart. A burst this sharp may be as wide as a spoofer is heard."""
+ONE_WAY_RADIANS, ONE_WAY_INCIDENTS = 0.15, 3
 CREEP_KM, CREEP_S = 10.0, 40.0
 """Offsets that grow from nothing are noticed while small, and at times that lie this far apart."""
 SURROUNDING_INCIDENTS = 8
@@ -79,6 +83,8 @@ class _Scene:
         self.radius_km = np.array([alert.true_radius_km for alert in latest], float)
         self.offset_km = length(self.claims - self.heard)
         self.shifts = shifts(self.claims, self.heard)
+        has_way = self.crept & (self.radius_km < 1.5 * self.offset_km)
+        self.ways = self.shifts / np.where(has_way, self.offset_km, np.nan)[:, None]
 
     def around(self, row: int, reach_km: float = NEAR_KM) -> Array:
         return np.asarray(
@@ -106,8 +112,19 @@ class _Scene:
         burst = (length(self.struck - self.struck[row]) <= NEAR_KM) & (
             abs(self.began - self.began[row]) <= burst_s
         )
-        related = (one_spot | one_shift) & self.around(row, REACH_KM)
-        return np.asarray(related | burst if burst.sum() >= BURST_INCIDENTS else related)
+        instant = self.around(row, INSTANT_KM) & (abs(self.began - self.began[row]) <= INSTANT_S)
+        in_reach = self.around(row, REACH_KM)
+        one_way = in_reach & (length(self.ways - self.ways[row]) <= ONE_WAY_RADIANS)
+        return np.asarray(
+            (one_spot | one_shift) & in_reach
+            | _if_many(one_way, ONE_WAY_INCIDENTS)
+            | _if_many(burst, BURST_INCIDENTS)
+            | _if_many(instant, BURST_INCIDENTS)
+        )
+
+
+def _if_many(chosen: Array, least: int) -> Array:
+    return np.asarray(chosen & (chosen.sum() >= least))
 
 
 def _components(leaders: Array, links: Mapping[int, Array]) -> Array:
