@@ -147,3 +147,28 @@ def test_an_engine_that_takes_up_anothers_ticks_reports_no_loss_sooner_and_all_i
 
     (due,), (told,) = lost_at(engine), lost_at(Engine.from_ledger(ledger, before))
     assert due <= told < due + 2
+
+
+def upgraded(stage, cut_s):
+    """The alerts before and after a change of engine."""
+    engine = Engine()
+    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, cut_s)
+    for outcome in before:
+        ledger = ledger_after(ledger, outcome)
+    after = run(Engine.from_ledger(ledger, before), stage, cut_s, np.inf)
+    return ([change for o in outcomes for change in o.incidents] for outcomes in (before, after))
+
+
+@pytest.mark.parametrize(("last_km", "endings"), [(40, ["cleared"]), (1.5, [])])
+def test_an_incident_is_cleared_as_coarsely_after_a_change_of_engine_as_before(last_km, endings):
+    stage = Stage().fly(0, 10).fly(10, 20, lambda t: cruise(t, north_km=40))
+    stage.fly(20, 35, lambda t: cruise(t, north_km=last_km)).fly(45, 100, type_code=15)
+    before, after = upgraded(stage, 40)
+    assert [change.ending for change in after] == endings
+    assert all(change.largest_offset_km == before[-1].largest_offset_km > 35 for change in after)
+
+
+def test_a_spoof_that_outlasts_a_change_of_engine_keeps_its_onset_and_is_not_renewed():
+    stage = Stage().fly(0, 10).fly(10, 100, lambda t: cruise(t, north_km=40))
+    before, after = upgraded(stage, 30)
+    assert {(c.spoofed_from, c.renewed) for c in after} == {(before[0].spoofed_from, None)}

@@ -14,9 +14,10 @@ While one is open, a verdict is clean only if it is fine enough: see `clearing`.
 
 import math
 
+from skywatch.base.geo import distance_m, to_point
 from skywatch.base.jit import Record, inner
 from skywatch.core.engine.context import Change, Output
-from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.outcome import IncidentChange, Verdict
 from skywatch.core.engine.timing.honest import LEAST_ERROR_M
 
 UNHEARD_S = 1800.0
@@ -107,6 +108,27 @@ def _renew(incident: Record, time: float, offset_km: float, issued: float) -> bo
 def interrupt(incident: Record) -> None:
     """The time that clears it starts again."""
     incident.clean_s = incident.clean_at = 0.0
+
+
+def recall(incident: Record, told: IncidentChange) -> None:
+    """Take up an alert that another engine gave of this incident."""
+    incident["offset_km"] = incident["level_km"] = max(told.offset_km or 0.0, LEAST_OFFSET_KM)
+    for name in ("largest_offset_km", "spoofed_from", "renewed"):
+        incident[name] = getattr(told, name) or 0.0
+    incident["told"] = incident["at_level"] = told.time
+    incident["spoofed_until"] = max(incident["spoofed_until"], told.time)
+    incident["told_radius_km"] = told.true_radius_km or math.inf
+    incident["told_claim"] = told.lat is not None
+
+
+@inner
+def recall_suspect(incident: Record, verdict: Record) -> None:
+    """And one of its verdicts, which may show that the offset has shrunk since the last alert."""
+    incident.spoofed_until = max(incident.spoofed_until, verdict.time)
+    if not math.isnan(verdict.lat + verdict.true_lat):
+        true = to_point(float(verdict.true_lat), float(verdict.true_lon), 0.0)
+        apart_km = 1e-3 * distance_m(to_point(verdict.lat, verdict.lon, 0.0), true)
+        incident.offset_km = max(min(incident.offset_km, apart_km), LEAST_OFFSET_KM)
 
 
 @inner

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.recfunctions import require_fields
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.outcome import Outcome, Verdict
 
 LEDGER = np.dtype(
     [
@@ -36,8 +36,11 @@ def ledger_after(ledger: Array, outcome: Outcome) -> Array:
     rows["last_time"], rows["last_issued"] = first["time"], outcome.issued
     before, ledger = ledger, _overlaid(ledger, rows)
     places = ledger["aircraft"].searchsorted(before["aircraft"])
-    # An incident's offset may have changed since, so only fine evidence closes it.
-    ledger["incident"][places] = before["incident"]
+    for name in ("incident", "offset_km"):
+        ledger[name][places] = before[name]
+    # Their offsets may have changed. Until the alerts are taken up, only fine evidence closes them.
+    suspects = outcome.verdicts["head"][outcome.verdicts["verdict"] == Verdict.SUSPECT]
+    ledger["offset_km"][np.isin(ledger["aircraft"], suspects & 0xFFFFFF)] = 0
     for change in outcome.incidents:
         began = 0 if change.state == "closed" else int(change.incident.partition("-")[2])
         ledger["incident"][ledger["aircraft"] == int(change.aircraft, 16)] = began

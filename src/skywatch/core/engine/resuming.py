@@ -3,9 +3,10 @@
 import numpy as np
 
 from skywatch.base.jit import Array, kernel
+from skywatch.core.engine import incidents
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.history.pages import ENTRY
-from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.outcome import Outcome, Verdict, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.state import NONE, Sky
 
@@ -15,13 +16,19 @@ _HEARD_WITHIN_S = 1.5
 
 
 def take_up(roster: Roster, outcome: Outcome) -> None:
-    """Its messages take no second `seq`, and its aircraft are `lost` in due course."""
+    """Its messages take no second `seq`, its incidents go on, and its aircraft can be `lost`."""
     first = outcome.verdicts[outcome.verdicts["revision"] == 0]
     slots = roster.slots_for(first["head"])
     roster.reserve_pages(len(first))
     _remember(roster.sky, slots, first, outcome.issued, np.zeros(1, ENTRY))
     slots = roster.known_slots(outcome.lost["aircraft"])
     roster.sky.aircraft["lost"][slots[slots != NONE]] = True
+    for change in outcome.incidents:
+        address = int(change.aircraft, 16)
+        (slot,) = roster.known_slots(np.array([address], np.uint32))
+        incident = roster.sky.aircraft["incident"][slot]
+        if slot != NONE and change.incident == incident_id(address, int(incident["began"])):
+            incidents.recall(incident, change)
 
 
 @kernel
@@ -31,6 +38,8 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
         aircraft.corroborated |= verdict.used > 1
         aircraft.callsign = verdict.callsign
         aircraft.late_verdicts = max(aircraft.late_verdicts, verdict.late_number)
+        if verdict.verdict == Verdict.SUSPECT.value and verdict.incident == aircraft.incident.began:
+            incidents.recall_suspect(aircraft.incident, verdict)
         chain = chains.DOUBTFUL if verdict.outvoted else chains.LATE
         if not (verdict.late or verdict.outvoted):
             chain, route = chains.NUMBERED, aircraft.route
