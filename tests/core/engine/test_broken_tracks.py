@@ -2,6 +2,7 @@
 
 import math
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -171,3 +172,31 @@ def test_a_jump_that_nothing_takes_a_side_on_has_a_radius_that_covers_both(spoof
     (alert,) = opened(stage)
     assert holds_truth(alert)
     assert "false now or was false before" in alert.evidence
+
+
+@pytest.mark.parametrize("pause_s", [0, 10])
+def test_without_clocks_a_jump_is_alerted_though_it_flickered_first(pause_s):
+    stage, holds_s = Stage(), 60 + pause_s
+    for t in np.arange(0, 90, 0.5):
+        out = t >= holds_s or (20 < t < 59 and t % 2 < 1)
+        stage.send(t, cruise(t, north_km=20 * out), cruise(t), clocked=False)
+    stage.run()
+    assert [0 < change.issued - T0 - holds_s < 5 for change in opened(stage)] == [True]
+
+
+@pytest.mark.parametrize(("every_s", "alerted"), [(2, True), (5, False), (8, False)])
+def test_bad_fixes_of_a_second_add_up_only_if_they_are_a_flicker(every_s, alerted):
+    stage = Stage()
+    for t in np.arange(0, 120, 0.5):
+        stage.send(t, cruise(t, north_km=20 * (t > 20 and t % every_s < 1)), cruise(t))
+    stage.run()
+    assert bool(opened(stage)) == alerted
+
+
+def test_the_last_false_place_is_not_given_as_the_true_one():
+    stage = Stage().fly(0, 20, clocked=False)
+    for start_s, km in (20, 400), (25, 900), (30, 1400):
+        stage.fly(start_s, start_s + 5, partial(cruise, north_km=km), clocked=False)
+    placed = [v for v in stage.run() if v["true_lat"] is not None]
+    assert any(v["time"] > T0 + 25 for v in placed)
+    assert all(holds_truth(SimpleNamespace(**v)) for v in placed)

@@ -35,13 +35,17 @@ def judge(
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     time, warned = message.claim.time, aircraft.incident.began != 0
     kinematics.follow(aircraft, tracks, message)
+    if message.track != NONE and message.corroborated:
+        other = 1 - message.track
+        if kinematics.ends_glitch(aircraft, tracks[message.track], tracks[other], time):
+            tracks[other] = work.blank_track[0]
     old, reason, lasted = jumps.abandoned_track(tracks, message), Reason.NONE.value, False
     if old != NONE:
         message.kept_until = max(message.kept_until, message.arrived + _KEPT_S)
         if message.corroborated:
             reason, lasted = jumps.test(sky, slot, tracks[old], message, count, tick, work)
     if reason and message.track != NONE:
-        _convict_jump(tracks[message.track], tracks[old], message, reason)
+        _convict_jump(tracks[message.track], tracks[old], message, reason, warned)
     if message.track != NONE and message.corroborated:
         examining.examine(sky, slot, message, count, tick, work)
         lasted = lasted and not standing.is_convicted(tracks[message.track], time)
@@ -51,7 +55,9 @@ def judge(
     if reason and message.track == NONE:
         there, radius_m = jumps.expected(tracks[old], message)
         nearest = tracking.decode_on(tracks[old], message.body)[2]
-        found = reason, there, radius_m, distance_m(there, nearest)
+        least_m = distance_m(there, nearest)
+        there, radius_m = jumps.true_place(tracks[old], there, radius_m, time, warned)
+        found = reason, there, radius_m if radius_m < math.inf else math.nan, least_m
     convicted = message.track != NONE and standing.is_convicted(tracks[message.track], time)
     if found[0] and not convicted:
         _issue_trackless_suspect(aircraft, message, found, sky.copies, tick, out)
@@ -121,7 +127,7 @@ def _issue_trackless_suspect(
 
 
 @inner
-def _convict_jump(track: Record, old: Record, message: Record, reason: int) -> None:
+def _convict_jump(track: Record, old: Record, message: Record, reason: int, warned: bool) -> None:
     """A jump that nothing but its size convicts may as well be the end of an unseen spoof."""
     claim = message.claim
     there, radius_m = jumps.expected(old, message)
@@ -130,6 +136,7 @@ def _convict_jump(track: Record, old: Record, message: Record, reason: int) -> N
     if reason == Reason.JUMP.value and 1e3 * standing.resolution_km(old, old.motion.time) > jump_m:
         reason, radius_m = Reason.LEAP.value, radius_m + jump_m
     standing.convict(track, reason, claim.time, track.began)
+    there, radius_m = jumps.true_place(old, there, radius_m, claim.time, warned)
     truth.offer(track, claim, there, radius_m)
 
 

@@ -11,7 +11,7 @@ Where neighbours are known to be spoofed, two messages will do.
 
 import math
 
-from skywatch.base.geo import Point, distance_m
+from skywatch.base.geo import Point, distance_m, moved
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import kinematics, standing
 from skywatch.core.engine.context import Reason, Tick, Work
@@ -26,7 +26,7 @@ from skywatch.core.engine.position.tracks import (
     is_established,
 )
 from skywatch.core.engine.state import NONE, Sky
-from skywatch.core.engine.timing import honest, rivals
+from skywatch.core.engine.timing import honest, rivals, truth
 from skywatch.core.engine.timing import ranges as rg
 from skywatch.core.intake.records import BACKLOG
 from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
@@ -194,3 +194,15 @@ def expected(old: Record, message: Record) -> tuple[Point, float]:
     time = message.claim.time
     there = motion.predict(old.motion, time + honest.LATENCY_S)
     return there, motion.reach_m(old.motion, time, message.spread_s) + old.allowed_m
+
+
+@inner
+def true_place(
+    old: Record, there: Point, radius_m: float, time: float, warned: bool
+) -> tuple[Point, float]:
+    """Where the aircraft is, if the old track is `there`. That may have been a false place too."""
+    if old.clean_since or not (warned or old.reason or old.leap_m):
+        return there, radius_m
+    known = old.truth
+    place = moved(there, (known.dx, known.dy, known.dz), 1.0)
+    return place, radius_m + truth.radius_at(known, time)

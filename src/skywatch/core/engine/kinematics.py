@@ -31,6 +31,7 @@ _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
 _SHARED_RETURNS, _RETURNS_FADE_S = 2.5, 20.0
 _SHARED_S = 600.0
+_TIMED_S, _FLICKER_S = 10.0, 3.0
 
 _STILL_M = 30.0
 _BRAKING_M_S2 = 5.0
@@ -60,6 +61,19 @@ def follow(aircraft: Record, tracks: Array, message: Record) -> None:
         track.leap_m = track.reckoning.ended_m = 0.0
     if message.corroborated and honest.is_barometric(message.body):
         height.note_claim(track, message.claim.alt_m, time)
+
+
+@inner
+def ends_glitch(aircraft: Record, track: Record, other: Record, time: float) -> bool:
+    """Whether the claims are back on this track from the other, which is then best forgotten.
+
+    Otherwise the next jump would continue it, and be neither tested nor excused as a glitch. Where
+    clocks time the aircraft, they have a moment to add up a spoof that flickers.
+    """
+    unjudged = other.leap_m and not (other.reason or other.clean_since)
+    timed = time - track.window.time < _TIMED_S
+    back = other.began > track.began and time - other.motion.time > _FLICKER_S * timed
+    return bool(unjudged and back and not _is_doubled(aircraft.sharing, time))
 
 
 @inner
@@ -98,14 +112,26 @@ def _note_crowd_pace(track: Record, message: Record) -> None:
 
 @inner
 def _note_returns(sharing: Record, tracks: Array, message: Record) -> None:
-    """After a glitch the claims return to their track once. Two aircraft take turns."""
+    """After a glitch the claims return to their track once. Two aircraft take turns.
+
+    So does a spoof that flickers, but at one height and one transponder's pace.
+    """
     time, generation = message.claim.time, message.generation * (message.track != NONE)
-    sharing.returns /= 1.0 + (time - sharing.time) / _RETURNS_FADE_S
+    apart_s, alt_m = time - sharing.time, cpr.altitude_m(message.body)
+    two_heights = abs(alt_m - sharing.alt_m) > _CLIMB_M + _CLIMB_M_S * apart_s
+    if generation != sharing.generation and (apart_s < _CROWD_PACE_S or two_heights):
+        sharing.doubled = time
+    sharing.returns /= 1.0 + apart_s / _RETURNS_FADE_S
     if generation and generation != sharing.generation and tracks[message.track].messages > 2:
         sharing.returns += 1.0
-        if sharing.returns > _SHARED_RETURNS:
+        if sharing.returns > _SHARED_RETURNS and _is_doubled(sharing, time):
             sharing.until = time + _SHARED_S
-    sharing.time, sharing.generation = time, generation
+    sharing.time, sharing.generation, sharing.alt_m = time, generation, alt_m
+
+
+@inner
+def _is_doubled(sharing: Record, time: float) -> bool:
+    return bool(time - sharing.doubled < _RETURNS_FADE_S)
 
 
 @inner
