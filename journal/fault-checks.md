@@ -510,3 +510,22 @@ before in five records of twelve, and 15% as many at the least.
 
 Two checks are weaker than they look. "No false incident" excuses any incident after a spoof's onset, so only "one incident an episode" caught the second one above. And nearly every planted
 bug's short run also breaks "most get a seq", so catching that promise's own bug proves little.
+
+## An independent review of the changed tests
+
+It read every change to the rig since 4e097ac, and the tests that the later fixes changed or deleted. The queries are
+stricter than before, and so are the clients' 1.5 s and the removal's schedule. These are the exceptions:
+
+| test | what it excuses | done |
+| --- | --- | --- |
+| The upgrade's 60 s of calm | With the usual 28 s, two spoofs still have no incident. Nothing checks that they get one within the 30 s that clocks may take, and a short spoof in that time may never get one. | Left, since a deadline would be a timed test. |
+| "Lost is told" and "lost is deserved" | Any message that the engine itself calls `outvoted`. No promise bounds how many it may. | Left. [Ordering](../docs/ordering.md) has the rule. |
+| A promise that a schedule does not try | It was skipped even if it broke. | It fails. |
+| Four tests in test_evidence.py that nothing is clean | Since 2818764 their untaught crowd is never clean, so that part could not fail. | They run with both crowds. |
+| Liars and wrong sites, in test_calibrator.py | It asked for 90% clean from 40 s to 120 s. 2818764 made that 77%, and the test now looks from 120 s to 240 s, which gives 95%. | Left, as that fix's cost. |
+| A removed machine's name | A test with a mocked sleep replaced a real cluster. It shows neither that `machines add` waits nor that the wait is enough. | Left. |
+
+A first version of the gate's rule for each Raft group passed its three-machine model, and deadlocked in a sixth or more of random
+restarts of four or five machines. It also kept its targets when a peer came back on an old disk, as the rule before it had.
+With both cured, models of three to five machines had no deadlock in 12,000 restarts, and lost nothing in 12,000 histories with
+one old disk. They moved no lane, and ran no real server.

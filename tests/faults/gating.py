@@ -21,6 +21,6 @@ def each_promise():
 
 
 def assert_holds(report, promise):
+    assert promise not in report.breaches, f"{report.breaches[promise]}"
     if promise in report.untried:
         pytest.skip("this schedule does not try it")
-    assert promise not in report.breaches, f"{report.breaches[promise]}"

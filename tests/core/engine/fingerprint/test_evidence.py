@@ -68,6 +68,9 @@ class Taught(Crowd):
         coverage["level_spread_db"] = 2.0
 
 
+either_model = pytest.mark.parametrize("kind", [Crowd, Taught])
+
+
 def states(crowd):
     return [change.state for change in crowd.incidents if change.state != "updated"]
 
@@ -95,9 +98,10 @@ def test_a_slight_lead_is_not_clean_however_little_the_network_can_spare():
 
 @pytest.mark.parametrize("km", [100, 150, 200, 300])
 @pytest.mark.parametrize("bearing", [0.3, 2.0, 4.4])
-def test_a_claim_100_km_out_from_the_start_is_never_clean(km, bearing):
+@either_model
+def test_a_claim_100_km_out_from_the_start_is_never_clean(kind, km, bearing):
     claim = partial(cruise, east_km=km * math.sin(bearing), north_km=km * math.cos(bearing))
-    assert "clean" not in kinds(Taught().fly(0, 60, claim=claim).run())
+    assert "clean" not in kinds(kind().fly(0, 60, claim=claim).run())
 
 
 @pytest.mark.parametrize("km", [450, 3000], ids=["among other receivers", "far from any"])
@@ -116,8 +120,9 @@ def test_receivers_that_nothing_has_vouched_for_can_still_convict_a_gross_spoof(
 
 
 @pytest.mark.parametrize(("km", "by_s"), [(120, 10), (300, 3)])
-def test_a_jump_is_alerted_and_none_of_it_is_clean(km, by_s):
-    crowd = Crowd().fly(0, 30).fly(30, 60, claim=north(km))
+@either_model
+def test_a_jump_is_alerted_and_none_of_it_is_clean(kind, km, by_s):
+    crowd = kind().fly(0, 30).fly(30, 60, claim=north(km))
     verdicts = crowd.run()
     assert "clean" not in kinds(verdicts, 30)
     assert states(crowd) == ["opened"]
@@ -156,8 +161,9 @@ def test_a_backlog_that_decodes_a_zone_away_for_a_moment_is_no_jump(flags, expec
     assert states(crowd) == expected
 
 
-def test_a_jump_in_a_backlog_is_found_once_it_lasts():
-    crowd = Crowd().fly(0, 30).fly(30, 45, claim=north(667), flags=CLOCKED | BACKLOG)
+@either_model
+def test_a_jump_in_a_backlog_is_found_once_it_lasts(kind):
+    crowd = kind().fly(0, 30).fly(30, 45, claim=north(667), flags=CLOCKED | BACKLOG)
     assert "clean" not in kinds(crowd.run(), 30)
     assert states(crowd) == ["opened"]
 
@@ -230,8 +236,9 @@ def test_one_receiver_cannot_vouch_for_a_false_claim():
     assert "clean" not in kinds(crowd.fly(0, 120, claim=claim).run())
 
 
-def test_quarantined_receivers_are_no_witnesses():
-    crowd = Crowd(state=RadioState.MISPLACED).fly(0, 30, claim=north(3000))
+@either_model
+def test_quarantined_receivers_are_no_witnesses(kind):
+    crowd = kind(state=RadioState.MISPLACED).fly(0, 30, claim=north(3000))
     assert kinds(crowd.run()) == {"insufficient_coverage"}
 
 
@@ -281,8 +288,9 @@ def test_a_track_that_follows_a_brief_one_takes_more_to_be_clean():
     assert cleans(Taught(margin=5)) > cleans(Taught(margin=5).fly(8, 9.5, claim=north(110)))
 
 
-def test_a_jump_just_after_a_gap_is_alerted():
-    crowd = Crowd().fly(0, 30).fly(50, 51).fly(51, 70, claim=north(110))
+@either_model
+def test_a_jump_just_after_a_gap_is_alerted(kind):
+    crowd = kind().fly(0, 30).fly(50, 51).fly(51, 70, claim=north(110))
     assert "clean" not in kinds(crowd.run(), 51)
     assert states(crowd) == ["opened"]
 
