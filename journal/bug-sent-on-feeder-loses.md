@@ -2,18 +2,33 @@
 
 Open in part. Found by the project's own fault runs, which lost 1,711 and 181 receptions
 [on a choked link](live-first.md#closing-a-port-on-a-full-link). Besides, a plain Beast feeder with one connection drops what it
-hears while it dials again, and nodes sent feeders on just to even themselves out.
+hears while it dials again. So a node now sends it away only if another may serve it better.
 
-**That last is cured.** An even spread is worth less than a frame. Only `skywatch feed`, which keeps what it hears, is now moved for
+**Not to even the nodes out.** An even spread is worth less than a frame. Only `skywatch feed`, which keeps what it hears, is moved for
 that. Plain Beast is moved only from a node with over 4,500 connections, the most that one is planned for. Never moving it was rejected:
 feeders go to their next address, so a rolling restart can herd a large network onto one node.
 
 The cost is that after faults a network of under 4,500 receivers may stay on fewer nodes, so the next failure disturbs more of them. One
 node took 152,000 receptions a second on 0.28 cores in an earlier benchmark. We did not run the peak on one.
 
-**What is left.** A node that is cut off, slow or overloaded still sends its feeders away, and so does one that stops. They lose what they hear
-until they have dialled another, and in an upgrade's stop there is no other. Keeping them on a sick node would leave their frames on its one disk,
-with no verdicts, for as long as the fault lasts. Beast has no acknowledgements, so only a second connection or `skywatch feed` avoids both.
+**Not when there is nowhere to go.** With two storage servers down, every node took itself for cut off and closed its ports. All that plain Beast feeders heard in the outage was
+lost, also with two connections, though no ingest node had failed. A slow node did the same when it was the only one left.
 
-Tests, in tests/live/ingest/test_peers.py: `test_plain_beast_is_never_sent_on_by_a_node_that_can_bear_it`, and for what is left
+| to tell a cut from an outage | outcome |
+| --- | --- |
+| Keep a feeder that comes straight back | It covers any fault, but breaks the promise that a cut-off node keeps no feeder. |
+| Ask the other nodes' ports whether they take feeders | All close at the same moment, so each sees the others open. |
+| **Knock at the storage servers' ports** | Kept. A dead or frozen server's kernel still answers. Unless two do not, no other node has a majority either. |
+
+The cost is a backlog after the outage. On the small world, after 20 s without two servers, statuses were `delayed` for 7 to 11 s after the repair in five runs, and under 0.05% of
+verdicts were late ones. We did not run it at peak. After over a minute, live traffic goes first, so the outage's messages get late verdicts. Three of those five had one verdict too
+many. The engine had taken an entry of 2 s in the order of its receivers, and now takes it in order of time.
+
+**What is left.** A node that is cut off, slow or overloaded while another is well still sends its feeders away, and so does one that stops. They lose what they hear
+until they have dialled another. There is no other in an upgrade's stop, or when two machines are silent. Beast cannot open a new connection before the old one ends, so the
+only way to lose nothing is to keep them. That would leave their frames on one sick disk, with no verdicts, for as long as the fault lasts, and break the promise above. Only a second
+connection or `skywatch feed` avoids both.
+
+Tests: `test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority` and `test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them` in tests/live/ingest/test_node.py.
+In tests/live/ingest/test_peers.py, `test_plain_beast_is_never_sent_on_by_a_node_that_can_bear_it`, and for what is left
 `test_a_feeder_with_one_plain_connection_never_has_to_dial_again`, which is expected to fail.

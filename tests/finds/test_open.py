@@ -18,7 +18,6 @@ cells-learn-one-offset
 clockless-false-clean
 clocks-jump-together
 copy-exports-the-original
-delay-not-shown
 first-repeat-two-seqs
 flicker-hides-jump
 full-disk-reshard-stops-verdicts

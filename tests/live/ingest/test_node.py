@@ -1,8 +1,10 @@
 import asyncio
 import contextlib
 import random
+import select
 import shutil
 import socket
+import time
 from collections import Counter
 from itertools import pairwise
 
@@ -18,6 +20,7 @@ from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.enquiry import HubState, ask_nodes, receivers_in
 from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
+from skywatch.testbed.simulator.beast import HEARTBEAT
 from tests.core.intake.streams import beast, hello, position, real_capture
 from tests.live.ingest.rig import Rig, until
 from tests.support.cluster import uuid_of
@@ -51,6 +54,18 @@ def filter_or_skip(sock):
         door.ignore_new_connections(sock)
     except OSError as error:
         pytest.skip(f"this kernel allows no socket filter: {error}")
+
+
+def stall_commits(monkeypatch):
+    """Until the event is set."""
+    commit, recovered = ingest._Ingest._commit, asyncio.Event()
+
+    async def slowly(*arguments):
+        await recovered.wait()
+        await commit(*arguments)
+
+    monkeypatch.setattr(ingest._Ingest, "_commit", slowly)
+    return recovered
 
 
 def assert_chained(rig):
@@ -170,7 +185,7 @@ async def test_a_proxy_header_is_required_when_configured_and_names_the_peer(hea
     assert [line["peer"] for line in lines if "peer" in line] == ["127.0.0.1", "192.0.2.7"]
 
 
-async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_recovers():
+async def test_cut_off_it_refuses_feeders_keeps_what_it_read_and_recovers():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
@@ -187,6 +202,44 @@ async def test_without_a_majority_it_refuses_feeders_keeps_what_it_read_and_reco
         again.write(messages([60]))
         await until(lambda: rig.serials(0) == list(range(61)))
     assert_chained(rig)
+
+
+async def test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.stopped |= {"b", "c"}
+        writer.write(messages(range(10)))
+        await until(lambda: rig.nodes[0].problems())
+        await asyncio.sleep(2)
+        assert not reader.at_eof() and "no majority" in rig.nodes[0].problems()[0]
+        _, newcomer = await rig.connect("r1")
+        for each in (writer, newcomer):
+            each.write(messages(range(10, 20)))
+        rig.world.stopped.clear()
+        await until(lambda: len(rig.receptions()) == 30)
+        writer.close()
+        newcomer.close()
+    assert rig.serials(0) == list(range(20))
+
+
+async def test_after_a_cut_the_log_says_that_more_is_to_come_until_a_silenced_feeder_resends():
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        for serial in range(6000):
+            writer.write(messages([serial]))
+            await asyncio.sleep(0.01)
+            if rig.serials(0):
+                break
+        rig.world.isolate("a")
+        writer.write(messages([0]))
+        await asyncio.sleep(8)
+        rig.world.cuts.clear()
+        repaired = time.time()
+        await until(lambda: rig.headers()[-1].through > repaired + 1, timeout_s=20)
+        assert rig.headers()[-1].backlog
+        writer.write(messages([1]))
+        await until(lambda: not rig.headers()[-1].backlog, timeout_s=15)
+        writer.close()
 
 
 async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_waiting(monkeypatch):
@@ -459,13 +512,7 @@ async def test_one_uuid_at_two_stations_is_quarantined_but_not_two_connections(n
 
 async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
-    commit, recovered = ingest._Ingest._commit, asyncio.Event()
-
-    async def slowly(*arguments):
-        await recovered.wait()
-        await commit(*arguments)
-
-    monkeypatch.setattr(ingest._Ingest, "_commit", slowly)
+    recovered = stall_commits(monkeypatch)
     async with Rig(nodes=2) as rig:
         links = [await rig.connect(f"r{index}", index) for index in range(2)]
         for _, writer in links:
@@ -478,6 +525,20 @@ async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(
         await until(lambda: len(rig.receptions()) == 10)
         for _, writer in links:
             writer.close()
+
+
+async def test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them(monkeypatch):
+    recovered = stall_commits(monkeypatch)
+    async with Rig() as rig:
+        rig.world.slow.add("a")
+        reader, writer = await rig.connect("r0")
+        writer.write(messages([1]))
+        await until(rig.nodes[0].problems)
+        await asyncio.sleep(1)
+        sent_away = reader.at_eof()
+        recovered.set()
+        writer.close()
+    assert not sent_away
 
 
 async def test_a_node_that_is_full_stops_reading_and_keeps_its_feeders(monkeypatch):
@@ -495,20 +556,49 @@ async def test_a_node_that_is_full_stops_reading_and_keeps_its_feeders(monkeypat
     assert rig.receptions()["flags"][-1] & BACKLOG
 
 
-async def test_one_of_a_deaf_feeders_two_connections_to_one_node_is_reset():
+@contextlib.asynccontextmanager
+async def two_deaf_connections_to_one_node():
     async with Rig(nodes=2) as rig:
         address = "127.0.0.1", rig.specs[0].ports["feed"]
         with socket.create_connection(address) as older, socket.create_connection(address) as newer:
             for count, link in enumerate((older, newer), 1):
                 link.sendall(hello(uuid_of("r0")))
                 await until(lambda count=count: rig.nodes[0].facts.get("feeders") == count)
-            with pytest.raises(ConnectionError):
-                for serial in range(1200):
-                    newer.sendall(messages([serial]))
-                    older.sendall(messages([serial]))
-                    await asyncio.sleep(0.05)
-            newer.sendall(messages([serial + 1]))
-            await until(lambda: set(rig.serials(0)) == set(range(serial + 2)))
+            yield rig, older, newer
+
+
+async def test_one_of_a_deaf_feeders_two_connections_to_one_node_is_reset():
+    async with two_deaf_connections_to_one_node() as (rig, older, newer):
+        with pytest.raises(ConnectionError):
+            for serial in range(1200):
+                newer.sendall(messages([serial]))
+                older.sendall(messages([serial]))
+                await asyncio.sleep(0.05)
+        newer.sendall(messages([serial + 1]))
+        await until(lambda: set(rig.serials(0)) == set(range(serial + 2)))
+
+
+async def test_one_of_an_idle_deaf_feeders_two_connections_to_one_node_is_reset():
+    async with two_deaf_connections_to_one_node() as (rig, older, newer):
+        for link in (older, newer):
+            link.sendall(HEARTBEAT)
+        await until(lambda: rig.nodes[0].facts["feeders"] == 1)
+        with pytest.raises(ConnectionError):
+            older.sendall(messages([1]))
+        newer.sendall(messages([1]))
+        await until(lambda: rig.serials(0) == [1])
+
+
+def test_a_feeder_that_only_writes_loses_no_write_to_a_node_that_has_been_killed():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as feeder,
+    ):
+        sweep.Feeders().add(connection := Connection(server.accept()[0], 0))
+        connection.socket.close()  # as the kernel does
+        assert select.select([feeder], [], [], 60)[0]
+        with pytest.raises(ConnectionError):
+            feeder.send(messages([1]))
 
 
 async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted():

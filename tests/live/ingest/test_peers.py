@@ -15,15 +15,19 @@ class Network:
         self._spooling = spooling
         self._peers, self._stubborn = [Peers(index) for index in range(nodes)], stubborn
 
-    def run(self, seconds, full=(), slow=(), silent=()):
+    def run(self, seconds, full=(), slow=(), silent=(), idle=()):
         for _ in range(seconds):
             own = [
                 [(row, each) for each, (row, at) in enumerate(self.places) if at == index]
                 for index in range(len(self._peers))
             ]
-            bits = [as_bits(np.array([row for row, _ in each], int)) for each in own]
+            rows = [np.array([row for row, _ in each], int) for each in own]
+            sending = [each[~np.isin(each, idle)] for each in rows]
             reports = [
-                Report(index, True, None if index in full else len(each), bits[index], None, None)
+                Report(
+                    *(index, True, None if index in full else len(each)),
+                    *(as_bits(sending[index]), None, None, (), as_bits(rows[index])),
+                )
                 for index, each in enumerate(own)
                 if index not in silent
             ]
@@ -31,7 +35,7 @@ class Network:
             for index, peers in enumerate(self._peers):
                 peers.hear(reports)
                 for each in peers.to_send_on(
-                    own[index], slow=index in slow, spooling=self._spooling
+                    own[index], sending[index], slow=index in slow, spooling=self._spooling
                 ):
                     self.moves[-1].append(self.places[each][0])
                     self.places[each][1] = (index + (not self._stubborn)) % len(self._peers)
@@ -62,7 +66,40 @@ def test_a_node_is_not_ready_while_it_alone_has_a_receiver_that_feeds_twice(stub
     assert network._peers[0].is_parting
     network.run(seconds)
     assert not network._peers[0].is_parting
-    assert network._peers[0].unparted == stubborn
+    assert network._peers[0].pairs.unparted == stubborn
+
+
+def after_a_restart_of_node_1(stubborn=False, idle=()):
+    network = Network([(7, 0), (7, 1)], stubborn=stubborn)
+    network.run(20, idle=idle)
+    del network.places[1]
+    network.run(10, silent=(1,), idle=idle)
+    return network
+
+
+def test_a_node_waits_for_an_idle_feeder_to_notice_that_its_other_connection_has_ended():
+    network = after_a_restart_of_node_1(idle=[7])
+    network.run(60, idle=[7])
+    assert network._peers[0].is_parting
+    network.places.append([7, 1])
+    network.run(1, idle=[7])
+    assert not network._peers[0].is_parting
+
+
+@pytest.mark.parametrize(("idle", "seconds"), [([], 16), ([7], 76)])
+def test_a_second_connection_that_never_comes_back_is_not_waited_for_without_end(idle, seconds):
+    network = after_a_restart_of_node_1(idle=idle)
+    network.run(seconds, idle=idle)
+    assert not network._peers[0].is_parting
+
+
+def test_a_node_waits_longer_for_two_connections_that_have_been_apart_before():
+    network = after_a_restart_of_node_1(stubborn=True)
+    network.places.append([7, 0])
+    network.run(60)
+    assert network._peers[0].is_parting and not network._peers[0].pairs.unparted
+    network.run(20)
+    assert not network._peers[0].is_parting and network._peers[0].pairs.unparted
 
 
 def test_a_feeder_with_no_other_address_is_asked_once():
@@ -105,7 +142,7 @@ def test_a_crowd_that_comes_to_both_nodes_at_once_is_not_sent_from_both():
     own = [(row, row) for row in range(300)]
     for peers in network._peers:
         peers.hear([])  # the other's last report is from before they came
-        assert peers.to_send_on(own, slow=False, spooling=range(300)) == []
+        assert peers.to_send_on(own, np.arange(300), slow=False, spooling=range(300)) == []
     assert network.run(10) == [300, 300]
 
 

@@ -192,6 +192,16 @@ async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(t
     )
 
 
+async def test_after_an_outage_of_over_a_minute_live_traffic_goes_first(tmp_path):
+    log = Log()
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        recorder.in_order = True
+        recorder.add(batch_of([1], time=1), 1, False)
+        await log.tick(recorder, batch_of([2], time=70), 70)
+    assert log.entries[0][0].through == 70 and 2 in log.serials()[0]
+
+
 async def test_a_node_whose_feeders_left_in_an_outage_is_not_held_back_for_good(tmp_path):
     log = Log()
     async with log.recorder(tmp_path) as recorder:
@@ -203,6 +213,18 @@ async def test_a_node_whose_feeders_left_in_an_outage_is_not_held_back_for_good(
         assert recorder.is_held_back
         await log.tick(recorder, empty_batch(), 120.2)
         assert not recorder.is_held_back
+
+
+async def test_a_live_receiver_need_not_wait_for_the_backlog_of_another(tmp_path):
+    log = Log()
+    log.working.set()
+    batch = batch_of(range(50_000), BACKLOG)
+    batch.receptions["receiver"] = 1
+    batch.receptions[["receiver", "flags"]][0] = 2, 0
+    async with log.recorder(tmp_path) as recorder:
+        parcels = recorder.add(batch, 100.0, False)
+        assert recorder.with_receiver(parcels, 2) == [parcels[-1]]
+        assert recorder.with_receiver(parcels, 1) == list(parcels[:-1])
 
 
 async def test_a_steady_flood_builds_up_no_backlog(tmp_path):

@@ -1,6 +1,7 @@
 """A feeder's connection, and what one sweep of them all has read."""
 
 import socket
+import struct
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -8,6 +9,8 @@ import numpy as np
 
 from skywatch.live.ingest.direct import Reads
 from skywatch.live.ingest.relays import Relay
+
+_LAST_DATA_MS = struct.Struct("52xI")  # `tcpi_last_data_recv`
 
 
 @dataclass(slots=True, eq=False)
@@ -32,6 +35,12 @@ class Connection:
     def is_plain(self) -> bool:
         """One receiver's Beast."""
         return not self.relay and isinstance(self.sender, int)
+
+    @property
+    def quiet_s(self) -> float:
+        """Since bytes last reached the kernel, whether or not they have been read."""
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
+        return float(_LAST_DATA_MS.unpack(info)[0] / 1000)
 
 
 class Sweep(NamedTuple):

@@ -7,6 +7,7 @@ import numpy as np
 from prometheus_client import Counter
 
 from skywatch.base.jit import Array
+from skywatch.core.intake.lag import LIVE_S
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.peers import Peers, Report, as_bits
@@ -44,14 +45,17 @@ class Gossip:
             if isinstance(each.sender, int) and not each.sent_away
         ]
         spooling = {row for row, each in staying if each.relay}
-        spare = self.peers.to_send_on(staying, slow=health.slow, spooling=spooling)
+        spare = self.peers.to_send_on(
+            staying, self._sending(now), slow=health.slow, spooling=spooling
+        )
         self._feeders.send_away(spare)
         SENT_ON.inc(len(spare))
         sending = self._sending(now)
-        self._reset_deaf(sending if health.prompt else sending[:0], now)
+        staying = [(row, each) for row, each in staying if not (each.sent_away or each.closed)]
+        self._reset_deaf(dict(staying) if health.prompt else {}, sending, now)
         chosen = self._to_describe(receivers)
         stations = self._cutter.intake.describe(feeds[chosen], now)
-        feeders = len(staying) - len(spare) if health.has_room else None
+        feeders = len(staying) if health.has_room else None
         return Report(
             self._ingest,
             health.prompt,
@@ -60,7 +64,20 @@ class Gossip:
             receivers[chosen],
             stations,
             self._cutter.quarantines.current,
+            as_bits(np.array([*sending.tolist(), *(row for row, _ in staying)], np.int64)),
         )
+
+    def sending_at(self, time: float) -> dict[Connection, bool]:
+        """The Beast connections that were, and whether each has a receiver with no other node."""
+        feeds, receivers = self._cutter.feeds.all_open()
+        live = self._cutter.intake.are_live(feeds, time)
+        sending = set(feeds[live].tolist())
+        alone = set(feeds[live & (self.peers.elsewhere(receivers) < 0)].tolist())
+        return {
+            each: not alone.isdisjoint(each.feeds.values())
+            for each in self._feeders
+            if not each.relay and not sending.isdisjoint(each.feeds.values())
+        }
 
     def _sending(self, now: float) -> Array:
         feeds = [
@@ -70,15 +87,21 @@ class Gossip:
         live = staying[self._cutter.intake.are_live(staying, now)]
         return np.asarray(self._cutter.feeds.table["receiver"][live])
 
-    def _reset_deaf(self, sending: Array, now: float) -> None:
+    def _reset_deaf(self, staying: dict[int, Connection], sending: Array, now: float) -> None:
         """A feeder that never reads moves only when a write fails.
 
-        That loses nothing while its other connection to this node is sending the same.
+        That loses nothing while its other connection to this node is sending the same, or
+        both have been idle since the same heartbeat.
         """
-        away = [each for each in self._feeders if each.sent_away and each.feed >= 0]
+        away = {
+            each: staying[each.sender]
+            for each in self._feeders
+            if each.sent_away and each.feed >= 0 and each.sender in staying
+        }
         live = self._cutter.intake.are_live(np.array([c.feed for c in away], np.int64), now)
-        live &= np.isin([each.sender for each in away], sending)
-        self._ignoring = {each: self._ignoring.get(each, 0) + 1 for each in compress(away, live)}
+        idle = np.array([_idle_together(*pair) for pair in away.items()], bool)
+        spare = np.where(np.isin([each.sender for each in away], sending), live, idle)
+        self._ignoring = {each: self._ignoring.get(each, 0) + 1 for each in compress(away, spare)}
         self._feeders.close(c for c, reports in self._ignoring.items() if reports >= _DEAF_REPORTS)
 
     def _compare(self, report: Report, feeds: Array, receivers: Array, now: float) -> None:
@@ -95,3 +118,7 @@ class Gossip:
         rounds, turn = divmod(self._count, turns)
         due = np.flatnonzero(twice & (receivers % turns == turn))[:: 1 if rounds % 2 else -1]
         return np.asarray(due[np.unique(receivers[due], return_index=True)[1]])
+
+
+def _idle_together(one: Connection, other: Connection) -> bool:
+    return one.quiet_s > LIVE_S > abs(one.quiet_s - other.quiet_s)

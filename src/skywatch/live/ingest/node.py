@@ -1,7 +1,7 @@
 """The ingest role: each tick it reads its feeders, and commits what they sent to its log.
 
-It takes feeders while its log keeps up. Otherwise it closes its ports and ends its side of every
-connection, so that feeders try another node. It records whatever it has read when it can.
+It takes feeders unless another node may serve them better. Then it closes its ports and ends its
+side of every connection, so that feeders try that one. It records whatever it has read when it can.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 from prometheus_client import Gauge
 
+from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Role
 from skywatch.cluster.health import DRAINED
 from skywatch.cluster.logs import reception_log
@@ -33,6 +34,7 @@ from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.ports import Ports
 from skywatch.live.ingest.recorder import LostError, Outlet, Recorder
+from skywatch.live.ingest.resends import Resends
 from skywatch.live.ingest.slices import SliceServer
 from skywatch.live.ingest.sweep import Feeders
 from skywatch.storage.log import Inbox, Writer
@@ -57,6 +59,7 @@ LAST_HOLD_TICKS: Final = 150
 """It waits this long if neither its log nor its disk takes what it has read."""
 
 _LONGEST_LEAVING_TICKS = 600
+_KNOCK_EVERY_S = 1.0
 _REPORT_TICKS = 5
 _STEADY_TICKS = 25
 _TIMER_S = 0.004  # more than a timer is usually off by
@@ -94,8 +97,9 @@ class _Ingest:
         outlet = Outlet(self._commit, self._slices.publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
         self._ports = Ports(node, self._feeders)
+        self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._unacknowledged: set[Connection] = set()
-        self._stopping = self._catching_up = False
+        self._stopping = self._catching_up = self._cut_off = False
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
@@ -108,6 +112,7 @@ class _Ingest:
             self._recorder.hold_while_slow(),
             self._slices.serve(),
             self._drain_if_removed(),
+            self._notice_cuts(),
             answer_enquiries(self._node, self._feeders, self._cutter),
         )
         async with asyncio.TaskGroup() as self._group:
@@ -124,9 +129,9 @@ class _Ingest:
         behind = self._recorder.ticks_behind
         if (ahead_s := self._recorder.through - self._node.now()) > 1.0:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
-        if behind > SLOW_TICKS and not self._node.store.bus.connected:
+        if behind > SLOW_TICKS and self._cut_off:
             return "cannot record: it is cut off from the other machines"
-        if behind > STALLED_TICKS:
+        if behind > (STALLED_TICKS if self._node.store.bus.connected else SLOW_TICKS):
             return "cannot record: no majority of storage nodes takes its writes in time"
         if self._recorder.is_full:
             return "cannot record as fast as feeders send"
@@ -146,14 +151,19 @@ class _Ingest:
         A sweep starts just early enough to end before the tick's time. The next is well after that
         time, so the entry can say at once that it has everything up to it.
         """
-        now, sweep_s = self._node.now, 0.0
+        now, bus, sweep_s = self._node.now, self._node.store.bus, 0.0
         while True:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             began = now()
+            self._cut_off &= not bus.connected
+            awaited = self._resends.are_awaited(
+                uptime(), connected=bus.connected, cut_off=self._cut_off
+            )
             sweep = self._feeders.sweep() if self._stopping or not self._recorder.is_full else None
             ended = now()
-            self._record(sweep, ended, math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S)
+            through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
+            self._record(sweep, ended, through, awaited=awaited)
             sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
             self._open_or_close()
             if self._recorder.is_empty:
@@ -168,7 +178,7 @@ class _Ingest:
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)
         self._node.alarms.pop("unparted", None)
-        if unparted := self._gossip.peers.unparted:
+        if unparted := self._gossip.peers.pairs.unparted:
             self._node.alarms["unparted"] = (
                 f"{unparted:,} receivers keep both their connections on this node, "
                 "so its failure would cut them off"
@@ -179,22 +189,22 @@ class _Ingest:
                 "so what only a plain Beast connection had sent in them is lost"
             )
 
-    def _record(self, sweep: Sweep | None, now: float, through: float) -> None:
+    def _record(self, sweep: Sweep | None, now: float, through: float, *, awaited: bool) -> None:
         """With no sweep the sockets hold what comes, and it is later read as after a freeze."""
         self._recorder.shards = self._node.newest_layout.shards
         self._recorder.every_s = self._node.newest_layout.tick_s  # all logs must change together
         if sweep is None:
-            self._recorder.add(empty_batch(), through, thawing=True)
+            self._recorder.add(empty_batch(), through, more_to_come=True)
             return
         batch = self._cutter.cut(sweep, now)
         self._catching_up = self._stopping and bool(
             sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
         )
-        parcels = self._recorder.add(batch, through, self._cutter.is_thawing)
+        parcels = self._recorder.add(batch, through, awaited or self._cutter.is_thawing)
         self._feeders.close(each for each in self._cutter.dropped if not each.closed)
         for connection in sweep.changed:
-            if connection.relay:
-                connection.relay.went_into(parcels)
+            if connection.relay and isinstance(row := connection.sender, int):
+                connection.relay.went_into(self._recorder.with_receiver(parcels, row))
                 self._unacknowledged.add(connection)
 
     def _open_or_close(self) -> None:
@@ -221,15 +231,23 @@ class _Ingest:
     def _should_refuse(self, others_keep_up: bool) -> bool:
         """A node that is merely behind keeps its feeders, and holds what they send on its disk.
 
-        One that is overloaded sends none to others that are overloaded too.
+        It sends none to others that are overloaded too, or that have no majority either.
         """
         bus, behind = self._node.store.bus, self._recorder.ticks_behind
         is_ahead = self._recorder.through - self._node.now() > 1.0
         return (
-            (behind > SLOW_TICKS and not bus.connected)
-            or (behind > STALLED_TICKS and bus.slow)
+            (behind > SLOW_TICKS and self._cut_off)
+            or (behind > STALLED_TICKS and bus.slow and self._gossip.peers.any_keeps_up)
             or (others_keep_up and (behind > HOPELESS_TICKS or is_ahead))
         )
+
+    async def _notice_cuts(self) -> None:
+        bus = self._node.store.bus
+        while True:
+            await self._tick()
+            if not bus.connected:
+                self._cut_off = await bus.is_cut_off()
+                await asyncio.sleep(_KNOCK_EVERY_S)
 
     @property
     def _is_leaving(self) -> bool:

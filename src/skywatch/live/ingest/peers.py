@@ -13,6 +13,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.live.ingest.pairs import Pairs
 from skywatch.live.ingest.quarantines import Quarantine
 
 SUBJECT: Final = "ingest.reports.2"
@@ -26,10 +27,8 @@ SETTLED_REPORTS: Final = 4
 
 _FORMAT = "ingest-report/2"
 _GONE_REPORTS = 3
-_TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
 _CROWDED_REPORTS = 3  # by then the other nodes have said what became of them at the same time
 _PARTING_REPORTS = 10  # between requests to a receiver whose connections stay on one node
-_PARTED_REPORTS = 15  # from a change of nodes until even a slow feeder has dialled again
 _FEWEST_MOVES = 20  # at a time; of a large excess, a third
 
 _C = TypeVar("_C")
@@ -43,6 +42,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     described: Array  # some of the receivers that feed it and have another connection too
     stations: Array  # a STATION for each of those
     quarantines: Sequence[Quarantine] = ()  # all that it knows of
+    attached: Array | None = None  # like `connected`, but with those that are idle
 
 
 def encode_report(report: Report) -> bytes:
@@ -64,12 +64,8 @@ class Peers:
         self._heard: dict[int, tuple[int, Report]] = {}
         self._feeders: dict[int, int] = {}  # of the others that take feeders
         self._asked: set[int] = set()
-        # By receiver: how many reports running have shown it with two connections. From
-        # _TWICE_REPORTS on, the count is never reset.
-        self._twice: Array = np.zeros(0, np.int64)
+        self.pairs = Pairs()
         self._even = 0  # the last report at which this node had no more than its share
-        self._exposed = False  # some receiver that feeds twice feeds only this node
-        self.unparted = 0  # receivers that have long had two connections here, and none elsewhere
 
     def hear(self, reports: Iterable[Report]) -> None:
         """Take what has been said since this node's last report."""
@@ -92,10 +88,13 @@ class Peers:
         return 2 * sum(report.prompt for _, report in self._heard.values()) > len(self._heard)
 
     @property
+    def any_keeps_up(self) -> bool:
+        return any(report.prompt for _, report in self._heard.values())
+
+    @property
     def is_parting(self) -> bool:
         """Whether this node's failure would cut off receivers that will soon feed another too."""
-        recent = not self._feeders or self._count - self._changed < _PARTED_REPORTS
-        return self._exposed and recent
+        return self.pairs.parting if self._feeders else self.pairs.exposed
 
     def elsewhere(self, receivers: Array, since: int = 0) -> Array:
         """For each receiver, another node that it feeds, or -1."""
@@ -107,14 +106,20 @@ class Peers:
         return nodes
 
     def to_send_on(
-        self, connections: list[tuple[int, _C]], *, slow: bool, spooling: Container[int] = ()
+        self,
+        connections: list[tuple[int, _C]],
+        sending: Array,
+        *,
+        slow: bool,
+        spooling: Container[int] = (),
     ) -> list[_C]:
         """Of this node's connections, given oldest first with their receivers.
 
         A receiver with one is asked once, since it may know no other address.
         A `slow` node has no share. `spooling` receivers keep what they hear while they dial.
         """
-        self._note_twice(np.array([row for row, _ in connections], np.int64))
+        here = np.bincount(np.array([row for row, _ in connections], np.int64))
+        self.pairs.note(here, self._other_nodes(), sending, self._count - self._changed)
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
             return []
         newest = dict(connections)
@@ -137,16 +142,11 @@ class Peers:
         self._asked.update(chosen)
         return list(chosen.values())
 
-    def _note_twice(self, receivers: Array) -> None:
-        counts = np.bincount(receivers, minlength=len(self._twice))
-        before = np.pad(self._twice, (0, len(counts) - len(self._twice)))
-        shared = self.elsewhere(receivers) >= 0
-        recent = self._count - self._changed < _PARTED_REPORTS
-        together = (counts > 1) & (before >= _PARTED_REPORTS)
-        self.unparted = 0 if recent else len(np.unique(receivers[together[receivers] & ~shared]))
-        counts[receivers] += shared
-        self._twice = np.where((counts > 1) | (before >= _TWICE_REPORTS), before + 1, 0)
-        self._exposed = bool((self._twice[receivers[~shared]] >= _TWICE_REPORTS).any())
+    def _other_nodes(self) -> Array:
+        """By receiver, how many other nodes it has a connection to."""
+        bits = [r.connected if r.attached is None else r.attached for _, r in self._heard.values()]
+        rows = [np.flatnonzero(np.unpackbits(each)) for each in bits]
+        return np.bincount(np.concatenate([np.zeros(0, np.int64), *rows]))
 
     def _movable(self, receivers: list[int]) -> list[int]:
         """A receiver that feeds twice must lose nothing, so its other connection must be working.
@@ -157,4 +157,4 @@ class Peers:
         rows = np.array([row for row in receivers if row not in self._asked], np.int64)
         other = self.elsewhere(rows, since=self._count)
         ours = (other >= 0) & ((other > self._ingest) == (rows % 2 == 0))
-        return [*rows[ours].tolist(), *rows[self._twice[rows] == 0].tolist()]
+        return [*rows[ours].tolist(), *rows[self.pairs.are_single(rows)].tolist()]

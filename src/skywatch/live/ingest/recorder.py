@@ -5,11 +5,11 @@ entry takes every fresh parcel, and a limited amount of the others, oldest first
 that are still waiting, so after a crash the log says which of the held ones it lacks.
 
 If no other node has got ahead, nothing has been judged without the waiting parcels. Entries then
-go through them in order, and each message keeps its place.
+go through up to a minute of them in order, and each message keeps its place.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Final, NamedTuple, Self
 
@@ -24,6 +24,8 @@ from skywatch.live.ingest.holding import Holding
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
+IN_ORDER_S: Final = 60.0
+"""Going in order through a longer outage would hold live traffic up for too long after it."""
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry. Scorers spend ten times as long on them as on live ones."""
 HOLD_AFTER_S: Final = 0.3
@@ -91,7 +93,7 @@ class Recorder:
         self.shards = 1
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._outlet, self._last, self._holding = outlet, last, holding
-        self._thawing, self.every_s = False, every_s
+        self._more_to_come, self.every_s = False, every_s
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
         self._next, named = next_parcel(last), unrecorded_parcels(last)
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
@@ -108,11 +110,14 @@ class Recorder:
         self._next = max([self._next - 1, *self._on_disk]) + 1
         WAITING.set_function(lambda: sum(parcel.count for parcel in list(self._waiting.values())))
 
-    def add(self, batch: Batch, through: float, thawing: bool) -> range:
-        """Take a tick's batch. Returns the numbers of its parcels."""
+    def add(self, batch: Batch, through: float, more_to_come: bool) -> range:
+        """Take a tick's batch. Returns the numbers of its parcels.
+
+        With `more_to_come`, older receptions may not have been read yet.
+        """
         first = self._next
         before = self.through
-        self.through, self._thawing = max(through, self.through), thawing
+        self.through, self._more_to_come = max(through, self.through), more_to_come
         for part, backlog in _parcels_of(batch):
             self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
             self._next += 1
@@ -124,7 +129,13 @@ class Recorder:
         self._to_hold.set()
         return range(first, self._next)
 
-    def is_recorded(self, parcels: range) -> bool:
+    def with_receiver(self, parcels: range, receiver: int) -> Sequence[int]:
+        """Those of a tick that has just been added which may have that receiver's receptions."""
+        if len(parcels) == 1:
+            return parcels
+        return [number for number in parcels if receiver in self._waiting[number].receivers]
+
+    def is_recorded(self, parcels: Sequence[int]) -> bool:
         """Raises LostError if they never will all be."""
         if not self._lost.keys().isdisjoint(parcels):
             raise LostError
@@ -160,7 +171,7 @@ class Recorder:
         while await self._ticked.wait():
             self._ticked.clear()
             ticks = self.ticks_behind
-            if self._waiting or self._thawing or self._last.backlog:
+            if self._waiting or self._more_to_come or self._last.backlog:
                 await self._commit()
             else:
                 self.is_held_back = False
@@ -224,7 +235,7 @@ class Recorder:
         taken = await self._choose(due, through)
         passed = [parcel for number, parcel in due.items() if number not in taken]
         parcels = [next_number, *_ranges([number for number in waiting if number not in taken])]
-        backlog = bool(passed) or self._thawing
+        backlog = bool(passed) or self._more_to_come
         batch = _listening_only_after(joined(taken.values()), [*passed, *self._lost.values()])
         first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
         header = Header(self._last.through, through, first_id, count, parcels, backlog)
@@ -238,7 +249,7 @@ class Recorder:
         """In order, an entry goes no further than keeps all of its parcels fresh."""
         times = [each.time for each in self._waiting.values() if not each.backlog]
         ahead = [time for time in times if time > self._last.through]
-        if not self.in_order or not ahead:
+        if not self.in_order or not ahead or ahead[0] < self.through - IN_ORDER_S:
             return self.through
         return max(time for time in (*ahead, self.through) if time - FRESH_S < ahead[0])
 

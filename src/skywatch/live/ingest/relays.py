@@ -3,7 +3,7 @@
 import math
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Final
 
 from skywatch_feed.wire import Ack, Hello, Piece, encode, split
@@ -18,7 +18,7 @@ class Relay:
     def __init__(self, hello: Hello) -> None:
         self._ack_s = hello.ack_s
         self._taken: int | None = None  # the last piece of this tick
-        self._unrecorded: deque[tuple[range, int]] = deque()  # a tick's parcels, and its last piece
+        self._unrecorded: deque[tuple[Sequence[int], int]] = deque()  # parcels, and last piece
         self._recorded, self._acked = 0, -math.inf
         self._sent_s = hello.sent_s
         self._lead_s = math.inf  # of this node's clock over the feeder's uptime
@@ -54,13 +54,13 @@ class Relay:
         """The pieces just read are not taken, so the connection must end."""
         self._taken = None
 
-    def went_into(self, parcels: range) -> None:
+    def went_into(self, parcels: Sequence[int]) -> None:
         if self._taken is not None:
             self._unrecorded.append((parcels, self._taken))
             self._taken = None
 
     def acknowledge(
-        self, link: socket.socket, is_recorded: Callable[[range], bool], now: float
+        self, link: socket.socket, is_recorded: Callable[[Sequence[int]], bool], now: float
     ) -> bool:
         """Call it after each commit. Returns whether there is more to acknowledge.
 

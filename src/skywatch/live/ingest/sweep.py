@@ -63,6 +63,7 @@ class Feeders:
         self.close(others[: 1 - CONNECTIONS_PER_SENDER])
         others.append(connection)
         connection.spent = self._sweeps - (self._saved - SAVED_SWEEPS)
+        _end_by_reset(connection.socket, wanted=True)  # also if this process is killed
         if connection.is_hub:
             _widen(connection.socket)
         self._open[connection.socket.fileno()] = connection
@@ -84,6 +85,7 @@ class Feeders:
             unusual |= np.fromiter(map(new.__contains__, plain), bool, len(plain))
         first = {plain[index]: reads.of(index) for index in np.flatnonzero(unusual).tolist()}
         for index in np.flatnonzero(reads.sizes == 0).tolist():
+            _end_by_reset(plain[index].socket, wanted=False)
             self._forget(plain[index])
         reads.sizes[unusual] = -1
         for file, _ in self._poller.poll(0, len(self._open) + 1):
@@ -115,11 +117,10 @@ class Feeders:
                     connection.socket.shutdown(socket.SHUT_WR)
 
     def close(self, connections: Iterable[Connection]) -> None:
-        """With a reset. After a plain close, the feeder's next write would succeed and be lost."""
+        """With a reset."""
         for connection in connections:
             with contextlib.suppress(OSError):
                 link = connection.socket
-                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 if not connection.relay:
                     size = link.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
                     connection.unread += link.recv(size)
@@ -133,6 +134,7 @@ class Feeders:
             return b""
         except OSError:
             pass
+        _end_by_reset(connection.socket, wanted=False)
         self._forget(connection)
         return b""
 
@@ -172,6 +174,11 @@ class Feeders:
             self._poller.unregister(connection.socket)
         connection.socket.close()
         connection.closed, self._changed[connection], self._plain = True, None, None
+
+
+def _end_by_reset(link: socket.socket, *, wanted: bool) -> None:
+    """After a plain close, the feeder's next write would succeed and be lost."""
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", wanted, 0))
 
 
 def _widen(link: socket.socket) -> None:

@@ -1,0 +1,58 @@
+"""Follows the receivers that feed twice, until their two connections are on two nodes again.
+
+Time is counted in this node's reports.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+
+PARTED_REPORTS: Final = 15
+"""Of sending, after a change of nodes. By then even a slow feeder has dialled again."""
+LONGEST_PARTING_REPORTS: Final = 75
+"""A feeder that never reads learns of a close when it writes. An idle one takes two heartbeats to
+get back to two nodes, and `status` must pass within 120 s of a repair."""
+
+_TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
+
+_PAIR = np.dtype(
+    [
+        ("twice", "i8"),  # reports running with two connections; never reset from _TWICE_REPORTS on
+        ("apart", "i8"),  # reports that showed it on two nodes
+        ("sending", "i8"),  # reports since the change of nodes in which it was
+    ]
+)
+
+
+class Pairs:
+    def __init__(self) -> None:
+        self.exposed = False  # some receiver that feeds twice feeds only this node
+        self.parting = False  # and may yet feed another
+        self.unparted = 0  # receivers that keep two connections here, and none elsewhere
+        self._pairs: Array = np.zeros(0, _PAIR)
+
+    def note(self, here: Array, elsewhere: Array, sending: Array, since_change: int) -> None:
+        """By receiver: its connections to this node, and how many other nodes it feeds.
+
+        `sending` lists those that are sending here.
+        """
+        size = max(len(here), len(elsewhere), len(self._pairs), int(sending.max(initial=0)) + 1)
+        here, elsewhere = (np.pad(each, (0, size - len(each))) for each in (here, elsewhere))
+        pairs = self._pairs = np.append(self._pairs, np.zeros(size - len(self._pairs), _PAIR))
+        goes_on = (here + elsewhere > 1) | (pairs["twice"] >= _TWICE_REPORTS)
+        pairs["twice"] = (pairs["twice"] + 1) * goes_on
+        pairs["apart"] += (here > 0) + elsewhere > 1
+        pairs["sending"] *= since_change > 0
+        pairs["sending"][sending] += 1
+        exposed = (here > 0) & (elsewhere == 0) & (pairs["twice"] >= _TWICE_REPORTS)
+        together = exposed & (here > 1)
+        can_part = together & (pairs["apart"] >= _TWICE_REPORTS)
+        awaited = exposed & ((pairs["sending"] < PARTED_REPORTS) | can_part)
+        awaited &= since_change < LONGEST_PARTING_REPORTS
+        self.exposed, self.parting = bool(exposed.any()), bool(awaited.any())
+        self.unparted = int(np.sum(together & ~awaited & (pairs["twice"] > PARTED_REPORTS)))
+
+    def are_single(self, receivers: Array) -> Array:
+        return np.asarray(self._pairs["twice"][receivers] == 0)

@@ -1,0 +1,53 @@
+"""Waits for what feeders' kernels still hold, after this machine was out of their reach.
+
+A kernel resends at doubling intervals, so the frames come up to as long after an outage as it
+lasted, and three times that if the first try is lost. The node is then healthy and has read all
+that came, so only the silence of its connections shows that something is missing.
+"""
+
+import math
+from collections.abc import Callable
+from typing import Final
+
+from skywatch.core.intake.lag import LIVE_S
+from skywatch.live.ingest.connections import Connection
+
+AFTER_CUT_S: Final = 120.0
+"""The longest wait, which is TCP's longest interval."""
+AFTER_PAUSE_S: Final = 15.0
+"""The node cannot tell whether its kernel ran on, so this must end before the 20 s after a repair
+from which nothing may be `partial`."""
+
+_OUTAGES_TO_WAIT = 3.0
+_ONSET_S = 0.3  # an outage begins within a tick of the last time that all was well
+
+
+class Resends:
+    def __init__(self, sending: Callable[[float], dict[Connection, bool]]) -> None:
+        """`sending` gives the connections that were, so many seconds ago, and whether each was the
+        only way in for its frames.
+        """
+        self._were_sending = sending
+        self._well_at = self._ticked_at = self._until = -math.inf
+        self._sending: dict[Connection, bool] = {}  # as an outage began that is still short
+        self._silent: dict[Connection, float] = {}  # with the time after which nothing came
+
+    def are_awaited(self, now: float, *, connected: bool, cut_off: bool) -> bool:
+        """Call it each tick, before the sockets are read. `now` is a clock that never steps."""
+        out_s = now - self._well_at if self._well_at > -math.inf else 0.0
+        if self._ticked_at == self._well_at and (not connected or out_s > LIVE_S):
+            self._sending = self._were_sending(out_s)
+        if out_s > LIVE_S:
+            silent = _still(dict.fromkeys(self._sending, self._well_at + _ONSET_S), now)
+            if 2 * len(silent) > len(self._sending):  # else they only hear nothing
+                self._silent |= {c: since for c, since in silent.items() if self._sending[c]}
+            self._sending = {}
+            wait_s = min(_OUTAGES_TO_WAIT * out_s, AFTER_CUT_S if cut_off else AFTER_PAUSE_S)
+            self._until = max(self._until, now + wait_s)
+        self._ticked_at, self._well_at = now, now if connected else self._well_at
+        self._silent = _still(self._silent, now) if now < self._until else {}
+        return bool(self._silent)
+
+
+def _still(silent: dict[Connection, float], now: float) -> dict[Connection, float]:
+    return {c: since for c, since in silent.items() if not c.closed and now - c.quiet_s < since}
