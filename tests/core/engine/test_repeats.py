@@ -1,6 +1,7 @@
 """Equal bytes get as many verdicts as they were sent, and each names the copies of one sending."""
 
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -10,7 +11,10 @@ from skywatch.core.engine.identity import marks
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, joined
 from skywatch.history.archive.twins import once
+from skywatch.offline.pipeline import Pipeline
+from skywatch.testbed.simulator.scenario import SCENARIOS
 from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, first, late
+from tests.core.engine.worlds import World
 
 UNDATED = {"flags": BACKLOG, "clocked": False}
 
@@ -209,18 +213,24 @@ def test_a_second_connection_that_is_far_behind_and_seems_prompt_brings_no_repea
     assert bodies(verdicts) == stage.frames and not late(verdicts)
 
 
-def test_a_long_entry_that_lists_its_copies_by_receiver_is_judged_as_they_came():
+def test_long_entries_that_list_their_copies_by_receiver_give_no_verdict_too_many():
+    sizes = {"receivers": 30, "aircraft": 60, "copies": 8, "duration_s": 70, "other_frames": 1}
+    world = World(replace(SCENARIOS["honest"], **sizes, slow_fixes=1.0))
+    batches, pipeline = list(world.take_in(world.frames)), Pipeline(world.model)
+    for start in range(200, 700, 20):
+        entry = joined(batches[start : start + 20])
+        entry.receptions.sort(order=["receiver", "id"])
+        batches[start : start + 20] = *[joined([])] * 19, entry
+    outcomes = map(pipeline.judge, batches, world.times)
+    sent = Counter(f"{body:014x}" for body in world.messages["body"])
+    assert not judged(verdict_table(*outcomes).to_pylist()) - sent
+
+
+def test_a_first_repeat_whose_copies_come_out_of_order_gets_two_verdicts():
     stage = Stage().fly(0, 10)
-    stage.model.clocks["island"] = 0
-    for t, by in (10, [1, 2]), (10.55, [0, 1, 2]):
-        stage.send(t, cruise(10), cruise(t), by, odd=0)
-    prompt = [(now, batch) for now, batch in stage.batches() if now < T0 + 10]
-    entry = joined(batch for now, batch in stage.batches() if now >= T0 + 10)
-
-    def judge(order):
-        entry.receptions.sort(order=order)
-        engine, ticks = Engine(), [*prompt, (T0 + 12, entry), (T0 + 20, joined([]))]
-        outcomes = [engine.tick(batch, stage.model, now, now)[0] for now, batch in ticks]
-        return first(verdict_table(*outcomes).to_pylist(), 10)
-
-    assert judge(["receiver", "id"]) == judge("id") and len(judge("id")) == 2
+    stage.model.clocks["island"][6] = 0
+    stage.model.radios["delay_s"][7] = 1.85
+    for t, receiver, late_s in (11, 0, 0), (10, 6, 1.5), (11, 6, 0.5), (10, 7, 0):
+        stage.send(t, cruise(10), cruise(t), [receiver], late_s=late_s)
+    stage.hold_back(1, 11.86)
+    assert judged(stage.run())[stage.frames[-1]] == 2

@@ -47,6 +47,12 @@ def test_a_frozen_position_is_a_reception_for_each_repeat_on_a_connection(clock)
     assert kept(rows) == [(0, 1), (2, 1.5), (4, 2)]
 
 
+def test_a_stuck_counter_that_a_new_connection_took_for_running_merges_no_repeats():
+    rows = rows_of(*((second, 1) for second in range(1, 6)), clock=77)
+    rows["flags"][0] = CLOCKED
+    assert len(kept(rows)) == 5
+
+
 def test_with_no_counter_equal_bytes_are_one_reception_only_within_ten_minutes():
     assert kept(rows_of((1, 1), (500, 2), (700, 3))) == [(0, 1), (2, 700)]
 

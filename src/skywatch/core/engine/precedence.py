@@ -137,6 +137,7 @@ def note_further_copy(aircraft: Record, reception: Record) -> None:
     aircraft.last_count = min(aircraft.last_count + 1, len(aircraft.last_copies))
     copy.id, copy.receiver, copy.connection = reception.id, reception.receiver, reception.connection
     copy.heard, copy.lag_s, copy.flags = reception.server_time, 0.0, 0
+    copy.reading_s = math.nan
 
 
 @inner
@@ -204,7 +205,7 @@ def _by_calibrated_clocks(message: Record, other: Record, copies: Array, clocks:
     """How long after `message` the `other` was sent. NaN if no two clocks compare."""
     for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
         for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
-            apart_s = timings.counted_s(own, others, clocks)
+            apart_s = timings.counted_s(own, others.receiver, others.reading_s, clocks)
             if not math.isnan(apart_s):
                 return apart_s
     return math.nan

@@ -126,6 +126,7 @@ AIRCRAFT = whole_lines(
         ("registered_until", "f8"),  # when the last register of its bytes lapses
         ("last_time", "f8"),  # of the last message that took a seq in its own right
         ("last_spread_s", "f8"),
+        ("changed_hands", "f8"),  # of the last of those that another receiver brought first
         ("last_stamp", STAMP),
         ("last_issued", "f8"),
         ("last_heard", "f8"),

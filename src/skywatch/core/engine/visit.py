@@ -123,6 +123,8 @@ def _take_turn(
 def _note_last(aircraft: Record, message: Record, issued: float) -> None:
     aircraft.last_seq, aircraft.next_seq = message.seq, message.seq + 1
     aircraft.last_time, aircraft.last_spread_s = message.claim.time, message.spread_s
+    if message.stamp.receiver != aircraft.last_stamp.receiver:
+        aircraft.changed_hands = message.claim.time
     aircraft.last_issued, aircraft.last_generation = issued, message.generation
     aircraft.last_heard = max(aircraft.last_heard, message.first_seen)
     aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)

@@ -87,13 +87,13 @@ def _are_equal(row: Record, other: Record) -> bool:
 
 @inner
 def _has_counter(rows: Array) -> bool:
-    """A reading that one connection repeats is stuck."""
-    stuck = clocked = False
+    """A reading that one connection repeats is stuck, though a new one takes it for running."""
+    stuck = False
     for place, row in enumerate(rows):
         before = rows[max(place - 1, 0)]
-        stuck |= row.connection == before.connection and _sent(row) - _sent(before) >= SAME_S
-        clocked |= row.flags & CLOCKED != 0
-    return bool(clocked or (rows[0].clock and not stuck))
+        again = row.connection == before.connection and _sent(row) - _sent(before) >= SAME_S
+        stuck |= again and not row.flags & CLOCKED
+    return bool(rows[0].clock and not stuck)
 
 
 @inner

@@ -45,7 +45,8 @@ def vet(aircraft: Record, message: Record, sky: Sky, tick: Tick) -> None:
         apart_s = math.inf if undated else abs(sent - time)
         if copy.receiver == anchor.receiver or apart_s < SAME_S:
             continue
-        if abs(timings.counted_s(anchor, copy, tick.clocks)) < timings.FLIGHT_S:
+        counted_s = timings.counted_s(anchor, copy.receiver, copy.reading_s, tick.clocks)
+        if abs(counted_s) < timings.FLIGHT_S:
             continue
         if conduct == NONE:
             conduct = _conduct(aircraft, message, sky.messages, tick.now)

@@ -14,9 +14,10 @@ from skywatch.core.engine import precedence
 from skywatch.core.engine.context import Tick, Work
 from skywatch.core.engine.dating import Arrival
 from skywatch.core.engine.history import chains
-from skywatch.core.engine.identity import marks, registers, repeats, timings
+from skywatch.core.engine.identity import marks, registers, repeats, returning, timings
 from skywatch.core.engine.identity.registers import Register
 from skywatch.core.engine.identity.repeats import SURPLUS
+from skywatch.core.engine.identity.returning import AGAIN
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Sky, bit_of
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
@@ -55,8 +56,8 @@ def match(
                 _note_counter(register, aircraft, reception)
                 return NONE, NONE, False
             if plain and count == 1:
-                latest, dated = found[0].time, spread_s < UNKNOWN_AGE_S
-                if not (dated and timings.has_come_again(aircraft, sky, reception, sent, latest)):
+                latest = found[0].time if spread_s < UNKNOWN_AGE_S else sent
+                if returning.weigh(aircraft, sky, arrival, latest, tick, work) != AGAIN:
                     if found[0].seq and found[0].seq == aircraft.last_seq:
                         precedence.note_further_copy(aircraft, reception)
                     return SURPLUS, NONE, False
@@ -64,7 +65,7 @@ def match(
             if earlier and not _is_repeated(reception):
                 repeats.begin_with_counter(register, reception, earlier)
     aircraft.registered_until = int(tick.now) + marks.KEPT_S
-    index, moment = repeats.assign(register, aircraft, sky, arrival, tick)
+    index, moment = repeats.assign(register, aircraft, sky, arrival, tick, work)
     return index, moment, index == NONE and registers.get(register, registers.SENDINGS) > 1
 
 

@@ -149,6 +149,14 @@ def nearest(bits: int, first: int, moment: int, reach: int) -> int:
 
 
 @inner
+def has_sending_at(register: Register, time: float) -> bool:
+    """Whether one that is well dated has this moment, or one next to it."""
+    first = view_around(moment_of(time))
+    sure = line(register, EVERYONE, first) & ~line(register, ROUGH, first)
+    return nearest(sure, first, moment_of(time), 1) != NONE
+
+
+@inner
 def add(register: Register, time: float, spread_s: float, seen: float) -> int:
     """One more sending, which had arrived by `seen`. Returns its moment, or NONE with no time."""
     put(register, SENDINGS, get(register, SENDINGS) + 1)

@@ -16,13 +16,13 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine.context import Tick
+from skywatch.core.engine.context import Tick, Work
 from skywatch.core.engine.copies import UNNAMED
 from skywatch.core.engine.dating import Arrival
-from skywatch.core.engine.identity import registers, timings
+from skywatch.core.engine.identity import registers, returning, timings
 from skywatch.core.engine.identity.registers import EVERYONE, MOMENTS_PER_S, ROUGH, VIEW, Register
 from skywatch.core.engine.state import NONE, SETTLE_S, SURE_S, UNKNOWN_AGE_S, Sky
-from skywatch.core.intake.records import BACKLOG, HEARSAY, MOST_TURNS, TURN
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
 from skywatch.core.intake.repeats import SAME_S
 
 SURPLUS: Final = -2
@@ -64,7 +64,7 @@ def begin_with_counter(register: Register, reception: Record, counter: int) -> N
 
 @inner
 def assign(
-    register: Register, aircraft: Record, sky: Sky, arrival: Arrival, tick: Tick
+    register: Register, aircraft: Record, sky: Sky, arrival: Arrival, tick: Tick, work: Work
 ) -> tuple[int, int]:
     """The open message, or SURPLUS, or NONE and the moment of a new one."""
     reception, sent, spread_s = arrival
@@ -95,9 +95,13 @@ def assign(
         again = heard > 1 or reception.flags >= TURN
         trust += again and (reception.clock != 0 or known >= MOST_TURNS)
         latest = float(registers.get(register, registers.LATEST))
-        trust += timings.has_come_again(aircraft, sky, reception, sent, latest)
-        if heard <= known and trust <= 0:
+        step = returning.weigh(aircraft, sky, arrival, latest, tick, work)
+        trust += step == returning.AGAIN
+        behind = step == returning.BEHIND and known < MOST_TURNS  # a frozen aircraft may go on
+        if heard <= known and (trust <= 0 or behind):
             return SURPLUS, NONE
+    if reception.flags & CLOCKED and registers.has_sending_at(register, sent):
+        doubt_s = UNKNOWN_AGE_S  # so the one that it shows is an earlier copy's
     moment = registers.add(register, sent, doubt_s, reception.server_time)
     _bring(register, source, moment)
     return NONE, moment

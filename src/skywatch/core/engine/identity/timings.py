@@ -8,9 +8,8 @@ from typing import Final
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine.state import NONE, SETTLE_S, Sky
 from skywatch.core.intake.clock import clock_seconds
-from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
+from skywatch.core.intake.records import CLOCKED, HEARSAY
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.model.clocks import arrival_m
 
@@ -20,7 +19,6 @@ NEXT_SENDING_S: Final = 0.5
 """A copy that is this far from a message's time is nearer to where a repeat would be."""
 
 _AGREED_S = 0.1
-_IN_STEP_S, _SILENCE_S = 1.0, 10.0
 _VOTERS = 4
 
 
@@ -47,50 +45,8 @@ def tolerance_s(message: Record, spread_s: float) -> float:
 
 
 @inner
-def has_come_again(
-    aircraft: Record, sky: Sky, reception: Record, sent: float, latest: float
-) -> bool:
-    """Whether bytes that were last known at `latest` have been sent again, well after that.
-
-    A stalled feed's copy would seem so too. So its counter must agree with its time since the last
-    numbered message, or its connection must have brought one that took its `seq` since `latest`.
-    After a silence nothing can have, and a steady counter is believed about the last bytes heard.
-    """
-    if sent <= latest + SETTLE_S:
-        return False
-    for copy in aircraft.last_copies[: aircraft.last_count]:
-        if copy.receiver == reception.receiver and reception.clock:
-            ticked_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
-            waited_s = reception.server_time - reception.lag_s - copy.heard
-            if abs(ticked_s - waited_s) < _IN_STEP_S:
-                return True
-            if -_SILENCE_S < ticked_s < SAME_S:
-                return False
-    silent = latest + SETTLE_S > aircraft.last_time and sent > aircraft.last_time + _SILENCE_S
-    if silent and reception.flags & (CLOCKED | BACKLOG | YOUNG | HEARSAY) == CLOCKED:
-        return True
-    last = aircraft.last_stamp
-    if (last.receiver, last.connection) == (reception.receiver, reception.connection):
-        return bool(aircraft.last_time > latest)
-    index = aircraft.newest
-    while index != NONE:
-        message = sky.messages[index]
-        if message.judged and latest < message.claim.time < sent:
-            for copy in sky.copies[message.copies : message.copies + message.count]:
-                if (copy.receiver, copy.connection) == (reception.receiver, reception.connection):
-                    return True
-        index = message.older
-    return False
-
-
-@inner
-def counted_s(copy: Record, other: Record, clocks: Array) -> float:
-    """How long after one copy the other was heard, by calibrated clocks. NaN if they cannot say."""
-    return _counted_s(copy, other.receiver, other.reading_s, clocks)
-
-
-@inner
-def _counted_s(copy: Record, receiver: int, reading_s: float, clocks: Array) -> float:
+def counted_s(copy: Record, receiver: int, reading_s: float, clocks: Array) -> float:
+    """How long after a copy a receiver's clock read this. NaN unless the two clocks compare."""
     if max(copy.receiver, receiver) >= len(clocks):
         return math.nan
     one, two = clocks[copy.receiver], clocks[receiver]
@@ -108,7 +64,7 @@ def _by_calibrated_clocks_s(
     if reception.flags & (CLOCKED | HEARSAY) == CLOCKED:
         for copy in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
             if copy.flags & (CLOCKED | HEARSAY) == CLOCKED:
-                step_s = _counted_s(copy, reception.receiver, reading_s, clocks)
+                step_s = counted_s(copy, reception.receiver, reading_s, clocks)
                 nearer = math.isnan(nearest_s) or abs(step_s) < abs(nearest_s)
                 nearest_s = step_s if nearer else nearest_s
     return nearest_s

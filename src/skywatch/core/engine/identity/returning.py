@@ -1,0 +1,154 @@
+"""Whether old bytes have been sent again, or a feed that is behind has brought them at last.
+
+Both look alike. Intake measures lag from a feed's own fastest frame, so a standing delay looks like
+none. A copy's time is believed only if its feed is *in step* with the aircraft's latest messages,
+and those prove nothing if the same slow feed brought them.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.geo import distance_m, to_point
+from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import UNKNOWN_SPREAD_S, Tick, Work
+from skywatch.core.engine.dating import Arrival
+from skywatch.core.engine.history import chains
+from skywatch.core.engine.identity import marks, timings
+from skywatch.core.engine.position import cpr
+from skywatch.core.engine.state import NONE, SETTLE_S, Sky
+from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
+from skywatch.core.intake.repeats import SAME_S
+
+BEHIND, UNTOLD, AGAIN = range(-1, 2)
+
+_IN_STEP_S: Final = 1.0
+_SILENCE_S: Final = 10.0
+_AT_ONCE_S: Final = 0.3  # less than any interval between one transponder's messages
+_FAST_M_S: Final = 300.0
+
+
+@inner
+def weigh(
+    aircraft: Record, sky: Sky, arrival: Arrival, latest: float, tick: Tick, work: Work
+) -> int:
+    """For a dated copy of bytes that were last known at `latest`."""
+    reception, sent, _ = arrival
+    if sent <= latest + SETTLE_S:
+        return UNTOLD
+    if sent > latest + chains.KEPT_S:
+        return AGAIN
+    if _is_behind(aircraft, sky, arrival, latest, tick, work):
+        return BEHIND
+    last_copies = aircraft.last_copies[: aircraft.last_count]
+    step = _step(last_copies, reception, tick.clocks)
+    if step != UNTOLD:
+        return step
+    # After a silence nothing can be in step, so a steady counter is believed about the last bytes.
+    silent = latest + SETTLE_S > aircraft.last_time and sent > aircraft.last_time + _SILENCE_S
+    if silent and reception.flags & (CLOCKED | BACKLOG | YOUNG | HEARSAY) == CLOCKED:
+        return AGAIN
+    return AGAIN if _has_kept_up(aircraft, sky, arrival, latest) else UNTOLD
+
+
+@inner
+def _is_behind(
+    aircraft: Record, sky: Sky, arrival: Arrival, latest: float, tick: Tick, work: Work
+) -> bool:
+    """A feed is, if it has no part in other messages that claim another place at the same time.
+
+    That is remembered, since the others may fall silent first. A feed may also be behind if its
+    copies have never come together with other feeds', unless it brought these bytes before itself.
+    """
+    reception, sent, _ = arrival
+    row, feeds = reception.receiver, tick.feeds
+    feed = int(np.int64(row)) << 16 | int(np.int64(reception.connection))
+    key = marks.under(marks.root_of(int(np.int64(reception.head))), feed)
+    rivalled, index = False, aircraft.newest
+    while index != NONE:
+        message = sky.messages[index]
+        index, later_s = message.older, message.claim.time - sent
+        if abs(later_s) < SETTLE_S and _are_apart(aircraft, reception, message.body, later_s):
+            copies = sky.copies[message.copies : message.copies + message.count]
+            if _has_brought(copies, reception) or _step(copies, reception, tick.clocks) == AGAIN:
+                marks.write(sky.marks, sky.spare_marks, key, 0, tick.now)
+                return False
+            rivalled |= later_s > -_AT_ONCE_S
+    if rivalled or _was_rivalled(aircraft, sky, reception, latest, work):
+        marks.write(sky.marks, sky.spare_marks, key, 1, tick.now)
+    untimed = row >= len(feeds) or feeds[row].spread_s >= UNKNOWN_SPREAD_S
+    alone = aircraft.last_stamp.receiver == row and aircraft.changed_hands < latest + SAME_S
+    return bool((untimed and not alone) or marks.read(sky.marks, key, tick.now))
+
+
+@inner
+def _was_rivalled(aircraft: Record, sky: Sky, reception: Record, time: float, work: Work) -> bool:
+    """Whether another place was claimed just before and just after these bytes first came."""
+    first = chains.read_numbered(sky.pages, aircraft, time - SETTLE_S, work.cursor, work.entries)
+    before = after = False
+    for entry in work.entries[first:]:
+        later_s = entry.time - time
+        if abs(later_s) < SETTLE_S and _are_apart(aircraft, reception, entry.key, later_s):
+            before, after = before or later_s < 0.0, after or later_s > 0.0
+    return before and after
+
+
+@inner
+def _are_apart(aircraft: Record, reception: Record, body: int, apart_s: float) -> bool:
+    """Whether these two claims are further apart than one aircraft flies."""
+    lat, lon = aircraft.route.lat, aircraft.route.lon
+    if math.isnan(lat):
+        return False
+    own_lat, own_lon = cpr.decode_near(int(np.int64(reception.body)), lat, lon)
+    lat, lon = cpr.decode_near(chains.body_of(body), lat, lon)
+    if math.isnan(own_lat + lat):
+        return False
+    apart_m = distance_m(to_point(own_lat, own_lon, 0.0), to_point(lat, lon, 0.0))
+    return apart_m > _FAST_M_S * (abs(apart_s) + _IN_STEP_S)
+
+
+@inner
+def _step(copies: Array, reception: Record, clocks: Array) -> int:
+    """AGAIN if its counter, or calibrated clocks, agree with its time since one of these copies.
+
+    BEHIND if its own counter shows that it was heard just before one.
+    """
+    reading_s, step = clock_seconds(reception.clock, reception.flags), UNTOLD
+    for copy in copies:
+        own = copy.receiver == reception.receiver
+        counted_s = reading_s - copy.reading_s if own else math.nan
+        if not own and reception.flags & copy.flags & CLOCKED:
+            counted_s = timings.counted_s(copy, reception.receiver, reading_s, clocks)
+        if abs(counted_s - (reception.server_time - reception.lag_s - copy.heard)) < _IN_STEP_S:
+            return AGAIN
+        if own and -_SILENCE_S < counted_s < SAME_S:
+            step = BEHIND
+    return step
+
+
+@inner
+def _has_kept_up(aircraft: Record, sky: Sky, arrival: Arrival, latest: float) -> bool:
+    """Whether its connection has brought a message that took its `seq` since `latest`."""
+    reception, sent, _ = arrival
+    last = aircraft.last_stamp
+    if (last.receiver, last.connection) == (reception.receiver, reception.connection):
+        return bool(aircraft.last_time > latest)
+    index = aircraft.newest
+    while index != NONE:
+        message = sky.messages[index]
+        copies = sky.copies[message.copies : message.copies + message.count]
+        since = message.judged and latest < message.claim.time < sent
+        if since and _has_brought(copies, reception):
+            return True
+        index = message.older
+    return False
+
+
+@inner
+def _has_brought(copies: Array, reception: Record) -> bool:
+    found = False
+    for copy in copies:
+        found |= (copy.receiver, copy.connection) == (reception.receiver, reception.connection)
+    return found
