@@ -19,7 +19,8 @@ renewal whose alert was still on its way.
 
 The tenfold rule left [a gap](bug-mark-hides-regrown-spoof.md), and is now threefold, past 10 km.
 
-**Limit.** A renewal in the second between the console's last look and the click is covered.
+A mark that was made from an out-of-date list covered renewals that the person had not seen. The console now sends
+the newest that it has shown, and the mark covers no later one.
 
-**Test.** `test_a_dismissed_aircraft_alarms_again_when_its_spoof_is_renewed` in
+**Test.** `test_a_dismissed_aircraft_alarms_again_when_its_spoof_is_renewed` and the one after it, in
 tests/live/console/test_truth.py. The rule is in tests/core/engine/test_clearing.py.

@@ -20,15 +20,17 @@ lost, also with two connections, though no ingest node had failed. A slow node d
 | Ask the other nodes' ports whether they take feeders | All close at the same moment, so each sees the others open. |
 | **Knock at the storage servers' ports** | Kept. A dead or frozen server's kernel still answers. Unless two do not, no other node has a majority either. |
 
-The cost is a backlog after the outage. On the small world, after 20 s without two servers, statuses were `delayed` for 7 to 11 s after the repair in five runs, and under 0.05% of
-verdicts were late ones. We did not run it at peak. After over a minute, live traffic goes first, so the outage's messages get late verdicts. Three of those five had one verdict too
+The cost is a backlog after the outage. On the small world, after 20 s without two servers, statuses were `delayed` for 5 to 11 s after the repair in nine such faults. Under 0.05% of
+verdicts were late ones in seven, and 1.1 and 4.4% in two. We did not run it at peak. After over a minute, live traffic goes first, so the outage's messages get late verdicts. Three of the first five had one verdict too
 many. The engine had taken an entry of 2 s in the order of its receivers, and now takes it in order of time.
+
+Closing is also needless when a site is corrected. The receiver gets a new row in the registry, and both its connections were reset. They now carry on under the new row.
 
 **What is left.** A node that is cut off, slow or overloaded while another is well still sends its feeders away, and so does one that stops. They lose what they hear
 until they have dialled another. There is no other in an upgrade's stop, or when two machines are silent. Beast cannot open a new connection before the old one ends, so the
 only way to lose nothing is to keep them. That would leave their frames on one sick disk, with no verdicts, for as long as the fault lasts, and break the promise above. Only a second
 connection or `skywatch feed` avoids both.
 
-Tests: `test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority` and `test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them` in tests/live/ingest/test_node.py.
+Tests: `test_correcting_a_site_keeps_its_connection_and_loses_nothing`, `test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority` and `test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them` in tests/live/ingest/test_node.py.
 In tests/live/ingest/test_peers.py, `test_plain_beast_is_never_sent_on_by_a_node_that_can_bear_it`, and for what is left
 `test_a_feeder_with_one_plain_connection_never_has_to_dial_again`, which is expected to fail.

@@ -1,12 +1,7 @@
-# `/v1/traffic` leaves aircraft out after a reshard
+# `/v1/traffic` left aircraft out after a reshard
 
-**Open.** Found by an independent test of the API. Aircraft went out of hearing one after another while `reshard 3` ran. In two runs, 9 of 97 and 2 of 99
-answers lacked up to 5 aircraft whose last verdict, as the stream had sent it, was 4 to 9 s old. Those answers said `delayed: false`. Without the
-reshard, none of 103 lacked any.
+Found by an independent test of the API. While `reshard 3` ran, 9 of 97 answers lacked up to 5 aircraft whose last verdict was 4 to 9 s old, and said `delayed: false`.
 
-It breaks the promise that `/v1/traffic` has each aircraft's newest verdict that is under 10 s old. Only an aircraft that has sent nothing since the
-change is left out, and only for those 10 s.
+The gateway dropped the old shards' ticks as soon as the new ones began. It now keeps them for the 12 s that it keeps any. A gateway that starts within 10 s of a reshard still lacks them.
 
-`Feed.recent` in gateway/feed.py reads the current generation's shards alone, and `_begin` drops the rings of the one before.
-
-Script: `tests/finds/feeders/traffic-forgets-at-reshard.py`.
+Test: `test_traffic_keeps_what_the_old_shards_judged` in tests/live/gateway/test_resuming.py.

@@ -28,7 +28,6 @@ slow-feed-second-seq
 spoofed-start-never-alerted
 spoofs-missed
 stuck-counter-export-drops
-traffic-forgets-at-reshard
 true-position-is-last-hop
 true-position-is-mirror
 two-feeders-hide-spoof

@@ -11,9 +11,11 @@ from playwright.async_api import expect
 
 from skywatch.cluster.registry import pack_region
 from skywatch.live.delivery import saved
+from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.console.browser import NOW, fly, lone, say
 from tests.live.delivery.outcomes import EAST, WEST, change, verdict
 from tests.live.delivery.test_area_events import AIRPORT, ring
+from tests.live.gateway.rig import until
 
 FAR = (52.0, 5.0)
 
@@ -51,6 +53,21 @@ async def test_a_dismissed_aircraft_alarms_again_when_its_spoof_is_renewed(opene
     await expect(page.locator("#news")).to_contain_text("FIN7")
     await page.get_by_role("button", name="Acknowledge").click()
     await expect(page.locator("article h3")).to_contain_text("acknowledged")
+
+
+async def test_a_mark_from_an_old_view_does_not_cover_a_spoof_renewed_since(opened):
+    rig, page = opened
+    await say(rig, first := lone(callsign="FIN7"))
+    await page.goto("/#token=west")
+    await expect(page.locator("#news")).to_contain_text("FIN7")
+    async with page.expect_event("requestfailed"):
+        await page.route("**/v1/incidents", lambda route: route.abort())
+    await say(rig, replace(first, state="updated", lon=3.0, renewed=time.time()))
+    await until(lambda: all(g.app[GATEWAY].alerts.last_seq("west") == 2 for g in rig.gateways))
+    async with page.expect_response(lambda r: r.request.method == "POST" and r.ok):
+        await page.get_by_role("button", name="Dismiss").click()
+    (incident,) = (await (await rig.gateways[0].get("/v1/incidents")).json())["incidents"]
+    assert incident["mark"] is None
 
 
 async def test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card(opened):

@@ -12,7 +12,7 @@ from skywatch.cluster import edits
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.registry import Change
 from skywatch.live.delivery.saved import SavedAlerts
-from skywatch.live.gateway import resuming, sending
+from skywatch.live.gateway import feed, picture, resuming, sending
 from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import WEST, change, outcome, verdict
 from tests.live.gateway.rig import Stream, bearer, make_layout, make_tick, tick_entry, until
@@ -39,16 +39,30 @@ async def test_a_verdict_id_that_was_never_reached_is_refused(rig, patient):
         assert await status_of(gateway, "verdicts", f"cafe.0.1.{end}") == status
 
 
-async def test_an_id_at_or_beyond_a_seal_is_refused_and_blocks_nobody(rig, patient):
-    gateway = await rig.gateway()
+async def reshard(rig, gateway):
     await rig.edit(Change(layout=make_layout(2, 1)))
-    good = await rig.shards[0].say([verdict(1, WEST)]) - 1
     for shard in rig.shards:
         shard.paused = True
         await shard.say()
         shard.publishing.cancel()
         await shard.writer.append(tick_entry(outcome(issued=time.time()), successors=1))
     await until(lambda: gateway.app[GATEWAY].feed.generation)
+
+
+async def test_traffic_keeps_what_the_old_shards_judged(rig, monkeypatch):
+    monkeypatch.setattr(picture, "STANDS_S", 600.0)
+    monkeypatch.setattr(feed, "KEEP_S", 600.0)
+    gateway = await rig.gateway()
+    await rig.shards[0].say([verdict(1, WEST, time=time.time())])
+    await reshard(rig, gateway)
+    standing = (await (await gateway.get("/v1/traffic")).json())["verdicts"]
+    assert [each["aircraft"] for each in standing] == ["000001"]
+
+
+async def test_an_id_at_or_beyond_a_seal_is_refused_and_blocks_nobody(rig, patient):
+    gateway = await rig.gateway()
+    good = await rig.shards[0].say([verdict(1, WEST)]) - 1
+    await reshard(rig, gateway)
     seal = rig.shards[0].writer.last
     for bad in (seal, 1000 * seal):
         assert await status_of(gateway, "verdicts", f"cafe.0.{bad}.1", "east") == 400

@@ -10,6 +10,7 @@ from itertools import pairwise
 
 import pytest
 import structlog.testing
+from msgspec.structs import replace
 
 from skywatch.cluster import edits
 from skywatch.cluster.registry import Change, Receiver
@@ -148,6 +149,22 @@ async def test_revoking_a_uuid_closes_its_connection_and_no_other(digest):
         assert (await ask_about(rig.world.store().bus, 1)).node == "ingest-0"
         other.write(messages([5]))
         await until(lambda: rig.serials(1) == [5])
+
+
+async def test_correcting_a_site_keeps_its_connection_and_loses_nothing():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        cut = len(messages([1])) + 5
+        writer.write(messages([1, 2])[:cut])
+        await until(lambda: rig.serials(0) == [1])
+        moved = replace(rig.registry.receivers[0], lat=61.0)
+        rig.registry.apply(edits.put_receivers(rig.registry, [moved]))
+        writer.write(messages([1, 2])[cut:])
+        await until(lambda: rig.serials(8) == [2], timeout_s=30)
+        writer.write(messages([3]))
+        await until(lambda: rig.serials(8) == [2, 3])
+        rig.registry.apply(edits.revoke_receivers(rig.registry, ["r0"]))
+        await closed(reader)
 
 
 async def test_noise_floods_and_idle_connections_harm_no_other_feeder(monkeypatch):

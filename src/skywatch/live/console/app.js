@@ -69,8 +69,9 @@ export class App {
     return byId("panel").matches(":hover");
   }
 
-  async mark(incidents, mark, name) {
-    const save = () => this.api.request("marks", { method: "POST", body: { incidents, mark } });
+  async mark(incidents, mark, name, renewed) {
+    const body = { incidents, mark, renewed };
+    const save = () => this.api.request("marks", { method: "POST", body });
     const words = `The mark on ${name} (${mark ?? "restored"}) was not saved at ${timeOfDay(this.now())}. `;
     if (await this.attempt(save, words)) await this.#load().catch(() => {});
     else this.#unsaved = { ids: incidents, mark };

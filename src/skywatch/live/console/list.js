@@ -31,10 +31,12 @@ export function named(incidents, most = NAMED) {
 export function markButtons(item, app) {
   const [mark, all, fresh] = [markOf(item), item.incidents, unseen([item])];
   const name = item.event ? "the area event" : nameOf(all[0]);
+  const seen = Math.max(0, ...all.map(({ renewed }) => renewed ?? 0));
   const button = (words, next, incidents, idle) => {
     const ids = [item.event?.area_event, ...incidents.map(({ incident }) => incident)];
     // The second click of a double click is not meant for whatever is under it by then.
-    const onclick = ({ detail }) => idle || detail > 1 || app.mark(ids.filter(Boolean), next, name);
+    const onclick = ({ detail }) =>
+      idle || detail > 1 || app.mark(ids.filter(Boolean), next, name, seen);
     return html("button", { onclick, "aria-disabled": String(Boolean(idle)) }, words);
   };
   return html(

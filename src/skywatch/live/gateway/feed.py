@@ -78,6 +78,7 @@ class Feed:
         self._backlogs: dict[str, Backlog] = {}
         self.generation = 0
         self.rings: list[Ring] = []
+        self._sealed: dict[int, list[Ring]] = {}  # by generation, until their ticks are old
         self.round_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def find_end(self) -> None:
@@ -116,7 +117,11 @@ class Feed:
     async def recent(self, operator: str, seconds: float) -> list[Outcome]:
         """The operator's rows of at least the last so many seconds, in order within each shard."""
         self._watched[operator] = self.now() + _WATCH_S
-        shards = (self._recent(shard, operator, seconds) for shard in range(len(self.rings)))
+        shards = (
+            self._recent(ring, self.backlog(generation, shard), operator, seconds)
+            for generation, rings in (self._sealed | {self.generation: self.rings}).items()
+            for shard, ring in enumerate(rings)
+        )
         return [_own(part, operator) for parts in await asyncio.gather(*shards) for part in parts]
 
     def end(self) -> Position:
@@ -173,13 +178,18 @@ class Feed:
         await encode([*pages.values()], self._node.registry)
         for ring, page in pages.items():
             ring.add(page)
+        since = self.now() - KEEP_S
+        self._sealed = {g: r for g, r in self._sealed.items() if max(e.issued for e in r) > since}
         if all(ring.successors for ring in self.rings):
+            self._sealed[self.generation] = self.rings
             self._begin(self.end().successor(self.rings[0].successors))
         self.round_ended.set_result(None)
         self.round_ended = asyncio.get_running_loop().create_future()
 
-    async def _recent(self, shard: int, operator: str, seconds: float) -> list[Part]:
-        ring, since = self.rings[shard], self.now() - seconds
+    async def _recent(
+        self, ring: Ring, backlog: Backlog, operator: str, seconds: float
+    ) -> list[Part]:
+        since = self.now() - seconds
         pages = [page for page in ring.pages if page.watermark.issued >= since]
         if not pages:
             return []
@@ -189,7 +199,7 @@ class Feed:
             return [part for page in pages for part in page.excerpt.parts]
         else:
             after = pages[0].query.after
-        return await self.backlog(self.generation, shard).parts(operator, after, pages[-1].last)
+        return await backlog.parts(operator, after, pages[-1].last)
 
     async def _end(self, generation: int, shard: int) -> int:
         return await (await self._node.store.log(shard_log(generation, shard))).last_hint()

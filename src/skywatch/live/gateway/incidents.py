@@ -75,6 +75,7 @@ async def marks(request: web.Request) -> web.Response:
         if past := sorted(set(marking.incidents).difference(current, events)):
             stories += await request.app[INDEX].ask(partial(_past_stories, operator, past))
         covers = max((story.latest.renewed or 0.0 for story in stories), default=0.0)
+        covers = covers if marking.renewed is None else min(covers, marking.renewed)
         await gateway.marks.put(operator, marking, covers)
     return json_response(marking)
 

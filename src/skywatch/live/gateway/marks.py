@@ -18,9 +18,10 @@ LEAST_TO_COMPACT = 256 << 10
 Mark: TypeAlias = Literal["acknowledged", "dismissed"] | None
 
 
-class Marking(msgspec.Struct, frozen=True):
+class Marking(msgspec.Struct, frozen=True, omit_defaults=True):
     incidents: list[str]  # an area event's ID marks the event, and none of its incidents
     mark: Mark  # None takes a mark back
+    renewed: float | None = None  # the newest renewal that the person has been shown; 0 for none
 
 
 _Whole: TypeAlias = dict[str, dict[str, tuple[Mark, float]]]  # by operator and incident

@@ -407,6 +407,9 @@ components:
       properties:
         incidents: { type: array, items: { type: string } }
         mark: { $ref: "#/components/schemas/Mark" }
+        renewed:
+          type: [number, "null"]
+          description: The newest `renewed` that the person was shown, or 0. The mark covers no later one.
     Incident:
       description: Its latest alert, with its story and what a person made of it.
       $ref: "#/components/schemas/Alert"

@@ -19,6 +19,7 @@ class Connection:
     sender: int | str  # a receiver's row, or a hub's id
     relay: Relay | None = None  # if it speaks the protocol of `skywatch feed`
     unread: bytes = b""  # taken from the socket, and not yet parsed
+    uuid: str = field(default="", repr=False)  # that it named itself with
     source: int = 0  # the receiver id that a hub last gave
     feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
     feed: int = -1  # the one of those that is the sender's own

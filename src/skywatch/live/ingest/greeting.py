@@ -31,7 +31,7 @@ def greet_beast(registry: Registry, link: socket.socket, data: bytes) -> Connect
     sender = registry.hub_of(uuid) or registry.row_of(uuid)
     if sender is None:
         raise RefusedError(UNKNOWN_UUID)
-    return Connection(link, sender, unread=rest)
+    return Connection(link, sender, unread=rest, uuid=uuid)
 
 
 def greet_relay(
@@ -49,7 +49,7 @@ def greet_relay(
         link.sendall(encode(Welcome(name, refusal=UNKNOWN_UUID if receiver is None else "")))
     if receiver is None:
         raise RefusedError(UNKNOWN_UUID)
-    return Connection(link, receiver, Relay(hello), rest)
+    return Connection(link, receiver, Relay(hello), rest, hello.uuid)
 
 
 def why_unnamed(data: bytes) -> str:

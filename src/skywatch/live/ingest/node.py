@@ -326,10 +326,15 @@ class _Ingest:
                     self._feeders.close([each])
 
     def _close_revoked(self, change: Change) -> None:
-        """A receiver's row changes only when its UUID does."""
+        """A row changes only with its UUID. A receiver that has moved takes it to a new row."""
         senders = {*change.receivers, *(hub.id for hub in change.hubs if not hub.uuid_digest)}
-        self._feeders.close(each for each in self._feeders if each.sender in senders)
         registry = self._node.registry
+        for each in (each for each in self._feeders if each.sender in senders):
+            if each.is_hub or (row := registry.row_of(each.uuid)) is None:
+                self._feeders.close([each])
+            else:
+                self._cutter.feeds.close(each, each.feeds)
+                self._feeders.reassign(each, row)
         for hub in (each for each in self._feeders if each.is_hub):
             listed = set(registry.hubs[str(hub.sender)].receivers.values())
             gone = [row for row in hub.feeds if registry.receivers[row].uuid_digest not in listed]

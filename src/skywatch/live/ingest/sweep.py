@@ -99,6 +99,12 @@ class Feeders:
         changed, self._changed = self._changed, {}
         return Sweep(list(first | changed), self.behind, plain, reads)
 
+    def reassign(self, connection: Connection, receiver: int) -> None:
+        """The next sweep gives it as a new connection of that receiver."""
+        self._by_sender[connection.sender].remove(connection)
+        self._by_sender[receiver].append(connection)
+        connection.sender, connection.feed, self._changed[connection] = receiver, -1, None
+
     def hurry(self) -> None:
         """From now on, let each connection deliver its backlog at once."""
         self._saved = SAVED_SWEEPS + PARTING_SWEEPS
