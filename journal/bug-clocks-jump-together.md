@@ -1,14 +1,21 @@
-# When most of an area's clocks jump at once, every honest aircraft there gets an incident
+# When most of an area's clocks jumped at once, every honest aircraft there got an incident
 
-Open. Rank 2. Found by an independent test of detection.
+Found by an independent test of detection. Twenty clocks each stepped by about 20 µs, and all 40 honest airliners were convicted within 10 s.
+So were some when the timestamps turned noisy, or every rate changed.
 
-- **Promise:** a receiver that jumps its clock is quarantined quickly and causes no false alarms. A bad clock removes evidence and never adds any.
-- **Trigger:** 20 receivers time 40 honest airliners. At 100 s each clock steps by its own random amount, 20 µs at one sigma.
-- **Got:** 40 incidents, from 6 to 10 s later: "The signal's arrival times do not fit the broadcast position", by up to 7 km in those that we read.
-- **Also:** steps of 100 µs on one seed of three; 15 of the 20 clocks on three seeds of four; all of 6; a change of rate of 3 ppm; and timestamps
-  that turn noisy by 3 to 100 µs (`--rough 1`), even for only 10 s. It held with 12 of 20, with steps of 1 ms, and with clocks that jump at separate times.
-- **Cause**, from reading and not traced: with no consensus, `_accuse_all` in `core/learning/clocks/watch.py` blames clocks only if no place at all
-  could explain them, which takes a step longer than their baseline. Two or three clocks that agree by chance still vouch for each other. So
-  the clocks stay usable, and the engine convicts on "vouched since the misfit began" though the clocks agree on no other place.
-  [Calibration](../docs/calibration.md#limits) says that such groups can share an island, and not that they convict.
-- **Script:** `tests/finds/verdicts/clocks-jump-together.py`. It showed on seeds 1 and 7, and the control passed.
+Both halves took a misfit for a false claim without asking whether any other place fitted. The calibrator blamed clocks only for a step longer than their
+baseline. The engine convicted on clocks that had been vouched for, and among bad clocks a few always agree by chance.
+
+| step | false incidents in four worlds of 20 clocks: noise of 1; 2; 5 µs | each rate changed by 3 ppm |
+| --- | --- | --- |
+| The calibrator multilaterates a message with no consensus, and accuses its four or more clocks if no place fits. That ended every step tried, from 1 to 100 µs. | 12; 52; 6 | 15 |
+| A clock is not vouched for while an accusation stands. | 13; 53; 0 | 12 |
+| The engine convicts on a gap under 10 km only if one offset explains 60% of the misfit, or five clocks agree on a place. A message that fails takes three to outweigh. | 0; 0; 0 | 1 |
+
+The second row also distrusted a place on which five clocks agreed only now and then, which the third replaced. Asking that all the clocks agree on a place was not
+built, since two feeders could then hide any spoof.
+
+It cost 0.1 points of alerts in `everyday`, and 0.6 of clean messages on `coast-14`. The one incident that is left took twenty oscillators that each changed
+rate in the same instant.
+
+Test: tests/core/engine/test_shared_errors.py.

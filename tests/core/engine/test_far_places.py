@@ -160,3 +160,22 @@ def test_receivers_in_one_line_do_not_confirm_a_mirror_image(off_line_km):
     verdicts = h.score(sky).of(*victims)
     assert len(verdicts) > 1000
     assert not h.clean(verdicts)
+
+
+def test_noisy_receivers_nearly_in_line_take_no_side():
+    sky = h.Sky(2, 200)
+    for east in np.linspace(-150, 150, 7):
+        sky.add_receiver(east, sky.random.normal(0, 2)).noise_ns = 400
+    sky.add_traffic(40, 200)
+    victims = sky.add_traffic(30, 150, start=80)
+    for victim in victims:
+        victim.claim = lambda t, course=victim.course: (course(t)[0], -course(t)[1])
+    verdicts = [row for row in h.score(sky).of(*victims) if row["sent"].error_km > 20]
+    assert all(row["resolution_km"] >= 20 for row in h.clean(verdicts))
+    radii = [
+        h.distance_km(row["sent"].lat, row["sent"].lon, row["true_lat"], row["true_lon"])
+        / row["true_radius_km"]
+        for row in verdicts
+        if row["true_lat"] is not None
+    ]
+    assert len(radii) > 500 and np.mean(np.array(radii) > 2) < 0.01

@@ -190,6 +190,51 @@ def test_towns_whose_blurred_sites_are_fitted_to_each_other_open_no_incident(see
     assert len(h.clean(result.verdicts)) > 0.5 * len(result.verdicts)
 
 
+def high_city(seed, listed_alt_m):
+    sky = h.Sky(seed, 200)
+    for receiver in sky.add_receivers(10, 200) + sky.add_receivers(15, 25):
+        receiver.alt_m = 1650 + sky.random.uniform(5, 100)
+        receiver.listed_alt_m = listed_alt_m(receiver.alt_m, sky.random.random())
+    sky.add_traffic(25, 200)
+    sky.add_traffic(5, 25)
+    for _ in range(15):
+        course = h.straight(*sky.random.uniform(-20, 20, 2), sky.random.uniform(0, 360), 80, 100)
+        sky.add_flight(course, alt_m=1650 + sky.random.uniform(500, 3000))
+    return sky
+
+
+@pytest.mark.parametrize("share", [0.6, 1.0])
+def test_heights_typed_in_feet_open_no_incident(share):
+    assert_no_incident(high_city(1, lambda alt_m, draw: alt_m / 0.3048 if draw < share else alt_m))
+
+
+@pytest.mark.xfail(reason="wrong-heights-convict", strict=True)
+def test_a_high_city_listed_at_sea_level_opens_no_incident():
+    for seed in 11, 8, 1:
+        assert_no_incident(high_city(seed, lambda *_: 10.0))
+
+
+@pytest.mark.parametrize(("step_s", "noise_s"), [(2e-5, 0), (0, 2e-6), (0, 2e-5)])
+def test_clocks_that_all_go_wrong_at_once_convict_nobody(step_s, noise_s):
+    sky = h.Sky(1, 130)
+    for receiver in sky.add_receivers(20, 200):
+        own_s = sky.random.normal(0, step_s)
+        receiver.clock_fault = lambda t, s=own_s: (t > 100) * sky.random.normal(s, noise_s, len(t))
+    sky.add_traffic(40, 200)
+    assert_no_incident(sky)
+
+
+@pytest.mark.parametrize("km", [4, 20])
+def test_clocks_are_learned_from_the_few_honest_aircraft_among_many_offsets(km):
+    sky = h.Sky(1, 60)
+    sky.add_receivers(25, 200)
+    spoofed = sky.add_traffic(40, 180)[:30]
+    for flight, turn in zip(spoofed, sky.random.uniform(0, 7, 30), strict=True):
+        flight.claim = h.shifted(flight.course, h.step(km * np.cos(turn), km * np.sin(turn)))
+    opened = h.score(sky).opened()
+    assert {alert["aircraft"] for alert in opened} == {flight.name for flight in spoofed}
+
+
 @pytest.mark.parametrize("km", [3, 150])
 def test_aircraft_that_are_spoofed_from_the_start_are_not_taken_for_wrong_sites(km):
     sky = h.Sky(1, 100)

@@ -9,12 +9,14 @@ import math
 from skywatch.base.exact import atan2_degrees
 from skywatch.base.geo import dot, minus
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.timing.ranges import altitude_m
 from skywatch.core.model.clocks import BEARINGS, SECTORS, peer_bit
 
 _HALF_SECTOR = math.pi / SECTORS
 _SEAM_M = 6000.0  # one sigma, between clocks that only a third one ties together
 _WELL_TAUGHT_M = 1500.0  # a smaller hidden offset is mostly the teachers' own honest errors
 _TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
+_IN_FEET = 0.25  # of a listed height, one sigma. If it was typed in feet, 70% of it is error.
 _LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
 
 
@@ -93,7 +95,9 @@ def _site_m2(entry: Record) -> float:
     clock = entry.clock
     usual = _square(entry.east - clock.taught_east, entry.north - clock.taught_north)
     untried_m = clock.unseen_m * _from_tried(clock.untried, entry.east, entry.north)
-    return float(clock.site_m * clock.site_m * usual + untried_m * untried_m)
+    height_m = _IN_FEET * altitude_m((entry.x, entry.y, entry.z))
+    height_m *= min(abs(entry.up) + 1.5 * height_m / entry.distance_m, 1.0)
+    return float(clock.site_m * clock.site_m * usual + _square(untried_m, height_m))
 
 
 @inner

@@ -41,6 +41,7 @@ _MEMORY_S = 8.0
 _LEVEL_M2 = 250.0**2  # an honest horizontal error, which can pass for one of height
 _WEATHER_M = 1000.0  # pressure altitude can be this far from height
 _LEAST_ERROR_M, _LEAST_UNANNOUNCED_M = 3000.0, 4000.0
+_SITE_HEIGHTS = 3.0  # the error that sites could feign, if all their heights were typed in feet
 _MOST_ERROR_M = 16_000.0
 _INDEPENDENT = 2.0  # the most messages that the sums are worth, since errors last
 _LEAST_MESSAGES = 3.5
@@ -92,12 +93,21 @@ def weigh(track: Record, ranges: Array, count: int, time: float) -> float:
         step_m = float(altitude.before_step_m - altitude.alt_m)
         stayed = error_m * step_m > 0.0 and abs(error_m) > _SIGMAS_AFTER_STEP * sigma_m
         return abs(step_m) if stayed else 0.0
-    clear = abs(error_m) > max(_WEATHER_M + _SIGMAS * sigma_m, _LEAST_UNANNOUNCED_M)
+    least_m = max(_WEATHER_M + _SIGMAS * sigma_m, _LEAST_UNANNOUNCED_M)
+    clear = abs(error_m) > max(least_m, _SITE_HEIGHTS * _highest_site_m(ranges[:count]))
     clear &= -_LEAST_ERROR_M < altitude.alt_m + error_m < rg.HIGHEST_M  # else it is wrong sites
     if not _is_seconded(height, ranges, count, error_m) or not clear:
         return 0.0
     height.refuted_s += min(step_s, 2.0)
     return abs(error_m) if height.refuted_s > _PATIENCE_S else 0.0
+
+
+@inner
+def _highest_site_m(ranges: Array) -> float:
+    highest_m = 0.0
+    for entry in ranges:
+        highest_m = max(highest_m, rg.altitude_m((entry.x, entry.y, entry.z)))
+    return highest_m
 
 
 @inner

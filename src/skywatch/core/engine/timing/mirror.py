@@ -6,20 +6,25 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
 
-LAYOUT = np.dtype([(name, "f4") for name in ("east_m", "north_m", "ee", "en", "nn")], align=True)
-"""Running means of where a track's hearers stand from its claim, and of their scatter."""
+LAYOUT = np.dtype(
+    [(name, "f4") for name in ("east_m", "north_m", "ee", "en", "nn", "noise_m2")], align=True
+)
+"""Running means of where a track's hearers stand from its claim, their scatter and their noise."""
 
-_IN_LINE_M = 1200.0  # root mean square. An offset of the image can make up for this much.
+_IN_LINE_M = 2000.0  # root mean square. An offset of the image can make up for this much.
+_IN_LINE_SIGMAS = 30.0  # noisy clocks miss more
 _SLENDER = 5.0
 
 
 @inner
 def note(layout: Record, ranges: Array, count: int, newness: float) -> None:
-    east_m = north_m = ee = en = nn = 0.0
+    east_m = north_m = ee = en = nn = noise_m2 = 0.0
     for entry in ranges[:count]:
         e, n = -entry.east * entry.distance_m, -entry.north * entry.distance_m
         east_m, north_m = east_m + e / count, north_m + n / count
         ee, en, nn = ee + e * e / count, en + e * n / count, nn + n * n / count
+        noise_m2 += entry.variance_m2 / count
+    layout.noise_m2 += newness * (noise_m2 - layout.noise_m2)
     layout.east_m += newness * (east_m - layout.east_m)
     layout.north_m += newness * (north_m - layout.north_m)
     layout.ee += newness * (ee - east_m * east_m - layout.ee)
@@ -28,15 +33,16 @@ def note(layout: Record, ranges: Array, count: int, newness: float) -> None:
 
 
 @inner
-def image_m(layout: Record) -> float:
-    """How far the claim is from an image that would fit as well, or 0 if there is none."""
+def image_m(layout: Record, east_m: float, north_m: float) -> float:
+    """How far a place at this offset from the claim is from an image that fits as well, or 0."""
     ee, en, nn = float(layout.ee), float(layout.en), float(layout.nn)
     half = math.sqrt(0.25 * (ee - nn) * (ee - nn) + en * en)
     along_m2, across_m2 = 0.5 * (ee + nn) + half, 0.5 * (ee + nn) - half
-    if not across_m2 < min(_IN_LINE_M * _IN_LINE_M, along_m2 / (_SLENDER * _SLENDER)):
+    in_line_m2 = max(_IN_LINE_M * _IN_LINE_M, _IN_LINE_SIGMAS * _IN_LINE_SIGMAS * layout.noise_m2)
+    if not across_m2 < min(in_line_m2, along_m2 / (_SLENDER * _SLENDER)):
         return 0.0
     east, north = across_line(ee, en, nn)
-    return float(2.0 * abs(layout.east_m * east + layout.north_m * north))
+    return float(2.0 * abs((layout.east_m - east_m) * east + (layout.north_m - north_m) * north))
 
 
 @inner

@@ -14,7 +14,7 @@ No receiver decides alone, and bad clocks can look like a bad position for a mom
 
 A claim that moves smoothly cannot go far wrong at once, but a clock can. A run that begins so
 takes 5 s and must survive leaving out any receiver. No gross misfit convicts while most of the
-receivers agree with the claim.
+receivers agree with the claim. Ranges that fit no other place either speak only of their clocks.
 """
 
 import math
@@ -38,6 +38,7 @@ MISFIT = np.dtype(
         ("messages", "i2"),
         ("wide", "i2"),  # recent messages that repeated one of those
         ("fitted", "i2"),  # the track's messages that fitted, up to a few
+        ("astray", "i1"),  # messages still needed, after some that no other place explained
         ("sudden", "?"),
     ],
     align=True,
@@ -61,6 +62,8 @@ _ALIKE_M, _ALIKE, _REPEATS = 200.0, 0.1, 3
 _STEP_M, _GROWTH_M_S = 700.0, 300.0
 _PEAK_FADES_S = 20.0
 _ENOUGH = 4  # messages: more than fit in a one-second glitch
+_ASTRAY = 3  # messages that outweigh one, since bad clocks often agree by chance
+_CURVED_M = 10_000.0  # a wider gap may be a place that no straight line finds
 _THREE_SPAN_S = 1.9
 _PATIENCE_S, _LONG_PATIENCE_S = 3.0, 5.0
 _TIME_ERROR_S = 0.2
@@ -138,6 +141,14 @@ def shorten(run: Record, step_s: float, telling: bool) -> None:
 @inner
 def end(run: Record) -> None:
     run.since, run.lasted_s, run.messages, run.wide, run.sudden = 0.0, 0.0, 0, 0, False
+    run.astray = 0
+
+
+@inner
+def note_place(run: Record, explained: bool) -> None:
+    """Add a message. It is `explained` if another place is most of what is wrong with it."""
+    astray = not explained and run.peak_m < _CURVED_M
+    run.astray = min(run.astray + _ASTRAY, 3 * _ASTRAY) if astray else max(run.astray - 1, 0)
 
 
 @inner

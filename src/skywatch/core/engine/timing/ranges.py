@@ -13,7 +13,7 @@ from typing import TypeAlias
 import numpy as np
 
 from skywatch.base.cache import LINE, prefetch
-from skywatch.base.geo import Point, dot, east_north_up, minus, moved, to_lat_lon, to_point
+from skywatch.base.geo import EQUATOR_RADIUS_M, Point, dot, east_north_up, minus, moved
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.model.clocks import CLOCK, arrival_m, variance_m2
 
@@ -45,6 +45,7 @@ the height, and the slopes of east, north and residual against tilt."""
 _FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
 _DRIFT_SHARE = 0.03  # over a few seconds
 _OUTLIER_CHI2 = 30.0
+_SQUASH = 1.00673949674  # equatorial over polar radius, squared
 _KNOWN_HEIGHT_M = 1000.0
 _HOLDS_BEFORE_S, _HOLDS_AFTER_S = 10.0, 40.0
 """Further than this from when it was vouched for, a clock may be out by more than it states."""
@@ -104,13 +105,20 @@ def aim_at_height(ranges: Array, count: int, place: Point, height_m: float) -> P
     """As `aim`, but a height too vague for a straight line is found first. Returns the place."""
     aim(ranges, count, place, height_m)
     if height_m > _KNOWN_HEIGHT_M:
-        lat, lon = to_lat_lon(place)
-        ground, up = to_point(lat, lon, 0.0), east_north_up(place)[2]
+        up = east_north_up(place)[2]
         for _ in range(3):
-            alt_m = dot(minus(place, ground), up) + height_m * total(ranges, count)[1][8]
-            place = moved(ground, up, min(max(alt_m, 0.0), HIGHEST_M))
+            alt_m, higher_m = altitude_m(place), height_m * total(ranges, count)[1][8]
+            place = moved(place, up, min(max(alt_m + higher_m, 0.0), HIGHEST_M) - alt_m)
             aim(ranges, count, place, height_m)
     return place
+
+
+@inner
+def altitude_m(point: Point) -> float:
+    """Above the ellipsoid."""
+    x, y, z = point
+    ground = EQUATOR_RADIUS_M / math.sqrt(x * x + y * y + z * z * _SQUASH)
+    return (1.0 - ground) * math.sqrt(dot(point, point))
 
 
 @inner

@@ -64,7 +64,7 @@ def weigh(
     count = dissent.screen(track.dissent, ranges, count, honest.variance_m2(track.allowed_m), time)
     if too_high_m:
         track.misfit_m = too_high_m
-        truth.offer(track, claim, place, honest.LEAST_ERROR_M)
+        truth.offer(track, claim, place, honest.LEAST_ERROR_M + truth.doubt_m(track, place, place))
         return Reason.HEIGHT.value
     if count < 2:
         return Reason.NONE.value
@@ -88,7 +88,9 @@ def weigh(
     against, wide_m = misfit.on_vouched_clocks(track.misfit, ranges, count, disc)
     vouched = against, wide_m > _WRONG_SITE_M * window.turn(track.window, ranges, count)
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
-    convicts = _convicts(track, grounds, shared, agreeing >= max(5, count - count // 8), vouched)
+    located = agreeing >= max(5, count - count // 8)
+    misfit.note_place(track.misfit, located or window.is_shifted(track.window))
+    convicts = _convicts(track, grounds, shared, located, vouched)
     return Reason.TIMING.value if convicts else Reason.NONE.value
 
 
@@ -114,7 +116,7 @@ def _convicts(
         return bool(without_any or misfit.is_wide(run))
     if grounds == Grounds.LEAP.value and not run.sudden:
         return misfit.has_lasted(run, grounds, shared)
-    if run.peak_m < _LEAST_GAP_M:
+    if run.peak_m < _LEAST_GAP_M or run.astray:
         return False
     backers, others = window.sides(track.window)
     contested = backers > 0 and misfit.is_gross(run) and (run.sudden or not located)

@@ -4,10 +4,10 @@ import math
 
 import numpy as np
 
-from skywatch.base.geo import Point, east_north_up, minus, moved
+from skywatch.base.geo import Point, dot, east_north_up, minus, moved
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.position import motion
-from skywatch.core.engine.timing import fix, window
+from skywatch.core.engine.timing import fix, mirror, window
 
 TRUTH = np.dtype(
     [(name, "f8") for name in ("time", "dx", "dy", "dz", "radius_m", "parting_m_s")], align=True
@@ -39,8 +39,15 @@ def locate(
     if small and window_radius_m < min(radius_m, LINEAR_M):
         east, north, _ = east_north_up(place)
         found, radius_m = moved(moved(place, east, east_m), north, north_m), window_radius_m
-    offer(track, claim, found, radius_m)
+    offer(track, claim, found, radius_m + doubt_m(track, place, found))
     return agreeing
+
+
+@inner
+def doubt_m(track: Record, place: Point, found: Point) -> float:
+    """What the radius needs besides, to hold the mirror image of a place that was `found`."""
+    (east, north, _), offset = east_north_up(place), minus(found, place)
+    return mirror.image_m(track.window.layout, dot(offset, east), dot(offset, north))
 
 
 @inner

@@ -129,7 +129,7 @@ def assess(window: Record, disc: honest.Disc, near: honest.Disc) -> tuple[float,
         case = min(case, enough, beyond / _WITHOUT_ONE_CHI2)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
     resolution_m = rg.unbent_m(max(resolution_m, window.blind_m), window.range_m)
-    return together, against, resolution_m + mirror.image_m(window.layout)
+    return together, against, resolution_m + mirror.image_m(window.layout, 0.0, 0.0)
 
 
 @inner
@@ -207,6 +207,13 @@ def _case(
         beyond = max((near_chi2 - free_chi2) / scatter, _STEADY_CHI2 * honest_chi2 / gross_chi2)
     case = max(shifted, honest_chi2 / gross_chi2)
     return case, beyond, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
+
+
+@inner
+def is_shifted(window: Record) -> bool:
+    """Whether one offset explains most of the misfit, at every receiver and in every message."""
+    sums = _row(window, 0)
+    return rg.solve(sums, FREE_M2)[2] < 0.4 * sums[5] + sums[6]
 
 
 @inner

@@ -12,13 +12,13 @@ import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S, distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine.timing.ranges import MAX_RANGES, RANGE
 from skywatch.core.learning.clocks.consensus import WITNESS
 from skywatch.core.learning.clocks.history import (
     HISTORY_S,
     best_island,
     companion,
     drop_false,
-    neighbours_site_m2,
     recall,
     take_marks,
 )
@@ -38,7 +38,6 @@ from skywatch.core.learning.clocks.tracks import (
     is_fresh,
     note_move,
 )
-from skywatch.core.learning.clocks.vantage import inherited
 from skywatch.core.learning.clocks.window import MAX_COPIES, Window, copy_at, message_of, point_of
 
 _MOST_COPIES: Final = 256
@@ -68,6 +67,7 @@ class Scratch(NamedTuple):
     marks: Array
     work: Array
     queue: Array
+    ranges: Array
 
 
 def new_scratch(receivers: int) -> Scratch:
@@ -77,6 +77,7 @@ def new_scratch(receivers: int) -> Scratch:
         np.zeros(MAX_MARKS, MARK),
         np.zeros(MAX_MARKS),
         np.zeros(receivers * _TRIES + 1, np.int64),
+        np.zeros(MAX_RANGES + 1, RANGE),
     )
 
 
@@ -142,7 +143,7 @@ def _try_fit(
     # Aircraft shifted together look just like a shifted site. So a site is fitted only to
     # positions that the other receivers fix by themselves.
     resite = aim == _Aim.SITE
-    _, witnesses, marks, work, _ = scratch
+    witnesses, marks, work = scratch.witnesses, scratch.marks, scratch.work
     marks = marks[: take_marks(window, tracks, serials, island, not resite, witnesses, marks)]
     if len(marks) < FEWEST_MARKS * (1 + resite):
         _postpone(track, now, resite)
@@ -160,10 +161,7 @@ def _try_fit(
         return False
     if resite:
         note_move(track, distance_m(line.site, point_of(track)), line.site_m2)
-        # Each aircraft repeats its own errors, and the other receivers' sites placed them all.
-        repeats = line.agreeing / line.aircraft
-        theirs_m2 = 2.0 * neighbours_site_m2(window, tracks, serials)
-        track.site_m2 = repeats * line.site_m2 + inherited(track.vantage) ** 2 * theirs_m2
+        track.site_m2 = line.site_m2 * line.agreeing / line.aircraft  # each repeats its errors
     begin(track, island, message_of(window, serials[0]).time, reading_s)
     _adopt(track, line)
     track.due = now + _REVIEW_S / 4.0

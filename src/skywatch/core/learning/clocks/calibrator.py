@@ -102,7 +102,7 @@ class ClockCalibrator:
 
     def _follow(self) -> None:
         tracks, terms, unknowns = self._tracks, self._terms, np.zeros(len(self._tracks), UNKNOWN)
-        count = watch(self._window, tracks, self._checked, self._scratch.witnesses, terms, unknowns)
+        count = watch(self._window, tracks, self._checked, self._scratch, terms, unknowns)
         self._checked = int(self._window.written["messages"][0])
         adjust(tracks, terms[:count], unknowns, np.zeros(len(tracks), SEARCH))
 

@@ -6,7 +6,6 @@ from skywatch.base.geo import LIGHT_M_S, east_north_up
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.learning.clocks.consensus import FIXING, agree, expected, gather, located, sight
 from skywatch.core.learning.clocks.line import FEWEST_MARKS, MAX_MARKS
-from skywatch.core.learning.clocks.tracks import site_error_m
 from skywatch.core.learning.clocks.window import (
     DISORDER_S,
     Basis,
@@ -85,19 +84,6 @@ def companion(window: Window, tracks: Array, serials: Array, receiver: int) -> i
             if score > best_score:
                 best, best_score = serial, score
     return best
-
-
-@inner
-def neighbours_site_m2(window: Window, tracks: Array, serials: Array) -> float:
-    """The mean variance, each way, of the sites of the others that heard these messages."""
-    total_m2, count = 0.0, 0
-    for serial in serials:
-        message = message_of(window, serial)
-        for other in range(message.first, message.first + message.count):
-            if other != serial:
-                total_m2 += site_error_m(tracks[copy_at(window, other).receiver]) ** 2
-                count += 1
-    return total_m2 / count
 
 
 @inner

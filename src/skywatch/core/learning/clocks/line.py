@@ -6,7 +6,6 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.geo import (
-    EQUATOR_RADIUS_M,
     LIGHT_M_S,
     Point,
     distance_m,
@@ -16,6 +15,7 @@ from skywatch.base.geo import (
     moved,
 )
 from skywatch.base.jit import Array, inner
+from skywatch.core.engine.timing.ranges import altitude_m
 from skywatch.core.learning.clocks.tracks import MIN_NOISE_M
 from skywatch.core.learning.clocks.window import point_of
 
@@ -24,7 +24,6 @@ MAX_MARKS: Final = 64
 
 _TRIALS: Final = 24
 _MAX_RATE_M_S: Final = 500e-6 * LIGHT_M_S  # between two clocks
-_SQUASH: Final = 1.00673949674  # equatorial over polar radius, squared
 _AMONG_AIRCRAFT_M: Final = 250e3
 _FAR_BETTER: Final = 9.0  # in variance
 _FAR: Final = 3.5  # sigmas
@@ -100,9 +99,7 @@ def fit_site(marks: Array, site: Point, alt_m: float, work: Array) -> Line:
 @inner
 def _on_ground(point: Point, alt_m: float) -> Point:
     """Move a point along its radius to a height above the ellipsoid."""
-    x, y, z = point
-    scale = EQUATOR_RADIUS_M / math.sqrt(x * x + y * y + z * z * _SQUASH)
-    return moved((0.0, 0.0, 0.0), point, scale + alt_m / math.sqrt(dot(point, point)))
+    return moved(point, point, (alt_m - altitude_m(point)) / math.sqrt(dot(point, point)))
 
 
 @inner

@@ -5,10 +5,14 @@ from typing import Final
 
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine.timing import fix
+from skywatch.core.engine.timing.ranges import altitude_m
 from skywatch.core.learning.clocks import vantage
+from skywatch.core.learning.clocks.acquire import Scratch
 from skywatch.core.learning.clocks.adjust import add_terms
 from skywatch.core.learning.clocks.collusion import note_dissent
 from skywatch.core.learning.clocks.consensus import (
+    FIXING,
     OUTLIER_SIGMAS,
     Consensus,
     against_others,
@@ -18,7 +22,7 @@ from skywatch.core.learning.clocks.consensus import (
     relocate,
 )
 from skywatch.core.learning.clocks.islands import link
-from skywatch.core.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose
+from skywatch.core.learning.clocks.tracks import MIN_NOISE_M, VOUCHERS, lose, site_error_m
 from skywatch.core.learning.clocks.window import (
     Basis,
     Window,
@@ -35,16 +39,17 @@ _TELLING_M: Final = 250.0  # the others must fix the time this well for a copy t
 _TELLING_LOCATED_M: Final = 600.0  # in a siege there is nothing better
 _WARY_M: Final = 400.0  # the error allowed to every claim that corrects a clock
 _OUTLIER_MEMORY: Final = 128.0  # copies
+_PLACED_M, _ANY_HEIGHT_M = 60.0, 3000.0  # so that only a clear fault leaves no place
 _STALE_S: Final = 1.0
 _RESTART_S: Final = 10.0  # the most that a counter may slip against server time
 
 
 @kernel
 def watch(
-    window: Window, tracks: Array, first: int, witnesses: Array, terms: Array, unknowns: Array
+    window: Window, tracks: Array, first: int, scratch: Scratch, terms: Array, unknowns: Array
 ) -> int:
     """Check the messages from serial number `first` on. Returns how many `terms` they gave."""
-    count, last = 0, window.written[0].messages
+    count, last, witnesses = 0, window.written[0].messages, scratch.witnesses
     for serial in range(max(first, last - len(window.messages)), last):
         message = message_at(window, serial)
         if not is_kept(window, message.first):
@@ -65,7 +70,7 @@ def watch(
                 _judge(tracks, message, present, fit, wary)
                 add_terms(terms[count:], unknowns, present, wary, message.time)
                 count += fit.agreeing
-            else:
+            elif _fit_no_place(tracks, message, present, scratch.ranges):
                 _accuse_all(tracks, message, present)
     return count
 
@@ -135,14 +140,26 @@ def _accuse(
 
 
 @inner
+def _fit_no_place(tracks: Array, message: Record, witnesses: Array, ranges: Array) -> bool:
+    """With no consensus the claim may be at fault, but only if some other place explains them."""
+    count, claim = len(witnesses), point_of(message)
+    for index in range(count):
+        one, two, entry = witnesses[index - 1], witnesses[index], ranges[index]
+        track = tracks[two.receiver]
+        apart_m = distance_m(point_of(tracks[one.receiver]), point_of(track))
+        if abs(one.sent_m - two.sent_m) > 2.0 * apart_m + 10.0 * _STEP_M:
+            return True
+        entry.x, entry.y, entry.z = point_of(track)
+        entry.range_m = two.sent_m - witnesses[0].sent_m + distance_m(claim, point_of(track))
+        entry.variance_m2 = 1.0 / two.weight + site_error_m(track) ** 2 + _PLACED_M**2
+    if count <= FIXING:
+        return False
+    return not fix.locate(ranges, count, claim, altitude_m(claim), _ANY_HEIGHT_M)[2]
+
+
+@inner
 def _accuse_all(tracks: Array, message: Record, witnesses: Array) -> None:
-    """With no consensus the claim may be at fault, unless no place at all could explain it."""
-    impossible = 0
-    for index in range(len(witnesses)):
-        one, two = witnesses[index - 1], witnesses[index]
-        apart_m = distance_m(point_of(tracks[one.receiver]), point_of(tracks[two.receiver]))
-        impossible += abs(one.sent_m - two.sent_m) > 2.0 * apart_m + 10.0 * _STEP_M
-    for witness in witnesses[: len(witnesses) if impossible else 0]:
+    for witness in witnesses:
         track = tracks[witness.receiver]
         track.wild += _MOST_NATS / 2.0 * (message.aircraft != track.accuser)
         track.accuser = message.aircraft
@@ -175,8 +192,13 @@ def _learn_noise(track: Record, late_m: float, variance_m2: float) -> None:
 
 @inner
 def _vouch(track: Record, message: Record) -> None:
-    """Move the aircraft to the front of the vouchers."""
+    """Move the aircraft to the front of the vouchers, once every accusation is outweighed.
+
+    Among clocks that have all gone wrong, some agree by chance.
+    """
     track.outliers -= track.outliers / _OUTLIER_MEMORY
+    if track.wild:
+        return
     aircraft, time = message.aircraft, max(message.time, track.vouched[0])
     for place in range(VOUCHERS):
         aircraft, track.vouchers[place] = track.vouchers[place], aircraft

@@ -21,6 +21,7 @@ _TELLING_LEVERAGE: Final = 0.5
 _LARGEST_M: Final = 300e3
 _MOST_RATE_ERROR: Final = 0.001
 _HONEST_SHARE: Final = 0.75
+_SIFTINGS, _SIFTED_OUT, _SIFTED_SHARE = 24, 0.15, 0.9
 _FEWEST_AIRCRAFT: Final = 4
 _FEWEST_DIFFERENCES: Final = 24
 _GUESSES, _GUESS_ROWS, _FIT_ROWS = 48, 200, 1200
@@ -116,6 +117,24 @@ def shared_offset(traffic: Traffic) -> Offsets | None:
     if np.count_nonzero(known & shifted) < _FEWEST_AIRCRAFT or not _convinces(found, fits):
         return None
     return Offsets(field_m * shifted[:, None], known)
+
+
+def honest_few(traffic: Traffic) -> Offsets | None:
+    """The aircraft that bear each other out, where most have an offset of their own."""
+    found, count = traffic.differences, len(traffic.addresses)
+    fits, kept = _is_excused(found), np.ones(count, bool)
+    for _ in range(_SIFTINGS):
+        among = kept[found.aircraft].all(axis=1)
+        rest = traffic._replace(differences=found.only(among))
+        if not is_enough(rest):
+            break
+        if fits[among].mean() > _SIFTED_SHARE:
+            return no_offset(rest)
+        involved = rest.differences.aircraft.ravel()
+        fitting = np.bincount(involved, fits[among].repeat(2), count)
+        share = fitting / (np.bincount(involved, minlength=count) + 1.0)
+        kept &= share > np.quantile(share[kept], _SIFTED_OUT, method="lower")
+    return None
 
 
 def _is_excused(found: Differences) -> Array:

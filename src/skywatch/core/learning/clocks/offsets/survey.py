@@ -117,7 +117,7 @@ class Surveyor:
             self._note(traffic, fit.no_offset(traffic), now)
             district.cleared, district.offset_until = True, -np.inf
             district.failures, district.due = 0, now + _ROUTINE_EVERY_S
-        elif enough and (found := fit.shared_offset(traffic)):
+        elif enough and (found := _offsets(traffic, district)):
             self._note(traffic, found, now)
             if not district.cleared and district.offset_until == -np.inf:
                 _forget_lines(tracks, district.receivers, now)
@@ -147,6 +147,12 @@ class Surveyor:
     def _note(self, traffic: Traffic, found: fit.Offsets, now: float) -> None:
         addresses, offsets_m = traffic.addresses[found.known], found.offset_m[found.known]
         corrections.note(self._corrections, addresses, offsets_m, now)
+
+
+def _offsets(traffic: Traffic, district: _District) -> fit.Offsets | None:
+    """Clocks that are vouched for tell the honest aircraft from the rest by themselves."""
+    found = fit.shared_offset(traffic)
+    return fit.honest_few(traffic) if district.starved and not found else found
 
 
 def _members(district: _District, tracks: Array, now: float) -> Array:
