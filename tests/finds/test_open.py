@@ -16,7 +16,6 @@ OPEN = """
 backlog-fills-wrong-gap
 cells-learn-one-offset
 clockless-false-clean
-clocks-jump-together
 copy-exports-the-original
 first-repeat-two-seqs
 flicker-hides-jump
@@ -25,15 +24,12 @@ leak-cure-holds-webhooks
 repeated-glitch-convicted
 second-lap-unjudged
 slow-feed-second-seq
-spoofed-start-never-alerted
 spoofs-missed
 stuck-counter-export-drops
 true-position-is-last-hop
-true-position-is-mirror
 two-feeders-hide-spoof
 upgrade-leaves-incident-open
 weak-transmitter-convicted
-wrong-heights-convict
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
