@@ -22,8 +22,8 @@ BUGS = {
         "recorded once",
         "old-majority",
         "storage/log/server/gate.py",
-        "if obstacle is None:",
-        "if True:",
+        "while not is_trusted(disk.folder, os.getpid()):",
+        "while False:",
     ),
     "ingest drops what waits": Bug(
         "recorded once",

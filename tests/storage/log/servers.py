@@ -12,13 +12,17 @@ import signal
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 from itertools import islice
 
+import psutil
 import pytest
 
 from skywatch.cluster.planning.ports import is_free
 from skywatch.storage.log import Access, Server, Store
 from skywatch.storage.log.server.gate import trust
+from skywatch.storage.log.server.withholding import rejoin
+from tests.storage.log.traffic import background
 
 _CLAIMS = []
 _SERVE = """
@@ -106,8 +110,18 @@ class Servers:
     def said(self, machine, words):
         return words in (self.folder / f"{machine}.log").read_text()
 
+    async def rejoin(self, machine):
+        """The one job of a keeper that a restart of several servers needs."""
+        with suppress(psutil.NoSuchProcess):
+            server = psutil.Process(self.processes[machine].pid)
+            async for _ in rejoin(self.access, machine, self.data_dir(machine), server):
+                pass
+
     async def healthy(self, timeout_s=120):
-        async with Store.connect(self.access) as store:
+        async with (
+            Store.connect(self.access) as store,
+            background(*map(self.rejoin, self.processes)),
+        ):
             deadline = asyncio.get_running_loop().time() + timeout_s
             while not (health := await store.health()).ok:
                 assert asyncio.get_running_loop().time() < deadline, health.problems

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from skywatch.storage.log.server.admission import Admission, Report
+from skywatch.storage.log.server.admission import Admission, Report, Turn
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position
 
@@ -48,9 +48,16 @@ class Cluster:
             if self.random.random() < 0.5:
                 self.work("abc", group, in_flight=True)
 
-    def report(self, machine, running):
-        positions = {group: self.position(machine, group) for group in GROUPS}
-        return Report(machine in running, positions)
+    def reports(self, withheld):
+        """`withheld` has each running server's groups."""
+        return {
+            machine: Report(
+                "",
+                {group: self.position(machine, group) for group in GROUPS},
+                withheld.get(machine),
+            )
+            for machine in "abc"
+        }
 
 
 def restart_with_an_old_disk(seed, admission):
@@ -61,18 +68,29 @@ def restart_with_an_old_disk(seed, admission):
     cluster.run(cluster.random.randint(0, 3))
     if cluster.disks["b"] == old or cluster.random.random() < 0.5:
         cluster.crash()
-    cluster.disks["b"] = old
-    running = cluster.random.choice([[], [], ["a"], ["a", "c"]])
-    gates = {machine: admission(machine) for machine in "abc" if machine not in running}
+    # The copy may be of the last instant in some groups, and older in the others.
+    for group in cluster.random.sample(GROUPS, cluster.random.randint(1, 3)):
+        cluster.disks["b"][group] = old[group]
+    withheld = dict.fromkeys(cluster.random.choice(["", "", "a", "c", "ac"]), frozenset())
+    gates = {machine: admission(machine) for machine in "abc" if machine not in withheld}
     for _ in range(200):
         if not gates:
+            for group in GROUPS:
+                cluster.work("abc", group)
             return
         machine = cluster.random.choice(list(gates))
-        if not gates[machine].obstacle({m: cluster.report(m, running) for m in "abc"}):
-            running.append(machine)
+        turn = gates[machine].turn(cluster.reports(withheld))
+        if machine in withheld:
+            if turn.frees(withheld[machine]):
+                withheld[machine] = frozenset()
+        elif turn.may_start:
+            withheld[machine] = turn.withheld
+            gates[machine] = admission(machine)  # its keeper takes over
+        if withheld.get(machine) == frozenset():
             del gates[machine]
-        if len(running) > 1:
-            cluster.work(running, cluster.random.choice(GROUPS))
+        group = cluster.random.choice(GROUPS)
+        if len(members := [m for m, groups in withheld.items() if group not in groups]) > 1:
+            cluster.work(members, group)
     pytest.fail(f"seed {seed}: {list(gates)} never got in")
 
 
@@ -81,14 +99,80 @@ def test_nothing_is_lost_and_every_server_gets_in():
         restart_with_an_old_disk(seed, Admission)
 
 
+def restart_at_random(seed, machines):
+    """Servers die and start for 40 steps, with any logs, and a lane that may be on the move."""
+    draw = random.Random(seed)
+    members = {f"g{n}": draw.sample(machines, 3) for n in range(4)} | {META: machines}
+    members["g0"] = draw.sample(machines, draw.randint(3, min(4, len(machines))))
+    logs = {
+        m: {g: Position(1, draw.randint(5, 8)) for g in members if m in members[g]}
+        for m in machines
+    }
+    withheld = {machine: frozenset() for machine in machines if draw.random() < 0.2}
+    if draw.random() < 0.2:
+        withheld.pop(machines[0], None)
+        logs[machines[0]] = {}
+    gates, starts = {m: Admission(m) for m in machines}, dict.fromkeys(machines, "")
+    for step in range(1000):
+        if step < 40 and draw.random() < 0.15:
+            withheld.pop(dead := draw.choice(machines), None)
+            gates[dead], starts[dead] = Admission(dead), str(step)
+        if step > 40 and all(withheld.get(machine) == frozenset() for machine in machines):
+            return
+        machine = draw.choice(machines)
+        turn = gates[machine].turn(
+            {m: Report(starts[m], dict(logs[m]), withheld.get(m)) for m in machines}
+        )
+        if machine not in withheld and turn.may_start:
+            withheld[machine], gates[machine] = turn.withheld, Admission(machine)
+        elif machine in withheld and turn.frees(withheld[machine]):
+            withheld[machine] = frozenset()
+        group = draw.choice(list(members))
+        joined = [m for m in members[group] if group not in withheld.get(m, {group})]
+        if len(joined) > len(members[group]) // 2:
+            term, entries = max(logs[m].get(group, Position()) for m in joined)
+            for member in joined:
+                logs[member][group] = Position(term + 1, entries + 1)
+    pytest.fail(f"seed {seed}: some never got in")
+
+
+@pytest.mark.parametrize("machines", ["abc", "abcd", "abcde"])
+def test_servers_never_wait_for_each_other(machines):
+    for seed in range(500):
+        restart_at_random(seed, machines)
+
+
+def test_what_was_written_during_the_wait_counts_once_a_peer_has_restarted():
+    def seen(a, b, b_runs):
+        ends = {"a": a, "b": b, "c": 5}
+        return {
+            m: report(
+                m == "a" or (m == "b" and b_runs), {"x": Position(1, end)}, m == "b" and b_runs
+            )
+            for m, end in ends.items()
+        }
+
+    gate = Admission("c")
+    assert not gate.turn(seen(10, 8, b_runs=True)).may_start
+    assert not gate.turn(seen(20, 12, b_runs=False)).may_start
+
+
 def test_waiting_for_all_three_without_comparing_would_lose_writes():
     class AllPresent(Admission):
-        def obstacle(self, reports):
-            return None
+        def turn(self, reports):
+            return Turn(None, frozenset())
 
     with pytest.raises(AssertionError, match="voted away"):
         for seed in SEEDS:
             restart_with_an_old_disk(seed, AllPresent)
+
+
+def report(running, positions, start=""):
+    return Report(start, positions, frozenset() if running else None, running)
+
+
+def obstacle(reports):
+    return Admission("a").turn(reports).obstacle
 
 
 def reports(running, absent, lanes):
@@ -96,41 +180,46 @@ def reports(running, absent, lanes):
     for lane, machines in lanes.items():
         for machine in held.keys() & machines:
             held[machine][lane] = Position(1, 9)
-    return {m: Report(m != "a", positions) for m, positions in held.items()} | dict.fromkeys(absent)
+    return {m: report(m != "a", positions) for m, positions in held.items()} | dict.fromkeys(absent)
 
 
 def test_a_server_waits_for_an_absent_peer_that_shares_a_lane():
-    assert "c to answer" in Admission("a").obstacle(reports("b", "c", {"x": "abc"}))
-    assert "c to answer" in Admission("a").obstacle(reports("bde", "c", {"x": "abc"}))
+    assert "c to answer" in obstacle(reports("b", "c", {"x": "abc"}))
+    assert "c to answer" in obstacle(reports("bde", "c", {"x": "abc"}))
 
 
 def test_an_absent_server_that_shares_no_lane_holds_nobody_up():
-    assert Admission("a").obstacle(reports("bde", "c", {"x": "abd", "y": "cde"})) is None
+    assert obstacle(reports("bde", "c", {"x": "abd", "y": "cde"})) is None
 
 
 def test_a_new_cluster_starts_once_all_are_present():
-    blank = Report(False, {})
-    assert Admission("a").obstacle({"a": blank, "b": blank, "c": None})
-    assert Admission("a").obstacle(dict.fromkeys("abc", blank)) is None
+    blank = report(False, {})
+    assert obstacle({"a": blank, "b": blank, "c": None})
+    assert obstacle(dict.fromkeys("abc", blank)) is None
 
 
 def test_a_lane_that_was_only_being_created_holds_nobody_up():
     seen = reports("bc", "", {"x": "abc"})
     seen["b"].positions["new"] = Position(1, 1)
-    assert Admission("a").obstacle(seen) is None
+    assert obstacle(seen) is None
 
 
-@pytest.mark.xfail(reason="gate-votes-away-writes", strict=True)
 def test_a_disk_copied_with_a_write_in_flight_cannot_vote_with_a_stale_one():
     """b was copied as it alone held an entry of one group, which has not moved since."""
     entries = {"a": (9, 5), "b": (5, 6), "c": (5, 5)}
     seen = {
-        machine: Report(machine == "c", {"one": Position(1, one), "two": Position(1, two)})
+        machine: report(machine == "c", {"one": Position(1, one), "two": Position(1, two)})
         for machine, (one, two) in entries.items()
     }
-    assert Admission("b").obstacle(seen)
+    assert Admission("b").turn(seen).withheld == {"one"}
+
+
+def test_a_server_that_nobody_waits_for_stays_at_the_gate():
+    seen = reports("bc", "", {"x": "abc"})
+    seen["a"].positions["x"] = seen["c"].positions["x"] = Position(1, 8)
+    assert not Admission("a").turn(seen).may_start
 
 
 @pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
 def test_a_server_that_restarts_while_another_is_down_needs_no_administrator():
-    assert Admission("a").obstacle(reports("b", "c", {"x": "abc"})) is None
+    assert obstacle(reports("b", "c", {"x": "abc"})) is None

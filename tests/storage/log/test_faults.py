@@ -13,12 +13,13 @@ from skywatch.cluster.planning.certificates import Authority
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.connection import connection
 from skywatch.storage.log.jetstream.health import lane_groups
+from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.system import raft_states
 from skywatch.storage.log.server import elections
-from skywatch.storage.log.server.disk import SET_ASIDE, Disk
+from skywatch.storage.log.server.disk import META, SET_ASIDE, Disk
 from skywatch.storage.log.server.gate import pass_gate
 from tests.storage.log.servers import Servers
-from tests.storage.log.traffic import background, supervise, traffic, until
+from tests.storage.log.traffic import background, lead, supervise, traffic, until
 
 pytestmark = pytest.mark.cluster
 
@@ -169,6 +170,46 @@ async def test_an_old_disk_and_a_stale_one_cannot_outvote_the_third(servers):
         async with background(supervise(servers, "a")):
             servers.start("a")
             await flow.write(5)
+            await servers.healthy()
+        await flow.check()
+
+
+async def test_an_old_disk_that_is_the_furthest_in_one_group_has_no_vote_in_the_others(servers):
+    disk, old = Disk(servers.data_dir("b")), servers.folder / "old"
+    async with traffic(servers) as flow:
+        lane = NatsLane(flow.store.links, "y_ledger")
+        await (await flow.store.ledger("y")).append(b"first")
+        await flow.write(5)
+        await lead(flow.store.links, lane.name, "b")
+        await servers.healthy()
+        servers.kill("c")
+        servers.freeze("b")
+        shutil.copytree(disk.folder, old)
+        servers.thaw("b")
+        await flow.write(100)
+        (idle,) = (group for group, name in disk.lanes().items() if name == lane.name)
+        servers.kill("a")
+        before = disk.positions()[idle]
+        async with background(lane.mark()):  # which no other server can take
+            await until(lambda: disk.positions()[idle] > before)
+        servers.kill("b")
+        for raft_log in (f"jetstream/system/_js_/{group}" for group in (idle, META)):
+            shutil.rmtree(old / raft_log)
+            (disk.folder / raft_log).rename(old / raft_log)
+        shutil.rmtree(disk.folder)
+        old.rename(disk.folder)
+
+        (servers.folder / "c.log").unlink()
+        servers.start("c", "b")
+        servers.trust("c")  # as if it had only been cut off
+        async with background(*(supervise(servers, machine) for machine in "bc")):
+            while not servers.said("c", "Route connection created"):  # a is slow to start
+                await pass_gate(servers.access, "a", Disk(servers.data_dir("a")))
+                await asyncio.sleep(0.05)
+            await lane.mark()
+            with pytest.raises(TimeoutError):  # only a majority that forgot could take it
+                await asyncio.wait_for(flow.log.last(), 15)
+            servers.start("a")
             await servers.healthy()
         await flow.check()
 

@@ -9,6 +9,7 @@ from itertools import pairwise
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.storage.log import Store
 from skywatch.storage.log.jetstream.lanes import NatsLane
+from skywatch.storage.log.jetstream.placement import group_of, hand_over
 from skywatch.storage.log.server.elections import hurry_elections
 from skywatch.storage.log.server.keeper import RESTART_FILE, keep
 
@@ -17,6 +18,12 @@ async def until(condition, timeout_s=90):
     async with asyncio.timeout(timeout_s):
         while not condition():
             await asyncio.sleep(0.05)
+
+
+async def lead(links, lane, machine):
+    while not ((group := await group_of(links, lane)) and group.leader == machine):
+        await hand_over(links, lane, machine)
+        await asyncio.sleep(0.5)
 
 
 class Traffic:

@@ -8,6 +8,8 @@ from nats.aio.client import Client
 from skywatch.storage.log.access import ACCOUNT, SYSTEM
 from skywatch.storage.log.jetstream.connection import cancellable
 
+WITHHELD: Final = "withheld"  # the server's metadata: the Raft groups that it is kept out of
+
 _ANSWER_S: Final = 2.0
 
 
@@ -57,3 +59,7 @@ async def raft_states(client: Client, machine: str) -> tuple[dict[str, RaftState
         groups = (answer.get("data") or {}).get(account, {})
         states |= msgspec.convert(groups, dict[str, RaftState])
     return states, answer["server"]["metadata"]
+
+
+def withheld_groups(metadata: dict[str, str]) -> frozenset[str]:
+    return frozenset(metadata.get(WITHHELD, "").split())

@@ -18,7 +18,7 @@ from nats.aio.client import Client
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.links import Links
-from skywatch.storage.log.jetstream.system import raft_states
+from skywatch.storage.log.jetstream.system import RaftState, raft_states, withheld_groups
 from skywatch.storage.log.lane import backoff
 
 _LOOK_S: Final = 0.2
@@ -78,7 +78,7 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
     if not links.all[machine].steady:  # it may not have heard from every leader yet
         return {}
     present = {name for name, link in links.all.items() if link.unlinked < _GONE_PROBES}
-    mine, _ = await raft_states(client, machine)
+    mine = await _joined(client, machine)
     if all(state.state == _LEADER or state.leader_name in present for state in mine.values()):
         return {}
     states = {machine: mine}
@@ -86,7 +86,7 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
     async def ask(name: str) -> None:
         with suppress(*BROKEN):
             async with asyncio.timeout(_ANSWER_S):
-                states[name], _ = await raft_states(client, name)
+                states[name] = await _joined(client, name)
 
     await asyncio.gather(*map(ask, present - {machine}))
     unanswered, vacant = present - states.keys(), {}
@@ -101,3 +101,8 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
         if len(members) > 1 and begun and not led and first == machine:
             vacant[group] = max(member.term for member in members.values())
     return vacant
+
+
+async def _joined(client: Client, machine: str) -> dict[str, RaftState]:
+    states, metadata = await raft_states(client, machine)
+    return {group: states[group] for group in states.keys() - withheld_groups(metadata)}

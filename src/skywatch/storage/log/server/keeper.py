@@ -28,6 +28,7 @@ from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.scrub import Pace, is_damaged, is_whole, whole_elsewhere
 from skywatch.storage.log.server.slowness import Slowness
 from skywatch.storage.log.server.storage import PID_FILE
+from skywatch.storage.log.server.withholding import rejoin
 from skywatch.storage.log.store import Store
 
 RESTART_FILE: Final = "restart-wanted"  # tells the supervisor that this exit is no failure
@@ -51,7 +52,7 @@ async def keep(store: Store, machine: str, data_dir: Path, give_way: GiveWay) ->
         tasks.create_task(keeper.slowness.watch())
         tasks.create_task(keeper.give_up_ledgers())
         tasks.create_task(keeper.stay_connected())
-        for work in (keeper.answer, keeper.take_reports, keeper.scrub, keeper.cure):
+        for work in (keeper.answer, keeper.take_reports, keeper.rejoin, keeper.scrub, keeper.cure):
             tasks.create_task(work())
 
 
@@ -66,6 +67,7 @@ class _Keeper:
         self._system: Client | None = None
         self._checked: psutil.Process | None = None  # the server whose urgent check is done
         self._looking = False  # at replicas that are not stuck, so more damage may show soon
+        self._awaited: str | None = None  # before the server may join its withheld groups
         self._complaints = ""  # from the server's own health check
         self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
 
@@ -90,6 +92,19 @@ class _Keeper:
                 led = group and group.leader == self._machine and name.endswith("_ledger")
                 if group and led and (heirs := set(group.current) - links.slow):
                     await hand_over(links, name, min(heirs))
+
+    async def rejoin(self) -> None:
+        """Let each new server into the groups that it started without."""
+        joined = None
+        while True:
+            if (server := self._server()) and server != joined:
+                with suppress(psutil.NoSuchProcess, FileNotFoundError):
+                    access = self._store.links.access
+                    async for obstacle in rejoin(access, self._machine, self._disk.folder, server):
+                        self._awaited = obstacle
+                    joined = server
+                self._awaited = None
+            await asyncio.sleep(_LOOK_S / 4)
 
     async def scrub(self) -> None:
         """Check every replica after each start of the server, and then daily."""
@@ -156,6 +171,8 @@ class _Keeper:
             problems.append("a write has failed")
         if cause := self.slowness.judge.cause:
             problems.append(f"its {cause} is much slower than the other machines'")
+        if self._awaited:
+            problems.append(f"some replicas are waiting for {self._awaited}")
         if self._is_copying():
             problems.append(COPYING)
         if self._checked != self._server():

@@ -16,7 +16,9 @@ from skywatch.base.private import write_private
 from skywatch.storage.log.access import ACCOUNT, SYSTEM, Access, address, home_tag
 from skywatch.storage.log.bus import MESSAGE_BYTES
 from skywatch.storage.log.server.disk import Disk
-from skywatch.storage.log.server.gate import AT_START, AtStart, pass_gate
+from skywatch.storage.log.server.gate import pass_gate
+from skywatch.storage.log.server.reports import AT_START, AtStart
+from skywatch.storage.log.server.withholding import withhold
 
 TESTED_VERSIONS: Final = ("2.15.1",)
 """Earlier ones can lose acknowledged data in a power cut. A later one may lay out its files in
@@ -36,11 +38,12 @@ async def serve(access: Access, machine: str, data_dir: Path) -> NoReturn:
     data_dir = data_dir.resolve()
     data_dir.mkdir(parents=True, exist_ok=True)
     disk = Disk(data_dir)
-    await pass_gate(access, machine, disk)
+    admitted = await pass_gate(access, machine, disk)
     write_private(data_dir / PID_FILE, b"%d" % os.getpid())
     os.chdir(data_dir)  # by which the keeper knows that the pid is this server's
     with tempfile.TemporaryFile(buffering=0) as config:  # nameless, as it holds the password
-        config.write(msgspec.json.encode(configuration(access, machine, disk)))
+        settings = configuration(access, machine, disk, admitted.start)
+        config.write(msgspec.json.encode(withhold(settings, admitted.withheld or frozenset())))
         config.seek(0)
         os.set_inheritable(config.fileno(), True)
         os.execv(program, [program, "--config", f"/dev/fd/{config.fileno()}"])
@@ -63,12 +66,11 @@ def find_server() -> str:
     return str(bundled)
 
 
-def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
+def configuration(access: Access, machine: str, disk: Disk, start: str) -> dict[str, Any]:
     me = access.server(machine)
     secret = sha256(access.password.encode()).hexdigest()  # safe to put in a URL
     peers = [server for server in access.servers if server != me]
-    at_start = AtStart(disk.positions(), disk.lanes())
-    local_reads = {"deny": [_DIRECT_GETS]}
+    at_start = AtStart(start, disk.positions(), disk.lanes())
     cluster: dict[str, Any] = {
         "name": "skywatch",
         "listen": address(access.listen, me.route_port),
@@ -76,7 +78,7 @@ def configuration(access: Access, machine: str, disk: Disk) -> dict[str, Any]:
         "no_advertise": True,
         "authorization": {"user": "route", "password": secret, "timeout": 10},
         "routes": [f"nats://route:{secret}@{address(p.host, p.route_port)}" for p in peers],
-        "permissions": {"import": local_reads, "export": local_reads},
+        "permissions": {way: {"deny": [_DIRECT_GETS]} for way in ("import", "export")},
         "ping_interval": "1s",  # to replace a route soon after a partition heals
         "ping_max": 4,
     }

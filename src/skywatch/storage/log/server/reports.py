@@ -1,0 +1,68 @@
+"""What each storage node holds, whether it waits at the gate or runs."""
+
+import asyncio
+from contextlib import suppress
+from typing import Final, NamedTuple
+
+import msgspec
+
+from skywatch.storage.log.access import SYSTEM, Access, Server
+from skywatch.storage.log.jetstream.connection import BROKEN, connection
+from skywatch.storage.log.jetstream.system import lanes_held, raft_states, withheld_groups
+from skywatch.storage.log.server.admission import Report, Reports
+from skywatch.storage.log.server.disk import META, Positions
+from skywatch.storage.log.server.files import Position
+
+AT_START: Final = "at-start"  # the server's metadata: what its disk held when it started
+
+_GREETING: Final = b"GATE/2 "
+_ASK_S: Final = 3.0
+
+
+class AtStart(NamedTuple):
+    start: str
+    positions: Positions
+    lanes: dict[str, str]  # by Raft group
+
+
+def greeting(report: Report) -> bytes:
+    """What a node at the gate sends, where a running server would send its own greeting."""
+    return _GREETING + msgspec.json.encode(report) + b"\r\n"
+
+
+async def survey(access: Access, but: str | None = None) -> Reports:
+    servers = [server for server in access.servers if server.machine != but]
+    answers = await asyncio.gather(*(_report_of(access, server) for server in servers))
+    return {server.machine: report for server, report in zip(servers, answers, strict=True)}
+
+
+async def _report_of(access: Access, server: Server) -> Report | None:
+    tls = access.tls.client_context() if access.tls else None
+    with suppress(ValueError, *BROKEN):
+        async with asyncio.timeout(_ASK_S):
+            reader, writer = await asyncio.open_connection(
+                server.host, server.port, ssl=tls, limit=1 << 22
+            )
+            try:
+                line = await reader.readline()
+            finally:
+                writer.transport.abort()
+            if line.startswith(_GREETING):
+                return msgspec.json.decode(line.removeprefix(_GREETING), type=Report)
+            return await _running_report(access, server)
+    return None
+
+
+async def _running_report(access: Access, server: Server) -> Report | None:
+    async with connection(access, server, SYSTEM) as client:
+        held = await lanes_held(client, server.machine)
+        states, metadata = await raft_states(client, server.machine)
+    if META not in states:
+        return None  # JetStream has stopped itself, as it does on a full disk
+    # A server that has only just started has not yet opened all its groups. Others have moved away.
+    start, at_start, lanes = msgspec.json.decode(metadata[AT_START], type=AtStart)
+    moved = {group for group, lane in lanes.items() if lane not in held}
+    positions = {group: end for group, end in at_start.items() if group not in moved}
+    positions |= {group: Position(state.pterm, state.pindex) for group, state in states.items()}
+    begun = {group: end for group, end in positions.items() if end.entries}
+    return Report(start, begun, withheld_groups(metadata), running=True)

@@ -1,0 +1,64 @@
+"""Keeps a running server out of some Raft groups, until `admission` lets it into them.
+
+Its routes carry none of those groups' subjects, so their replicas neither vote nor follow.
+"""
+
+import asyncio
+import signal
+from collections.abc import AsyncIterator, Set
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+import psutil
+import structlog
+
+from skywatch.storage.log.access import Access
+from skywatch.storage.log.jetstream.system import WITHHELD
+from skywatch.storage.log.server.admission import Admission
+from skywatch.storage.log.server.gate import is_trusted
+from skywatch.storage.log.server.reports import survey
+
+_RAFT: Final = "$NRG.*."
+_LOOK_S: Final = 0.25
+
+_log = structlog.get_logger()
+
+
+def withhold(config: dict[str, Any], groups: Set[str]) -> dict[str, Any]:
+    """Changes the server's configuration, so that it is kept out of these groups and no others."""
+    config["server_metadata"][WITHHELD] = " ".join(sorted(groups))
+    for rule in config["cluster"]["permissions"].values():
+        others = [subject for subject in rule["deny"] if not subject.startswith(_RAFT)]
+        rule["deny"] = others + [_RAFT + group for group in sorted(groups)]
+    # A reload tells only one peer of the subjects that the server now takes. Routes that are made
+    # afresh tell all, and a change to "accept" has them made so. Neither mode compresses here.
+    config["cluster"]["compression"] = "off" if groups else "accept"
+    return config
+
+
+async def rejoin(
+    access: Access, machine: str, data_dir: Path, server: psutil.Process
+) -> AsyncIterator[str | None]:
+    """Yields what the server waits for, and ends once it has said that it is in every group."""
+    admission = Admission(machine)
+    while server.is_running():
+        reports = await survey(access)
+        if (mine := reports[machine]) and mine.running:
+            if not mine.withheld:
+                return
+            turn = admission.turn(reports)
+            if turn.frees(mine.withheld) or is_trusted(data_dir, server.pid):
+                _withhold_nothing(server)
+            yield turn.obstacle
+        await asyncio.sleep(_LOOK_S)
+
+
+def _withhold_nothing(server: psutil.Process) -> None:
+    _log.info("storage joins its other groups")
+    nameless = Path(f"/proc/{server.pid}/fd") / Path(server.cmdline()[-1]).name
+    before = nameless.read_bytes()
+    config = withhold(msgspec.json.decode(before), frozenset())
+    with nameless.open("r+b", buffering=0) as file:  # one write, so that it is whole at all times
+        file.write(msgspec.json.encode(config).ljust(len(before)))
+    server.send_signal(signal.SIGHUP)
