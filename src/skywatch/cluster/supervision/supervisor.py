@@ -37,8 +37,9 @@ class Supervisor:
             path = self.config.folder / CONFIG_FILE
             path.rename(path.with_suffix(".retired"))  # so that it never starts again
             raise SkywatchError(f"{self.config.machine} has been removed or replaced")
-        self.config = replace(self.config, layout=layout)
-        self.config.save()
+        config = replace(self.config, layout=layout)
+        config.save()
+        self.config = config
         if not self.children:
             self.layout_version = layout.version
         return True
