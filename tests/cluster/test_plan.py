@@ -127,3 +127,12 @@ def test_impossible_layouts_are_refused():
 def test_one_machines_folder_cannot_enrol_another_machine(tmp_path):
     spread_folders(tmp_path, plan(machines(3), 10), None)
     assert len([*tmp_path.rglob("ca-key.pem")]) <= 1
+
+
+def test_more_shards_than_the_machines_can_run_are_refused():
+    layout = plan(machines(3), 100)
+    assert with_shards(layout, 24).shards == 24
+    with pytest.raises(InputError, match="at most 24"):
+        with_shards(layout, 80)
+    with pytest.raises(InputError, match="at most 24"):
+        plan(machines(3), 100, shards=25)

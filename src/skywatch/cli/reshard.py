@@ -1,10 +1,10 @@
+import asyncio
+
 import click
 
 from skywatch.cli._cluster import config_option
-from skywatch.cluster import edits
-from skywatch.cluster.access import commit
 from skywatch.cluster.config import Config
-from skywatch.cluster.planning import plan
+from skywatch.cluster.resharding import reshard
 
 
 @click.command()
@@ -15,8 +15,5 @@ def command(shards: int, config: Config) -> None:
 
     Every aircraft keeps its order and its incident.
     """
-    commit(
-        config,
-        lambda registry: edits.rearrange(registry, lambda old: plan.with_shards(old, shards)),
-    )
+    asyncio.run(reshard(config, shards))
     click.echo("The scorers are restarting. `skywatch status` is ready once they are done.")

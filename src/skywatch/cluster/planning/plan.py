@@ -21,6 +21,8 @@ RECEIVERS_PER_NEXT_NODE: Final = 2100
 MOST_RECEIVERS_PER_NODE: Final = 4500
 """Then every machine gets another. Each log sends each shard messages, so few is best."""
 MOST_PER_MACHINE: Final = 3
+MOST_SHARDS_PER_MACHINE: Final = 8
+"""That may be asked for. Each takes two processes and its own logs, even when idle."""
 
 _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
     Role.STORAGE: ("client", "route"),
@@ -34,7 +36,7 @@ def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None)
     """Lay out a new cluster. Every job has a second node on another machine."""
     count = len(machines)
     ingests, shards = max(_needed(receivers, count), 2), shards or _needed(receivers, count)
-    return _lay_out(machines, ingests, [shards])
+    return _lay_out(machines, ingests, [_within_limit(shards, count)])
 
 
 def plan_successor(old: Layout, machines: Sequence[Machine]) -> Layout:
@@ -143,7 +145,7 @@ def with_shards(layout: Layout, shards: int) -> Layout:
     """Begin a new generation of shards, spread over all the machines."""
     others = [node for node in layout.nodes if node.role is not Role.SCORER]
     placer = _Placer(_staying(layout), others)
-    placer.add_scorers(shards)
+    placer.add_scorers(_within_limit(shards, len(_staying(layout))))
     counts = [*layout.shard_counts, shards]
     return replace(layout, version=layout.version + 1, shard_counts=counts, nodes=placer.nodes)
 
@@ -159,6 +161,15 @@ def check_apart(machines: Sequence[Machine]) -> None:
                     f"{other.name} and {one.name} share a host, so their ports must be "
                     f"at least {BLOCK} apart"
                 )
+
+
+def _within_limit(shards: int, machines: int) -> int:
+    if shards > MOST_SHARDS_PER_MACHINE * machines:
+        raise InputError(
+            f"{shards} shards are too many: {machines} machines take at most "
+            f"{MOST_SHARDS_PER_MACHINE * machines}"
+        )
+    return shards
 
 
 def _staying(layout: Layout) -> list[Machine]:
