@@ -1,15 +1,14 @@
-# Exporting a copy of an `up` folder gives the running original's data
+# A command for a copy of an `up` folder reached the running original
 
-Open. Rank 2. Found by an independent test of exports.
+Found by an independent test of exports.
 
-- **Promise:** a stopped `up` folder can be exported, and the export has its receptions.
-- **Trigger:** copy a stopped folder, as before an upgrade or a retention. Start the original again. Then
-  `skywatch export receptions --dir COPY`.
-- **Expected:** the copy's receptions, or an error that its ports are in use.
-- **Got:** exit 0, and the original's data: 627 receptions where the copy holds 316. By reading, `replay` and `backup` do
-  the same, and a command such as `retention --dir COPY` changes the original.
-- **Cause:** the copy has the same ports and password. `_storage_running` (`cluster/supervision/stopped.py`) takes the
-  copy's own lock and starts its storage nodes, but never checks that the ports are free, as `run_host` does. So `connect`
-  reaches the original's servers.
-- **Runs:** it showed in both of two runs. The control, with the original stopped, passed.
-- **Script:** `tests/finds/admin/copy-exports-the-original.py`
+**How it showed.** `export receptions` of a stopped copy exited 0 with the original's 627 receptions, where the copy held 316. By the same path
+`retention --dir COPY` changed the original.
+
+**Cause.** A copy has the same ports and password. A reader started the copy's storage without checking that the ports were free, and other commands just connected.
+
+**Fix.** A reader checks the ports first, as `up` does. Any command refuses storage that answers while nothing holds its own folder's lock.
+A copy of one machine's folder still controls its cluster, as it is meant to.
+
+**Tests.** `test_a_stopped_copy_is_not_read_through_the_ports_of_its_original` in tests/cluster/test_reading.py, and
+`test_a_command_for_a_stopped_copy_does_not_change_the_original` in tests/cluster/test_up.py.

@@ -1,12 +1,11 @@
-# The runbook's cure for a leaked folder leaves every webhook silent
+# The runbook's cure for a leaked folder left every webhook silent
 
-Open. Rank 3. Found by an independent test of the runbook.
+Found by an independent test that followed 20 of the runbook's cures as written. The other 19 worked.
 
-- **Promise:** a cure in the runbook works as written.
-- **Trigger:** "Back up, and restore into a new cluster, which has new credentials. Renew the webhook secrets."
-- **Expected:** operators are posted their alerts under the new secrets.
-- **Got:** nothing is posted. `webhooks add` prints a new secret and no warning, and `status` passes with no alarm.
-  `webhooks resume` then posts every held alert, so none is lost.
-- **Cause:** a restored cluster holds its webhooks until `webhooks resume`. `restore` and the administration page say so,
-  but this row of the runbook does not. Nor does it say that feeders and operators need the new addresses and `tls/ca.pem`.
-- **Script:** `tests/finds/admin/leak-cure-holds-webhooks.py`
+**How it showed.** After the restore and new secrets, nothing was posted, and `status` passed. Nothing was lost.
+
+**Cause.** A restored cluster holds its webhooks until `webhooks resume`, so that it can be tried beside the live one. `restore` says so, but that row did not.
+
+**Fix.** The row names the command, and the new certificate and addresses. We kept `status` quiet about it, since a trial restore is healthy.
+
+**Test.** tests/cluster/test_runbook.py.

@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from skywatch.cluster.config import Role, load_config
+from skywatch.cluster.config import CONFIG_FILE, LOCK_FILE, Role, load_config
 from skywatch.cluster.supervision.control import ask
 from tests.support.cluster import (
     Cluster,
@@ -185,3 +185,12 @@ def test_status_of_a_folder_with_no_cluster_is_still_json(tmp_path):
     done = skywatch("status", "--json", "--dir", tmp_path, check=False)
     assert done.returncode == 1
     assert '"nodes":[]' in done.stdout
+
+
+def test_a_command_for_a_stopped_copy_does_not_change_the_original(cluster, tmp_path):
+    (tmp_path / "run").mkdir()
+    for name in (CONFIG_FILE, LOCK_FILE):
+        shutil.copy(cluster.folder / name, tmp_path / name)
+    refused = skywatch("retention", "--days", 1, "--dir", tmp_path, check=False)
+    assert refused.returncode and "a copy of it runs" in refused.stderr
+    assert "Everything is kept" in cluster.run("retention").stdout

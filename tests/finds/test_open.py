@@ -16,11 +16,8 @@ OPEN = """
 backlog-fills-wrong-gap
 cells-learn-one-offset
 clockless-false-clean
-copy-exports-the-original
 first-repeat-two-seqs
 flicker-hides-jump
-full-disk-reshard-stops-verdicts
-leak-cure-holds-webhooks
 repeated-glitch-convicted
 second-lap-unjudged
 slow-feed-second-seq

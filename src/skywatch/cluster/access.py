@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import fcntl
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Final, Self
 
 from msgspec.structs import replace
@@ -11,7 +13,7 @@ from msgspec.structs import replace
 from skywatch.base.errors import SkywatchError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import logs
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import LOCK_FILE, Config, Role
 from skywatch.cluster.registry import FORMAT, Change, Proposal, Registry
 from skywatch.storage.log import Conflict, Entry, Ledger, Store
 from skywatch.storage.log.access import Access, Server
@@ -99,6 +101,8 @@ async def connect(config: Config) -> AsyncIterator[tuple[Store, StoredRegistry]]
         async with majority_answers(config):
             registry = await StoredRegistry.open(store)
             await registry.refresh()
+        if config.machine is None and _is_stopped(config.folder):
+            raise SkywatchError(f"{config.folder} is stopped, and a copy of it runs on its ports")
         try:  # a change that came before the first entry would displace it, or a restored backup
             async with asyncio.timeout(COMMAND_WAIT_S):
                 await registry.read_through(1)
@@ -110,6 +114,13 @@ async def connect(config: Config) -> AsyncIterator[tuple[Store, StoredRegistry]]
             return
     async with connect(newest) as connected:
         yield connected
+
+
+def _is_stopped(folder: Path) -> bool:
+    with contextlib.suppress(OSError), (folder / LOCK_FILE).open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        return True
+    return False
 
 
 def config_now(config: Config, registry: Registry) -> Config:

@@ -18,6 +18,7 @@ from skywatch.base.private import write_private
 
 SEED_MODEL: Final = Path("model", "model.zst")
 CONFIG_FILE: Final = "cluster.json"
+LOCK_FILE: Final = "run/lock"  # held by whatever runs the folder's nodes
 LOOPBACK: Final = "127.0.0.1"
 _TICKS_S: Final = ((16, 0.2), (200, 0.4), (math.inf, 0.6))
 

@@ -6,6 +6,7 @@ import fcntl
 import resource
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -14,7 +15,7 @@ import structlog
 from skywatch.base.errors import SkywatchError
 from skywatch.base.signals import run_until_signalled
 from skywatch.cluster.clock import uptime
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import LOCK_FILE, Config, Role
 from skywatch.cluster.planning.ports import is_free
 from skywatch.cluster.registry import Proposal
 from skywatch.cluster.right_of_way import RightOfWay
@@ -40,7 +41,7 @@ def claim(folder: Path) -> Iterator[None]:
     """Be the only supervisor of a folder."""
     for each in (folder, folder / "run", folder / "logs"):
         each.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with (folder / "run" / "lock").open("a") as lock:
+    with (folder / LOCK_FILE).open("a") as lock:
 
         def locked() -> bool:
             with contextlib.suppress(BlockingIOError):
@@ -66,10 +67,17 @@ def run_host(config: Config, proposal: Proposal, *, restart: bool) -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     ports = [port for node in config.local_nodes for port in node.ports.values()]
-    for port in (config.own_machine.port, *ports):
-        complaint = f"cannot listen on port {port} of {config.listen}, which this cluster uses"
-        _insist(lambda port=port: is_free(config.listen, port), complaint)  # type: ignore[misc]
+    require_free(config, [config.own_machine.port, *ports])
     run_until_signalled(_host(config, proposal, restart))
+
+
+def require_free(config: Config, ports: list[int]) -> None:
+    for port in ports:
+        complaint = (
+            f"cannot listen on port {port} of {config.listen}, which this cluster uses: "
+            "another program has it, perhaps a copy of this folder"
+        )
+        _insist(partial(is_free, config.listen, port), complaint)
 
 
 async def _host(config: Config, proposal: Proposal, restart: bool) -> None:

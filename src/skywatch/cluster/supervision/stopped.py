@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.access import StoredRegistry, connect
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import LOCK_FILE, Config, Role
+from skywatch.cluster.supervision.host import require_free
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.storage.log import Store
 
@@ -55,7 +56,9 @@ async def _storage_running(config: Config) -> AsyncIterator[None]:
             turn = stack.enter_context(contextlib.ExitStack())
             while not _lock(config.folder / "run" / "readers", turn):
                 await asyncio.sleep(_LOOK_S / 10)
-            if _lock(config.folder / "run" / "lock", turn):
+            if _lock(config.folder / LOCK_FILE, turn):
+                storage = config.layout.with_role(Role.STORAGE)
+                require_free(config, [port for node in storage for port in node.ports.values()])
                 supervisor = Supervisor(config, restart=True)
                 stack.push_async_callback(supervisor.stop)
                 supervisor.start_role(Role.STORAGE)
