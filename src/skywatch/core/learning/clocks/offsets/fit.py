@@ -124,7 +124,7 @@ def honest_few(traffic: Traffic) -> Offsets | None:
     found, count = traffic.differences, len(traffic.addresses)
     fits, kept = _is_excused(found), np.ones(count, bool)
     for _ in range(_SIFTINGS):
-        among = kept[found.aircraft].all(axis=1)
+        among = kept[found.aircraft[:, 0]] & kept[found.aircraft[:, 1]]
         rest = traffic._replace(differences=found.only(among))
         if not is_enough(rest):
             break
