@@ -523,7 +523,10 @@ stricter than before, and so are the clients' 1.5 s and the removal's schedule. 
 | A promise that a schedule does not try | It was skipped even if it broke. | It fails. |
 | Four tests in test_evidence.py that nothing is clean | Since 2818764 their untaught crowd is never clean, so that part could not fail. | They run with both crowds. |
 | Liars and wrong sites, in test_calibrator.py | It asked for 90% clean from 40 s to 120 s. 2818764 made that 77%, and the test now looks from 120 s to 240 s, which gives 95%. | Left, as that fix's cost. |
+| The order of a long entry, in test_repeats.py | 66ed90d replaced equal verdicts by no verdict too many. The first test still passed. | Both run. |
 | A removed machine's name | A test with a mocked sleep replaced a real cluster. It shows neither that `machines add` waits nor that the wait is enough. | Left. |
+
+The deleted scripts for blurred towns and for a delay that was not shown pass on the fixed code.
 
 A first version of the gate's rule for each Raft group passed its three-machine model, and deadlocked in a sixth or more of random
 restarts of four or five machines. It also kept its targets when a peer came back on an old disk, as the rule before it had.

@@ -234,3 +234,20 @@ def test_a_first_repeat_whose_copies_come_out_of_order_gets_two_verdicts():
         stage.send(t, cruise(10), cruise(t), [receiver], late_s=late_s)
     stage.hold_back(1, 11.86)
     assert judged(stage.run())[stage.frames[-1]] == 2
+
+
+def test_a_long_entry_that_lists_its_copies_by_receiver_is_judged_as_they_came():
+    stage = Stage().fly(0, 10)
+    stage.model.clocks["island"] = 0
+    for t, by in (10, [1, 2]), (10.55, [0, 1, 2]):
+        stage.send(t, cruise(10), cruise(t), by, odd=0)
+    prompt = [(now, batch) for now, batch in stage.batches() if now < T0 + 10]
+    entry = joined(batch for now, batch in stage.batches() if now >= T0 + 10)
+
+    def judge(order):
+        entry.receptions.sort(order=order)
+        engine, ticks = Engine(), [*prompt, (T0 + 12, entry), (T0 + 20, joined([]))]
+        outcomes = [engine.tick(batch, stage.model, now, now)[0] for now, batch in ticks]
+        return first(verdict_table(*outcomes).to_pylist(), 10)
+
+    assert judge(["receiver", "id"]) == judge("id") and len(judge("id")) == 2
