@@ -223,3 +223,11 @@ def test_a_server_that_nobody_waits_for_stays_at_the_gate():
 @pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
 def test_a_server_that_restarts_while_another_is_down_needs_no_administrator():
     assert obstacle(reports("b", "c", {"x": "abc"})) is None
+
+
+@pytest.mark.xfail(reason="moved-replica-lets-old-disk-in", strict=True)
+def test_a_replica_that_has_moved_away_lets_no_old_disk_in():
+    """d died before it dropped its files. So b, on an old disk, and c are a majority."""
+    ends = {"a": 20, "b": 12, "c": 10, "d": 5}
+    seen = {m: report(m == "c", {"x": Position(1, end)}) for m, end in ends.items()}
+    assert Admission("b").turn(seen).withheld == {"x"}
