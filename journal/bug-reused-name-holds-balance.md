@@ -1,6 +1,6 @@
-# A machine added under a removed machine's name was no storage member for five minutes
+# A machine added under a removed machine's name is no storage member for five minutes
 
-Found by an independent test of the administrator's commands. After `machines remove m4` and `machines add m4=ADDRESS`, `status` passed, and `balance` stayed at its
+Open in part: the wait is now explained, but it remains. Found by an independent test of the administrator's commands. After `machines remove m4` and `machines add m4=ADDRESS`, `status` passed, and `balance` stayed at its
 first "Moving ..." until 312 s after the removal. JetStream knows a server by a hash of its name, and refuses a removed one for five minutes.
 
 | option | outcome |
@@ -10,6 +10,6 @@ first "Moving ..." until 312 s after the removal. JetStream knows a server by a 
 | Refuse the name | A script that removes and adds would stop working. |
 | **`machines add` waits, and says why** | Kept. The registry records when each machine was removed. |
 
-The script that found it gave `add` three minutes, so it was replaced. A removal by an earlier release is not recorded, and the two commands' machines must agree on the time.
+The script that found it gives `add` three minutes, so it still fails. With 400 s for `add`, it passed in one run: `balance` then moved replicas at once. A removal by an earlier release is not recorded, and the two commands' machines must agree on the time.
 
-Test: tests/cluster/test_names.py.
+Test: tests/cluster/test_names.py. For what is left, the script `tests/finds/admin/reused-name-holds-balance.py`.

@@ -19,6 +19,7 @@ clockless-false-clean
 first-repeat-two-seqs
 flicker-hides-jump
 repeated-glitch-convicted
+reused-name-holds-balance
 second-lap-unjudged
 slow-feed-second-seq
 spoofs-missed
