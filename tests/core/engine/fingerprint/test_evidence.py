@@ -14,6 +14,7 @@ from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
 from skywatch.testbed.simulator.squitter import position_body
 from tests.core.engine.stage import HEAD, HEIGHT_M, T0, Stage, cruise, first, kinds, near
+from tests.core.engine.test_far_places import inside_radius
 from tests.finds.verdicts import harness as h
 
 GRID = [
@@ -379,3 +380,28 @@ def test_light_aircraft_with_weak_transmitters_get_no_incident():
     ):
         sky.add_flight(h.straight(east, north, heading, 60, 100), alt_m=alt_m, power_db=-15)
     assert not h.score(sky).alerts
+
+
+def test_a_false_low_altitude_does_not_misplace_the_aircraft():
+    sky = h.Sky(1, 160)
+    sky.add_receivers(25, 250)
+    sky.remove_clocks()
+    sky.add_traffic(40, 250)
+    victims = sky.add_traffic(15, 180, start=80, alt_error_m=lambda _: -6500)
+    for victim in victims:
+        victim.claim = h.shifted(victim.course, h.step(200, 0))
+    inside = inside_radius(h.score(sky).of(*victims))
+    assert len(inside) > 500 and np.mean(inside) >= 0.95
+
+
+def test_a_fast_drag_off_among_few_receivers_is_not_clean_100_km_out():
+    sky = h.Sky(1, 600)
+    sky.add_receivers(14, 400)
+    sky.remove_clocks()
+    sky.add_traffic(30, 380)
+    victims = sky.add_traffic(40, 300)
+    for victim, turn in zip(victims, sky.random.uniform(0, math.tau, 40), strict=True):
+        way = np.array([[math.cos(turn)], [math.sin(turn)]])
+        victim.claim = h.shifted(victim.course, lambda t, w=way: 0.3 * np.maximum(t - 150, 0) * w)
+    clean = h.clean(h.score(sky).of(*victims))
+    assert len(clean) > 5000 and all(row["sent"].error_km < 100 for row in clean)

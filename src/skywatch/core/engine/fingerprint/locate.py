@@ -13,6 +13,8 @@ from skywatch.core.engine.fingerprint.panel import Scratch
 _SIDE: Final = 5
 _STEPS_KM: Final = (110.0, 50.0, 20.0)
 _RADIUS_IN_SPREADS: Final = 2.4  # 1.7 if the model had no errors of its own
+_LOW_KM, _CRUISE_KM = 7.0, 10.0
+_FALSE_HEIGHT: Final = 4.0  # nats
 _TEMPER: Final = 0.8
 """Receivers' errors are not quite independent, so their product overstates what is known."""
 
@@ -30,8 +32,21 @@ def put(place: Record, origin: Point, east_km: float, north_km: float) -> None:
 def locate(
     scratch: Scratch, hearers: int, size: int, near: Point, height_km: float, crowd: Crowd
 ) -> tuple[Point, float]:
-    """The mean of the likely places on ever finer grids, and a 95% radius in kilometres."""
-    places, spread_km = scratch.places[: _SIDE * _SIDE], 0.0
+    """The likely place, and a 95% radius in kilometres. A low height may be false too."""
+    place, radius_km, best = _search(scratch, hearers, size, near, height_km, crowd)
+    if height_km < _LOW_KM:
+        high, high_radius_km, high_best = _search(scratch, hearers, size, near, _CRUISE_KM, crowd)
+        if high_best > best + _FALSE_HEIGHT:
+            return high, high_radius_km
+    return place, radius_km
+
+
+@inner
+def _search(
+    scratch: Scratch, hearers: int, size: int, near: Point, height_km: float, crowd: Crowd
+) -> tuple[Point, float, float]:
+    """The mean of the likely places on ever finer grids, its radius, and the best fit."""
+    places, spread_km, best = scratch.places[: _SIDE * _SIDE], 0.0, -math.inf
     for finest_km in _STEPS_KM:
         step_km = max(finest_km, 0.9 * spread_km)
         for index in range(len(places)):
@@ -52,4 +67,4 @@ def locate(
         spread_km = step_km * math.sqrt(max(squares / mass - east * east - north * north, 0) + 0.3)
         put(places[0], near, east * step_km, north * step_km)
         near = places[0].x, places[0].y, places[0].z
-    return near, _RADIUS_IN_SPREADS * spread_km
+    return near, _RADIUS_IN_SPREADS * spread_km, best

@@ -54,7 +54,7 @@ _LEAD, _LEAD_PER_WEIGHT = 1.0, 1.75
 
 The model's own errors last too, so a slight lead does not become a large one by lasting.
 """
-_RECENT_MIDDLE, _RECENT_DRAGGED, _RECENT_INNER = 1.5, 1.0, 3.0
+_RECENT_LEAD, _RECENT_DRAGGED, _RECENT_INNER = 2.0, 1.0, 3.0
 _LUCKIEST_TALLY: Final = 6.0
 _RECENT_INNER_REFUTES: Final = -1.0
 _OUTER_EXTRA: Final = 7.0
@@ -238,8 +238,8 @@ def ruled_out_km(rivals: Record) -> float:
         return math.inf
     inner, lately = _margin_over(rivals.ratio, _INNER), _margin_over(rivals.recent, _INNER)
     refuted = lately < _RECENT_INNER_REFUTES
-    slight = _least_lead(rivals) < _LEAD + _LEAD_PER_WEIGHT * rivals.weight
-    if slight or refuted or _margin_over(rivals.recent, _MIDDLE) < _RECENT_MIDDLE:
+    slight = _least_lead(rivals.ratio) < _LEAD + _LEAD_PER_WEIGHT * rivals.weight
+    if slight or refuted or _least_lead(rivals.recent) < _RECENT_LEAD:
         return math.inf
     finer = inner > _INNER_MARGIN and not _jump_km(rivals)
     if not finer or lately < _RECENT_DRAGGED:
@@ -248,11 +248,11 @@ def ruled_out_km(rivals: Record) -> float:
 
 
 @inner
-def _least_lead(rivals: Record) -> float:
+def _least_lead(ratios: Array) -> float:
     """Of the claim over any one place that is 100 km or more away."""
-    best = float(rivals.ratio[_MIRRORED])
+    best = float(ratios[_MIRRORED])
     for index in range(_RING_STARTS[_MIDDLE], _RING_STARTS[_OUTER + 1]):
-        best = max(best, float(rivals.ratio[index]))
+        best = max(best, float(ratios[index]))
     return -best
 
 
