@@ -200,3 +200,30 @@ def test_the_last_false_place_is_not_given_as_the_true_one():
     placed = [v for v in stage.run() if v["true_lat"] is not None]
     assert any(v["time"] > T0 + 25 for v in placed)
     assert all(holds_truth(SimpleNamespace(**v)) for v in placed)
+
+
+def test_without_clocks_a_jump_is_alerted_though_its_altitude_jumps_too():
+    stage = Stage().fly(0, 20, clocked=False)
+    stage.fly(20, 30, partial(cruise, north_km=30), alt_m=3000, clocked=False).run()
+    assert [change.issued - T0 < 24 for change in opened(stage)] == [True]
+
+
+@pytest.mark.xfail(reason="spoof-end-opens-incident", strict=True)
+def test_without_clocks_the_end_of_an_unseen_spoof_makes_no_true_message_suspect():
+    stage = Stage().fly(0, 20, partial(cruise, north_km=10), clocked=False)
+    assert "suspect" not in kinds(stage.fly(20, 40, clocked=False).run(), 20)
+
+
+def test_a_thinly_heard_twin_that_misses_some_beats_has_not_jumped_to_the_other():
+    stage, other = Stage(), passing_by(40, 30)
+    for k, t in enumerate(np.arange(0, 40, 0.5)):
+        if not 20 < t < 24:
+            stage.send(t, cruise(t), cruise(t), [0] if k % 3 == 0 else [0, 1], clocked=False)
+    stage.fly(20.25, 40, other, other, range(2, 8), clocked=False).run()
+    assert not stage.incidents
+
+
+def test_a_jump_beyond_what_the_type_code_has_always_declared_is_alerted():
+    stage = Stage().fly(0, 20, type_code=18)
+    stage.fly(20, 40, partial(cruise, north_km=13), type_code=18).run()
+    assert [change.issued - T0 < 25 for change in opened(stage)] == [True]

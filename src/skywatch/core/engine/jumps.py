@@ -44,7 +44,9 @@ FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
 _NOT_AGAINST = -2.0
 
 _PLAIN_LEAP_M = 1300.0
-_BEHIND = 4  # more messages, in which a backlog would give itself away
+_SEAMLESS_S = 1.3  # two messages, since a track begins with a pair
+_THINLY_HEARD, _WELL_HEARD = 0.5, 0.8
+_PATIENCE = 4  # more messages, in which a backlog or a thinly heard twin would give itself away
 
 
 @inner
@@ -83,7 +85,7 @@ def test(
         return Reason.NONE.value, False
     far = motion.miss_m(old.motion, anchor, newest.claim.time) > 1e3 * LONG_JUMP_KM
     comparable = decoded and is_confirmed(near) and (far or near.leap_m > _PLAIN_LEAP_M)
-    timed = compared = 0
+    timed = compared = kept = 0
     total_chi2 = total_llr = 0.0
     rivals.begin(work.debts)
     for place in range(count):
@@ -100,8 +102,9 @@ def test(
         # Frames from a backlog can pair with others sent long after, and decode a zone away.
         if comparable and witnesses >= 2 and not sky.copies[message.copies].flags & BACKLOG:
             heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
-            total_llr += compare(heard, here, there, 1e-3 * near.alt_m, tick.crowd, tick.scratch)
-            compared += 1
+            height_km = 1e-3 * max(near.alt_m, old.alt_m)  # a lower one may be false too
+            total_llr += compare(heard, here, there, height_km, tick.crowd, tick.scratch)
+            compared, kept = compared + 1, kept | _kept_hearers(old, heard)
     reason = Reason.NONE.value
     if decoded and total_chi2 < -_TOTAL_CHI2:  # a spoof has ended, whoever fails to time it later
         near.leap_m = 0.0
@@ -110,8 +113,10 @@ def test(
     elif compared and total_chi2 > -_MESSAGE_CHI2 and kinematics.is_steady(old, OUTLAST_GLITCH):
         if far and compared >= 2 and total_llr > CONVINCING * compared:
             reason = Reason.JUMP_FINGERPRINT.value
-        elif _is_one_flight(sky.aircraft[slot], old, near, newest):
-            unbroken = near.began - old.motion.time < _TESTED_S or standing.is_crawling(near)
+        elif _is_one_flight(sky.aircraft[slot], old, near, newest, kept):
+            missed = old.well_heard > _WELL_HEARD or _are_two(kept)  # or it may just be unheard
+            soon = near.began - old.motion.time < _TESTED_S
+            unbroken = (missed and soon) or standing.is_crawling(near)
             if total_llr > (_NOT_AGAINST if unbroken else FAVOURED) * compared:
                 reason = Reason.JUMP.value
     return reason, True
@@ -172,20 +177,38 @@ def _is_on_third_track(message: Record, old: Record, new: Record) -> bool:
 
 
 @inner
-def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record) -> bool:
+def _kept_hearers(old: Record, copies: Array) -> int:
+    """A bit for each of the old track's three latest hearers that has one of these copies."""
+    kept = 0
+    for seat, receiver in enumerate(old.crowd.receivers):
+        for copy in copies:
+            kept |= (copy.receiver == receiver and old.crowd.times[seat] > 0) << seat
+    return kept
+
+
+@inner
+def _are_two(bits: int) -> bool:
+    return bits & (bits - 1) != 0
+
+
+@inner
+def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record, kept: int) -> bool:
     """Whether an impossible jump took one aircraft from a believable track to this one.
 
-    Otherwise it may be another aircraft with the address, or a spoof that has just ended.
+    Otherwise it may be another aircraft with the address, or a spoof that has just ended. Another
+    would be at its own height, and would not begin on the very beat at which the first fell silent.
     """
     gap_s = new.began - old.motion.time
     if new.leap_m < _PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
         return False
-    paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * kinematics.is_behind(old, new)
+    may_return = kinematics.is_behind(old, new) or old.well_heard < _THINLY_HEARD
+    paced = (1 if message.clocked else OUTLAST_GLITCH) + _PATIENCE * may_return
     if not kinematics.is_steady(new, paced):
         return False
     level = kinematics.is_level(new.alt_m - old.alt_m, new.motion.time - old.motion.time)
+    seamless = _are_two(kept) and old.well_heard > _WELL_HEARD and gap_s < _SEAMLESS_S
     doubted = aircraft.incident.began or old.leap_m or standing.is_questioned(old, old.motion.time)
-    return bool(level and (old.clean_since or not doubted))
+    return bool((level or seamless) and (old.clean_since or not doubted))
 
 
 @inner
