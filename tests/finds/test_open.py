@@ -18,6 +18,7 @@ cells-learn-one-offset
 clockless-false-clean
 first-repeat-two-seqs
 flicker-hides-jump
+looping-spoof-unjudged
 repeated-glitch-convicted
 reused-name-holds-balance
 second-lap-unjudged
