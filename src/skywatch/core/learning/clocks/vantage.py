@@ -45,7 +45,7 @@ _MISFIT_GAIN: Final = 2.0
 _WORST_MISFIT: Final = 4.0  # times the mean variance, so that a few spoofed aircraft count little
 _MOST_HIDDEN_M: Final = 1e6
 _LEAST_NOISE_M: Final = 50.0
-_INHERITED, _FEW_WAYS = 0.7, 4.0
+_INHERITED, _FEW_WAYS = 0.7, 4.0  # few samples have over six copies
 
 
 @inner
@@ -91,7 +91,7 @@ def inherited(vantage: Record) -> float:
 
     Their errors cancel only if they stand in more directions than it takes to place an aircraft.
     """
-    return float(_INHERITED * _FEW_WAYS / max(vantage.ways, _FEW_WAYS))
+    return float(_INHERITED * (_FEW_WAYS / max(vantage.ways, _FEW_WAYS)) ** 2)
 
 
 @inner
