@@ -134,9 +134,10 @@ def test_input_that_is_owed_again_after_a_stop_of_over_ten_minutes_gets_no_secon
     )
 
 
-def test_an_engine_that_takes_up_anothers_ticks_reports_no_loss_sooner_and_all_in_12_s():
+@pytest.mark.parametrize("late_s", [0.3, 1.9])
+def test_an_engine_that_takes_up_anothers_ticks_reports_no_loss_sooner_and_all_in_12_s(late_s):
     engine = Engine()
-    stage = Stage().fly(0, 5, late_s=0.3)
+    stage = Stage().fly(0, 5, late_s=late_s)
     ledger, before = engine.snapshot().ledger, run(engine, stage, 0, 8)
     for outcome in before:
         ledger = ledger_after(ledger, outcome)
@@ -145,7 +146,9 @@ def test_an_engine_that_takes_up_anothers_ticks_reports_no_loss_sooner_and_all_i
         ticks = T0 + np.arange(8, 18, 0.01)
         return [now for now in ticks if len(engine.tick(joined([]), stage.model, now, now)[0].lost)]
 
-    (due,), (told,) = lost_at(engine), lost_at(Engine.from_ledger(ledger, before))
+    successor = Engine.from_ledger(ledger, before)
+    successor.tick(joined(batch for _, batch in stage.batches()), stage.model, T0 + 8, T0 + 8)
+    (due,), (told,) = lost_at(engine), lost_at(successor)
     assert due <= told < due + 2
 
 

@@ -133,6 +133,9 @@ def note_last_copies(aircraft: Record, message: Record, copies: Array) -> None:
 @inner
 def note_further_copy(aircraft: Record, reception: Record) -> None:
     """Of the last numbered message, which is closed. What follows it in its stream came later."""
+    if not aircraft.last_count:  # another engine judged it, and this is its first copy once more
+        seen = min(reception.server_time, aircraft.last_issued)
+        aircraft.last_heard = max(aircraft.last_heard, seen)
     copy = aircraft.last_copies[min(aircraft.last_count, len(aircraft.last_copies) - 1)]
     aircraft.last_count = min(aircraft.last_count + 1, len(aircraft.last_copies))
     copy.id, copy.receiver, copy.connection = reception.id, reception.receiver, reception.connection

@@ -11,7 +11,8 @@ from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.state import NONE, Sky
 
 # A verdict does not say when its message was first seen: after its time, and before it was issued.
-# Silence counts from the later end, as far as still lets `lost` come within 12 s.
+# Silence counts from the later end, as far as still lets `lost` come within 12 s. If it was seen
+# later still, the input that is given again shows that.
 _HEARD_WITHIN_S = 1.5
 
 

@@ -42,7 +42,7 @@ from skywatch.storage.log import Fenced, Log, Store
 from skywatch.storage.log.search import bisect_log
 
 _RIVALS_PAUSE_S: Final = 0.5
-_UNJUDGED_S: Final = 8.0  # longer than any release's engine keeps a message waiting
+_UNJUDGED_S: Final = 11.0  # longer than any engine keeps a message waiting, or an aircraft unlost
 _TICKS_AT_ONCE: Final = 300
 
 
