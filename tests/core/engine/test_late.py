@@ -212,7 +212,6 @@ def test_a_jump_whose_late_verdicts_all_precede_its_third_spool_opens_an_inciden
     assert len(first(verdicts)) + len(late(verdicts)) == len(set(stage.frames))
 
 
-@pytest.mark.xfail(reason="late-though-newest", strict=True)
 def test_a_lone_message_that_steps_back_is_not_late_while_no_later_one_has_a_seq():
     stage = Stage().fly(0, 10)
     stage.send(10, cruise(9), cruise(10), [3], clocked=False, alt_m=10_020)

@@ -346,9 +346,10 @@ def test_an_undated_copy_from_before_what_history_keeps_takes_no_second_seq():
     assert bodies(undated(stage, np.arange(0, 80, 0.5), 720, [0], connection=1).run()) == sent
 
 
-@pytest.mark.xfail(reason="two-transmitters-out-of-order", strict=True)
-def test_two_transmitters_in_formation_keep_their_order_with_no_counters():
+@pytest.mark.parametrize("spread_s", [0.02, np.inf], ids=["known delays", "unknown"])
+def test_two_transmitters_in_formation_keep_their_order_with_no_counters(spread_s):
     stage = Stage().fly(0, 10, by=range(2), clocked=False)
+    stage.model.radios["delay_spread_s"] = spread_s
     stage.send(10, cruise(10), cruise(10), [2], clocked=False)
     stage.send(10.15, cruise(9.6), cruise(9.6), [3], clocked=False)
     numbered = bodies(stage.run())

@@ -17,6 +17,7 @@ import math
 from typing import Final
 
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import UNKNOWN_SPREAD_S
 from skywatch.core.engine.dating import LONGEST_BATCH_S
 from skywatch.core.engine.identity import timings
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
@@ -84,8 +85,10 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
     borne_out = message.corroborated and other.corroborated
     telling = borne_out or (message.steady and other.steady) or spread_s >= UNKNOWN_AGE_S
     far = abs(placed_s) > (_FAR_S if telling else _LATENCY_S)
-    if message.clocked and other.clocked:  # two transmitters in formation share one track
+    if spread_s < UNKNOWN_AGE_S:  # two transmitters in formation share one track
+        learned = max(message.spread_s, other.spread_s) < UNKNOWN_SPREAD_S
         far &= abs(placed_s - apart_s) < noise_s
+        far &= learned or borne_out or abs(placed_s) > _LATENCY_S
     timed = borne_out and (by_clocks or (message.clocked and other.clocked and by_time))
     return _sign(signs, 0.0) if abs(signs) > 1 or (by_place and far) or timed else 0
 
@@ -121,6 +124,13 @@ def is_passed(aircraft: Record, message: Record, copies: Array) -> bool:
         return bool(message.claim.time + TOGETHER_S < aircraft.latest_seen or apart_s < -_TWIN_S)
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return bool(apart_s < -max(_TWIN_S, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer))
+
+
+@inner
+def may_step_back(aircraft: Record, message: Record) -> bool:
+    """Whether only its place, by no more than an honest error, says that it has been passed."""
+    later = message.claim.time > aircraft.last_time + _TWIN_S and message.spread_s < UNKNOWN_AGE_S
+    return bool(later and message.lead_s > -_LATENCY_S)
 
 
 @inner

@@ -13,7 +13,7 @@ import math
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import ordering, outvoting, precedence
-from skywatch.core.engine.context import Work
+from skywatch.core.engine.context import UNKNOWN_SPREAD_S, Work
 from skywatch.core.engine.history import chains, hindsight
 from skywatch.core.engine.position import tracks as tracking
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Role, Sky
@@ -85,7 +85,9 @@ def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) 
     if message.fitted != aircraft.last_seq + 1:
         tracking.fit(tracks, message)
         message.fitted = aircraft.last_seq + 1
-    if message.repeat or _is_doubled(tracks, message):  # its position then says nothing of when
+    # With no feed's delay known, a message from behind is the only sign of a second transmitter.
+    unsure = aircraft.late_verdicts and UNKNOWN_SPREAD_S <= message.spread_s < UNKNOWN_AGE_S
+    if message.repeat or unsure or _is_doubled(tracks, message):  # its place says nothing of when
         message.lead_s, message.steady = math.nan, False
     if _is_forgotten(aircraft, message, now) or _is_passed(sky, aircraft, message, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
@@ -123,8 +125,14 @@ def _is_forgotten(aircraft: Record, message: Record, now: float) -> bool:
 @inner
 def _is_passed(sky: Sky, aircraft: Record, message: Record, work: Work) -> bool:
     """With no counter to date it, a message off the track may be from before a turn or a jump."""
-    if message.overtaken or precedence.is_passed(aircraft, message, sky.copies):
+    if message.overtaken:
         return True
+    if precedence.is_passed(aircraft, message, sky.copies):
+        if not precedence.may_step_back(aircraft, message):
+            return True
+        return hindsight.find_gap(
+            sky.pages, aircraft, message, work
+        ).on_path  # there is room for it
     if message.clocked or message.spread_s >= UNKNOWN_AGE_S or not math.isnan(message.lead_s):
         return False
     heard = message.claim.time - aircraft.last_time < SETTLE_S

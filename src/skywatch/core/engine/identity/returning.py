@@ -27,6 +27,7 @@ BEHIND, UNTOLD, AGAIN = range(-1, 2)
 _IN_STEP_S: Final = 1.0
 _SILENCE_S: Final = 10.0
 _AT_ONCE_S: Final = 0.3  # less than any interval between one transponder's messages
+_DISORDER_S: Final = 1.5  # of a feed that delays each copy separately
 _FAST_M_S: Final = 300.0
 
 
@@ -50,7 +51,7 @@ def weigh(
     silent = latest + SETTLE_S > aircraft.last_time and sent > aircraft.last_time + _SILENCE_S
     if silent and reception.flags & (CLOCKED | BACKLOG | YOUNG | HEARSAY) == CLOCKED:
         return AGAIN
-    return AGAIN if _has_kept_up(aircraft, sky, arrival, latest) else UNTOLD
+    return AGAIN if _has_kept_up(aircraft, sky, arrival, latest + _DISORDER_S) else UNTOLD
 
 
 @inner
@@ -121,10 +122,10 @@ def _step(copies: Array, reception: Record, clocks: Array) -> int:
         counted_s = reading_s - copy.reading_s if own else math.nan
         if not own and reception.flags & copy.flags & CLOCKED:
             counted_s = timings.counted_s(copy, reception.receiver, reading_s, clocks)
-        if abs(counted_s - (reception.server_time - reception.lag_s - copy.heard)) < _IN_STEP_S:
-            return AGAIN
         if own and -_SILENCE_S < counted_s < SAME_S:
-            step = BEHIND
+            return BEHIND
+        if abs(counted_s - (reception.server_time - reception.lag_s - copy.heard)) < _IN_STEP_S:
+            step = AGAIN
     return step
 
 
