@@ -1,5 +1,6 @@
 """Messages and copies that come after their place in the order has been passed."""
 
+from dataclasses import replace
 from functools import partial
 from itertools import product
 
@@ -9,7 +10,10 @@ import pytest
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import id_of
 from skywatch.core.intake.records import BACKLOG, joined
+from skywatch.offline.pipeline import Pipeline
+from skywatch.testbed.simulator.scenario import SCENARIOS
 from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late
+from tests.core.engine.worlds import World
 
 ASIDE = partial(cruise, north_km=20)
 FAR = partial(cruise, north_km=900)
@@ -219,6 +223,14 @@ def test_a_lone_message_that_steps_back_is_not_late_while_no_later_one_has_a_seq
 
 
 @pytest.mark.xfail(reason="separate-delays-are-late", strict=True)
+def test_a_new_well_heard_crowd_whose_copies_are_delayed_separately_numbers_all_but_1_in_1000():
+    sizes = {"receivers": 30, "aircraft": 60, "duration_s": 40, "other_frames": 1}
+    world = World(replace(SCENARIOS["honest"], **sizes))
+    world.frames["server_time"] += np.random.default_rng(0).uniform(0, 1.2, len(world.frames))
+    outcomes = map(Pipeline(world.model).judge, world.take_in(world.frames), world.times)
+    assert np.concatenate([outcome.verdicts["late"] for outcome in outcomes]).mean() <= 0.001
+
+
 def test_few_messages_are_late_when_each_copy_is_delayed_separately():
     stage, rng = Stage(), np.random.default_rng(0)
     stage.model.radios[["delay_s", "delay_spread_s"]] = 0.75, 0.43
