@@ -13,18 +13,13 @@ from pathlib import Path
 import pytest
 
 OPEN = """
-backlog-fills-wrong-gap
 cells-learn-one-offset
 clockless-false-clean
-first-repeat-two-seqs
 flicker-hides-jump
 looping-spoof-unjudged
 repeated-glitch-convicted
 reused-name-holds-balance
-second-lap-unjudged
-slow-feed-second-seq
 spoofs-missed
-stuck-counter-export-drops
 true-position-is-last-hop
 two-feeders-hide-spoof
 upgrade-leaves-incident-open

@@ -45,8 +45,15 @@ def test_equal_bytes_over_ten_minutes_apart_are_two_messages():
 @pytest.mark.parametrize("clocked", [True, False])
 @pytest.mark.parametrize(
     ("start_s", "slow", "spread_s"),
-    [(25, [7], np.inf), (0, [5, 6, 7], 0.02)],
-    ids=["one whose delay is unknown", "three that agree"],
+    [
+        pytest.param(25, [7], np.inf, id="one whose delay is unknown"),
+        pytest.param(0, [5, 6, 7], 0.02, id="three that agree"),
+        pytest.param(
+            *(25, [5, 6, 7], 0.02),
+            id="three that agree, and come only once the others have lost it",
+            marks=pytest.mark.xfail(reason="slow-feed-second-seq", strict=True),
+        ),
+    ],
 )
 def test_feeds_that_are_steadily_behind_give_no_second_verdict(start_s, slow, spread_s, clocked):
     stage = Stage().fly(0, 30, by=range(3), clocked=clocked)
