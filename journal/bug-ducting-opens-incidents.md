@@ -8,7 +8,7 @@ of misfit are nothing beside the tens of kilometres that the fingerprint's place
 [compares the two places](bug-twin-clocks-hide-spoof.md). There were none in 15 worlds, and the aircraft that falsely claimed the
 same place was alerted in each. We did not need to model the curve.
 
-With no clocks a duct still convicts. Six receivers that hear a claim 700 km away, and nothing that times it, are then all the
+With no clocks a duct [still convicts](bug-duct-without-clocks.md). Six receivers that hear a claim 700 km away, and nothing that times it, are then all the
 evidence that a real spoof would give. The false incidents under overload and at growth, which were never reproduced, were not looked into.
 
 Test: tests/core/engine/test_far_places.py.

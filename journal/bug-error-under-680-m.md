@@ -14,9 +14,23 @@ estimated anew for minutes, so it needs a margin. The ranges must now rule out t
 
 Those rows have a disc of 680 m. It still convicted one aircraft at 670 m, among clocks so good that the margin was 24 m; hence 700.
 
-**This is the dearest fix.** Drag-offs are timed from 750 m, and are now alerted some seconds later. In `jamming-drag`, 39% are alerted
-within 5 s against 67%, and 79% within 30 s against 83%. With no margin it is 63% and 82.5%. Waiving the margin for an error that is
-growing would win that back, but would convict a drift that stops at 650 m, so it was not built. Making up for the window's lag
-might win about half, and was not tried.
+**This was the dearest fix.** Drag-offs are timed from 750 m, and at 20 m/s each 20 m of margin is a second. So we looked for a better rule.
 
-Test: tests/core/engine/test_far_places.py.
+The margin had been counted twice: it was asked of each estimate with one receiver left out, and the least of ten has a margin already. It is now asked of all the
+receivers together, and each of the others need only be just beyond. A steady error is tested for minutes, and one that has grown over the last 10 s only a few times, so they have
+different margins. The last column is of drifts at 20 m/s that stop at 650 m, under 14 or 30 receivers with 50 to 250 ns of noise.
+
+| chi-square for a growing error; a steady one | `jamming-drag`, seeds 600 and 601: in 5 s; in 30 s | drifts convicted |
+| --- | --- | --- |
+| (4e097ac) | 82.2%; 90.8% | |
+| 2.5 for both, without any one receiver | 65.1%; 89.3% | 1 of 576 |
+| 2.5; 2.5 | 73.3%; 89.9% | 5 of 336 |
+| **2.5; 5** | 73.3%; 89.9% | 2 of 576 |
+| 1.5; 5 | 75.2%; 89.9% | 7 of 576 |
+| 0.7; 5, with a longer window | 77.2%; 90.1% | 17 of 576 |
+| 0.5; 4, grown over 20 s | 80.9%; 90.3% | 30 of 336 |
+
+That wins back half. The rest is the price of the limit itself: where the estimate is 100 m unsure, 650 m and 750 m cannot be told apart, and 4e097ac was quicker by convicting both.
+The limit is thus a matter of odds in its last 50 m.
+
+Tests: tests/core/engine/test_far_places.py.

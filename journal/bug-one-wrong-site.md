@@ -12,7 +12,7 @@ On a coast the receiver had been tried both north and south, but by different ne
 directions proved nothing. A pair's gap must now also exceed 3 km for each unit by which a line of sight has turned since it last
 agreed with the claim. A drag-off grows while they hardly turn, so it loses little. An aircraft that never agreed needs a gap of 6 km.
 
-A site 3 km out still convicted on one coast of six, and so did one 8 km out. Only giving up
+A site 3 km out [still convicted](bug-wrong-site-on-a-chain.md) on one coast of six, and so did one 8 km out. Only giving up
 [convictions by two clocks](bug-forgers-frame-aircraft.md) would end that.
 
 Tests: tests/core/engine/test_shared_errors.py.

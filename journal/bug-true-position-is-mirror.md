@@ -9,4 +9,6 @@ We first searched from the image of each fix, and widened the radius if that fit
 the image failed by chance was enough. The rule now rests on where the hearers stand, which does not flicker. Within 2 km of a line, or 30 times
 their noise, both the resolution and the true radius reach to the image. At 1.2 km, good clocks still gave 8 such clean messages.
 
+With the fix for [clocks that jump together](bug-clocks-jump-together.md), it took honest clean messages in `siege` from 32.7 to 30.7%. Alerts did not change.
+
 Test: tests/core/engine/test_far_places.py.

@@ -17,4 +17,4 @@ c50eb94 ran in turn, three times each. Two small changes to the engine came afte
 No run had a wrong answer. The runs last 130 s, so they miss the larger checkpoints of [registers](registers.md) after ten minutes.
 
 The real cost is in alerts: five attacks in 137 at 5 s, and three or four at 30 s. Offline, most of that is the margin that keeps
-an error under 680 m from being convicted: see [shared errors](shared-errors.md). No better rule has been found yet.
+an error under 680 m from being convicted: see [shared errors](shared-errors.md). A [better rule](bug-error-under-680-m.md) has since won back about half of that offline.

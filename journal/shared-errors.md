@@ -31,6 +31,16 @@ repeats its errors, and the neighbours' sites placed the aircraft.
 | **half** | 78.1%; 91.8% | 0 | 99% |
 | wholly | 76.7%; 89.9% | 0 | 99% |
 
+That variance has since given way to one that [follows how far fits have moved the district's sites](bug-blurred-towns-false-incidents.md). In `rounded`, fitted sites
+with many neighbours were a median of 85 m out, and were published as 200 m each way. So the part that a site keeps now falls with the number of directions in which hearers stand.
+
+| it falls as | `rounded`, seeds 600 and 601: in 5 s; in 30 s | worlds of blurred towns with a false incident |
+| --- | --- | --- |
+| (half, as above) | 77.7%; 91.6% | 14 of 120 |
+| that number | 79.9%; 92.8% | 0 of 100 |
+| **its square** | 81.5%; 93.5% | 0 of 120 |
+| its cube | 83.0%; 93.8% | 1 of 120 |
+
 **Decimals are not enough.** Sites blurred at random by the same 500 m gave 6 incidents in three worlds, against 5 before. The
 survey's double differences show that error without any clock, so a district now measures it. That first
 [took spoofing for wrong sites](bug-spoofed-start-hides-drag.md).

@@ -121,7 +121,11 @@ def test_a_town_does_not_put_a_distant_aircraft_at_its_own_edge():
     assert len(inside) > 500 and np.mean(inside) >= 0.95
 
 
-def test_clocks_acquit_an_aircraft_that_is_heard_through_a_duct(tmp_path):
+@pytest.mark.parametrize(
+    "clocked",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="duct-without-clocks", strict=True))],
+)
+def test_an_aircraft_that_is_heard_through_a_duct_is_not_convicted(tmp_path, clocked):
     """The signal follows the Earth's curve, and so comes a few hundred metres late."""
 
     def far_off(number):
@@ -141,6 +145,7 @@ def test_clocks_acquit_an_aircraft_that_is_heard_through_a_duct(tmp_path):
             ends = duct.flights[copy.frame[3]].true(copy.sent_s), copy.receiver.place
             longer_m = math.dist(*map(field.point, ends)) ** 3 / 24 / 6.371e6**2
             copies.append(copy._replace(clock=copy.clock + round(longer_m / 25)))
+    copies = [copy._replace(clock=copy.clock * clocked) for copy in copies]
     recording = field.recording(sorted(copies, key=lambda copy: copy.seen_s))
     assert [alert["aircraft"] for alert in field.score(tmp_path, sky, recording).opened] == [
         "4c0000"

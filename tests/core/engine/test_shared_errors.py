@@ -91,6 +91,21 @@ def test_two_groups_of_clocks_that_one_wrong_site_ties_together_convict_nobody(k
     assert_no_incident(sky)
 
 
+@pytest.mark.xfail(reason="wrong-site-on-a-chain", strict=True)
+def test_a_site_far_out_on_a_chain_of_receivers_opens_no_incident():
+    for seed in 14, 16, 49:
+        sky = h.Sky(seed, 300)
+        for _ in range(10):
+            sky.add_receiver(sky.random.uniform(-30, 30), sky.random.uniform(-600, 600))
+        for _ in range(25):
+            east, north = sky.random.normal(0, 60), sky.random.uniform(-600, 600)
+            heading = sky.random.choice([0, 180]) + sky.random.normal(0, 10)
+            course = h.straight(east, north, heading, 230, at=150)
+            sky.add_flight(course, alt_m=sky.random.uniform(3000, 12_000))
+        misplace(sky.receivers[0], 8)
+        assert_no_incident(sky, clean_share=0.2)
+
+
 def test_old_positions_on_an_airway_off_a_coast_open_no_incident():
     sky = h.Sky(1, 140)
     for _ in range(24):
@@ -233,6 +248,17 @@ def test_clocks_are_learned_from_the_few_honest_aircraft_among_many_offsets(km):
         flight.claim = h.shifted(flight.course, h.step(km * np.cos(turn), km * np.sin(turn)))
     opened = h.score(sky).opened()
     assert {alert["aircraft"] for alert in opened} == {flight.name for flight in spoofed}
+
+
+def test_clocks_do_not_wait_for_a_survey_that_spoofed_aircraft_spoil():
+    sky = h.Sky(1, 30)
+    sky.add_receivers(25, 200)
+    spoofed = sky.add_traffic(40, 180)[:12]
+    for flight, turn in zip(spoofed, sky.random.uniform(0, 7, 12), strict=True):
+        flight.claim = h.shifted(flight.course, h.step(20 * np.cos(turn), 20 * np.sin(turn)))
+    opened = h.score(sky).opened()
+    assert {alert["aircraft"] for alert in opened} == {flight.name for flight in spoofed}
+    assert max(alert["issued"] for alert in opened) - sky.epoch < 14
 
 
 @pytest.mark.parametrize("km", [3, 150])
