@@ -14,11 +14,13 @@ import pytest
 
 OPEN = """
 cells-learn-one-offset
+clockless-coast-seldom-clean
 clockless-false-clean
 flicker-hides-jump
 looping-spoof-unjudged
 repeated-glitch-convicted
 reused-name-holds-balance
+shaded-antennas-convict
 spoofs-missed
 true-position-is-last-hop
 two-feeders-hide-spoof
