@@ -16,6 +16,7 @@ OPEN = """
 cells-learn-one-offset
 clockless-coast-seldom-clean
 clockless-false-clean
+copy-status-is-the-originals
 flicker-hides-jump
 looping-spoof-unjudged
 repeated-glitch-convicted
