@@ -17,9 +17,11 @@ cells-learn-one-offset
 clockless-coast-seldom-clean
 clockless-false-clean
 copy-status-is-the-originals
+cut-off-behind-proxy-keeps-feeders
 flicker-hides-jump
 looping-spoof-unjudged
 repeated-glitch-convicted
+replay-waits-on-frozen-gateway
 reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed
