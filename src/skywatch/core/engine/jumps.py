@@ -45,8 +45,8 @@ _NOT_AGAINST = -2.0
 
 _PLAIN_LEAP_M = 1300.0
 _SEAMLESS_S = 1.3  # two messages, since a track begins with a pair
-_THINLY_HEARD, _WELL_HEARD = 0.5, 0.8
-_PATIENCE = 4  # more messages, in which a backlog or a thinly heard twin would give itself away
+_WELL_HEARD = 0.8
+_BEHIND = 4  # more messages, in which a backlog would give itself away
 
 
 @inner
@@ -201,8 +201,7 @@ def _is_one_flight(aircraft: Record, old: Record, new: Record, message: Record, 
     gap_s = new.began - old.motion.time
     if new.leap_m < _PLAIN_LEAP_M or new.corroborated < 2 or gap_s < 0.0:
         return False
-    may_return = kinematics.is_behind(old, new) or old.well_heard < _THINLY_HEARD
-    paced = (1 if message.clocked else OUTLAST_GLITCH) + _PATIENCE * may_return
+    paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * kinematics.is_behind(old, new)
     if not kinematics.is_steady(new, paced):
         return False
     level = kinematics.is_level(new.alt_m - old.alt_m, new.motion.time - old.motion.time)
