@@ -2,11 +2,11 @@
 
 Open. Rank 3, since they read `insufficient_coverage`. Found by an independent test of detection. It is a regression, and partly a price that was chosen.
 
-- **Promise:** `docs/fingerprint.md` gives 95% of well-covered honest messages clean after the first minute, and 77% in its worst world.
+- **Promise:** `docs/fingerprint.md` gave 95% of well-covered honest messages clean after the first minute, and 77% in its worst world.
 - **Trigger:** 20 receivers with no counters stand in a strip of 60 by 600 km, with no saved model.
 - **Got:** 66, 67 and 71% on seeds 3, 1 and 2. At dc5d1df they gave 97, 99 and 96%. Small networks lose too, whatever their shape: six receivers in a
   square of 300 km went from 95 to 62%, and ten from 92 to 79%, in 150 s with many other aircraft spoofed.
 - **Cause**, from reading: `ruled_out_km` in `core/engine/fingerprint/rivals.py` now asks for a lead over every single far rival and the mirror image,
-  both in the long sum and lately. That was done against [false cleans](bug-clockless-false-clean.md). If the price stays, the figures should show it.
+  both in the long sum and lately. That was done against [false cleans](bug-clockless-false-clean.md). The price stays, since the looser bars called false claims clean in just such networks, and the figures now show it.
 - **Control:** the same number in a square of 400 km gives 98%.
 - **Script:** `tests/finds/verdicts/clockless-coast-seldom-clean.py`

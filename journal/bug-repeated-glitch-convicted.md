@@ -1,10 +1,12 @@
-# A bad fix of under a second opens an incident if it comes every few seconds
+# A bad fix of under a second opened an incident if it came every few seconds
 
-Open. Rank 3, since the promise may be meant for one bad fix only. An earlier lead, shown by an independent test of detection.
+An earlier lead, shown by an independent test of detection: 20 km out for 0.9 s in every 8 s gave an incident in 3 of 3 worlds.
 
-- **Promise:** a lone aircraft's bad fix of a second or less is not an episode.
-- **Trigger:** one well-heard aircraft is 20 km out for 0.9 s in every 8 s.
-- **Got:** an incident in 3 of 3 worlds, at the fifth to seventh glitch. Once in 15 s opens none.
-- **Cause**, from reading and not traced: glitches under 10 s apart continue one second track, and `extend` in `core/engine/timing/misfit.py` adds up
-  their time. The honest messages between them are on the other track, so they never shorten the run.
-- **Script:** `tests/finds/verdicts/repeated-glitch-convicted.py`. The control passed.
+Glitches under 10 s apart continued one second track, whose misfits added up. That track is now [forgotten](bug-flicker-hides-jump.md) 3 s after the
+claims return. Ending only its run of misfits also passed the script, but would have left the other bug.
+
+Bad fixes under 3 s apart are still convicted by clocks, on purpose: a quarter of the claims are then false. And during an incident any bad fix
+[starts the 30 s of clearing again](bug-flickering-spoof-cleared.md), so one every 25 s keeps it open. We kept that too. Forgiving it would close the incident
+of a spoof that flickers as slowly, and the verdicts between are `clean` either way.
+
+Tests: tests/core/engine/test_broken_tracks.py, tests/core/engine/test_clearing.py.

@@ -1,6 +1,6 @@
 # The end of an unseen spoof named the false track as true
 
-Known from the project's own simulations. Without clocks a spoof of 20 km cannot be seen, but its end is an impossible
+Open in part. Known from the project's own simulations. Without clocks a spoof of 20 km cannot be seen, but its end is an impossible
 jump. The alert gave the old track as the true position, with a radius of about 1 km, and said that the claim was out.
 
 The start of a spoof gives the same receptions, to within what the fingerprint can see. So the incident must open in
@@ -12,4 +12,4 @@ clocks.
 Two things have no fix. The honest messages after such an end are `suspect` for 30 s. And an incident under 50 km is
 never cleared without clocks, since no verdict is fine enough to see its offset.
 
-Tests: tests/core/engine/test_broken_tracks.py.
+Tests: tests/core/engine/test_broken_tracks.py, where the first of those two is expected to fail.

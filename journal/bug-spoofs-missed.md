@@ -3,8 +3,8 @@
 Open. Known from the project's own simulations, and from independent ones.
 
 We measured it again in the independent simulator, for aircraft with four hearers. With clocks, 125 of 127 drags and 124
-of 124 freezes were alerted in 30 s, as most traffic was spoofed and four receivers dropped out. Without clocks, 79 of
-85 aircraft that entered 200 km out were alerted in 30 s, and 83 ever.
+of 124 freezes were alerted in 30 s, as most traffic was spoofed and four receivers dropped out. Without clocks, 80 of
+85 aircraft that entered 200 km out were alerted in 30 s. Of 120 jumps that [also dropped their altitude](bug-jump-with-altitude-missed.md), 16 were never alerted.
 
 Nothing was tried here. Lower bars for the fingerprint were [tried before](fingerprint-thresholds.md), and convict
 honest aircraft.

@@ -1,11 +1,11 @@
-# When a spoof moves to a new false place, the alert gives the last false place as the true one
+# When a spoof moved to a new false place, the alert gave the last one as the truth
 
-Open. Rank 2. Found by an independent test of detection.
+Found by an independent test of detection. Up to half of such alerts were outside their radius, the worst by 196 km with a radius of 0.5 km.
 
-- **Promise:** `true_lat` and `true_lon` are where the crowd puts the aircraft, with a 95% radius.
-- **Trigger:** seven receivers hear 30 claims that each hop to a new false place, up to 150 km off each way, every 5, 30 or 60 s.
-- **Got:** without clocks, 49%, 32% and 22% of the alerts are outside their radius. The worst are 140 to 196 km from the aircraft with a radius of 0.5 km.
-  With clocks (`--clocks 1`) it is 8% at 5 s, as far out. With one false place, none of 87.
-- **Cause**, from reading: `_convict_jump` in `core/engine/judging.py` offers the old track's prediction as the truth, with that track's reach as
-  its radius, even when the old track was itself convicted. `compare` only says that the hearers favour the old place over the new one.
-- **Script:** `tests/finds/verdicts/true-position-is-last-hop.py`. It showed on seeds 1 and 7, and the control passed.
+A jump's test says only that the old place fits better than the new one. The old track was then offered as the truth, even if it had been convicted.
+Now that takes a track that was clean, or that nothing was against. Otherwise the old track's own true position is carried over, with its radius,
+or none is given until the crowd has placed the aircraft.
+
+In the finder's world none of 59 alerts is now outside without clocks, and none of 176 with them.
+
+Test: tests/core/engine/test_broken_tracks.py.

@@ -1,15 +1,13 @@
-# After an upgrade, an incident that was clearing stays open, and its aircraft is never `clean`
+# After an upgrade, an incident that was clearing stayed open
 
-Open. Rank 2. Found by an independent test of the cluster under load.
+Found by an independent test of the cluster under load. Twelve spoofs of 42 km ended just before an upgrade. None was cleared, and their aircraft were
+never `clean` again. Other incidents lost their `spoofed_from` and largest offset, and were `renewed` for no reason.
 
-- **Promise:** incidents carry on across an upgrade. One closes after 30 s of verdicts that are clean to within its offset.
-- **Trigger:** a spoof of 42 km ends 10 s before the runbook's upgrade from 4e097ac. The crowd can rule out 1.4 to 3 km there.
-- **Expected:** `clean` verdicts once the clocks are back, and `closed` 30 s later.
-- **Got:** all 12 incidents were open 100 s after the spoof, and no verdict in the last 45 s was `clean`. Nothing ends that but
-  finer coverage, another spoof, or 30 minutes unheard. With the same stop and no upgrade, all 12 closed.
-- **Cause:** `ledger_after` in `core/engine/ledger.py` gives each aircraft with a verdict since the checkpoint a new row, whose `offset_km`
-  is 0. `Roster.resume` makes that 0.68 km, and `standing.judge` then calls nothing coarser `clean`. The ticks' `IncidentChange`s have the
-  offset. A salvage after a divergence takes the same path.
-- **Also:** the ledger has none of the incident's other fields. In a run with 250 aircraft, alerts after the upgrade had a null `spoofed_from`,
-  and a spoof of 7 km closed with a `largest_offset_km` of 0.7. One that went on unchanged was `renewed`, which takes its mark away.
-- **Script:** `tests/finds/record/upgrade-leaves-incident-open.py`
+Any verdict since the checkpoint zeroed the offset in the ledger, on the ground that it might have changed. The new engine then asked for 0.68 km. The
+ledger has no room for the rest, and its layout never changes.
+
+But the new engine already reads the last ten minutes of ticks, and a suspect aircraft has an alert each minute. It now takes the incident from those alerts.
+The last alert alone would clear a spoof that had shrunk since, so later suspect verdicts with a true position can lower the offset. Only a suspect verdict
+now zeroes it in the ledger. The 30 s of clearing start again.
+
+Tests: tests/core/engine/test_snapshot.py.

@@ -1,11 +1,13 @@
-# Without clocks, an honest aircraft with a weak transmitter gets an incident
+# Without clocks, an honest aircraft with a weak transmitter got an incident
 
-Open. Rank 2. Found by an independent test of detection.
+Found by an independent test of detection. Of 180 light aircraft that sent 15 dB below the airliners, 24 were convicted by the fingerprint.
 
-- **Promise:** only spoofed aircraft have an incident. [The fingerprint](../docs/fingerprint.md) fits the transponder's power, and does not assume it.
-- **Trigger:** 40 receivers have no counters. Light aircraft at 1,000 to 5,000 m send 15 dB below the airliners, as a 20 W unit inside a cockpit may.
-- **Got:** 24 of 180 get an incident within 200 s: "The receivers that hear the aircraft are not those that would hear its broadcast position".
-  At 11 dB, none of 90. In similar worlds the convicted had two or three hearers, one was convicted at 10 dB, and one at 20 dB although the clocks were good.
-- **Cause**, from reading and not traced: `core/engine/fingerprint/likelihood.py` tries four powers, and the weakest costs 4 nats. A weaker aircraft is
-  missed by receivers that should hear it at any of them, so a place further from those fits better.
-- **Script:** `tests/finds/verdicts/weak-transmitter-convicted.py`. It showed on all six worlds of seeds 1 and 11, and the control passed.
+The weakest power that it tried was 7 dB down. A weaker aircraft was missed by receivers that should hear it, so a place further from them fitted
+better. It now tries 13 dB down too, at a prior of -6 nats.
+
+None of the finder's 90 is now convicted. Of 360 others at 10 to 20 dB down, 2 are, against 38. So the limit has moved and is not gone: the
+model has no power below 13 dB down, and a lower one would explain away more spoofs. Alerts on spoofs of 100 to 260 km moved by under a point in ten kinds of world.
+
+A transmitter 8 dB strong was reported convicted once. We tried 180 and saw none.
+
+Test: tests/core/engine/fingerprint/test_evidence.py.

@@ -13,22 +13,16 @@ from pathlib import Path
 import pytest
 
 OPEN = """
-cells-learn-one-offset
 clockless-coast-seldom-clean
 clockless-false-clean
 copy-status-is-the-originals
 cut-off-behind-proxy-keeps-feeders
-flicker-hides-jump
 looping-spoof-unjudged
-repeated-glitch-convicted
 replay-waits-on-frozen-gateway
 reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed
-true-position-is-last-hop
 two-feeders-hide-spoof
-upgrade-leaves-incident-open
-weak-transmitter-convicted
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600

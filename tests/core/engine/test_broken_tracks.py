@@ -227,3 +227,10 @@ def test_a_jump_beyond_what_the_type_code_has_always_declared_is_alerted():
     stage = Stage().fly(0, 20, type_code=18)
     stage.fly(20, 40, partial(cruise, north_km=13), type_code=18).run()
     assert [change.issued - T0 < 25 for change in opened(stage)] == [True]
+
+
+@pytest.mark.xfail(reason="level-twins-convicted", strict=True)
+def test_a_twin_that_misses_some_beats_has_not_jumped_though_the_same_receivers_hear_the_other():
+    stage, other, how = Stage(), passing_by(40, 30), {"by": range(3), "clocked": False}
+    stage.fly(0, 20, **how).fly(20.25, 40, other, other, **how).fly(25, 40, **how).run()
+    assert not stage.incidents

@@ -2,6 +2,7 @@
 
 From a cold start, a third of the aircraft are just over 100 km out from their first message. Long
 ranges and high sites make the fingerprint coarse. In the control they are 250 km out.
+In as many other worlds, 14 receivers hear claims that are dragged off at 300 m/s.
 """
 
 import argparse
@@ -28,12 +29,28 @@ def count(seed: int, km: float) -> tuple[int, int]:
     return len(h.clean(spoofed)), len(spoofed)
 
 
+def count_dragged(seed: int) -> tuple[int, int]:
+    sky = h.Sky(seed, 600)
+    sky.add_receivers(14, 400)
+    sky.remove_clocks()
+    sky.add_traffic(30, 380)
+    victims = sky.add_traffic(40, 300)
+    for victim, turn in zip(victims, sky.random.uniform(0, 2 * np.pi, 40), strict=True):
+        way = np.array([[np.cos(turn)], [np.sin(turn)]])
+        victim.claim = h.shifted(victim.course, lambda t, w=way: 0.3 * np.maximum(t - 150, 0) * w)
+    spoofed = [row for row in h.score(sky).of(*victims) if row["sent"].error_km >= 100]
+    return len(h.clean(spoofed)), len(spoofed)
+
+
 def check(arguments: argparse.Namespace) -> bool:
     km = 250 if arguments.control else 106
-    clean, spoofed = np.sum([count(arguments.seed + k, km) for k in range(WORLDS)], axis=0)
+    seeds = range(arguments.seed, arguments.seed + WORLDS)
+    counts = [count(seed, km) for seed in seeds]
+    counts += [count_dragged(seed) for seed in seeds if not arguments.control]
+    clean, spoofed = np.sum(counts, axis=0)
     print(f"Expected: none clean.\nGot: {clean} of {spoofed}.")
     return not clean
 
 
 if __name__ == "__main__":
-    h.main(check, seed=31)
+    h.main(check)

@@ -55,4 +55,4 @@ def check(arguments: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    h.main(check)
+    h.main(check, seed=33)
