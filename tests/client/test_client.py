@@ -4,6 +4,7 @@ import json
 import math
 import os
 import signal
+import socket
 import sys
 import time
 from contextlib import aclosing
@@ -246,16 +247,20 @@ async def test_addresses_that_all_refuse_give_no_event(rig):
         await anext(Client(wrong, "west").verdicts())
 
 
-async def test_a_replay_may_take_longer_than_other_requests(monkeypatch):
+async def test_a_replay_may_take_longer_than_other_requests_unless_its_gateway_is_frozen(
+    monkeypatch,
+):
     async def slowly(_request):
-        await asyncio.sleep(0.3)
+        await asyncio.sleep(4)
         return web.json_response({"identical": True})
 
-    monkeypatch.setattr("skywatch.client.client.REQUEST_S", 0.1)
+    monkeypatch.setattr("skywatch.client.client.REQUEST_S", 3.0)
     app = web.Application()
     app.router.add_post("/v1/incidents/a/replay", slowly)
-    async with TestServer(app) as server:
-        answer = await Client([url(server)], "west").request("POST", "/v1/incidents/a/replay", {})
+    async with TestServer(app) as server, asyncio.timeout(60):
+        with socket.create_server(("127.0.0.1", 0)) as frozen:
+            client = Client([f"http://127.0.0.1:{frozen.getsockname()[1]}", url(server)], "west")
+            answer = await client.request("POST", "/v1/incidents/a/replay", {})
     assert answer == {"identical": True}
 
 

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import math
 import ssl
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
 from pathlib import Path
 from time import monotonic
 from typing import Any, Literal
@@ -113,7 +113,10 @@ class Client:
         async with self._session(aiohttp.ClientTimeout(limit_s, sock_connect=SILENCE_S)) as http:
             for url in self._urls:
                 try:
-                    async with http.request(method, url + path, json=body) as response:
+                    async with (
+                        _while_it_answers(http, url),
+                        http.request(method, url + path, json=body) as response,
+                    ):
                         await _check(response)
                         return await _json(response)
                 except _FAILURES as error:
@@ -201,6 +204,25 @@ class Client:
     def _session(self, timeout: aiohttp.ClientTimeout) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(ssl=self._tls)
         return aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout)
+
+
+@contextlib.asynccontextmanager
+async def _while_it_answers(http: aiohttp.ClientSession, url: str) -> AsyncIterator[None]:
+    """Raises TimeoutError if the gateway freezes, however long the request itself may take."""
+
+    async def ask_again_and_again() -> None:
+        with contextlib.suppress(*_FAILURES, RuntimeError):
+            while True:  # until it fails, or the limit has just passed
+                await asyncio.sleep(REQUEST_S / 3)
+                async with http.options(url):
+                    limit.reschedule(asyncio.get_running_loop().time() + REQUEST_S)
+
+    async with asyncio.timeout(REQUEST_S) as limit:
+        asking = asyncio.create_task(ask_again_and_again())
+        try:
+            yield
+        finally:
+            asking.cancel()
 
 
 async def _check(response: aiohttp.ClientResponse) -> None:

@@ -2,12 +2,15 @@
 
 import asyncio
 import random
+import socket
+import ssl
 from unittest import mock
 
 import pytest
 
-from skywatch.storage.log import Fenced, Store, Trimmed
+from skywatch.storage.log import Fenced, Server, Store, Trimmed
 from skywatch.storage.log.access import SYSTEM
+from skywatch.storage.log.jetstream.bus import _is_in_reach
 from skywatch.storage.log.jetstream.connection import connection
 from skywatch.storage.log.jetstream.system import lanes_held, raft_states
 from skywatch.storage.log.server.disk import META, Disk
@@ -70,6 +73,12 @@ async def test_a_process_is_not_cut_off_just_because_the_other_servers_are_down(
         assert not await store.bus.is_cut_off()
         with mock.patch("socket.create_connection", side_effect=TimeoutError):
             assert await store.bus.is_cut_off()
+
+
+def test_a_proxy_that_takes_the_connection_does_not_put_its_machine_in_reach():
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        server = Server("b", *proxy.getsockname(), 0)
+        assert not _is_in_reach(server, ssl.create_default_context())
 
 
 @pytest.mark.cluster

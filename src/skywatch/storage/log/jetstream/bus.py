@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
@@ -29,8 +30,12 @@ class NatsBus(Bus):
     async def is_cut_off(self) -> bool:
         if self.connected:
             return False
-        loop, links = asyncio.get_running_loop(), self._links.all.values()
-        knocks = [loop.run_in_executor(_KNOCKERS, _is_in_reach, link.server) for link in links]
+        loop, tls = asyncio.get_running_loop(), self._links.access.tls
+        context = tls.client_context() if tls else None
+        knocks = [
+            loop.run_in_executor(_KNOCKERS, _is_in_reach, link.server, context)
+            for link in self._links.all.values()
+        ]
         done, _ = await asyncio.wait(knocks, timeout=3 * _KNOCK_S)  # a name may take longer
         return len(knocks) - sum(each.result() for each in done) > 1 and not self.connected
 
@@ -75,10 +80,16 @@ class NatsBus(Bus):
             self._links.unsubscribe(deliver)
 
 
-def _is_in_reach(server: Server) -> bool:
-    """Its kernel answers for a server that is dead or frozen."""
+def _is_in_reach(server: Server, tls: ssl.SSLContext | None) -> bool:
+    """Its kernel refuses for a server that is dead.
+
+    Between machines it is not enough that the connection opens, since a proxy may have taken it.
+    """
     try:
-        socket.create_connection((server.host, server.port), _KNOCK_S).close()
+        with socket.create_connection((server.host, server.port), _KNOCK_S) as link:
+            if tls:
+                link.settimeout(2 * _KNOCK_S)
+                tls.wrap_socket(link, server_hostname=server.host).close()
     except OSError as error:
         return isinstance(error, ConnectionRefusedError)
     return True
