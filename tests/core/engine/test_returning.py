@@ -29,6 +29,14 @@ def test_a_second_lap_is_judged_though_other_receivers_heard_the_aircraft_last()
     assert bodies(stage.run()) == stage.frames
 
 
+@pytest.mark.parametrize("km_s", [0.23, 0.5])
+def test_a_stretch_of_track_that_is_played_again_and_again_is_judged_each_time(km_s):
+    stage = Stage()
+    for step, t in enumerate(np.arange(0, 80, 0.5)):
+        stage.send(t, near(km_s * (t % 20), 0), cruise(t), [0, 1], connection=step // 40)
+    assert bodies(stage.run()) == stage.frames
+
+
 def test_a_lone_receiver_whose_delay_is_unknown_shows_a_second_lap():
     stage = Stage().fly(0, 30, circling, circling, by=[3])
     stage.fly(30, 50, circling, circling, by=[3], connection=1)

@@ -1,6 +1,6 @@
 """Replay, standbys and resharding all rest on these."""
 
-from functools import partial
+from functools import partial, reduce
 
 import numpy as np
 import pytest
@@ -175,3 +175,17 @@ def test_a_spoof_that_outlasts_a_change_of_engine_keeps_its_onset_and_is_not_ren
     stage = Stage().fly(0, 10).fly(10, 100, lambda t: cruise(t, north_km=40))
     before, after = upgraded(stage, 30)
     assert {(c.spoofed_from, c.renewed) for c in after} == {(before[0].spoofed_from, None)}
+
+
+@pytest.mark.parametrize("stop_s", [10.3, 13], ids=["was waiting", "was judged"])
+def test_a_repeat_that_only_a_counter_shows_has_one_verdict_over_a_change_of_engine(stop_s):
+    stage, engine = Stage().fly(0, 10), Engine()
+    for connection, t in enumerate((10, 10.45)):
+        stage.send(t, cruise(10), cruise(t), range(3), odd=0, connection=connection)
+    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, stop_s)
+    engine = Engine.from_ledger(reduce(ledger_after, before, ledger), before)
+    owed = joined(batch for _, batch in stage.batches())
+    ticks = (owed, T0 + stop_s), (joined([]), T0 + 20)
+    after = [engine.tick(batch, stage.model, now, now)[0] for batch, now in ticks]
+    verdicts = verdict_table(*before, *after).to_pylist()
+    assert sum(not v["revision"] for v in verdicts) == len(stage.frames)

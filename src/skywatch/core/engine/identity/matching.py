@@ -19,7 +19,7 @@ from skywatch.core.engine.identity.registers import Register
 from skywatch.core.engine.identity.repeats import SURPLUS
 from skywatch.core.engine.identity.returning import AGAIN
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Sky, bit_of
-from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.clock import COUNTS_PER_S, clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
@@ -37,29 +37,36 @@ def match(
     reception, sent, spread_s = arrival
     key = chains.key_of(reception.head, reception.body)
     register = registers.register_of(sky, int(np.int64(reception.head)), key, tick.now)
-    if tick.now >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
+    repeating = tick.now < aircraft.registered_until
+    if not repeating or not registers.get(register, registers.SENDINGS):
         index = _open_with_bytes(aircraft, sky.messages, reception)
         if index != NONE:
             message = sky.messages[index]
             if _is_copy(aircraft, message, sky, arrival, tick):
-                if message.third == NONE:
-                    _note_counter(register, aircraft, reception)
+                if message.third == NONE and repeating:
+                    _note_counter(register, reception)
                 return index, NONE, False
             repeats.begin_with_open(register, message, sky.copies)
         else:
             since, found = min(sent, tick.now) - chains.KEPT_S, work.entries[:_MOST_RECALLED]
             every = _is_repeated(reception) or aircraft.hovering
-            count = chains.look_up(sky.pages, aircraft, key, since, every, work.cursor, found)
+            resumed = not aircraft.generations  # so its last messages may be another engine's
+            count = chains.look_up(
+                sky.pages, aircraft, key, since, every or resumed, work.cursor, found
+            )
             earlier = _other_counter(register, aircraft, reception) if count else 0
             plain = not (every or earlier)
             if plain and not count:
-                _note_counter(register, aircraft, reception)
+                if repeating:
+                    _note_counter(register, reception)
                 return NONE, NONE, False
             if plain and count == 1:
                 latest = found[0].time if spread_s < UNKNOWN_AGE_S else sent
                 if returning.weigh(aircraft, sky, arrival, latest, tick, work) != AGAIN:
                     if found[0].seq and found[0].seq == aircraft.last_seq:
                         precedence.note_further_copy(aircraft, reception)
+                    if resumed and found[0].time > aircraft.last_time - SETTLE_S:
+                        _note_counter(register, reception)
                     return SURPLUS, NONE, False
             repeats.begin_with_closed(register, found[:count])
             if earlier and not _is_repeated(reception):
@@ -93,23 +100,25 @@ def _is_repeated(reception: Record) -> bool:
 
 
 @inner
-def _note_counter(register: Register, aircraft: Record, reception: Record) -> None:
+def _note_counter(register: Register, reception: Record) -> None:
     """A receiver that changes node starts its turns again, and only its counter shows a repeat.
 
-    That is worth remembering for the first witnesses of an aircraft that repeats itself.
+    That is worth remembering for the first witnesses of an aircraft that repeats itself, and for
+    messages that would still be open but for a change of engine.
     """
-    own = reception.clock and not reception.flags & HEARSAY
-    if own and register.now < aircraft.registered_until:
+    if reception.clock and not reception.flags & HEARSAY:
         registers.note_first_counter(register, reception.receiver, reception.clock & 0xFFFF_FFFF)
 
 
 @inner
 def _other_counter(register: Register, aircraft: Record, reception: Record) -> int:
     """At which this receiver heard these bytes before, or 0."""
-    if reception.flags & HEARSAY or not reception.clock or not aircraft.registered_until:
+    noted = aircraft.registered_until or not aircraft.generations
+    if reception.flags & HEARSAY or not reception.clock or not noted:
         return 0
     earlier = registers.first_counter(register, reception.receiver)
-    return 0 if earlier == reception.clock & 0xFFFF_FFFF else earlier
+    echo = abs(earlier - (reception.clock & 0xFFFF_FFFF)) < SAME_S * COUNTS_PER_S
+    return 0 if echo else earlier
 
 
 @inner

@@ -67,16 +67,16 @@ def _is_behind(
     row, feeds = reception.receiver, tick.feeds
     feed = int(np.int64(row)) << 16 | int(np.int64(reception.connection))
     key = marks.under(marks.root_of(int(np.int64(reception.head))), feed)
-    rivalled, index = False, aircraft.newest
+    body, rivalled, index = int(np.int64(reception.body)), False, aircraft.newest
     while index != NONE:
         message = sky.messages[index]
         index, later_s = message.older, message.claim.time - sent
-        if abs(later_s) < SETTLE_S and _are_apart(aircraft, reception, message.body, later_s):
+        if abs(later_s) < SETTLE_S and _are_apart(aircraft, body, message.body, later_s):
             copies = sky.copies[message.copies : message.copies + message.count]
             if _has_brought(copies, reception) or _step(copies, reception, tick.clocks) == AGAIN:
                 marks.write(sky.marks, sky.spare_marks, key, 0, tick.now)
                 return False
-            rivalled |= later_s > -_AT_ONCE_S
+            rivalled |= abs(later_s) < _AT_ONCE_S
     if rivalled or _was_rivalled(aircraft, sky, reception, latest, work):
         marks.write(sky.marks, sky.spare_marks, key, 1, tick.now)
     untimed = row >= len(feeds) or feeds[row].spread_s >= UNKNOWN_SPREAD_S
@@ -86,27 +86,34 @@ def _is_behind(
 
 @inner
 def _was_rivalled(aircraft: Record, sky: Sky, reception: Record, time: float, work: Work) -> bool:
-    """Whether another place was claimed just before and just after these bytes first came."""
+    """Whether these bytes first came between two claims of one other, steady track."""
     first = chains.read_numbered(sky.pages, aircraft, time - SETTLE_S, work.cursor, work.entries)
-    before = after = False
-    for entry in work.entries[first:]:
-        later_s = entry.time - time
-        if abs(later_s) < SETTLE_S and _are_apart(aircraft, reception, entry.key, later_s):
-            before, after = before or later_s < 0.0, after or later_s > 0.0
-    return before and after
+    entries, key = work.entries[first:], chains.key_of(reception.head, reception.body)
+    own = before = after = time
+    earlier = later = NONE
+    for entry in entries:
+        own = entry.time if entry.key == key and abs(entry.time - time) < SETTLE_S else own
+    for entry in entries:
+        later_s = entry.time - own
+        if abs(later_s) < SETTLE_S and _are_apart(aircraft, key, entry.key, later_s):
+            if later_s < 0.0:
+                earlier, before = chains.body_of(entry.key), entry.time
+            elif later == NONE:
+                later, after = chains.body_of(entry.key), entry.time
+    return min(earlier, later) != NONE and not _are_apart(aircraft, earlier, later, after - before)
 
 
 @inner
-def _are_apart(aircraft: Record, reception: Record, body: int, apart_s: float) -> bool:
-    """Whether these two claims are further apart than one aircraft flies."""
-    lat, lon = aircraft.route.lat, aircraft.route.lon
-    if math.isnan(lat):
+def _are_apart(aircraft: Record, key: int, other: int, apart_s: float) -> bool:
+    """Whether these two claims are further apart than an airliner flies."""
+    near_lat, near_lon = aircraft.route.lat, aircraft.route.lon
+    if math.isnan(near_lat):
         return False
-    own_lat, own_lon = cpr.decode_near(int(np.int64(reception.body)), lat, lon)
-    lat, lon = cpr.decode_near(chains.body_of(body), lat, lon)
-    if math.isnan(own_lat + lat):
+    lat, lon = cpr.decode_near(chains.body_of(key), near_lat, near_lon)
+    other_lat, other_lon = cpr.decode_near(chains.body_of(other), near_lat, near_lon)
+    if math.isnan(lat + other_lat):
         return False
-    apart_m = distance_m(to_point(own_lat, own_lon, 0.0), to_point(lat, lon, 0.0))
+    apart_m = distance_m(to_point(lat, lon, 0.0), to_point(other_lat, other_lon, 0.0))
     return apart_m > _FAST_M_S * (abs(apart_s) + _IN_STEP_S)
 
 
