@@ -1,15 +1,18 @@
-# A backlog with no counter judges its last repeats twice, and not those that were missing
+# A backlog with no counter judged its last repeats twice, and not those that were missing
 
-Open. Rank 2. Found by an independent test of the engine's fixes.
+Found by an independent test of the engine's fixes. Receivers with no counter and two connections heard a frozen aircraft. One connection stalled from 15 to 45 s,
+and the other was down from 25 to 30 s. The late verdicts named the backlog's last copies, whose messages had a `seq`, and the export had 29 receptions twice.
 
-- **Promise:** each message has one verdict, no reception is named by two, and the export has each reception once.
-- **Trigger:** receivers with no counter and two connections hear a frozen aircraft. One connection stalls from 15 to 45 s, and the other
-  is down from 25 to 30 s.
-- **Expected:** late verdicts for the messages from 25 to 30 s.
-- **Got:** the late verdicts name the backlog's last copies, whose messages already have a `seq`. The export then has 29 receptions twice.
-- **Cause**, from reading: `assign` in `core/engine/identity/repeats.py` finds an undated copy new only once its source's count passes the
-  known sendings, which is at the end of the backlog. `_overlap` in `history/archive/twins.py` will not pair two named rows, so it also fails
-  to line up those before them.
-- **Runs:** it showed in each run. It did not with counters, nor when the second connection stayed up.
-- **Not tried:** the engine would need each sending's level from each receiver to tell which copies are missing. The count of verdicts is right.
-- **Script:** `tests/finds/record/backlog-fills-wrong-gap.py`
+**Cause.** An undated copy is new only once its source's count passes the known sendings, which is at the end of the backlog. Export would not line up two named rows.
+
+| option | result |
+| --- | --- |
+| Count each level of each receiver in the register, so that the missing copies show | Built, and dropped. It was right while levels were distinct. With 8 levels and a second connection that had redialled, 109 of 100 were exported. |
+| Name no reception | Not built. Every verdict names one. |
+| **Export lines up the whole series, and gives such an id to a copy that was passed over** | Kept. It is right with 200 levels, 8 or 1. |
+
+Only export sees both series whole. The engine's count was always right, and the verdict on a lone undated copy uses nothing but its bytes and receiver.
+
+**Cost.** Such an id can have another signal level in the export than in the archive's own rows.
+
+Test: `test_a_backlog_that_fills_the_other_connections_gap_has_each_reception_exported_once` in tests/core/engine/test_repeats.py.

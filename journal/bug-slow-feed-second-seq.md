@@ -1,23 +1,23 @@
-# A feed that is steadily seconds behind gives messages a second `seq`, and can convict honest aircraft
+# A feed that is steadily seconds behind gave messages a second `seq`
 
-Open. Rank 1, as [an old backlog's second seq](bug-old-backlog-second-seq.md) was. Found by an independent test of detection.
+Open in part. Found by an independent test of detection. Of about 13,000 messages, one feed 20 s behind gave 23 to 46 a second `seq`. Three of six gave 1,600 to 2,000,
+and up to 14 false incidents.
 
-- **Promise:** every message gets one verdict, and a further copy never takes a second `seq`. Only spoofed aircraft have an incident.
-- **Trigger:** of six receivers with good counters, some have feeds that are a constant 3 to 60 s behind from their first frame. No aircraft repeats its bytes.
-- **Got:** a slow copy is numbered as a new message, so an old position becomes the aircraft's current verdict.
+**Cause.** Intake measures lag from a feed's own fastest frame, so a standing delay looks like none. A message that the slow feed alone had heard took a `seq`, and then
+vouched for its next copy of old bytes.
 
-  | slow feeds | behind by | messages with two `seq`s, of about 13,000 |
-  | --- | --- | --- |
-  | 1 | 20 s | 23 to 46, all of aircraft that have just gone out of hearing |
-  | 1 | 60 s | 108 |
-  | 2 | 6 s; 20 s | 44; 58 to 123 |
-  | 3 | 3 s | 418 |
-  | 3 | 20 s | 1,600 to 2,000, and 0, 2 and 14 incidents: "jumped further than an aircraft can fly" |
-  | 3 | 1.9 s; 2.4 s | 0 |
+**Fix**, in `identity/returning.py`. A feed whose delay was never learned is believed only if it alone has been hearing the aircraft. One that brings old bytes while
+others claim another place is marked as behind for that aircraft. Messages with two verdicts, of about 12,000, with six receivers:
 
-- **Also:** two prompt feeds that fall 6 s behind at once and stay so (93 and 301 messages with two verdicts), or that start 20 s behind and slowly catch up.
-  A delay that grows by 0.2 s a second, and bursts every 5 s, held.
-- **Cause**, from reading and not traced: `core/intake/lag.py` measures lag from the feed's own fastest frame, so a standing delay looks like none. Then
-  `has_come_again` in `core/engine/identity/timings.py` believes the copy's time. It does so if the same feed brought the last numbered message, which it
-  may have heard alone, or after 10 s of silence. Each such copy is then the last numbered message, and vouches for the next.
-- **Script:** `tests/finds/verdicts/slow-feed-second-seq.py`. It showed on seeds 1, 7 and 8, and the control passed. `--slow 3 --seed 2` shows the incidents.
+| | 3 at 20 s | the same, no counters | 3 at 3 s | 5 at 20 s | 3 that fall 6 s behind |
+| --- | --- | --- | --- | --- | --- |
+| a mark when times collide, until the feed could have caught up | 64 | 1,063 | 33 | 421 | 38 |
+| by place, also in history, for ten minutes | 0 | 0 | 7 | 83 | 6 |
+| and an unlearned feed must be alone | 0 | 0 | 0 | 53 | 6 |
+
+One or two slow feeds gave none in any of these runs. The rule on history then [silenced loops](bug-looping-spoof-unjudged.md), and was narrowed.
+
+**Open.** Feeds that are behind by the same time learn their delays from each other. Where the prompt ones barely hear an aircraft, nothing about that aircraft shows it.
+Untried: learning a standing delay from the old bytes that a feed brings of all aircraft. That would also date its lone messages.
+
+Tests: tests/core/engine/test_returning.py, where the rest is an expected failure.

@@ -1,6 +1,6 @@
-# Two transmitters in formation on one address are numbered out of order
+# Two transmitters in formation on one address were numbered out of order
 
-Open. Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
+Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
 
 Place no longer counts on a track that gets more messages than one transponder sends, nor alone against two counters' times. Of about 16,000 messages,
 on three seeds:
@@ -12,7 +12,16 @@ on three seeds:
 | and not against counters | 2 to 8 | 98 to 213 |
 | and its pace since it began | 2 to 3 | 25 to 95 |
 
-What is left is a track's first seconds, and pairs that are heard so thinly that their pace is one aircraft's. Never letting place overrule arrival
-would cure it, but place is all that orders slow feeds with no counters. That was not measured.
+What was left was a track's first seconds, and pairs heard so thinly that their pace is one aircraft's. Of 51,000 messages on those three seeds:
 
-Test: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` in tests/core/engine/test_order.py, an expected failure.
+| | with clocks | with none |
+| --- | --- | --- |
+| as above | 7 | 187 |
+| place must agree with the times within the feeds' spreads, counter or not; and with delays unknown, it does not count after a late verdict | 3 | 7 |
+| with delays unknown, it needs two witnesses each | 0 | 0 |
+
+Taking "unknown" from the sum of the two spreads doubled the late verdicts of unsteady feeds, so it is taken from each.
+
+**Cost.** In ordinary worlds with no clocks, 13 late of 141,000 against 12, and on a coast 118 of 135,000 against 115. With clocks there was no change.
+
+Test: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` in tests/core/engine/test_order.py.

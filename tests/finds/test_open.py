@@ -17,7 +17,6 @@ clockless-coast-seldom-clean
 clockless-false-clean
 copy-status-is-the-originals
 cut-off-behind-proxy-keeps-feeders
-looping-spoof-unjudged
 replay-waits-on-frozen-gateway
 reused-name-holds-balance
 shaded-antennas-convict

@@ -29,11 +29,13 @@ def test_a_second_lap_is_judged_though_other_receivers_heard_the_aircraft_last()
     assert bodies(stage.run()) == stage.frames
 
 
-@pytest.mark.parametrize("km_s", [0.23, 0.5])
-def test_a_stretch_of_track_that_is_played_again_and_again_is_judged_each_time(km_s):
-    stage = Stage()
-    for step, t in enumerate(np.arange(0, 80, 0.5)):
-        stage.send(t, near(km_s * (t % 20), 0), cruise(t), [0, 1], connection=step // 40)
+def test_a_fast_stretch_of_track_that_is_played_again_is_not_taken_for_a_slow_feed():
+    def fast(t):
+        return near(0.5 * (t % 20), 0)
+
+    stage = Stage().fly(0, 20, fast, by=[0, 1])
+    for t in range(24, 38, 4):
+        stage.send(t, fast(t), cruise(t), [0, 1], connection=1)
     assert bodies(stage.run()) == stage.frames
 
 

@@ -129,7 +129,8 @@ def is_passed(aircraft: Record, message: Record, copies: Array) -> bool:
 @inner
 def may_step_back(aircraft: Record, message: Record) -> bool:
     """Whether only its place, by no more than an honest error, says that it has been passed."""
-    later = message.claim.time > aircraft.last_time + _TWIN_S and message.spread_s < UNKNOWN_AGE_S
+    noise_s = _TWIN_S + 4.0 * (message.spread_s + aircraft.last_spread_s)
+    later = message.claim.time > aircraft.last_time + noise_s and message.spread_s < UNKNOWN_AGE_S
     return bool(later and message.lead_s > -_LATENCY_S)
 
 
