@@ -218,7 +218,7 @@ def test_a_jump_whose_late_verdicts_all_precede_its_third_spool_opens_an_inciden
 
 @pytest.mark.parametrize(
     "spread_s",
-    [0.02, pytest.param(0.15, marks=pytest.mark.xfail(reason="late-though-newest", strict=True))],
+    [0.02, pytest.param(0.04, marks=pytest.mark.xfail(reason="late-though-newest", strict=True))],
 )
 def test_a_lone_message_that_steps_back_is_not_late_while_no_later_one_has_a_seq(spread_s):
     stage = Stage().fly(0, 10)
