@@ -1,7 +1,6 @@
 # The client gave up on a replay that was only queued
 
 Found by reading the code. A gateway may keep a replay waiting for 120 s, but `Client.request` left after 15 s, queued it again on each other gateway, and then said
-that none had answered. It now gives a replay 135 s, as the console does 130. An independent test of that
-fix found it waiting all that time on a frozen gateway. So it asks every 5 s whether the gateway is there, and leaves after 15 s with no answer.
+that none had answered. It now gives a replay 135 s, as the console does 130. That needed [a check that the gateway is alive](bug-replay-waits-on-frozen-gateway.md).
 
 Test: `test_a_replay_may_take_longer_than_other_requests_unless_its_gateway_is_frozen` in tests/client/test_client.py.

@@ -1,11 +1,9 @@
-# A machine that is cut off behind a TCP proxy keeps its feeders
+# A machine that was cut off behind a TCP proxy kept its feeders
 
-Open. Found by an independent test of recent fixes. Three machines ran with `--listen`, each behind a port forwarder. One was cut off from the others, which
-kept their majority. Its ingest node still had its plain Beast feeder 30 s later; commit dc5d1df sent it away after 0.6 s. A cut-off node promises to send feeders away after 0.8 s. What a feeder with
-one connection hears is held, and gets no verdict for as long as the cut lasts.
+Found by an independent test of [a fix](bug-sent-on-feeder-loses.md). Three machines each ran behind a port forwarder, and one was cut off. Its ingest node still had its feeder
+30 s later, where dc5d1df sent it away after 0.6 s. Any connection that opened was taken as proof that its machine was in reach, and a forwarder opens them all.
 
-Since commit 0cff72b, `is_cut_off` takes any accepted or refused TCP connection to a storage port as proof that its machine is in reach. A forwarder accepts
-whatever has become of the path beyond it. The node hears no other, so neither of the other two reasons to refuse feeders applies.
-docs/ingest.md names a rejecting firewall as a limit, but no proxy.
+Between machines, the TLS handshake must now complete too. The feeder was then sent away after 1.7 s, within the promised 3. The cost is that two frozen servers there look like a
+cut, as they did before. A firewall that rejects connections still looks like dead servers, so the node keeps its feeders, whose frames are late but not lost.
 
-Script: tests/finds/clients/cut-off-behind-proxy-keeps-feeders.py.
+Test: `test_a_proxy_that_takes_the_connection_does_not_put_its_machine_in_reach` in tests/storage/log/test_store.py.

@@ -1,9 +1,6 @@
-# The client waits 135 s for a replay from a frozen gateway
+# The client waited 135 s for a replay from a frozen gateway
 
-Open. Found by an independent test of recent fixes. With the first of three gateways frozen, `Client.request` listed incidents from the next after 15 s, but had
-no replay after 45 s. The client promises to leave a dead or silent gateway.
+Found by an independent test of [a fix](bug-client-gives-up-on-replay.md), which had raised a replay's limit from 15 s. A frozen gateway's kernel still accepts the connection, and
+nothing told that from a queue. The client now asks every 5 s whether the gateway is there, and leaves after 15 s with no answer. The replay then came from the next in 18 s.
 
-Commit 688b043 raised a replay's limit from 15 s to 135 s, since a gateway may queue one for two minutes. A frozen gateway's kernel still accepts the
-connection, and nothing tells that from a queue.
-
-Script: tests/finds/clients/replay-waits-on-frozen-gateway.py.
+Test: `test_a_replay_may_take_longer_than_other_requests_unless_its_gateway_is_frozen` in tests/client/test_client.py.

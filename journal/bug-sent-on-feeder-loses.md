@@ -20,8 +20,7 @@ lost, also with two connections, though no ingest node had failed. A slow node d
 | Ask the other nodes' ports whether they take feeders | All close at the same moment, so each sees the others open. |
 | **Knock at the storage servers' ports** | Kept. A dead or frozen server's kernel still answers. Unless two do not, no other node has a majority either. |
 
-At first any connection that opened was an answer, but an independent test cut a machine off behind a TCP proxy, which opens them all. Between machines the TLS handshake must now
-complete too, so two frozen servers there still look like a cut. A firewall that rejects looks like dead servers: the node keeps its feeders, whose frames are late but not lost.
+A knock can [misjudge](bug-cut-off-behind-proxy-keeps-feeders.md) a rejecting firewall, or two frozen servers on other machines.
 
 The other cost is a backlog after the outage. On the small world, after 20 s without two servers, statuses were `delayed` for 5 to 11 s after the repair in nine such faults. Under 0.05% of
 verdicts were late ones in seven, and 1.1 and 4.4% in two. We did not run it at peak. After over a minute, live traffic goes first, so the outage's messages get late verdicts. Three of the first five had one verdict too

@@ -16,8 +16,6 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 copy-status-is-the-originals
-cut-off-behind-proxy-keeps-feeders
-replay-waits-on-frozen-gateway
 reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed
