@@ -13,16 +13,16 @@ from tests.faults.rig import CALM_S, WORLDS, run_locally
 pytestmark = pytest.mark.cluster
 
 SCHEDULES = {
-    "two connections": (2, Route.TWICE, ("crash-ingest-machine", "freeze-ingest-machine"), CALM_S),
-    "upgrade": (3, Route.ONCE, ("upgrade-up",), 60),  # clocks may take 30 s to learn again
+    "two connections": (2, Route.TWICE, ("crash-ingest-machine", "freeze-ingest-machine")),
+    "upgrade": (3, Route.ONCE, ("upgrade-up",)),
 }
 
 
 @pytest.fixture(scope="module", params=SCHEDULES)
 def report(request, tmp_path_factory):
-    seed, route, faults, calm_s = SCHEDULES[request.param]
+    seed, route, faults = SCHEDULES[request.param]
     folder, scenario = tmp_path_factory.mktemp("faults"), replace(WORLDS["small"], seed=seed)
-    run_locally(folder, scenario, faults, calm_s, other_processor=False, crowd=Crowd(route=route))
+    run_locally(folder, scenario, faults, CALM_S, other_processor=False, crowd=Crowd(route=route))
     return check(folder)
 
 
