@@ -193,4 +193,5 @@ def test_a_command_for_a_stopped_copy_does_not_change_the_original(cluster, tmp_
         shutil.copy(cluster.folder / name, tmp_path / name)
     refused = skywatch("retention", "--days", 1, "--dir", tmp_path, check=False)
     assert refused.returncode and "a copy of it runs" in refused.stderr
+    assert skywatch("status", "--dir", tmp_path, check=False).returncode
     assert "Everything is kept" in cluster.run("retention").stdout

@@ -15,7 +15,6 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
-copy-status-is-the-originals
 reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed

@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import fcntl
 import time
 from collections.abc import AsyncIterator
-from pathlib import Path
 from typing import Final, Self
 
 from msgspec.structs import replace
@@ -13,8 +11,9 @@ from msgspec.structs import replace
 from skywatch.base.errors import SkywatchError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster import logs
-from skywatch.cluster.config import LOCK_FILE, Config, Role
+from skywatch.cluster.config import Config, Role
 from skywatch.cluster.registry import FORMAT, Change, Proposal, Registry
+from skywatch.cluster.supervision.control import refuse_another_copy
 from skywatch.storage.log import Conflict, Entry, Ledger, Store
 from skywatch.storage.log.access import Access, Server
 
@@ -101,8 +100,7 @@ async def connect(config: Config) -> AsyncIterator[tuple[Store, StoredRegistry]]
         async with majority_answers(config):
             registry = await StoredRegistry.open(store)
             await registry.refresh()
-        if config.machine is None and _is_stopped(config.folder):
-            raise SkywatchError(f"{config.folder} is stopped, and a copy of it runs on its ports")
+        refuse_another_copy(config)
         try:  # a change that came before the first entry would displace it, or a restored backup
             async with asyncio.timeout(COMMAND_WAIT_S):
                 await registry.read_through(1)
@@ -114,13 +112,6 @@ async def connect(config: Config) -> AsyncIterator[tuple[Store, StoredRegistry]]
             return
     async with connect(newest) as connected:
         yield connected
-
-
-def _is_stopped(folder: Path) -> bool:
-    with contextlib.suppress(OSError), (folder / LOCK_FILE).open() as lock:
-        fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        return True
-    return False
 
 
 def config_now(config: Config, registry: Registry) -> Config:

@@ -1,5 +1,7 @@
 """How a command reaches the supervisor of its folder. It imports little, to start quickly."""
 
+import contextlib
+import fcntl
 import http.client
 import json
 from pathlib import Path
@@ -9,7 +11,7 @@ import msgspec
 import psutil
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster.config import Config
+from skywatch.cluster.config import LOCK_FILE, Config
 from skywatch.cluster.health import (
     ClusterStatus,
     MachineStatus,
@@ -33,6 +35,8 @@ def ask(config: Config, method: str, path: str, timeout_s: float) -> bytes:
     else:
         connection = http.client.HTTPConnection(host, port, timeout=timeout_s)
     try:
+        connection.connect()
+        refuse_another_copy(config)
         connection.request(method, path, headers={"Authorization": f"Bearer {config.password}"})
         response = connection.getresponse()
         body = response.read()
@@ -43,6 +47,14 @@ def ask(config: Config, method: str, path: str, timeout_s: float) -> bytes:
     if response.status != http.client.OK:
         raise SkywatchError(body.decode())
     return body
+
+
+def refuse_another_copy(config: Config) -> None:
+    """For when the cluster has answered. A copy of an `up` folder has its ports and password."""
+    if config.machine is None:
+        with contextlib.suppress(OSError), (config.folder / LOCK_FILE).open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            raise SkywatchError(f"{config.folder} is stopped, and a copy of it runs on its ports")
 
 
 def read_status(config: Config) -> ClusterStatus:
