@@ -26,10 +26,11 @@ We varied the scene: 1 to 5 towns of 2 to 24 receivers, 1 to 10 km across, with 
 | moves measured at each survey, once a third of the sites have moved | 1 of 120, at 11 s, before the next survey |
 | measured as they happen | 1 of 160 others, where a quarter had moved |
 | **once a sixth have moved** | 0 of 200 |
+| and with [less doubt of well-surrounded sites](shared-errors.md) | 0 of 200, 80 of them new |
 
 A fixed floor of 70 m on every town's error was not built, since towns with exact sites would pay for it.
 
-**Cost.** In the find's scene the median resolution went from 2 km to 4.8 km, and clean messages from 91 to 84%. The old figure was
+**Cost.** In the find's scene the median resolution went from 2 km to 5 km, and clean messages from 91 to 82%. The old figure was
 not true: honest aircraft were placed 5 km out. With exact sites it went from 0.9 to 1.0 km. Each message also compares all pairs of its ranges.
 
 Test: tests/core/engine/test_shared_errors.py.
