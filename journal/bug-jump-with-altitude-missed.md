@@ -10,6 +10,8 @@ Another aircraft does not begin on the very beat at which a well-heard one falls
 Asking only for the beat gave 4 false incidents on 700 shared addresses, all thinly heard; with the hearers too it gave none. A suspect that claims
 under 7 km is also sought at 10 km, and put there if that fits better by 4 nats.
 
+An older test had a second honest aircraft take over on exactly that beat. Its receptions are those of this spoof, so both cannot be right. It now takes over a second later.
+
 Now 102 are alerted in 10 s, and all 195 alerts hold the aircraft. The other 18 are not traced: see [spoofs-missed](bug-spoofs-missed.md).
 
 Tests: tests/core/engine/test_broken_tracks.py, tests/core/engine/fingerprint/test_evidence.py.
