@@ -15,7 +15,8 @@ others claim another place is marked as behind for that aircraft. Messages with 
 | by place, also in history, for ten minutes | 0 | 0 | 7 | 83 | 6 |
 | and an unlearned feed must be alone | 0 | 0 | 0 | 53 | 6 |
 
-One or two slow feeds gave none in any of these runs. The rule on history then [silenced loops](bug-looping-spoof-unjudged.md), and was narrowed.
+One or two slow feeds gave none in any of these runs. The rule on history then [silenced loops](bug-looping-spoof-unjudged.md), and was narrowed, which took five slow feeds from 53 to 132.
+The run with no counters then had one false incident, which was not traced.
 
 **Open.** Feeds that are behind by the same time learn their delays from each other. Where the prompt ones barely hear an aircraft, nothing about that aircraft shows it.
 Untried: learning a standing delay from the old bytes that a feed brings of all aircraft. That would also date its lone messages.

@@ -23,5 +23,6 @@ What was left was a track's first seconds, and pairs heard so thinly that their 
 Taking "unknown" from the sum of the two spreads doubled the late verdicts of unsteady feeds, so it is taken from each.
 
 **Cost.** In ordinary worlds with no clocks, 13 late of 141,000 against 12, and on a coast 118 of 135,000 against 115. With clocks there was no change.
+With no counters and unsteady feeds, 459 of 141,000 keep their order of arrival against that of sending, where 424 did.
 
 Test: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` in tests/core/engine/test_order.py.

@@ -25,6 +25,7 @@ The load check's sky was run through intake and the engine with no cluster, with
 | the same, two connections | 465,000 | 55 | 0 | 6 | 0 |
 
 Eight fresh seeds, 932,000 messages with no counters, had none of either. On a cluster, one run before had 3 mixed in 116,612, and one after had 0 in 116,307.
+That run broke one other promise: a `lost` came 9.6 s after a last repeat that no receiver showed, and so had no verdict. That is open.
 
 **Wrong guess.** The copy that stands for the message was first the nearest *dated* one. An undated copy can bound the time, and a dated one of the next
 sending was then named alone: 4 breaches of order in 932,000.

@@ -89,7 +89,7 @@ def _was_rivalled(aircraft: Record, sky: Sky, reception: Record, time: float, wo
     """Whether these bytes first came between two claims of one other, steady track."""
     first = chains.read_numbered(sky.pages, aircraft, time - SETTLE_S, work.cursor, work.entries)
     entries, key = work.entries[first:], chains.key_of(reception.head, reception.body)
-    own = before = after = time
+    own = before = after = math.nan  # a message with no `seq` has no time that is sure enough
     earlier = later = NONE
     for entry in entries:
         own = entry.time if entry.key == key and abs(entry.time - time) < SETTLE_S else own
