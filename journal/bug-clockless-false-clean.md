@@ -55,6 +55,10 @@ may be, so we kept the bar. Alerts fell by a point at most.
 With 400 receivers (`no-clocks`, seed 3100) the share went from 99.2 to 98.5%. That run had one false incident in 223 hours, where it had none: a first tally reached 8.8 against a bar
 of 8.1, on a rival that is not new. The strongest honest first tallies of four runs were 7.6, 5.8 and 5.6 before, and 8.8, 6.9 and 5.2 after. We take it for the same tail, but did not show it.
 
+Four `no-clocks-honest` worlds (seeds 3200 to 3203) then had two in 1,482 hours, both low and thinly heard. One was ours: the mirror image could convict, and among three or four
+hearers it is a strong rival. It now only withholds `clean`, and that seed has none. The other, at 136 s of seed 3202, remains with that change, and comes 12 s later without the weakest
+power instead. It is not traced.
+
 The two kinds of tally overlap, so no bar short of never saying clean removes the rest. A drag-off among 14 receivers still reached 101 and 103 km in two of nine worlds, where it had reached 137.
 
 Script: tests/finds/verdicts/clockless-false-clean.py, which now has those drag-offs. Its first scene had none of 90,556 clean on its old seeds, against 122. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,

@@ -120,7 +120,8 @@ def add_tally(
         rivals.ratio[index] = _bounded(rivals.ratio[index] * kept + weight * lead, _HIGHEST_RATIO)
         rivals.recent[index] += renewed * (_bounded(lead, _LUCKIEST_TALLY) - rivals.recent[index])
         case = rivals.case[index] * kept
-        if index == _BEFORE_JUMP or distance_m(claim, (place.x, place.y, place.z)) > 90_000:
+        far = distance_m(claim, (place.x, place.y, place.z)) > 90_000
+        if index == _BEFORE_JUMP or (far and index != _MIRRORED):  # an image only withholds clean
             case += weight * case_for(scratch.panel[:size], index, height_km)
             strongest = max(strongest, case)
         rivals.case[index] = min(max(case, LOWEST_CASE), _HIGHEST_RATIO)
