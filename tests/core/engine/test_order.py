@@ -354,3 +354,13 @@ def test_two_transmitters_in_formation_keep_their_order_with_no_counters(spread_
     stage.send(10.15, cruise(9.6), cruise(9.6), [3], clocked=False)
     numbered = bodies(stage.run())
     assert numbered == [frame for frame in stage.frames if frame in numbered]
+
+
+@pytest.mark.xfail(reason="two-transmitters-out-of-order", strict=True)
+def test_two_well_heard_transmitters_in_formation_keep_their_order_before_delays_are_known():
+    stage = Stage().fly(0, 10, by=range(2), clocked=False)
+    stage.model.radios["delay_spread_s"] = np.inf
+    stage.send(10, cruise(10), cruise(10), [2, 3], clocked=False)
+    stage.send(10.15, cruise(9.6), cruise(9.6), [4, 5], clocked=False)
+    numbered = bodies(stage.run())
+    assert numbered == [frame for frame in stage.frames if frame in numbered]
