@@ -10,3 +10,6 @@ Open. Rank 3, since they read `insufficient_coverage`. Found by an independent t
   both in the long sum and lately. That was done against [false cleans](bug-clockless-false-clean.md). The price stays, since the looser bars called false claims clean in just such networks, and the figures now show it.
 - **Control:** the same number in a square of 400 km gives 98%.
 - **Script:** `tests/finds/verdicts/clockless-coast-seldom-clean.py`
+- **Tests that passed before, and are now expected to fail:** `test_among_liars_and_wrong_sites_honest_traffic_is_clean_from_40_s` in
+  tests/core/learning/radios/test_calibrator.py (77% clean, where it asks for 90%), and the ten cases marked `SELDOM_CLEAN` in
+  tests/core/engine/fingerprint/test_evidence.py. There a crowd that has learned no ranges no longer calls an honest flight clean.

@@ -49,7 +49,7 @@ On other seeds, with most spoofs 101 to 112 km out from their first message. The
 | the same, with mirror images | 32,097; 0 | 172,000 | 62.8; 26.9% |
 
 So the price is high [where receivers are few or in a line](bug-clockless-coast-seldom-clean.md), and at a cold start. In one test's world with a fifth of its receivers
-faulty, 77% were clean from 40 to 120 s, against 91%, and 95% after that. That test now checks the later span. Nothing is promised of the share that is clean, and nothing 100 km out
+faulty, 77% were clean from 40 to 120 s, against 91%, and 95% after that. That test now checks the later span, and the earlier one is expected to fail. Nothing is promised of the share that is clean, and nothing 100 km out
 may be, so we kept the bar. Alerts fell by a point at most.
 
 With 400 receivers (`no-clocks`, seed 3100) the share went from 99.2 to 98.5%. That run had one false incident in 223 hours, where it had none: a first tally reached 8.8 against a bar
@@ -57,7 +57,7 @@ of 8.1, on a rival that is not new. The strongest honest first tallies of four r
 
 Four `no-clocks-honest` worlds (seeds 3200 to 3203) then had two in 1,482 hours, both low and thinly heard. One was ours: the mirror image could convict, and among three or four
 hearers it is a strong rival. It now only withholds `clean`, and that seed has none. The other, at 136 s of seed 3202, remains with that change, and comes 12 s later without the weakest
-power instead. It is not traced.
+power instead. It is [not traced](bug-clockless-rare-false-incidents.md).
 
 The two kinds of tally overlap, so no bar short of never saying clean removes the rest. A drag-off among 14 receivers still reached 101 and 103 km in two of nine worlds, where it had reached 137.
 

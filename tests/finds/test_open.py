@@ -15,6 +15,7 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
+clockless-loop-loses-verdicts
 reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed

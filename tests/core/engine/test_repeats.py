@@ -251,3 +251,23 @@ def test_a_long_entry_that_lists_its_copies_by_receiver_is_judged_as_they_came()
         return first(verdict_table(*outcomes).to_pylist(), 10)
 
     assert judge(["receiver", "id"]) == judge("id") and len(judge("id")) == 2
+
+
+@pytest.mark.parametrize(
+    "hearer",
+    [
+        0,
+        pytest.param(
+            1, marks=pytest.mark.xfail(reason="lost-early-after-hidden-repeat", strict=True)
+        ),
+    ],
+    ids=["the same receiver", "another"],
+)
+def test_lost_comes_no_sooner_than_10_s_after_a_last_message_that_repeats(hearer):
+    stage = Stage().fly(0, 10, clocked=False)
+    for t, receiver in (10, 0), (10.45, hearer):
+        stage.send(t, cruise(10), cruise(t), [receiver], odd=0, clocked=False)
+    stage.run()
+    ticks = zip(stage.batches(), stage.outcomes, strict=True)
+    (told,) = (now for (now, _), outcome in ticks if len(outcome.lost))
+    assert told >= T0 + 10.45 + 10

@@ -75,6 +75,13 @@ def test_a_leap_that_clocks_showed_to_end_a_spoof_convicts_nobody_once_they_stop
     assert not stage.incidents
 
 
+@pytest.mark.xfail(reason="level-twins-convicted", strict=True)
+def test_a_jump_to_another_height_is_another_aircraft():
+    stage = clockless().fly(0, 20).fly(20, 30, north(20), north(20), alt_m=7000)
+    stage.run()
+    assert not stage.incidents
+
+
 def test_a_jump_to_another_height_after_a_missed_beat_is_another_aircraft():
     stage = clockless().fly(0, 20).fly(21, 30, north(20), north(20), alt_m=7000)
     stage.run()

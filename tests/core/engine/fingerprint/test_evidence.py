@@ -72,6 +72,12 @@ class Taught(Crowd):
 either_model = pytest.mark.parametrize("kind", [Crowd, Taught])
 
 
+SELDOM_CLEAN = pytest.mark.xfail(reason="clockless-coast-seldom-clean", strict=True)
+taught_or_not = pytest.mark.parametrize(
+    "crowd_of", [Taught, pytest.param(Crowd, marks=SELDOM_CLEAN)]
+)
+
+
 def states(crowd):
     return [change.state for change in crowd.incidents if change.state != "updated"]
 
@@ -80,8 +86,9 @@ def north(km):
     return partial(cruise, north_km=km)
 
 
-def test_an_honest_flight_is_clean_but_only_coarsely():
-    verdicts = Taught().fly(0, 90).run()
+@taught_or_not
+def test_an_honest_flight_is_clean_but_only_coarsely(crowd_of):
+    verdicts = crowd_of().fly(0, 90).run()
     assert kinds(verdicts, 0, 4) == {"insufficient_coverage"}
     assert kinds(verdicts, 10) == {"clean"}
     assert {v["resolution_km"] for v in first(verdicts, 10)} <= {50, 75, 100}
@@ -90,6 +97,13 @@ def test_an_honest_flight_is_clean_but_only_coarsely():
 def test_a_network_that_can_spare_more_asks_for_more_before_it_says_clean():
     poor, good = (Taught(margin=margin).fly(0, 240).run() for margin in (1.5, 11.0))
     cleans = [sum(v["verdict"] == "clean" for v in verdicts) for verdicts in (poor, good)]
+    assert cleans[0] > cleans[1] > 0
+
+
+@SELDOM_CLEAN
+def test_a_new_model_asks_for_more_before_it_says_clean():
+    settled, new = (Crowd(margin=margin).fly(0, 240).run() for margin in (1.5, grid.FIRST_MARGIN))
+    cleans = [sum(v["verdict"] == "clean" for v in verdicts) for verdicts in (settled, new)]
     assert cleans[0] > cleans[1] > 0
 
 
@@ -175,14 +189,16 @@ def test_a_twin_that_appears_nearby_while_the_first_flies_on_is_no_spoof():
     assert not crowd.incidents
 
 
-def test_another_aircraft_that_takes_over_an_address_is_no_spoof():
-    crowd = Taught().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
+@taught_or_not
+def test_another_aircraft_that_takes_over_an_address_is_no_spoof(crowd_of):
+    crowd = crowd_of().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
     assert kinds(crowd.run(), 75) == {"clean"}
     assert not crowd.incidents
 
 
-def test_the_incident_closes_once_the_claim_is_true_again():
-    crowd = Taught().fly(0, 30, claim=north(600)).fly(30, 110)
+@taught_or_not
+def test_the_incident_closes_once_the_claim_is_true_again(crowd_of):
+    crowd = crowd_of().fly(0, 30, claim=north(600)).fly(30, 110)
     assert kinds(crowd.run(), 90) == {"clean"}
     assert states(crowd) == ["opened", "closed"]
 
@@ -209,11 +225,12 @@ def test_silence_alone_never_convicts():
     assert "suspect" not in kinds(crowd.run())
 
 
-def test_three_receivers_cannot_invent_an_aircraft_that_more_should_have_heard():
-    crowd = Taught()
+@taught_or_not
+def test_three_receivers_cannot_invent_an_aircraft_that_more_should_have_heard(crowd_of):
+    crowd = crowd_of()
     crowd.fly(0, 240)
     assert "clean" in kinds(crowd.run())
-    liars = Taught(reach_km=0)
+    liars = crowd_of(reach_km=0)
     liars.liars = dict.fromkeys(liars.nearest(cruise(120), 3), cruise(120))
     assert "clean" not in kinds(liars.fly(0, 240).run())
 
@@ -250,12 +267,20 @@ def test_a_hub_with_hundreds_of_hearers(km, kind):
     assert kinds(crowd.fly(0, 15, claim=north(km)).run(), 10) == {kind}
 
 
-@pytest.mark.parametrize(("km", "kind"), [(0, "clean"), (450, "suspect")])
-def test_across_the_antimeridian(km, kind):
+@pytest.mark.parametrize(
+    ("crowd_of", "km", "kind"),
+    [
+        (Taught, 0, "clean"),
+        (Taught, 450, "suspect"),
+        pytest.param(Crowd, 0, "clean", marks=SELDOM_CLEAN),
+        (Crowd, 450, "suspect"),
+    ],
+)
+def test_across_the_antimeridian(crowd_of, km, kind):
     def moved(place):
         return place[0], (place[1] + 172.1 + 180) % 360 - 180
 
-    crowd = Taught(sites=[moved(site) for site in GRID])
+    crowd = crowd_of(sites=[moved(site) for site in GRID])
     crowd.fly(0, 120, claim=lambda t: moved(north(km)(t)), truth=lambda t: moved(cruise(t)))
     assert kinds(crowd.run(), 10) == {kind}
 
@@ -276,17 +301,21 @@ def test_one_odd_tally_after_a_gap_does_not_outweigh_a_good_record():
     assert "suspect" not in kinds(crowd.run())
 
 
-def test_a_gap_ends_clean_until_there_is_a_new_tally():
-    verdicts = Taught().fly(0, 60).fly(80, 100).run()
+@taught_or_not
+def test_a_gap_ends_clean_until_there_is_a_new_tally(crowd_of):
+    verdicts = crowd_of().fly(0, 60).fly(80, 100).run()
     assert kinds(verdicts, 80, 84) == {"insufficient_coverage"}
     assert kinds(verdicts, 90) == {"clean"}
 
 
-def test_a_track_that_follows_a_brief_one_takes_more_to_be_clean():
+@pytest.mark.parametrize(
+    "crowd_of", [partial(Taught, margin=5), pytest.param(Crowd, marks=SELDOM_CLEAN)]
+)
+def test_a_track_that_follows_a_brief_one_takes_more_to_be_clean(crowd_of):
     def cleans(crowd):
         return sum(v["verdict"] == "clean" for v in first(crowd.fly(10, 240).run(), 10))
 
-    assert cleans(Taught(margin=5)) > cleans(Taught(margin=5).fly(8, 9.5, claim=north(110)))
+    assert cleans(crowd_of()) > cleans(crowd_of().fly(8, 9.5, claim=north(110)))
 
 
 @either_model
@@ -318,16 +347,27 @@ def test_two_clocks_that_agree_with_the_claim_overrule_the_fingerprint(seconds, 
     assert bool(crowd.incidents) == alerted
 
 
-def test_a_gap_does_not_settle_what_arrival_times_disputed():
-    crowd = timed(2, 5, error_s=1e-4, kind=Taught)
+@taught_or_not
+def test_a_gap_does_not_settle_what_arrival_times_disputed(crowd_of):
+    crowd = timed(2, 5, error_s=1e-4, kind=crowd_of)
     crowd.model.clocks["vouched"] = T0
     verdicts = crowd.fly(35, 90).run()
     assert "clean" not in kinds(verdicts, 0, 60)
     assert kinds(verdicts, 70) == {"clean"}
 
 
-@pytest.mark.parametrize("bearing", [0.3, 2.0, 4.4])
-def test_a_drag_off_is_not_clean_on_the_strength_of_where_it_was(bearing):
+@pytest.mark.parametrize(
+    ("crowd_of", "bearing"),
+    [
+        (Taught, 0.3),
+        (Taught, 2.0),
+        (Taught, 4.4),
+        (Crowd, 0.3),
+        pytest.param(Crowd, 2.0, marks=SELDOM_CLEAN),
+        (Crowd, 4.4),
+    ],
+)
+def test_a_drag_off_is_not_clean_on_the_strength_of_where_it_was(crowd_of, bearing):
     def out_km(t):
         return 0.3 * max(t - 240, 0)
 
@@ -335,7 +375,7 @@ def test_a_drag_off_is_not_clean_on_the_strength_of_where_it_was(bearing):
         return cruise(t - 300, out_km(t) * math.sin(bearing), out_km(t) * math.cos(bearing))
 
     sites = [near(east, north) for east in range(-500, 501, 90) for north in range(-500, 501, 90)]
-    verdicts = Taught(sites).fly(0, 640, claim, lambda t: cruise(t - 300)).run()
+    verdicts = crowd_of(sites).fly(0, 640, claim, lambda t: cruise(t - 300)).run()
     clean = [v for v in first(verdicts) if v["verdict"] == "clean"]
     assert len(clean) > 450
     assert all(out_km(v["time"] - T0) < v["resolution_km"] for v in clean)
