@@ -532,3 +532,15 @@ A first version of the gate's rule for each Raft group passed its three-machine 
 restarts of four or five machines. It also kept its targets when a peer came back on an old disk, as the rule before it had.
 With both cured, models of three to five machines had no deadlock in 12,000 restarts, and lost nothing in 12,000 histories with
 one old disk. They moved no lane, and ran no real server.
+
+## An independent check of fee151d
+
+`tests/finds/record/load.py`, with 60 receivers and 250 aircraft on three cores, for 150 to 200 s. At least 10% of aircraft froze, and 15% had slow fixes.
+
+| seed | connections; share with no counter | faults | broken, of 71,000 to 97,000 messages |
+| --- | --- | --- | --- |
+| 77101 | one; 30% | five random | nothing |
+| 77102 | two; 30% | four random | nothing |
+| 77103 | one; 30% | all storage killed; two servers paused for 68 s, and ingest killed meanwhile | nothing |
+| 77104 | two; all | a machine cut, another killed, one paused, two cut | 2 [against both orders](bug-first-repeat-takes-verdict.md), before any fault. 483 receptions lost to the kill, 21 s after the cut, with both connections still on one node. With two machines cut, 26,601 found no node, and verdicts waited up to 18 s. |
+| 77105 | one; 50% | ingest paused and stuttering, a machine paused, one killed; clock jumps | 1 verdict mixed two sendings. 2 aircraft were `lost` under a second early, after a last message that had no verdict of its own. |

@@ -16,6 +16,7 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 clockless-loop-loses-verdicts
+first-repeat-takes-verdict
 reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed
