@@ -544,3 +544,4 @@ one old disk. They moved no lane, and ran no real server.
 | 77103 | one; 30% | all storage killed; two servers paused for 68 s, and ingest killed meanwhile | nothing |
 | 77104 | two; all | a machine cut, another killed, one paused, two cut | 2 [against both orders](bug-first-repeat-takes-verdict.md), before any fault. 483 receptions lost to the kill, 21 s after the cut, with both connections still on one node. With two machines cut, 26,601 found no node, and verdicts waited up to 18 s. |
 | 77105 | one; 50% | ingest paused and stuttering, a machine paused, one killed; clock jumps | 1 verdict mixed two sendings. 2 aircraft were `lost` under a second early, after a last message that had no verdict of its own. |
+| 77107 | two; 50% | for 130 s: ingest, two storage servers and a machine paused | Of 60,000 messages: 12 `lost` events came too soon, over four clients. Verdicts waited up to 16 s with no majority. |
