@@ -18,3 +18,15 @@ No run had a wrong answer. The runs last 130 s, so they miss the larger checkpoi
 
 The real cost is in alerts: five attacks in 137 at 5 s, and three or four at 30 s. Offline, most of that is the margin that keeps
 an error under 680 m from being convicted: see [shared errors](shared-errors.md). A [better rule](bug-error-under-680-m.md) has since won back about half of that offline.
+
+## After the later fixes
+
+The same benchmark on 4e097ac and 5830257, in turn, three times each. Cores are the mean of the nine 10 s windows from 40 s on, and memory is their highest.
+We did not keep the share of attacks alerted.
+
+| | 4e097ac | 5830257 |
+| --- | --- | --- |
+| cores | 2.58, 2.34, 2.43 | 2.74, 2.67, 2.64 |
+| GiB | 3.38, 3.11, 3.25 | 3.86, 3.58, 3.42 |
+
+Every window's p99 was between 1.88 and 2.02 s on both, and no verdict was missing or took over 5 s.
