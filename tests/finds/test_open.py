@@ -17,6 +17,7 @@ clockless-coast-seldom-clean
 clockless-false-clean
 clockless-loop-loses-verdicts
 first-repeat-takes-verdict
+import-warps-staggered-captures
 reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed
