@@ -7,7 +7,7 @@ import pytest
 
 from skywatch.storage.log.server.admission import Admission, Report, Turn
 from skywatch.storage.log.server.disk import META
-from skywatch.storage.log.server.files import Position
+from skywatch.storage.log.server.files import Position, peer_id
 
 GROUPS = ["one", "two", "three"]
 SEEDS = range(2000)
@@ -225,9 +225,10 @@ def test_a_server_that_restarts_while_another_is_down_needs_no_administrator():
     assert obstacle(reports("b", "c", {"x": "abc"})) is None
 
 
-@pytest.mark.xfail(reason="moved-replica-lets-old-disk-in", strict=True)
 def test_a_replica_that_has_moved_away_lets_no_old_disk_in():
     """d died before it dropped its files. So b, on an old disk, and c are a majority."""
     ends = {"a": 20, "b": 12, "c": 10, "d": 5}
     seen = {m: report(m == "c", {"x": Position(1, end)}) for m, end in ends.items()}
+    for machine, members in zip("abcd", ["abc", "abc", "abc", "abd"], strict=True):
+        seen[machine] = seen[machine]._replace(voters={"x": frozenset(map(peer_id, members))})
     assert Admission("b").turn(seen).withheld == {"x"}

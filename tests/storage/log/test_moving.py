@@ -1,5 +1,6 @@
 """Replicas move between machines while a log is being written."""
 
+import asyncio
 import shutil
 from collections import Counter
 
@@ -10,9 +11,11 @@ from skywatch.storage.log.jetstream.connection import connection
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.system import raft_states
 from skywatch.storage.log.server import moving
-from skywatch.storage.log.server.disk import META
+from skywatch.storage.log.server.disk import META, Disk
+from skywatch.storage.log.server.files import peer_id
+from skywatch.storage.log.server.gate import pass_gate
 from tests.storage.log.servers import Servers
-from tests.storage.log.traffic import background, traffic
+from tests.storage.log.traffic import background, supervise, traffic, until
 
 
 def test_added_machines_get_their_share_of_every_kind_of_log():
@@ -66,3 +69,40 @@ async def test_replicas_move_off_a_live_server_back_to_it_and_off_a_dead_one(tmp
             async with connection(servers.access, servers.access.server("a"), SYSTEM) as client:
                 states, _ = await raft_states(client, "a")
             assert {peer.name for peer in states[META].peers.values()} - {"a"} == {"c", "d"}
+
+
+@pytest.mark.cluster
+async def test_a_dead_servers_old_replicas_let_no_old_disk_outvote_the_furthest(tmp_path):
+    with Servers(tmp_path, "abcd") as servers:
+        await servers.healthy()
+        async with traffic(servers) as flow:
+            await flow.write(5)
+            await moving.vacate(flow.store.links, "a", print)  # so that d holds both lanes
+            servers.stop("d")  # so that it names its members in a snapshot
+            await moving.vacate(flow.store.links, "d", print)
+            await until(lambda: not flow.store.problem())
+            servers.kill("c")
+            servers.freeze("b")
+            shutil.copytree(servers.data_dir("b"), tmp_path / "old")
+            servers.thaw("b")
+            await flow.write(100)
+            servers.kill("a", "b")
+            shutil.rmtree(servers.data_dir("b"))
+            (tmp_path / "old").rename(servers.data_dir("b"))
+
+            for machine, members in (("a", "abc"), ("d", "bcd")):
+                disk = Disk(servers.data_dir(machine))
+                voters = disk.voters(disk.lanes().keys() - {META})
+                assert set(voters.values()) == {frozenset(map(peer_id, members))}
+
+            for machine in "bcd":
+                (tmp_path / f"{machine}.log").unlink()
+            servers.start(*"bcd")
+            await until(lambda: all(servers.said(m, "waiting for a to answer") for m in "bc"))
+            await pass_gate(servers.access, "a", Disk(servers.data_dir("a")))  # but goes no further
+            with pytest.raises(TimeoutError):  # only a majority that forgot could take it
+                await asyncio.wait_for(flow.log.last(), 15)
+            servers.start("a")
+            async with background(*(supervise(servers, machine) for machine in "abcd")):
+                await servers.healthy()
+            await flow.check()

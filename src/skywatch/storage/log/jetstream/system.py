@@ -20,12 +20,20 @@ class _Peer(msgspec.Struct):
 class RaftState(msgspec.Struct):
     """One server's part in one Raft group."""
 
+    id: str
+    size: int
     state: str
     term: int
     pterm: int
     pindex: int
     leader: str = ""
     peers: dict[str, _Peer] = {}
+
+    @property
+    def voters(self) -> frozenset[str]:
+        """Empty until it knows of all. `peers` never has the server itself, member or not."""
+        ids = {*self.peers, self.id} if len(self.peers) < self.size else {*self.peers}
+        return frozenset(ids if len(ids) == self.size else ())
 
     @property
     def leader_name(self) -> str | None:

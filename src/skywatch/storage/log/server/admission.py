@@ -5,16 +5,20 @@ such a replica and another that never had the write form a majority. So the serv
 Raft logs, and those that are behind the furthest join one at a time, each after the one before has
 caught up. Then every majority has a member with the furthest log, and Raft does the rest.
 
+A group's members change when a replica moves, and each replica counts votes by its own log. So
+those that are behind must be no majority by any of their logs, nor by the furthest.
+
 After a crash under load, each server may be the furthest in one group and the last in another. So
 a server that others wait for starts at once, with the groups withheld in which it must wait itself.
 """
 
 from collections.abc import Iterator, Mapping
+from types import MappingProxyType
 from typing import Final, NamedTuple
 
 from skywatch.storage.log.access import REPLICAS
-from skywatch.storage.log.server.disk import META, Positions
-from skywatch.storage.log.server.files import Position
+from skywatch.storage.log.server.disk import META, Positions, Voters
+from skywatch.storage.log.server.files import Position, peer_id
 
 _OPENING_ENTRIES: Final = 1
 """A group's first entry only names its leader. Its empty replicas elect none until all are in."""
@@ -25,6 +29,7 @@ class Report(NamedTuple):
     positions: Positions
     withheld: frozenset[str] | None = None  # the groups that it is kept out of; None for all
     running: bool = False  # or else still at the gate
+    voters: Voters = MappingProxyType({})
 
     def is_in(self, group: str) -> bool:
         return self.withheld is not None and group not in self.withheld
@@ -61,9 +66,8 @@ class Admission:
         for machine, report in reports.items():
             for group, position in report.positions.items() if report else ():
                 holders.setdefault(group, {})[machine] = position
-        # One absent server does not matter if each lane has two replicas on the others.
-        pairs = all(len(held.keys() - {self._me}) >= 2 for held in holders.values())
-        if absent and not (len(absent) == 1 and len(reports) > REPLICAS and pairs):
+        vouched = (self._is_vouched_for(group, held, reports) for group, held in holders.items())
+        if absent and not (len(absent) == 1 and len(reports) > REPLICAS and all(vouched)):
             silent = ", ".join(absent)
             return Turn(f"{silent} to answer, to show that this disk is not an old copy", None)
 
@@ -76,6 +80,16 @@ class Admission:
             is_awaited=any(queue and self._me not in queue for queue in queues.values()),
         )
 
+    def _is_vouched_for(self, group: str, held: Positions, reports: Reports) -> bool:
+        """Whether every majority has a replica on some other server that has answered."""
+        others = held.keys() - {self._me}
+        by_each_log = (_voters(group, machine, reports) for machine in held)
+        # A lane with four members may have dropped one since.
+        return len(others) >= REPLICAS - 1 and all(
+            len(voters - others) <= (len(voters) if group == META else REPLICAS) // 2
+            for voters in by_each_log
+        )
+
     def _queue(
         self, group: str, held: Positions, reports: Reports
     ) -> Iterator[tuple[str, set[str]]]:
@@ -85,21 +99,44 @@ class Admission:
             return
         # Whatever a disk has forgotten was written before now, so no need to chase.
         target = self._targets[group] = min(furthest, self._targets.get(group, furthest))
+        ends = {machine: held.get(machine, Position()) for machine in reports}
+        voters = {machine: _voters(group, machine, reports) for machine in held}
+        latest = voters[max(held, key=held.__getitem__)]
         everyone = group == META or len(reports) == REPLICAS
-        members = reports.keys() if everyone else held.keys()
-        # A replica's rank stands still until it is in, so all servers agree on the order.
-        ranks = {machine: (held.get(machine, Position()), machine) for machine in reports}
-        behind = {m: reports[m] for m in members if ranks[m][0] < target}
+        members = reports.keys() if everyone else held.keys() & (latest or held)
+
+        def could_elect(last: str, joined: set[str]) -> bool:
+            """Whether `last` would complete a majority of those that have joined."""
+            ballots = [(joined & latest, len(latest))]
+            if last in members or last not in held:
+                ballots.append((joined & {*members, last}, max(len(members), REPLICAS)))
+            for candidate in joined & held.keys():
+                votes = {machine for machine in joined if ends[machine] <= ends[candidate]}
+                ballots.append((votes & voters[candidate], len(voters[candidate])))
+            return any(last in votes and len(votes) > size // 2 for votes, size in ballots)
+
+        replicas = held.keys() | members
+        behind = {m: reports[m] for m in replicas if ends[m] < target}
+        joined = {m: theirs for m, theirs in behind.items() if not theirs or theirs.is_in(group)}
         # Where a replica is missing, any server that has none may be the one that lost it.
-        for machine in reports if len(members) < REPLICAS else members:
+        queue = reports if len(members) < REPLICAS else replicas
+        # A replica's end stands still until it is in, so all servers agree on the order.
+        for machine in sorted(queue, key=lambda m: (ends[m], m), reverse=True):
             report = reports[machine]
-            if report and ranks[machine][0] < target and not report.is_in(group):
+            if report and ends[machine] < target and not report.is_in(group):
                 ahead = {
                     other
-                    for other, theirs in behind.items()
-                    if not theirs or theirs.is_in(group) or ranks[other] > ranks[machine]
+                    for other, theirs in joined.items()
                     # JetStream itself keeps empty servers from outvoting.
                     if report.positions or not theirs or theirs.positions
                 }
-                if 1 + len(ahead) > max(len(members), REPLICAS) // 2:
+                if could_elect(machine, {machine, *ahead}):
                     yield machine, ahead
+                elif machine in replicas:
+                    joined[machine] = report
+
+
+def _voters(group: str, machine: str, reports: Reports) -> set[str]:
+    """The group's members by this machine's log. One that has left the cluster keeps its id."""
+    report, names = reports[machine], {peer_id(name): name for name in reports}
+    return {names.get(voter, voter) for voter in report.voters.get(group, ())} if report else set()

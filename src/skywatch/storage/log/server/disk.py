@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -21,6 +22,9 @@ _CHECKED_BLOCKS: Final = 2  # of 8 MB, at each lane's end; the keeper checks the
 
 
 Positions = dict[str, Position]  # by Raft group
+Voters = Mapping[
+    str, frozenset[str]
+]  # by Raft group: the ids of its members, as one replica has them
 
 _log = structlog.get_logger()
 
@@ -43,6 +47,9 @@ class Disk:
         groups = filter(files.snapshots_check, self._groups.glob("*"))
         found = {group.name: files.position(group) for group in groups}
         return {group: position for group, position in found.items() if position.entries}
+
+    def voters(self, groups: Iterable[str]) -> Voters:
+        return {group: files.voters(self._groups / group) for group in groups}
 
     def lanes(self) -> dict[str, str]:
         """By Raft group, as far as the files say."""

@@ -5,9 +5,11 @@ A lane's records and a Raft group's log are each a *store*: a folder of blocks o
 
 import errno
 import json
+import string
 import struct
 import time
 from collections.abc import Iterable, Iterator
+from functools import cache
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -27,6 +29,11 @@ _ERASED: Final = 1 << 63  # in a sequence
 _TOMBSTONE: Final = 1 << 62
 _RAFT_ENTRY: Final = struct.Struct("<8xQ24xH")  # its term, and how many commands follow
 _PURGE: Final = b"\0\5"  # a command for the lane, and which
+_SET_PEERS, _ADD_PEER, _REMOVE_PEER = b"\2", b"\3", b"\4"  # commands for the group
+_SNAPSHOT_PEERS: Final = 20  # where they begin
+_PEERS: Final = struct.Struct("<II")  # the group's size, and how many ids follow
+_ID_BYTES: Final = 8
+_ID_DIGITS: Final = string.digits + string.ascii_uppercase + string.ascii_lowercase
 
 
 class Position(NamedTuple):
@@ -86,9 +93,30 @@ def position(group: Path) -> Position:
     return max([_snapshot_position(group), *(end for end, _ in _raft_entries(group))])
 
 
+@cache
+def peer_id(machine: str) -> str:
+    digest = sha256(machine.encode()).digest()
+    return "".join(_ID_DIGITS[byte % len(_ID_DIGITS)] for byte in digest[:_ID_BYTES])
+
+
+def voters(group: Path) -> frozenset[str]:
+    """The ids of the group's members, as of the end of this log. Empty if it names too few."""
+    size, ids = 0, set[str]()
+    if snapshot := max(_snapshots(group), key=_end_of, default=None):
+        size, ids = _peers(snapshot.read_bytes()[_SNAPSHOT_PEERS:])
+    for command in _group_commands(group):
+        kind, data = command[:1], command[1:]
+        if kind == _SET_PEERS:
+            size, ids = _peers(data)
+        elif kind in (_ADD_PEER, _REMOVE_PEER):
+            ids = ids | {data.decode()} if kind == _ADD_PEER else ids - {data.decode()}
+            size = len(ids)
+    return frozenset(ids if len(ids) == size else ())
+
+
 def purged(group: Path) -> int:
     """The last sequence that any purge since the group's snapshot drops, or 0."""
-    commands = (command for _, entry in _raft_entries(group) for command in _commands(entry))
+    commands = _group_commands(group)
     purges = (json.loads(c.removeprefix(_PURGE)) for c in commands if c.startswith(_PURGE))
     return max((int(purge["request"]["seq"]) - 1 for purge in purges), default=0)
 
@@ -138,8 +166,17 @@ def _snapshots(group: Path) -> list[Path]:
 
 
 def _snapshot_position(group: Path) -> Position:
-    ends = (Position(*map(int, path.name.split(".")[1:])) for path in _snapshots(group))
-    return max(ends, default=Position())
+    return max(map(_end_of, _snapshots(group)), default=Position())
+
+
+def _end_of(snapshot: Path) -> Position:
+    return Position(*map(int, snapshot.name.split(".")[1:]))
+
+
+def _peers(data: bytes) -> tuple[int, set[str]]:
+    size, count = _PEERS.unpack_from(data)
+    starts = range(_PEERS.size, _PEERS.size + count * _ID_BYTES, _ID_BYTES)
+    return size, {data[start : start + _ID_BYTES].decode() for start in starts}
 
 
 def _raft_entries(group: Path) -> Iterator[tuple[Position, bytes]]:
@@ -152,9 +189,10 @@ def _raft_entries(group: Path) -> Iterator[tuple[Position, bytes]]:
                 yield Position(_RAFT_ENTRY.unpack_from(entry)[0], index), entry
 
 
-def _commands(entry: bytes) -> Iterator[bytes]:
-    start = _RAFT_ENTRY.size
-    for _ in range(_RAFT_ENTRY.unpack_from(entry)[1]):
-        end = start + 4 + int.from_bytes(entry[start : start + 4], "little")
-        yield entry[start + 4 : end]
-        start = end
+def _group_commands(group: Path) -> Iterator[bytes]:
+    for _, entry in _raft_entries(group):
+        start = _RAFT_ENTRY.size
+        for _ in range(_RAFT_ENTRY.unpack_from(entry)[1]):
+            end = start + 4 + int.from_bytes(entry[start : start + 4], "little")
+            yield entry[start + 4 : end]
+            start = end

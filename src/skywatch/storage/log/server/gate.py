@@ -50,7 +50,8 @@ def _identity(pid: int) -> bytes:
 async def pass_gate(access: Access, machine: str, disk: Disk) -> Report:
     """Returns the last report that it gave, which names the groups to start without."""
     disk.remove_unusable_files()
-    mine, damaged = Report(secrets.token_hex(8), disk.positions()), disk.inspect()
+    positions, damaged = disk.positions(), disk.inspect()
+    mine = Report(secrets.token_hex(8), positions, voters=disk.voters(positions))
 
     def answer(_reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.write(greeting(mine))

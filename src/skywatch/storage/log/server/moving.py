@@ -6,11 +6,9 @@ read in full, and the next only when the new one has. A log's other lane works o
 """
 
 import asyncio
-import string
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
-from hashlib import sha256
 from typing import Final, TypeAlias
 
 import msgspec
@@ -20,12 +18,12 @@ from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.lanes import NatsLane, call, succeeded
 from skywatch.storage.log.jetstream.links import Links
+from skywatch.storage.log.server.files import peer_id
 from skywatch.storage.log.server.scrub import is_whole, whole_elsewhere
 
 _LOOK_S: Final = 0.25
 _ANSWER_S: Final = 2.0
 _NOT_A_MEMBER: Final = 10044
-_ID_DIGITS: Final = string.digits + string.ascii_uppercase + string.ascii_lowercase
 
 Say: TypeAlias = Callable[[str], None]
 Holders: TypeAlias = Mapping[str, Collection[str]]  # the machines that hold each lane
@@ -60,7 +58,7 @@ def next_move(holders: Holders, machines: Collection[str]) -> tuple[str, str] | 
 
 async def expel(access: Access, machine: str, through: str) -> None:
     """Take a vacated server out of the group of all servers, so that no majority counts it."""
-    request = msgspec.json.encode({"peer_id": _peer_id(machine)})
+    request = msgspec.json.encode({"peer_id": peer_id(machine)})
     while True:
         with suppress(*BROKEN):
             async with connection(access, access.server(through), SYSTEM) as client:
@@ -96,7 +94,7 @@ async def _holders(links: Links) -> Holders:
         lane: [
             machine
             for machine in links.all
-            if any(peer == machine or _peer_id(machine) in peer for peer in group.members)
+            if any(peer == machine or peer_id(machine) in peer for peer in group.members)
         ]
         for lane, group in groups.items()
         if group
@@ -105,8 +103,3 @@ async def _holders(links: Links) -> Holders:
 
 def _kind(lane: str) -> str:
     return lane.partition("_")[0].partition("-")[0]
-
-
-def _peer_id(machine: str) -> str:
-    digest = sha256(machine.encode()).digest()
-    return "".join(_ID_DIGITS[byte % len(_ID_DIGITS)] for byte in digest[:8])

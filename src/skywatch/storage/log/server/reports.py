@@ -10,7 +10,7 @@ from skywatch.storage.log.access import SYSTEM, Access, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.system import lanes_held, raft_states, withheld_groups
 from skywatch.storage.log.server.admission import Report, Reports
-from skywatch.storage.log.server.disk import META, Positions
+from skywatch.storage.log.server.disk import META, Positions, Voters
 from skywatch.storage.log.server.files import Position
 
 AT_START: Final = "at-start"  # the server's metadata: what its disk held when it started
@@ -23,6 +23,7 @@ class AtStart(NamedTuple):
     start: str
     positions: Positions
     lanes: dict[str, str]  # by Raft group
+    voters: Voters
 
 
 def greeting(report: Report) -> bytes:
@@ -60,9 +61,10 @@ async def _running_report(access: Access, server: Server) -> Report | None:
     if META not in states:
         return None  # JetStream has stopped itself, as it does on a full disk
     # A server that has only just started has not yet opened all its groups. Others have moved away.
-    start, at_start, lanes = msgspec.json.decode(metadata[AT_START], type=AtStart)
+    start, at_start, lanes, voters = msgspec.json.decode(metadata[AT_START], type=AtStart)
     moved = {group for group, lane in lanes.items() if lane not in held}
     positions = {group: end for group, end in at_start.items() if group not in moved}
     positions |= {group: Position(state.pterm, state.pindex) for group, state in states.items()}
     begun = {group: end for group, end in positions.items() if end.entries}
-    return Report(start, begun, withheld_groups(metadata), running=True)
+    voters = {**voters, **{group: state.voters for group, state in states.items()}}
+    return Report(start, begun, withheld_groups(metadata), running=True, voters=voters)

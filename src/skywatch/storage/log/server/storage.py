@@ -15,6 +15,7 @@ import structlog
 from skywatch.base.private import write_private
 from skywatch.storage.log.access import ACCOUNT, SYSTEM, Access, address, home_tag
 from skywatch.storage.log.bus import MESSAGE_BYTES
+from skywatch.storage.log.server.admission import Report
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import pass_gate
 from skywatch.storage.log.server.reports import AT_START, AtStart
@@ -42,7 +43,7 @@ async def serve(access: Access, machine: str, data_dir: Path) -> NoReturn:
     write_private(data_dir / PID_FILE, b"%d" % os.getpid())
     os.chdir(data_dir)  # by which the keeper knows that the pid is this server's
     with tempfile.TemporaryFile(buffering=0) as config:  # nameless, as it holds the password
-        settings = configuration(access, machine, disk, admitted.start)
+        settings = configuration(access, machine, disk, admitted)
         config.write(msgspec.json.encode(withhold(settings, admitted.withheld or frozenset())))
         config.seek(0)
         os.set_inheritable(config.fileno(), True)
@@ -66,11 +67,11 @@ def find_server() -> str:
     return str(bundled)
 
 
-def configuration(access: Access, machine: str, disk: Disk, start: str) -> dict[str, Any]:
+def configuration(access: Access, machine: str, disk: Disk, admitted: Report) -> dict[str, Any]:
     me = access.server(machine)
     secret = sha256(access.password.encode()).hexdigest()  # safe to put in a URL
     peers = [server for server in access.servers if server != me]
-    at_start = AtStart(start, disk.positions(), disk.lanes())
+    at_start = AtStart(admitted.start, disk.positions(), disk.lanes(), admitted.voters)
     cluster: dict[str, Any] = {
         "name": "skywatch",
         "listen": address(access.listen, me.route_port),

@@ -1,0 +1,126 @@
+"""The gate's rule against a model of Raft, for a lane whose replicas move among five machines."""
+
+import copy
+import random
+
+import pytest
+
+from skywatch.storage.log.server.admission import Admission, Report
+from skywatch.storage.log.server.files import Position, peer_id
+
+MACHINES = "abcde"
+SEEDS = range(3000)
+
+
+class Lane:
+    """An entry is its term, and the members from then on."""
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.term = 1
+        self.acknowledged = [(1, frozenset("abc"))] * 2
+        self.logs = {machine: list(self.acknowledged) for machine in "abc"}
+
+    def end(self, machine):
+        return Position(self.logs[machine][-1][0], len(self.logs[machine]))
+
+    def members(self, machine):
+        return self.logs[machine][-1][1]
+
+    def elect(self, present):
+        """Any that Raft allows. Each candidate counts votes by its own log."""
+        present = sorted(self.logs.keys() & present)
+        for candidate in self.random.sample(present, len(present)):
+            members = self.members(candidate)
+            votes = {m for m in present if self.end(m) <= self.end(candidate)} & members
+            if candidate in members and len(votes) > len(members) // 2:
+                log = self.logs[candidate]
+                assert log[: len(self.acknowledged)] == self.acknowledged, "voted away"
+                self.term += 1
+                return candidate
+        return None
+
+    def write(self, leader, members, reaching):
+        log = self.logs[leader]
+        log.append((self.term, members))
+        reached = members & {leader, *reaching}
+        self.logs |= {machine: list(log) for machine in reached}
+        if committed := len(reached) > len(members) // 2:
+            self.acknowledged = list(log)
+        return committed
+
+    def work(self, may_fail):
+        """A write, and perhaps a step of a move."""
+
+        def some():
+            sizes = [0, 3, 4, 4, 5] if may_fail else [4, 5]
+            return self.random.sample(MACHINES, self.random.choice(sizes))
+
+        leader = self.elect(MACHINES)
+        members = self.members(leader)
+        if self.write(leader, members, some()) and self.random.random() < 0.5:
+            if len(members) == 3:
+                changed = self.random.choice(sorted(set(MACHINES) - members))
+                self.logs[changed] = list(self.logs[leader])  # it is copied before it is added
+            else:
+                changed = self.random.choice(sorted(members - {leader}))
+            self.write(leader, members ^ {changed}, some())
+
+    def drop_if_moved(self, machine):
+        """As a server does once it hears that the move is over."""
+        members = self.acknowledged[-1][1]
+        if len(members) == 3 and machine not in members.union(*self._pending()):
+            self.logs.pop(machine, None)
+
+    def _pending(self):
+        done = len(self.acknowledged)
+        return [log[-1][1] for log in self.logs.values() if log[:done] == self.acknowledged]
+
+    def report(self, machine, is_in, names_voters):
+        if machine not in self.logs:
+            return Report("", {}, frozenset() if is_in else None)
+        voters = {"x": frozenset(map(peer_id, self.members(machine)))} if names_voters else {}
+        return Report("", {"x": self.end(machine)}, frozenset() if is_in else None, is_in, voters)
+
+
+def crash_and_restart(seed, is_rough, names_voters=True):
+    """Whether all got in. A rough run has an old disk, and any number of interrupted writes."""
+    lane, old = Lane(seed), None
+    for left in reversed(range(lane.random.randint(1, 8))):
+        if is_rough and (old is None or lane.random.random() < 0.3):
+            old = copy.copy(lane.logs.get("b"))
+        lane.work(may_fail=is_rough or not left)
+        lane.drop_if_moved(lane.random.choice(MACHINES))
+    if old:
+        lane.logs["b"] = old
+    gates, joined = {machine: Admission(machine) for machine in MACHINES}, set()
+    late = lane.random.choice([None, *MACHINES])
+    for step in range(500):
+        present = [m for m in MACHINES if m != late or step > 20]
+        machine = lane.random.choice(present)
+        reports = dict.fromkeys(MACHINES)
+        reports |= {m: lane.report(m, m in joined, names_voters) for m in present}
+        if machine in joined:
+            lane.drop_if_moved(machine)
+        elif gates[machine].turn(reports).frees(frozenset("x")):
+            joined.add(machine)
+        if leader := lane.elect(m for m in sorted(joined) if lane.random.random() < 0.8):
+            lane.write(leader, lane.members(leader), joined)
+            if len(joined) == len(MACHINES):
+                return True
+    return False
+
+
+def test_every_server_gets_in_after_a_crash_at_any_step_of_a_move():
+    assert [seed for seed in SEEDS if not crash_and_restart(seed, is_rough=False)] == []
+
+
+def test_nothing_is_lost_to_an_old_disk():
+    for seed in SEEDS:
+        crash_and_restart(seed, is_rough=True)
+
+
+def test_counting_replicas_alone_would_lose_writes():
+    with pytest.raises(AssertionError, match="voted away"):
+        for seed in SEEDS:
+            crash_and_restart(seed, is_rough=True, names_voters=False)
