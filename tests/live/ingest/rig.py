@@ -29,7 +29,7 @@ async def until(condition, timeout_s=60):
 
 
 class Rig:
-    def __init__(self, nodes=1, folder=None, **options):
+    def __init__(self, nodes=1, folder=None, machines="abc", **options):
         ingest.warm()
         self.world, self.registry = World(0), Registry()
         rows = {i: Receiver(f"r{i}", 60, 25, 0, uuid_digest(uuid_of(f"r{i}"))) for i in range(8)}
@@ -37,11 +37,12 @@ class Rig:
         ports = iter(free_ports(2 * nodes))
         self.specs = [
             NodeSpec(
-                f"ingest-{i}", Role.INGEST, i, "a", {"feed": next(ports), "relay": next(ports)}
+                f"ingest-{i}", Role.INGEST, i, name, {"feed": next(ports), "relay": next(ports)}
             )
-            for i in range(nodes)
+            for i, name in enumerate(machines[:nodes])
         ]
-        layout = Layout("test", 1, [1], [Machine("a", "127.0.0.1", 0)], self.specs)
+        hosts = [Machine(name, "127.0.0.1", 0) for name in dict.fromkeys(machines)]
+        layout = Layout("test", 1, [1], hosts, self.specs)
         self._scratch = tempfile.TemporaryDirectory()
         folder = folder or Path(self._scratch.name)
         self.config = Config(folder=folder, layout=layout, password="", **options)

@@ -427,6 +427,34 @@ async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monke
             task.cancel()
 
 
+async def test_two_connections_part_as_soon_as_the_other_node_is_back(monkeypatch):
+    monkeypatch.setattr(ingest, "RESTING_TICKS", 10_000)
+    monkeypatch.setattr(peers, "SETTLED_REPORTS", 10_000)
+    async with Rig(nodes=2) as rig:
+        reader, _writer = await rig.connect("r1")
+        await cut_off(rig, reader)
+        rig.world.cuts.clear()
+        await until(lambda: not any(node.problems() for node in rig.nodes.values()))
+        older, _writer = await rig.connect("r0", index=1)
+        await until(lambda: rig.nodes[1].facts["feeders"] == 1)
+        _newer = await rig.connect("r0", index=1)
+        await closed(older)
+
+
+async def test_two_connections_to_two_nodes_of_one_machine_are_parted():
+    async with Rig(nodes=3, machines="aba") as rig:
+        (reader, first), (_, second) = [await rig.connect("r0", index) for index in (0, 2)]
+        for serial in range(1200):
+            for writer in (first, second):
+                writer.write(messages([serial]))
+            await asyncio.sleep(0.05)
+            if reader.at_eof():
+                break
+        assert reader.at_eof()
+        first.close()
+        second.close()
+
+
 async def test_a_feeder_that_names_itself_as_the_others_are_sent_away_loses_nothing():
     async with Rig() as rig:
         (early, _staying), (reader, writer) = await rig.connect("r0"), await rig.connect()
@@ -513,7 +541,7 @@ async def test_a_receivers_connections_are_all_recorded_and_told_apart():
 @pytest.mark.parametrize("nodes", [(0, 0), (0, 1)])
 async def test_one_uuid_at_two_stations_is_quarantined_but_not_two_connections(nodes, monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
-    monkeypatch.setattr(peers, "SETTLED_REPORTS", 10_000)
+    monkeypatch.setattr(peers.Peers, "_to_part", lambda *_: {})
     async with Rig(nodes=2) as rig, asyncio.timeout(60):
         links = [await rig.connect(name, node) for name in ("r0", "r1") for node in nodes]
         bus, serial = rig.world.store().bus, 0

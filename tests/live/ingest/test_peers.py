@@ -9,11 +9,11 @@ from skywatch.live.ingest.peers import MOST_FEEDERS, Peers, Report, as_bits
 
 
 class Network:
-    def __init__(self, places, nodes=3, stubborn=False, spooling=range(10_000)):
+    def __init__(self, places, nodes=3, stubborn=False, spooling=range(10_000), machines="abc"):
         """`places` has each connection's receiver and node."""
         self.places, self.moves = [list(place) for place in places], []
-        self._spooling = spooling
-        self._peers, self._stubborn = [Peers(index) for index in range(nodes)], stubborn
+        self._spooling, self._machines, self._stubborn = spooling, machines, stubborn
+        self._peers = [Peers(index, machines[index]) for index in range(nodes)]
 
     def run(self, seconds, full=(), slow=(), silent=(), idle=()):
         for _ in range(seconds):
@@ -27,6 +27,7 @@ class Network:
                 Report(
                     *(index, True, None if index in full else len(each)),
                     *(as_bits(sending[index]), None, None, (), as_bits(rows[index])),
+                    self._machines[index],
                 )
                 for index, each in enumerate(own)
                 if index not in silent
@@ -62,10 +63,20 @@ def test_a_receivers_two_connections_end_on_two_nodes_and_never_move_together():
 def test_a_node_is_not_ready_while_it_alone_has_a_receiver_that_feeds_twice(stubborn, seconds):
     network = Network([(7, 0), (7, 0)], stubborn=stubborn)
     network.run(20, full=(1, 2))
-    network.run(3)
+    assert network._peers[0].is_parting
+    network.run(1)
     assert network._peers[0].is_parting
     network.run(seconds)
     assert not network._peers[0].is_parting
+    assert network._peers[0].pairs.unparted == stubborn
+
+
+@pytest.mark.parametrize("stubborn", [False, True])
+def test_two_nodes_of_one_machine_do_not_count_as_two(stubborn):
+    network = Network([(7, 0), (7, 2), (8, 0)], stubborn=stubborn, machines="aba")
+    network.run(20, silent=(1,))
+    assert network._peers[0].is_parting and network._peers[2].is_parting
+    assert network.run(20) == ([2, 0, 1] if stubborn else [1, 1, 1])
     assert network._peers[0].pairs.unparted == stubborn
 
 

@@ -21,14 +21,16 @@ SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another 
 
 class Health(NamedTuple):
     prompt: bool  # the node's log has kept up for the last few seconds
-    has_room: bool  # it wants more feeders
+    is_well: bool  # it also takes feeders, on a machine that is not slow
+    has_room: bool  # and has been well for so long that it wants its share of them
     slow: bool  # its log lags, and its machine is much slower than the others
 
 
 class Gossip:
-    def __init__(self, ingest: int, feeders: Feeders, cutter: Cutter) -> None:
-        self.peers = Peers(ingest)
-        self._ingest, self._feeders, self._cutter = ingest, feeders, cutter
+    def __init__(self, ingest: int, machine: str, feeders: Feeders, cutter: Cutter) -> None:
+        self.peers = Peers(ingest, machine)
+        self._ingest, self._machine = ingest, machine
+        self._feeders, self._cutter = feeders, cutter
         self._count = 0
         self._ignoring: dict[Connection, int] = {}  # for how many reports
 
@@ -65,10 +67,12 @@ class Gossip:
             stations,
             self._cutter.quarantines.current,
             as_bits(np.array([*sending.tolist(), *(row for row, _ in staying)], np.int64)),
+            self._machine,
+            health.is_well,
         )
 
     def sending_at(self, time: float) -> dict[Connection, bool]:
-        """The Beast connections that were, and whether each has a receiver with no other node."""
+        """The Beast connections that were, and whether each has a receiver that feeds only here."""
         feeds, receivers = self._cutter.feeds.all_open()
         live = self._cutter.intake.are_live(feeds, time)
         sending = set(feeds[live].tolist())
@@ -113,7 +117,9 @@ class Gossip:
     def _to_describe(self, receivers: Array) -> Array:
         """Places in `receivers`, by receiver. One with several feeds here has each in its turn."""
         self._count += 1
-        twice = (self.peers.elsewhere(receivers) >= 0) | (np.bincount(receivers)[receivers] > 1)
+        twice = np.bincount(receivers)[receivers] > 1
+        for here in (False, True):
+            twice |= self.peers.elsewhere(receivers, here=here) >= 0
         turns = 1 + int(np.count_nonzero(twice)) // _MOST_DESCRIBED
         rounds, turn = divmod(self._count, turns)
         due = np.flatnonzero(twice & (receivers % turns == turn))[:: 1 if rounds % 2 else -1]

@@ -48,7 +48,7 @@ HOPELESS_TICKS: Final = 25
 """How far behind a node on a healthy machine must be before it sends its feeders away. It is long,
 since moving a feeder can lose frames, and keeping it only makes them late."""
 RESTING_TICKS: Final = 150
-"""From when it refused feeders or its machine was slow, until it asks the other nodes for some.
+"""From when it refused feeders or its machine was slow, until it asks for its share of them.
 A slow machine often looks well as soon as its feeders have left."""
 STOP_TICKS: Final = 15
 """A stopping node waits this long for feeders to hang up, not counting a backlog."""
@@ -70,7 +70,7 @@ FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 def warm() -> None:
     cutter = Cutter(0, lambda _hub, _source: None)
     batch = cutter.cut(Feeders().sweep(), 1.0)
-    report = Gossip(0, Feeders(), cutter).exchange([], 1.0, Health(True, True, False))
+    report = Gossip(0, "", Feeders(), cutter).exchange([], 1.0, Health(True, True, True, False))
     cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
@@ -92,7 +92,7 @@ class _Ingest:
         self._node, self._writer = node, writer
         self._feeders = Feeders()
         self._cutter = Cutter(node.spec.index, node.registry.row_behind)
-        self._gossip = Gossip(node.spec.index, self._feeders, self._cutter)
+        self._gossip = Gossip(node.spec.index, node.machine, self._feeders, self._cutter)
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
         outlet = Outlet(self._commit, self._slices.publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
@@ -141,9 +141,9 @@ class _Ingest:
     def _feeders_problem(self) -> str | None:
         if not self._ports.are_open:
             return "its machine is being removed" if self._is_leaving else "refusing feeders"
-        alone = len(self._node.newest_layout.with_role(Role.INGEST)) == 1
+        alone = len({each.machine for each in self._node.newest_layout.with_role(Role.INGEST)}) == 1
         parting = self._gossip.peers.is_parting and not alone
-        return "some receivers' two connections have yet to reach two nodes" if parting else None
+        return "some receivers' two connections have yet to reach two machines" if parting else None
 
     async def _read(self, reports: Inbox) -> None:
         """Once a tick, read every feeder and hand the batch to the recorder.
@@ -180,7 +180,7 @@ class _Ingest:
         self._node.alarms.pop("unparted", None)
         if unparted := self._gossip.peers.pairs.unparted:
             self._node.alarms["unparted"] = (
-                f"{unparted:,} receivers keep both their connections on this node, "
+                f"{unparted:,} receivers keep both their connections on this machine, "
                 "so its failure would cut them off"
             )
         if lost := self._recorder.lost:
@@ -301,8 +301,9 @@ class _Ingest:
         prompt, slow = self._is_prompt, self._node.store.bus.slow
         if slow:
             self._rested = self._ticks + RESTING_TICKS
-        has_room = self._ports.are_open and prompt and self._ticks >= self._rested
-        health = Health(prompt, has_room, slow and not prompt)
+        is_well = self._ports.are_open and prompt and not slow
+        has_room = is_well and self._ticks >= self._rested
+        health = Health(prompt, is_well, has_room, slow and not prompt)
         report = self._gossip.exchange(heard, self._node.now(), health)
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 

@@ -1,4 +1,4 @@
-"""Follows the receivers that feed twice, until their two connections are on two nodes again.
+"""Follows the receivers that feed twice, until their two connections are on two machines again.
 
 Time is counted in this node's reports.
 """
@@ -20,7 +20,7 @@ _TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving 
 _PAIR = np.dtype(
     [
         ("twice", "i8"),  # reports running with two connections; never reset from _TWICE_REPORTS on
-        ("apart", "i8"),  # reports that showed it on two nodes
+        ("apart", "i8"),  # reports that showed it on two machines
         ("sending", "i8"),  # reports since the change of nodes in which it was
     ]
 )
@@ -28,15 +28,15 @@ _PAIR = np.dtype(
 
 class Pairs:
     def __init__(self) -> None:
-        self.exposed = False  # some receiver that feeds twice feeds only this node
+        self.exposed = False  # some receiver that feeds twice feeds only this machine
         self.parting = False  # and may yet feed another
         self.unparted = 0  # receivers that keep two connections here, and none elsewhere
         self._pairs: Array = np.zeros(0, _PAIR)
 
     def note(self, here: Array, elsewhere: Array, sending: Array, since_change: int) -> None:
-        """By receiver: its connections to this node, and how many other nodes it feeds.
+        """By receiver: its connections to this machine, and how many nodes it feeds on others.
 
-        `sending` lists those that are sending here.
+        `sending` lists those that are sending to this node.
         """
         size = max(len(here), len(elsewhere), len(self._pairs), int(sending.max(initial=0)) + 1)
         here, elsewhere = (np.pad(each, (0, size - len(each))) for each in (here, elsewhere))
@@ -56,3 +56,6 @@ class Pairs:
 
     def are_single(self, receivers: Array) -> Array:
         return np.asarray(self._pairs["twice"][receivers] == 0)
+
+    def are_twice(self, receivers: Array) -> Array:
+        return np.asarray(self._pairs["twice"][receivers] >= _TWICE_REPORTS)

@@ -23,12 +23,12 @@ MOST_FEEDERS: Final = 4500
 """As many as a node is planned for. Only beyond that is plain Beast sent on, since such a feeder
 drops what it hears while it dials again, or is meanwhile down to one connection."""
 SETTLED_REPORTS: Final = 4
-"""With the same nodes taking feeders, before any feeder is moved."""
+"""With the same nodes taking feeders, before any is moved to even them out."""
 
 _FORMAT = "ingest-report/2"
 _GONE_REPORTS = 3
 _CROWDED_REPORTS = 3  # by then the other nodes have said what became of them at the same time
-_PARTING_REPORTS = 10  # between requests to a receiver whose connections stay on one node
+_PARTING_REPORTS = 10  # between requests to a receiver whose connections stay on one machine
 _FEWEST_MOVES = 20  # at a time; of a large excess, a third
 
 _C = TypeVar("_C")
@@ -43,6 +43,8 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     stations: Array  # a STATION for each of those
     quarantines: Sequence[Quarantine] = ()  # all that it knows of
     attached: Array | None = None  # like `connected`, but with those that are idle
+    machine: str = ""
+    is_well: bool = False  # it takes feeders and keeps up, though it may not want a share yet
 
 
 def encode_report(report: Report) -> bytes:
@@ -58,12 +60,14 @@ def as_bits(receivers: Array) -> Array:
 
 
 class Peers:
-    def __init__(self, ingest: int) -> None:
-        self._ingest = ingest
+    def __init__(self, ingest: int, machine: str = "") -> None:
+        self._ingest, self._machine = ingest, machine
         self._count = self._changed = 0
         self._heard: dict[int, tuple[int, Report]] = {}
         self._feeders: dict[int, int] = {}  # of the others that take feeders
         self._asked: set[int] = set()
+        self._refuges: set[int] = set()  # the nodes on other machines that are well
+        self._parted: dict[int, int] = {}  # when each receiver was lately asked to go to one
         self.pairs = Pairs()
         self._even = 0  # the last report at which this node had no more than its share
 
@@ -81,6 +85,13 @@ class Peers:
             self._changed = self._count
             self._asked.clear()
         self._feeders = feeders
+        refuges = {r.ingest for r in self._reports(here=False) if r.is_well or r.ingest in feeders}
+        self._parted = {
+            row: count
+            for row, count in self._parted.items()
+            if self._count - count < _PARTING_REPORTS and refuges <= self._refuges
+        }
+        self._refuges = refuges
 
     @property
     def most_keep_up(self) -> bool:
@@ -93,16 +104,16 @@ class Peers:
 
     @property
     def is_parting(self) -> bool:
-        """Whether this node's failure would cut off receivers that will soon feed another too."""
-        return self.pairs.parting if self._feeders else self.pairs.exposed
+        """Whether this machine's failure would cut off receivers that will soon feed two."""
+        return self.pairs.parting if self._refuges & self._feeders.keys() else self.pairs.exposed
 
-    def elsewhere(self, receivers: Array, since: int = 0) -> Array:
-        """For each receiver, another node that it feeds, or -1."""
+    def elsewhere(self, receivers: Array, *, here: bool = False, since: int = 0) -> Array:
+        """For each receiver, a node that it feeds on another machine or else `here`, or -1."""
         nodes = np.full(len(receivers), -1)
-        for ingest, (count, report) in self._heard.items():
-            if count >= since and len(report.connected):
+        for report in self._reports(here=here, since=since):
+            if len(report.connected):
                 bits = np.unpackbits(report.connected, count=int(receivers.max(initial=0)) + 1)
-                nodes[bits[receivers] > 0] = ingest
+                nodes[bits[receivers] > 0] = report.ingest
         return nodes
 
     def to_send_on(
@@ -118,15 +129,13 @@ class Peers:
         A receiver with one is asked once, since it may know no other address.
         A `slow` node has no share. `spooling` receivers keep what they hear while they dial.
         """
-        here = np.bincount(np.array([row for row, _ in connections], np.int64))
-        self.pairs.note(here, self._other_nodes(), sending, self._count - self._changed)
+        own = np.array([row for row, _ in connections], np.int64)
+        here = np.bincount(np.append(own, self._attached(here=True)))
+        elsewhere = np.bincount(self._attached(here=False))
+        self.pairs.note(here, elsewhere, sending, self._count - self._changed)
+        chosen, newest = self._to_part(connections), dict(connections)
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
-            return []
-        newest = dict(connections)
-        # Two connections to one node would fail together, and moving one of them loses nothing.
-        chosen = {row: each for row, each in connections if newest[row] is not each}
-        if (self._count - self._changed - SETTLED_REPORTS) % _PARTING_REPORTS:
-            chosen = {row: each for row, each in chosen.items() if row not in self._asked}
+            return list(chosen.values())
         share = (len(connections) + sum(self._feeders.values())) // (len(self._feeders) + 1)
         share = 0 if slow else share
         excess = len(connections) - len(chosen) - share
@@ -142,11 +151,35 @@ class Peers:
         self._asked.update(chosen)
         return list(chosen.values())
 
-    def _other_nodes(self) -> Array:
-        """By receiver, how many other nodes it has a connection to."""
-        bits = [r.connected if r.attached is None else r.attached for _, r in self._heard.values()]
+    def _to_part(self, connections: list[tuple[int, _C]]) -> dict[int, _C]:
+        """Two connections to one machine would fail together, and moving one loses nothing.
+
+        The older moves, or the one at the node with the lower number.
+        """
+        if not self._refuges:
+            return {}
+        newest = dict(connections)
+        rows = np.array([*newest], np.int64)
+        beside = self.elsewhere(rows, here=True, since=self._count) > self._ingest
+        spare = {row: newest[row] for row in rows[beside & self.pairs.are_twice(rows)].tolist()}
+        spare |= {row: each for row, each in connections if newest[row] is not each}
+        chosen = {row: each for row, each in spare.items() if row not in self._parted}
+        self._parted |= dict.fromkeys(chosen, self._count)
+        return chosen
+
+    def _reports(self, *, here: bool, since: int = 0) -> list[Report]:
+        """Of the other nodes of this machine, or of other machines."""
+        return [
+            report
+            for count, report in self._heard.values()
+            if count >= since and here == (bool(report.machine) and report.machine == self._machine)
+        ]
+
+    def _attached(self, *, here: bool) -> Array:
+        """Each receiver, once for each of those nodes that it has a connection to."""
+        bits = [r.connected if r.attached is None else r.attached for r in self._reports(here=here)]
         rows = [np.flatnonzero(np.unpackbits(each)) for each in bits]
-        return np.bincount(np.concatenate([np.zeros(0, np.int64), *rows]))
+        return np.concatenate([np.zeros(0, np.int64), *rows])
 
     def _movable(self, receivers: list[int]) -> list[int]:
         """A receiver that feeds twice must lose nothing, so its other connection must be working.
