@@ -6,8 +6,11 @@
 broke some promise.
 
 **Done.** CI also crashes and freezes a machine under two connections, and upgrades from 4e097ac under load. Every schedule
-checks the timed promises too, and skips by name those that it cannot try. The first record is spoiled in 16 ways, so CI shows
+checks the timed promises too, and skips by name those that it cannot try. The first record is spoiled in 18 ways, so CI shows
 that checks can fail, and not only that a planted bug's text applies.
+
+The checks on `lost` took the engine's word that a message was `outvoted`, so a record in which all were outvoted and no `lost` was sent passed.
+They now take it only where the simulator had two transmitters on one address.
 
 **Still open.**
 

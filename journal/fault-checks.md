@@ -519,7 +519,7 @@ stricter than before, and so are the clients' 1.5 s and the removal's schedule. 
 | test | what it excuses | done |
 | --- | --- | --- |
 | The upgrade's 60 s of calm | With the usual 28 s, two spoofs still have no incident. Nothing checks that they get one within the 30 s that clocks may take, and a short spoof in that time may never get one. | Left, since a deadline would be a timed test. |
-| "Lost is told" and "lost is deserved" | Any message that the engine itself calls `outvoted`. No promise bounds how many it may. | Left. [Ordering](../docs/ordering.md) has the rule. |
+| "Lost is told" and "lost is deserved" | Any message that the engine itself calls `outvoted`. No promise bounds how many it may. | Now only on an address that the simulator gave to two transmitters. Two spoiled records show it. |
 | A promise that a schedule does not try | It was skipped even if it broke. | It fails. |
 | Four tests in test_evidence.py that nothing is clean | Since 2818764 their untaught crowd is never clean, so that part could not fail. | They run with both crowds. |
 | Liars and wrong sites, in test_calibrator.py | It asked for 90% clean from 40 s to 120 s. 2818764 made that 77%, and the test now looks from 120 s to 240 s, which gives 95%. | Left, as that fix's cost. |

@@ -1,11 +1,13 @@
+-- Addresses that more than one transmitter used.
+create table twins as select aircraft from transmitted group by all having count(distinct flight) > 1;
+
 -- Messages with the same bytes, as from a frozen position, cannot be told apart from outside, so
 -- they share a row. `repeats` were sent. `shown` is how many the record proves: the most that one
 -- receiver has, leaving out any that ever had more copies than there were messages.
 -- `plain` is one message, from an aircraft that shares its address with no other.
 -- `nodes` are the ingest nodes that were sent a recorded copy within 2 s.
 create table messages as
-with twins as (select aircraft from transmitted group by all having count(distinct flight) > 1),
-sent as materialized (
+with sent as materialized (
     select bytes, any_value(aircraft) as aircraft, count(*)::int as repeats, min(time) as time,
         max(time) as last_time, min(error_km) as error_km, min(episode) as episode
     from transmitted group by bytes

@@ -1,7 +1,9 @@
 -- What operators received of one slice's aircraft.
 
+-- The engine's word that a message is `outvoted` is taken only where there was another transmitter.
 create table received as
-select * exclude (slice) from deliveries where slice = getvariable('slice') and aircraft not in (from flooded);
+select * exclude (slice) replace (outvoted and aircraft in (from twins) as outvoted)
+from deliveries where slice = getvariable('slice') and aircraft not in (from flooded);
 
 create table verdicts as
 select distinct on (id) * exclude (client, turn, received) from received;

@@ -55,6 +55,14 @@ SPOILINGS = {
     "no lost is sent": ("lost is told", "delete from lost"),
     "each lost is 3 s late": ("lost is told", "update lost set received = received + 3"),
     "each lost is 2 s early": ("lost is deserved", "update lost set received = received - 2"),
+    "no lost follows an outvoted verdict": (
+        "lost is told",
+        "update deliveries set outvoted = true; delete from lost",
+    ),
+    "an early lost follows an outvoted verdict": (
+        "lost is deserved",
+        "update deliveries set outvoted = true; update lost set received = received - 2",
+    ),
     "no status is delayed": ("delay is shown", "update statuses set delayed = false"),
     "small spoofs are clean": (
         "no false clean",
