@@ -69,7 +69,6 @@ def test_every_field_of_the_registry_is_restored():
         listed={"r0": b"row"},
         restored=True,
         ever_enrolled=[b"withdrawn"],
-        removed={"m4": 1.0},
     )
     assert all(getattr(everything, field.name) for field in fields(Change))
     registry.apply(everything)

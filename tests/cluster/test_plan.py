@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
-from skywatch.cluster.config import Machine, Role
+from skywatch.cluster.access import access_of
+from skywatch.cluster.config import Config, Machine, Role
 from skywatch.cluster.planning.folders import spread_folders
 from skywatch.cluster.planning.plan import (
     plan,
@@ -136,3 +137,16 @@ def test_more_shards_than_the_machines_can_run_are_refused():
         with_shards(layout, 80)
     with pytest.raises(InputError, match="at most 24"):
         plan(machines(3), 100, shards=25)
+
+
+def test_a_removed_machines_name_gets_another_storage_server_and_a_replaced_one_the_same(tmp_path):
+    def server_name(layout):
+        return access_of(Config(folder=tmp_path, layout=layout, password="")).server("m4").name
+
+    four = [Machine(f"m{n}", f"10.0.0.{n}", 7400) for n in range(1, 5)]
+    layouts = [plan(four, 10)]
+    for _ in range(2):
+        layouts.append(with_machine(without_machine(layouts[-1], "m4"), four[-1]))
+    first, second, third = map(server_name, layouts)
+    assert first == "m4" and len({first, second, third}) == 3
+    assert server_name(with_replacement(layouts[-1], Machine("m4", "10.0.0.9", 7400))) == third

@@ -21,7 +21,6 @@ import-warps-staggered-captures
 late-retrace-is-clean
 late-turn-misdated
 outage-hides-spoof
-reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed
 two-feeders-hide-spoof

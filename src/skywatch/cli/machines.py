@@ -11,7 +11,7 @@ from skywatch.base.errors import InputError
 from skywatch.cli._cluster import MachineType, config_option
 from skywatch.cli._paths import FOLDER
 from skywatch.cluster import edits, membership
-from skywatch.cluster.access import commit, config_now, current_registry
+from skywatch.cluster.access import commit, config_now
 from skywatch.cluster.config import Config, Layout, Machine, Tls
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.planning.certificates import Authority
@@ -33,8 +33,6 @@ def command() -> None:
 @_out_option
 def add(machine: Machine, config: Config, out: Path) -> None:
     """Add a machine. Once it runs, `machines balance` gives it replicas, and `reshard` scorers."""
-    _require_another(config, machine.name)
-    membership.wait_for_name(current_registry(config), machine.name, _say)
     _enrol(machine, config, out, plan.with_machine)
 
 

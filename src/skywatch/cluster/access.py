@@ -26,8 +26,14 @@ LEASE_S: Final = 5.0
 def access_of(config: Config) -> Access:
     layout = config.layout
     servers = tuple(
-        Server(n.machine, layout.machine(n.machine).host, n.ports["client"], n.ports["route"])
-        for n in layout.with_role(Role.STORAGE)
+        Server(
+            node.machine,
+            layout.machine(node.machine).host,
+            node.ports["client"],
+            node.ports["route"],
+            layout.removed.get(node.machine, 0),
+        )
+        for node in layout.with_role(Role.STORAGE)
     )
     return Access(servers, config.password, config.tls, config.listen)
 

@@ -73,6 +73,7 @@ class Layout(msgspec.Struct, frozen=True):
     machines: list[Machine]
     nodes: list[NodeSpec]
     leaving: str | None = None  # the machine that is being removed
+    removed: dict[str, int] = {}  # by machine: the version that last dropped one of that name
 
     @property
     def generation(self) -> int:

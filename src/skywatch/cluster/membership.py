@@ -1,11 +1,8 @@
 """Removing a machine, and spreading replicas. Either carries on if it is run again."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Collection
 from typing import Final
-
-from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster import edits
@@ -13,14 +10,10 @@ from skywatch.cluster.access import access_of, config_now, connect
 from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.health import problems_of
 from skywatch.cluster.planning import plan
-from skywatch.cluster.registry import Change, Registry
 from skywatch.cluster.supervision.control import read_status
 from skywatch.storage.log import Store
 from skywatch.storage.log.server import moving
 from skywatch.storage.log.server.moving import Say
-
-NAME_BARRED_S: Final = 300.0
-"""JetStream refuses a removed server's name for this long."""
 
 _LOOK_S: Final = 1.0
 _KEEPING_DATA: Final = (Role.STORAGE, Role.KEEPER, Role.ARCHIVER)
@@ -54,20 +47,7 @@ async def remove_machine(config: Config, name: str, say: Say, drain: Drain | Non
             await asyncio.sleep(_LOOK_S)
         await moving.vacate(store.links, name, say)  # any log that was created since
         await moving.expel(access_of(config), name, through=config.own_machine.name)
-        await registry.edit(lambda now: _dropping(now, name))
-
-
-def _dropping(registry: Registry, name: str) -> Change:
-    change = edits.rearrange(registry, lambda old: plan.without_machine(old, name))
-    return replace(change, removed={name: time.time()})
-
-
-def wait_for_name(registry: Registry, name: str, say: Say) -> None:
-    """A server that took the name sooner would look well, but have no vote and get no replicas."""
-    left_s = min(registry.removed.get(name, 0.0) + NAME_BARRED_S - time.time(), NAME_BARRED_S)
-    if left_s > 0:
-        say(f"Waiting {left_s:.0f} s until storage takes the name {name} again. Or use another")
-        time.sleep(left_s)
+        await rearrange(plan.without_machine)
 
 
 async def balance_replicas(config: Config, say: Say) -> None:

@@ -96,7 +96,6 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     restored: bool | None = None  # see `Registry.restored`
     predecessors: list[Predecessor] = []
     ever_enrolled: list[bytes] = []  # see `Registry.ever_enrolled`; only a restore needs it
-    removed: dict[str, float] = {}  # see `Registry.removed`
 
 
 def uuid_digest(uuid: str) -> bytes:
@@ -127,7 +126,6 @@ class Registry:
         self.restored = False  # from a backup, and not yet said to replace the cluster it came from
         self.predecessors: list[Predecessor] = []  # oldest first
         self.ever_enrolled: set[bytes] = set()  # the digest of each UUID that a receiver has had
-        self.removed: dict[str, float] = {}  # when each machine last was, in Unix seconds
         self._rows: dict[bytes, int] = {}
         self._listeners: list[Callable[[Change], None]] = []
 
@@ -187,7 +185,6 @@ class Registry:
         self.layout = change.layout or self.layout
         self.listed.update(change.listed)
         self.ever_enrolled.update(change.ever_enrolled)
-        self.removed |= change.removed
         if change.restored is not None:
             self.restored = change.restored
         self.predecessors += change.predecessors

@@ -7,7 +7,7 @@ import pytest
 
 from skywatch.storage.log.server.admission import Admission, Report, Turn
 from skywatch.storage.log.server.disk import META
-from skywatch.storage.log.server.files import Position, peer_id
+from skywatch.storage.log.server.files import Position
 
 GROUPS = ["one", "two", "three"]
 SEEDS = range(2000)
@@ -230,5 +230,5 @@ def test_a_replica_that_has_moved_away_lets_no_old_disk_in():
     ends = {"a": 20, "b": 12, "c": 10, "d": 5}
     seen = {m: report(m == "c", {"x": Position(1, end)}) for m, end in ends.items()}
     for machine, members in zip("abcd", ["abc", "abc", "abc", "abd"], strict=True):
-        seen[machine] = seen[machine]._replace(voters={"x": frozenset(map(peer_id, members))})
+        seen[machine] = seen[machine]._replace(id=machine, voters={"x": frozenset(members)})
     assert Admission("b").turn(seen).withheld == {"x"}

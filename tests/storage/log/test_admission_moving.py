@@ -6,7 +6,7 @@ import random
 import pytest
 
 from skywatch.storage.log.server.admission import Admission, Report
-from skywatch.storage.log.server.files import Position, peer_id
+from skywatch.storage.log.server.files import Position
 
 MACHINES = "abcde"
 SEEDS = range(3000)
@@ -77,10 +77,11 @@ class Lane:
         return [log[-1][1] for log in self.logs.values() if log[:done] == self.acknowledged]
 
     def report(self, machine, is_in, names_voters):
+        report = Report("", {}, frozenset() if is_in else None, is_in, machine)
         if machine not in self.logs:
-            return Report("", {}, frozenset() if is_in else None)
-        voters = {"x": frozenset(map(peer_id, self.members(machine)))} if names_voters else {}
-        return Report("", {"x": self.end(machine)}, frozenset() if is_in else None, is_in, voters)
+            return report
+        voters = {"x": self.members(machine)} if names_voters else {}
+        return report._replace(positions={"x": self.end(machine)}, voters=voters)
 
 
 def crash_and_restart(seed, is_rough, names_voters=True):

@@ -15,7 +15,7 @@ from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.server.files import peer_id
 from skywatch.storage.log.server.gate import pass_gate
 from tests.storage.log.servers import Servers
-from tests.storage.log.traffic import background, supervise, traffic, until
+from tests.storage.log.traffic import background, lead, supervise, traffic, until
 
 
 def test_added_machines_get_their_share_of_every_kind_of_log():
@@ -106,3 +106,24 @@ async def test_a_dead_servers_old_replicas_let_no_old_disk_outvote_the_furthest(
             async with background(*(supervise(servers, machine) for machine in "abcd")):
                 await servers.healthy()
             await flow.check()
+
+
+@pytest.mark.cluster
+async def test_a_server_under_a_removed_machines_name_takes_replicas_and_leads(tmp_path):
+    with Servers(tmp_path, "abcd") as servers:
+        await servers.healthy()
+        await moving.expel(servers.access, "d", through="a")
+        servers.kill("d")
+        shutil.rmtree(servers.data_dir("d"))
+        *staying, removed = servers.access.servers
+        servers.access = servers.access._replace(servers=(*staying, removed._replace(life=2)))
+        servers.start("d")
+        async with asyncio.timeout(200), traffic(servers) as flow:  # its old name is barred for 300
+            await flow.write(5)
+            await moving.vacate(flow.store.links, "c", print)
+            await lead(flow.store.links, "x_a", "d")
+            servers.kill("b")
+            servers.start("b")  # whose gate must know d
+            await servers.healthy()
+            await flow.check("abd")
+            await moving.vacate(flow.store.links, "d", print)

@@ -2,10 +2,12 @@
 
 import asyncio
 import json
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
+from skywatch.storage.log import Server
 from skywatch.storage.log.jetstream import placement
 from skywatch.storage.log.jetstream.keepers import COPYING
 from skywatch.storage.log.jetstream.placement import Group, Placer, next_move
@@ -58,8 +60,9 @@ def first_move_s(monkeypatch):
             return {"cluster": {"leader": "a", "replicas": [{"name": "b", "current": True}]}}
 
         async def scenario(_world):
+            well = partial(SimpleNamespace, steady=True, linked=True)
             links = SimpleNamespace(
-                all=dict.fromkeys("ab", SimpleNamespace(steady=True, linked=True)), slow=set()
+                all={name: well(server=Server(name, "", 0, 0)) for name in "ab"}, slow=set()
             )
             placer, writer = Placer(links, Keeper(complaints)), Writer(copy)
             while now() < 300 and not moves:

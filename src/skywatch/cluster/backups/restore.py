@@ -96,5 +96,4 @@ def _whole(registry: Registry, layout: Layout) -> Change:
         ever_enrolled=sorted(registry.ever_enrolled),
         restored=True,
         predecessors=registry.predecessors,
-        removed=registry.removed,
     )

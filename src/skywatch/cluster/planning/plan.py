@@ -138,7 +138,8 @@ def without_machine(layout: Layout, name: str) -> Layout:
     """For a machine whose replicas have all moved."""
     layout = relieved(layout, name)
     nodes = [node for node in layout.nodes if node.machine != name]
-    return replace(layout, machines=_staying(layout), nodes=nodes, leaving=None)
+    removed = layout.removed | {name: layout.version}
+    return replace(layout, machines=_staying(layout), nodes=nodes, leaving=None, removed=removed)
 
 
 def with_shards(layout: Layout, shards: int) -> Layout:

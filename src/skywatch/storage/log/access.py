@@ -10,10 +10,20 @@ REPLICAS: Final = 3
 
 
 class Server(NamedTuple):
-    machine: str  # also the server's name
+    machine: str
     host: str
     port: int
     route_port: int
+    life: int = 0  # differs from that of any removed machine with the same name
+
+    @property
+    def name(self) -> str:
+        """In JetStream, which refuses a removed server's name for five minutes."""
+        return f"{self.machine}@{self.life}" if self.life else self.machine
+
+
+def machine_of(server_name: str) -> str:
+    return server_name.partition("@")[0]
 
 
 class Tls(Protocol):

@@ -10,6 +10,7 @@ from collections.abc import Collection, Sequence
 from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
+from skywatch.storage.log.access import machine_of
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.keepers import is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import call
@@ -40,13 +41,13 @@ class Group(NamedTuple):
         cluster = (info or {}).get("cluster", {})
         if not cluster.get("leader"):
             return None
-        group = cls(cluster["leader"], [], [])
+        group = cls(machine_of(cluster["leader"]), [], [])
         for peer in cluster.get("replicas", []):
             # A silence of 0 means either never heard or heard this very moment.
             silent_ns, lag = peer.get("active", 0), peer.get("lag", 0)
             heard = silent_ns < _SILENT_NS and not peer.get("offline")
             close = peer.get("current") or (silent_ns and 0 < lag <= _BEHIND_RECORDS)
-            (group.current if heard and close else group.behind).append(peer["name"])
+            (group.current if heard and close else group.behind).append(machine_of(peer["name"]))
         return group
 
 
@@ -74,7 +75,8 @@ async def _ask_leader(links: Links, lane: str) -> Group | None:
 
 
 async def hand_over(links: Links, lane: str, target: str) -> None:
-    await call(links, f"STREAM.LEADER.STEPDOWN.{lane}", {"placement": {"preferred": target}})
+    name = links.all[target].server.name if target in links.all else target
+    await call(links, f"STREAM.LEADER.STEPDOWN.{lane}", {"placement": {"preferred": name}})
 
 
 def next_move(

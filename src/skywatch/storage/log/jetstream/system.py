@@ -5,7 +5,7 @@ from typing import Any, Final
 import msgspec
 from nats.aio.client import Client
 
-from skywatch.storage.log.access import ACCOUNT, SYSTEM
+from skywatch.storage.log.access import ACCOUNT, SYSTEM, machine_of
 from skywatch.storage.log.jetstream.connection import cancellable
 
 WITHHELD: Final = "withheld"  # the server's metadata: the Raft groups that it is kept out of
@@ -38,32 +38,32 @@ class RaftState(msgspec.Struct):
     @property
     def leader_name(self) -> str | None:
         peer = self.peers.get(self.leader)
-        return peer.name if peer else None
+        return machine_of(peer.name) if peer else None
 
 
-async def ask_server(client: Client, machine: str, topic: str, **options: Any) -> dict[str, Any]:
+async def ask_server(client: Client, name: str, topic: str, **options: Any) -> dict[str, Any]:
     """One server's account of itself. Raises one of BROKEN if there is none."""
-    options |= {"server_name": machine, "exact_match": True}
+    options |= {"server_name": name, "exact_match": True}
     subject = f"$SYS.REQ.SERVER.PING.{topic}"
     with cancellable():
         reply = await client.request(subject, msgspec.json.encode(options), _ANSWER_S)
     return msgspec.json.decode(reply.data, type=dict)
 
 
-async def lanes_held(client: Client, machine: str) -> set[str]:
+async def lanes_held(client: Client, name: str) -> set[str]:
     """A server has loaded these before it takes any connection."""
-    answer = await ask_server(client, machine, "JSZ", account=ACCOUNT, streams=True)
+    answer = await ask_server(client, name, "JSZ", account=ACCOUNT, streams=True)
     if "data" not in answer:
-        raise OSError(f"{machine} does not list its lanes: {answer.get('error')}")
+        raise OSError(f"{name} does not list its lanes: {answer.get('error')}")
     accounts = answer["data"].get("account_details", [])
     return {lane["name"] for account in accounts for lane in account.get("stream_detail", [])}
 
 
-async def raft_states(client: Client, machine: str) -> tuple[dict[str, RaftState], dict[str, str]]:
+async def raft_states(client: Client, name: str) -> tuple[dict[str, RaftState], dict[str, str]]:
     """By group, and the metadata in the server's configuration."""
     states: dict[str, RaftState] = {}
     for account in (SYSTEM, ACCOUNT):
-        answer = await ask_server(client, machine, "RAFTZ", account=account)
+        answer = await ask_server(client, name, "RAFTZ", account=account)
         groups = (answer.get("data") or {}).get(account, {})
         states |= msgspec.convert(groups, dict[str, RaftState])
     return states, answer["server"]["metadata"]

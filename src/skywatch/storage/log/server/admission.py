@@ -18,7 +18,7 @@ from typing import Final, NamedTuple
 
 from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.server.disk import META, Positions, Voters
-from skywatch.storage.log.server.files import Position, peer_id
+from skywatch.storage.log.server.files import Position
 
 _OPENING_ENTRIES: Final = 1
 """A group's first entry only names its leader. Its empty replicas elect none until all are in."""
@@ -29,6 +29,7 @@ class Report(NamedTuple):
     positions: Positions
     withheld: frozenset[str] | None = None  # the groups that it is kept out of; None for all
     running: bool = False  # or else still at the gate
+    id: str = ""  # among the voters
     voters: Voters = MappingProxyType({})
 
     def is_in(self, group: str) -> bool:
@@ -137,6 +138,6 @@ class Admission:
 
 
 def _voters(group: str, machine: str, reports: Reports) -> set[str]:
-    """The group's members by this machine's log. One that has left the cluster keeps its id."""
-    report, names = reports[machine], {peer_id(name): name for name in reports}
+    """The group's members by this machine's log. One that has not answered keeps its id."""
+    report, names = reports[machine], {its.id: name for name, its in reports.items() if its}
     return {names.get(voter, voter) for voter in report.voters.get(group, ())} if report else set()

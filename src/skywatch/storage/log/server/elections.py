@@ -15,7 +15,7 @@ from typing import Final
 
 from nats.aio.client import Client
 
-from skywatch.storage.log.access import SYSTEM
+from skywatch.storage.log.access import SYSTEM, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.system import RaftState, raft_states, withheld_groups
@@ -78,7 +78,7 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
     if not links.all[machine].steady:  # it may not have heard from every leader yet
         return {}
     present = {name for name, link in links.all.items() if link.unlinked < _GONE_PROBES}
-    mine = await _joined(client, machine)
+    mine = await _joined(client, links.all[machine].server)
     if all(state.state == _LEADER or state.leader_name in present for state in mine.values()):
         return {}
     states = {machine: mine}
@@ -86,7 +86,7 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
     async def ask(name: str) -> None:
         with suppress(*BROKEN):
             async with asyncio.timeout(_ANSWER_S):
-                states[name] = await _joined(client, name)
+                states[name] = await _joined(client, links.all[name].server)
 
     await asyncio.gather(*map(ask, present - {machine}))
     unanswered, vacant = present - states.keys(), {}
@@ -103,6 +103,6 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
     return vacant
 
 
-async def _joined(client: Client, machine: str) -> dict[str, RaftState]:
-    states, metadata = await raft_states(client, machine)
+async def _joined(client: Client, server: Server) -> dict[str, RaftState]:
+    states, metadata = await raft_states(client, server.name)
     return {group: states[group] for group in states.keys() - withheld_groups(metadata)}

@@ -9,7 +9,6 @@ import string
 import struct
 import time
 from collections.abc import Iterable, Iterator
-from functools import cache
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -93,9 +92,8 @@ def position(group: Path) -> Position:
     return max([_snapshot_position(group), *(end for end, _ in _raft_entries(group))])
 
 
-@cache
-def peer_id(machine: str) -> str:
-    digest = sha256(machine.encode()).digest()
+def peer_id(server_name: str) -> str:
+    digest = sha256(server_name.encode()).digest()
     return "".join(_ID_DIGITS[byte % len(_ID_DIGITS)] for byte in digest[:_ID_BYTES])
 
 

@@ -19,6 +19,7 @@ from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import group_of, hand_over
 from skywatch.storage.log.server.admission import Admission, Report
 from skywatch.storage.log.server.disk import META, Disk
+from skywatch.storage.log.server.files import peer_id
 from skywatch.storage.log.server.reports import greeting, survey
 from skywatch.storage.log.server.scrub import other_holders, whole_elsewhere
 from skywatch.storage.log.store import Store
@@ -51,7 +52,8 @@ async def pass_gate(access: Access, machine: str, disk: Disk) -> Report:
     """Returns the last report that it gave, which names the groups to start without."""
     disk.remove_unusable_files()
     positions, damaged = disk.positions(), disk.inspect()
-    mine = Report(secrets.token_hex(8), positions, voters=disk.voters(positions))
+    own_id = peer_id(access.server(machine).name)
+    mine = Report(secrets.token_hex(8), positions, id=own_id, voters=disk.voters(positions))
 
     def answer(_reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.write(greeting(mine))

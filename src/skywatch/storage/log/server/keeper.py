@@ -195,7 +195,8 @@ class _Keeper:
     async def _ask_complaints(self) -> str:
         with suppress(*BROKEN):
             if self._system:
-                answer = await ask_server(self._system, self._machine, "HEALTHZ", details=True)
+                name = self._store.links.access.server(self._machine).name
+                answer = await ask_server(self._system, name, "HEALTHZ", details=True)
                 return str(answer.get("data", {}).get("errors"))
         return ""
 

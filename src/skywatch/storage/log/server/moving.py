@@ -58,7 +58,7 @@ def next_move(holders: Holders, machines: Collection[str]) -> tuple[str, str] | 
 
 async def expel(access: Access, machine: str, through: str) -> None:
     """Take a vacated server out of the group of all servers, so that no majority counts it."""
-    request = msgspec.json.encode({"peer_id": peer_id(machine)})
+    request = msgspec.json.encode({"peer_id": peer_id(access.server(machine).name)})
     while True:
         with suppress(*BROKEN):
             async with connection(access, access.server(through), SYSTEM) as client:
@@ -77,7 +77,7 @@ async def _move(links: Links, name: str, source: str) -> None:
     await lane.free_from_home()
     ordered = False
     while source in (held := (await _holders(links))[name]) or len(held) != REPLICAS:
-        request = {"peer": source}
+        request = {"peer": links.all[source].server.name}
         ordered = ordered or succeeded(await call(links, f"STREAM.PEER.EVACUATE.{name}", request))
         await asyncio.sleep(_LOOK_S)
     for heir in set(held).difference(before):
@@ -93,8 +93,8 @@ async def _holders(links: Links) -> Holders:
     return {
         lane: [
             machine
-            for machine in links.all
-            if any(peer == machine or peer_id(machine) in peer for peer in group.members)
+            for machine, link in links.all.items()
+            if any(peer == machine or peer_id(link.server.name) in peer for peer in group.members)
         ]
         for lane, group in groups.items()
         if group

@@ -56,8 +56,8 @@ async def _report_of(access: Access, server: Server) -> Report | None:
 
 async def _running_report(access: Access, server: Server) -> Report | None:
     async with connection(access, server, SYSTEM) as client:
-        held = await lanes_held(client, server.machine)
-        states, metadata = await raft_states(client, server.machine)
+        held = await lanes_held(client, server.name)
+        states, metadata = await raft_states(client, server.name)
     if META not in states:
         return None  # JetStream has stopped itself, as it does on a full disk
     # A server that has only just started has not yet opened all its groups. Others have moved away.
@@ -67,4 +67,5 @@ async def _running_report(access: Access, server: Server) -> Report | None:
     positions |= {group: Position(state.pterm, state.pindex) for group, state in states.items()}
     begun = {group: end for group, end in positions.items() if end.entries}
     voters = {**voters, **{group: state.voters for group, state in states.items()}}
-    return Report(start, begun, withheld_groups(metadata), running=True, voters=voters)
+    withheld = withheld_groups(metadata)
+    return Report(start, begun, withheld, running=True, id=states[META].id, voters=voters)

@@ -84,7 +84,7 @@ def configuration(access: Access, machine: str, disk: Disk, admitted: Report) ->
         "ping_max": 4,
     }
     config: dict[str, Any] = {
-        "server_name": machine,
+        "server_name": me.name,
         "server_metadata": {AT_START: msgspec.json.encode(at_start).decode()},
         "server_tags": [home_tag(home) for home in access.homes_on(machine)],
         "listen": address(access.listen, me.port),
