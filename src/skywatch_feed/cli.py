@@ -69,8 +69,9 @@ def command(
         raise click.ClickException(f"{ca} does not hold a certificate") from None
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     try:
-        with contextlib.closing(Spool(spool, spool_mb * 10**6)) as opened:
-            asyncio.run(_run(Feeder(secret, opened, targets, tls), decoder))
+        # The spool is saved first, since closing the runner waits for any lookup that hangs.
+        with asyncio.Runner() as runner, contextlib.closing(Spool(spool, spool_mb * 10**6)) as held:
+            runner.run(_run(Feeder(secret, held, targets, tls), decoder))
     except SpoolError as error:
         raise click.ClickException(str(error)) from None
 

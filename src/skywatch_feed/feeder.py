@@ -29,7 +29,7 @@ SAVE_S: Final = 5.0
 """How often pieces are written to the disk, while some have waited longer than ANSWER_S."""
 
 _WINDOW_BYTES = 256 * 1024
-_LONGEST_PAUSE_S, _LONGEST_ANSWER_S = 5.0, 30.0
+_LONGEST_PAUSE_S, _LONGEST_ANSWER_S, _LONGEST_LOOKUP_S = 5.0, 30.0, 120.0
 
 _log = logging.getLogger(__name__)
 
@@ -63,11 +63,13 @@ class Feeder:
                 self._spool.save()
 
     async def _forward(self) -> None:
-        pause_s, told = 0.0, dict[Address, str]()
+        """A slow lookup is left for the next name, with twice the patience, as all may be slow."""
+        pause_s, lookup_s, told = 0.0, CONNECT_S / 2, dict[Address, str]()
         session = _Session(self._spool, self._changed)
         for target in itertools.cycle(self._targets):
+            lookup_s = min(2 * lookup_s, _LONGEST_LOOKUP_S)
             try:
-                async with connection(target, self._tls) as (reader, writer):
+                async with connection(target, self._tls, lookup_s) as (reader, writer):
                     writer.write(
                         encode(replace(self._hello, sent_s=self._spool.clock.now().uptime_s))
                     )
@@ -75,7 +77,7 @@ class Feeder:
                         if refusal := (await receive(reader, Welcome)).refusal:
                             raise ConnectionError(refusal)
                     _log.info("feeding %s, with %d bytes spooled", target, self._spool.bytes)
-                    pause_s, told = 0.0, {}
+                    pause_s, lookup_s, told = 0.0, CONNECT_S / 2, {}
                     await session.run(reader, writer)
             except* OSError as errors:
                 if (cause := cause_of(errors.exceptions[0])) != told.get(target):

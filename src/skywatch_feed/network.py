@@ -35,12 +35,13 @@ class Address(NamedTuple):
 
 @contextlib.asynccontextmanager
 async def connection(
-    address: Address, tls: ssl.SSLContext | None
+    address: Address, tls: ssl.SSLContext | None, lookup_s: float | None = None
 ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
     """A name's addresses are raced, and the time that it takes to look up is allowed besides."""
     loop = asyncio.get_running_loop()
     asked = loop.time()
-    await loop.getaddrinfo(*address)
+    async with asyncio.timeout(lookup_s):
+        await loop.getaddrinfo(*address)
     async with asyncio.timeout(CONNECT_S + loop.time() - asked):
         reader, writer = await asyncio.open_connection(
             *address, ssl=tls, happy_eyeballs_delay=_NEXT_ADDRESS_S

@@ -148,3 +148,21 @@ async def test_tls_needs_the_clusters_authority_and_a_known_uuid(tmp_path, caplo
         async with feeding(rig, tmp_path / "spool", trusting) as (decoder, _):
             await decoder.hear(3)
             await until(lambda: rig.serials(1) == [0, 1, 2])
+
+
+async def test_a_name_whose_lookup_hangs_does_not_keep_the_feeder_from_the_next(
+    tmp_path, monkeypatch
+):
+    look_up = asyncio.get_running_loop().getaddrinfo
+
+    async def hanging(host, *arguments, **options):
+        if host == "silent.invalid":
+            await asyncio.Future()
+        return await look_up(host, *arguments, **options)
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", hanging)
+    first = Address("silent.invalid", 1)
+    monkeypatch.setattr(feeder.random, "sample", lambda targets, _: [first, *targets])
+    async with Rig() as rig, feeding(rig, tmp_path / "spool") as (decoder, _):
+        await decoder.hear(3)
+        await until(lambda: rig.serials(1) == [0, 1, 2])
