@@ -6,14 +6,18 @@ from skywatch.live.ingest.resends import Resends
 
 
 class Feeder:
-    closed = False
+    closed, is_dead = False, False
 
     def __init__(self, node):
-        self.node, self.arrived = node, node.now
+        self.node, self.arrived, self.answered = node, node.now, node.now
 
     @property
     def quiet_s(self):
         return self.node.now - self.arrived
+
+    @property
+    def unheard_s(self):
+        return self.node.now - max(self.arrived, self.answered)
 
 
 class Node:
@@ -30,7 +34,10 @@ class Node:
             self.now += 0.2
             for feeder in heard:
                 feeder.arrived = self.now
-            ticks += self._resends.are_awaited(self.now, connected=not cut, cut_off=cut)
+            ticks += self._resends.are_awaited(self.now, connected=not cut)
+            for feeder in self.feeders:
+                if feeder.unheard_s > 4 and not (cut or feeder.is_dead):
+                    feeder.answered = self.now
         return ticks / 5
 
 
@@ -44,15 +51,26 @@ def test_it_waits_until_the_last_feeder_has_resent_or_hung_up():
 
 
 @pytest.mark.parametrize(("cut_s", "wait_s"), [(1, 0), (20, 60), (600, 120)])
-def test_a_feeder_that_has_died_is_given_up(cut_s, wait_s):
+def test_a_feeder_that_never_resends_is_given_up(cut_s, wait_s):
     node = Node()
     node.run(cut_s, cut=True)
     assert node.run(300) == pytest.approx(wait_s, abs=0.5)
 
 
+def test_a_feeder_that_died_in_the_cut_is_waited_for_less_than_a_repair_may_take():
+    node = Node()
+    node.run(60, cut=True)
+    node.feeders[0].is_dead = True
+    assert node.run(60, node.feeders[1:]) < 10
+    node.feeders[0].is_dead = False  # so it was only its own path that came back later
+    assert node.run(10, node.feeders[1:]) > 9
+
+
 def test_after_a_pause_it_waits_less_than_a_repair_may_take():
     node = Node()
     node.now += 60
+    for feeder in node.feeders:
+        feeder.answered = node.now - 2  # the kernel ran on
     assert node.run(300) == pytest.approx(15, abs=0.5)
 
 
@@ -68,8 +86,10 @@ def test_receivers_that_feed_another_node_too_are_not_waited_for():
     assert node.run(10) == 0
 
 
-@pytest.mark.xfail(reason="delay-not-shown", strict=True)
-def test_after_a_whole_machine_was_paused_it_waits_for_the_first_resend():
+@pytest.mark.parametrize("answered_on_waking", [False, True])
+def test_after_a_whole_machine_was_paused_it_waits_for_the_first_resend(answered_on_waking):
     node = Node()
     node.now += 60
+    for feeder in node.feeders if answered_on_waking else ():
+        feeder.answered = node.now + 0.15
     assert node.run(45) == 45

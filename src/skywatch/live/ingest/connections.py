@@ -3,14 +3,18 @@
 import socket
 import struct
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from skywatch.live.ingest.direct import Reads
 from skywatch.live.ingest.relays import Relay
 
-_LAST_DATA_MS = struct.Struct("52xI")  # `tcpi_last_data_recv`
+PROBE_S: Final = 4
+"""A quiet feeder's kernel is probed this often. Its answers tell an idle path from a cut one."""
+
+_GIVE_UP_MS = 20 * 60_000  # with no answer. A feeder's kernel resends for about 15 minutes.
+_SINCE_MS = struct.Struct("52xII")  # `tcpi_last_data_recv` and `tcpi_last_ack_recv`
 
 
 @dataclass(slots=True, eq=False)
@@ -40,8 +44,22 @@ class Connection:
     @property
     def quiet_s(self) -> float:
         """Since bytes last reached the kernel, whether or not they have been read."""
-        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
-        return float(_LAST_DATA_MS.unpack(info)[0] / 1000)
+        return self._since_ms()[0] / 1000
+
+    @property
+    def unheard_s(self) -> float:
+        """Since bytes did, or the answer to a probe."""
+        return min(self._since_ms()) / 1000
+
+    def probe_every(self, seconds: int) -> None:
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _GIVE_UP_MS)
+        for option in (socket.TCP_KEEPINTVL, socket.TCP_KEEPIDLE):
+            self.socket.setsockopt(socket.IPPROTO_TCP, option, seconds)
+
+    def _since_ms(self) -> tuple[int, ...]:
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SINCE_MS.size)
+        return _SINCE_MS.unpack(info)
 
 
 class Sweep(NamedTuple):

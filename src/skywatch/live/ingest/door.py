@@ -111,7 +111,6 @@ class Door:
                 self._refused(f"cannot accept: {error.strerror}", "")
                 return False
             connection.setblocking(False)
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             if self._tls:
                 try:
                     connection = self._tls.wrap_socket(

@@ -30,6 +30,7 @@ from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.cutter import Cutter
+from skywatch.live.ingest.farewells import Farewells
 from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.ports import Ports
@@ -97,6 +98,7 @@ class _Ingest:
         outlet = Outlet(self._commit, self._slices.publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
         self._ports = Ports(node, self._feeders)
+        self._farewells = Farewells(self._feeders)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = self._cut_off = False
@@ -157,15 +159,14 @@ class _Ingest:
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             began = now()
             self._cut_off &= not bus.connected
-            awaited = self._resends.are_awaited(
-                uptime(), connected=bus.connected, cut_off=self._cut_off
-            )
+            awaited = self._resends.are_awaited(uptime(), connected=bus.connected)
             sweep = self._feeders.sweep() if self._stopping or not self._recorder.is_full else None
             ended = now()
             through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
             self._record(sweep, ended, through, awaited=awaited)
             sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
             self._open_or_close()
+            self._farewells.send(uptime(), refusing=not self._ports.are_open)
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
             self._ticks += 1
@@ -218,6 +219,7 @@ class _Ingest:
                 self._node.log.error("refusing feeders", reason=self._problem())
                 self._rested = self._ticks + RESTING_TICKS
                 self._ports.close()
+                self._farewells.owe_all(uptime())
         elif (
             self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
         ):
@@ -284,6 +286,7 @@ class _Ingest:
             self._feeders.hurry()
         self._stopping, calm = True, 0
         self._ports.close()
+        self._feeders.send_away(self._feeders)
         for _ in range(most_ticks):
             await self._tick()
             calm = 0 if self._catching_up else calm + 1

@@ -7,7 +7,7 @@ import socket
 from skywatch.cluster.config import Port
 from skywatch.cluster.node import Node
 from skywatch.cluster.planning.ports import listener
-from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest.connections import PROBE_S, Connection
 from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
 from skywatch.live.ingest.greeting import greet_beast, greet_relay
 from skywatch.live.ingest.sweep import Feeders
@@ -43,14 +43,13 @@ class Ports:
         ]
 
     def close(self) -> None:
-        """And send every feeder away."""
         if self.are_open:
             self.are_open = False
             for task in self._serving:
                 task.cancel()
-        self._feeders.send_away(self._feeders)
 
     def _admit(self, connection: Connection) -> None:
+        connection.probe_every(PROBE_S)
         self._feeders.add(connection)
         if not self.are_open:  # it dialled as the ports closed, so read it to its end too
             self._feeders.send_away([connection])
