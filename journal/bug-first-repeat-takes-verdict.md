@@ -1,13 +1,11 @@
-# With no counters, a first repeat can take over the verdict of the sending before
+# With no counters, a first repeat took over the verdict of the sending before
 
-Open. Found by an independent check of fee151d. It breaks the exact rule on order, and the promise that a verdict names its own message's copies.
+Found by an independent check of fee151d, in 1 to 3 of 18,534 messages, always 6 to 8 s after feeding began. An aircraft sent equal bytes at 6.0 and 7.0 s, and others at 6.5 s.
+The verdict with `seq` 10 named only copies from 7.0 s, and `seq` 11 was the message from 6.5 s.
 
-An aircraft sends equal bytes at 6.0 and 7.0 s, and others at 6.5 s. No receiver has a counter, and nothing fails. The verdict with `seq` 10 names only copies
-from 7.0 s, and `seq` 11 is the message from 6.5 s. No verdict names the copies from 6.0 s. Every case was 6 to 8 s after feeding began.
+**Cause.** The first copies came while their feeds' delays were unknown. A copy of the repeat then joined from a feed that had just been learned, so it seemed the surest, and the message took its time.
 
-**Likely cause,** from reading the code. The first copies came while their feeds' delays were unknown. A copy of the repeat then joins from a feed whose delay has just been
-learned, so `dating.date` ranks it first and the message takes its time. `attribution.vet` makes it the anchor, and leaves the true copies unnamed.
+**Fix**, in `dating.date`. No message was sent after it arrived. A copy that says otherwise is out by at least the difference, which becomes its spread, and a message's time never passes its first arrival.
+Ignoring such a copy altogether would have left uncorrected a first copy whose clock had jumped back. The run that showed the bug now keeps both promises.
 
-`tests/finds/record/first-repeat-takes-verdict.py` showed 1 and 3 in 18,534 messages. On dc5d1df it showed 18, and 44 verdicts that mixed sendings.
-A run with 1,500 aircraft for 12 s showed none, so the script can miss it.
-With `--control`, which sends no repeats, it showed none.
+Test: `test_a_first_repeat_from_a_feed_just_learned_does_not_take_over_the_first_sending` in tests/core/engine/test_repeats.py.

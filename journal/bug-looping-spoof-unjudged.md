@@ -9,6 +9,6 @@ Found by an independent test of detection, as a regression from [the fix for slo
 On four seeds, with 4 to 15 receivers, every message has its verdict.
 
 With feed delays of up to 1.5 s, one seed still lost 116 of 4,807. The earlier lap had had late verdicts, whose times history does not keep, so its own track passed for a rival.
-Only a numbered message is now looked at, and that seed loses none. With no counters as well, 18 of 14,400 are [still lost](bug-clockless-loop-loses-verdicts.md), which was not traced.
+Only a numbered message is now looked at, and that seed loses none. With no counters as well, 18 of 14,400 were still lost, for [other causes](bug-clockless-loop-loses-verdicts.md).
 
 Test: tests/core/engine/test_returning.py.

@@ -1,9 +1,10 @@
-# `lost` can come early if an aircraft's last message is a repeat that no receiver shows
+# `lost` came early if an aircraft's last message was a repeat that no receiver showed
 
-Open. Found by our own check of a run under load, where one aircraft's `lost` came 0.4 s early.
+Found by our own check of a run under load. With slow fixes on 30% of aircraft, each of four runs had one `lost` that came 0.3 to 0.4 s early.
 
-- **Promise:** `lost` comes no sooner than 10 s after the last message ("lost is deserved" in `docs/guarantees.md`).
-- **Trigger:** the last message has the bytes of the one before. Different receivers hear the two, and no calibrated clock tells them apart.
-- **Cause:** the repeat counts as a copy of the message before, so the silence is timed from that one. No fix was tried.
-- **Control:** if one receiver hears both sendings, `lost` is on time.
-- **Test:** `test_lost_comes_no_sooner_than_10_s_after_a_last_message_that_repeats` in tests/core/engine/test_repeats.py, expected to fail.
+**Cause.** Different receivers heard the two sendings, and no calibrated clock told them apart. So the repeat counted as a copy of the message before, and the silence was timed from that one.
+
+**Fix**, in `silence.py`. A further copy that seems sent over 0.2 s after its message puts off `lost`, by 1.5 s at most, so that it still comes within 12 s.
+The cost is that a feed with unsteady delays can put it off too.
+
+Test: `test_lost_comes_no_sooner_than_10_s_after_a_last_message_that_repeats` in tests/core/engine/test_repeats.py.

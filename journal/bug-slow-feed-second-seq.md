@@ -18,7 +18,18 @@ others claim another place is marked as behind for that aircraft. Messages with 
 One or two slow feeds gave none in any of these runs. The rule on history then [silenced loops](bug-looping-spoof-unjudged.md), and was narrowed, which took five slow feeds from 53 to 132.
 The run with no counters then had one false incident, which was not traced.
 
-**Open.** Feeds that are behind by the same time learn their delays from each other. Where the prompt ones barely hear an aircraft, nothing about that aircraft shows it.
-Untried: learning a standing delay from the old bytes that a feed brings of all aircraft. That would also date its lone messages.
+**Second fix.** Feeds that are behind by the same time learn their delays from each other, and where the prompt ones barely hear an aircraft, nothing about that aircraft shows it.
+So learning is now told of each mark. A feed that earns one for two aircraft within a second has its age of copies in the model, as `behind_s`, for 20 s more each time and ten minutes at most.
+Its old bytes are then not believed about any aircraft, unless they are 1.5 times that old. Messages with two verdicts, of 57,700 in four runs (two seeds, with counters and without):
 
-Tests: tests/core/engine/test_returning.py, where the rest is an expected failure.
+| | 3 at 20 s | 5 at 20 s | 3 at 6 s | 3 at 3 s |
+| --- | --- | --- | --- | --- |
+| before | 23 | 202 | 12 | 7 |
+| after | 0 | 0 | 0 | 0 |
+
+No run had a message without a verdict, or an incident. Two designs were set aside untried. Dating its copies by that age would make every message that it heard late, once it had caught up.
+Reporting every dropped copy, and not only the marked ones, would let a loop keep its own hearers disbelieved.
+
+**Open.** If slow feeds share only one aircraft with prompt ones, and bring it only after those have lost it, their copies are exactly what a replay of its track would give. They are judged as one.
+
+Tests: tests/core/engine/test_returning.py, where the rest is an expected failure, and tests/core/learning/radios/test_behind.py.

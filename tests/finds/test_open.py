@@ -15,12 +15,11 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
-clockless-loop-loses-verdicts
-first-repeat-takes-verdict
 import-warps-staggered-captures
 late-retrace-is-clean
 late-turn-misdated
 outage-hides-spoof
+reused-name-holds-balance
 shaded-antennas-convict
 spoofs-missed
 two-feeders-hide-spoof

@@ -253,16 +253,7 @@ def test_a_long_entry_that_lists_its_copies_by_receiver_is_judged_as_they_came()
     assert judge(["receiver", "id"]) == judge("id") and len(judge("id")) == 2
 
 
-@pytest.mark.parametrize(
-    "hearer",
-    [
-        0,
-        pytest.param(
-            1, marks=pytest.mark.xfail(reason="lost-early-after-hidden-repeat", strict=True)
-        ),
-    ],
-    ids=["the same receiver", "another"],
-)
+@pytest.mark.parametrize("hearer", [0, 1], ids=["the same receiver", "another"])
 def test_lost_comes_no_sooner_than_10_s_after_a_last_message_that_repeats(hearer):
     stage = Stage().fly(0, 10, clocked=False)
     for t, receiver in (10, 0), (10.45, hearer):
@@ -271,3 +262,15 @@ def test_lost_comes_no_sooner_than_10_s_after_a_last_message_that_repeats(hearer
     ticks = zip(stage.batches(), stage.outcomes, strict=True)
     (told,) = (now for (now, _), outcome in ticks if len(outcome.lost))
     assert told >= T0 + 10.45 + 10
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.7])
+def test_a_first_repeat_from_a_feed_just_learned_does_not_take_over_the_first_sending(delay_s):
+    stage, how = Stage(), {"by": [0], "clocked": False, "late_s": delay_s}
+    stage.model.radios["delay_spread_s"][:2] = np.inf
+    stage.send(6, cruise(6), cruise(6), **how)
+    stage.send(6.5, cruise(6), cruise(6.5), **how | {"by": [1]})
+    stage.send(7 - 0.1 * (not delay_s), cruise(6), cruise(7), [2], odd=0, clocked=False)
+    verdicts = first(without_counters(stage).run())
+    assert bodies(verdicts)[:2] == stage.frames[:2]
+    assert verdicts[0]["receptions"] == [0]

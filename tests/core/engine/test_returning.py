@@ -1,11 +1,14 @@
 """Old bytes are a new message if they were sent again, and not if a slow feed brought them."""
 
 import math
+from collections import Counter
 
 import numpy as np
 import pytest
 
-from tests.core.engine.stage import Stage, bodies, cruise, near
+from skywatch.core.engine.tables import verdict_table
+from skywatch.offline.pipeline import Pipeline
+from tests.core.engine.stage import HEAD, Stage, bodies, cruise, late, near
 from tests.core.engine.test_repeats import judged, without_counters
 
 
@@ -46,6 +49,27 @@ def test_a_lone_receiver_whose_delay_is_unknown_shows_a_second_lap():
     assert bodies(stage.run()) == stage.frames
 
 
+def test_bytes_that_had_a_late_verdict_are_judged_when_they_return():
+    stage = Stage()
+    for t in np.arange(0, 45, 0.5):
+        slow = {5: {}, 32: {"alt_m": 10_020}}.get(t)
+        if slow is None:
+            stage.send(t, circling(t), circling(t), [0, 1], clocked=False)
+        else:
+            stage.send(t, circling(t), circling(t), [2, 3], clocked=False, late_s=2.2, **slow)
+    verdicts = without_counters(stage).run()
+    assert len(late(verdicts)) == 2
+    assert judged(verdicts) == Counter(stage.frames)
+
+
+def test_a_loop_is_judged_where_only_a_receiver_that_seldom_hears_it_does():
+    stage = Stage()
+    for t in np.arange(0, 50, 0.5):
+        by = {35: [0, 1, 2], 45: [2]}.get(t, [0, 1])
+        stage.send(t, circling(t), circling(t), by, clocked=False)
+    assert bodies(without_counters(stage).run()) == stage.frames
+
+
 def test_equal_bytes_over_ten_minutes_apart_are_two_messages():
     stage = Stage().fly(0, 10, by=[0], clocked=False).fly(20, 60, by=[0], clocked=False)
     stage.send(628, cruise(0), cruise(0), [1], clocked=False)
@@ -71,3 +95,25 @@ def test_feeds_that_are_steadily_behind_give_no_second_verdict(start_s, slow, sp
     stage.model.clocks["island"][slow], stage.model.radios["delay_spread_s"][slow] = 0, spread_s
     behind(stage, start_s, 40, slow, clocked=clocked)
     assert set(judged((stage if clocked else without_counters(stage)).run()).values()) == {1}
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_feeds_that_are_behind_with_other_aircraft_give_no_second_verdict(clocked):
+    stage, slow = Stage(), [5, 6, 7]
+    stage.fly(0, 30, by=range(3), clocked=clocked).fly(30.5, 40, by=range(3), clocked=clocked)
+    behind(stage, 25, 40, slow, clocked=clocked)
+    for head in HEAD + 1, HEAD + 2:
+        stage.fly(0, 40, by=range(3), clocked=clocked, head=head)
+        behind(stage, 0, 20, slow, clocked=clocked, head=head)
+    stage.model.clocks["island"][slow] = 0
+    pipeline = Pipeline(stage.model)
+    ticks = (stage if clocked else without_counters(stage)).batches()
+    verdicts = verdict_table(*(pipeline.judge(batch, now) for now, batch in ticks)).to_pylist()
+    own = [verdict for verdict in verdicts if verdict["aircraft"] == f"{HEAD & 0xFFFFFF:06x}"]
+    assert set(judged(own).values()) == {1}
+
+
+def test_a_loop_is_judged_though_its_hearers_are_behind_by_less_than_a_lap():
+    stage = Stage().fly(0, 50, circling, circling, by=[0, 1], clocked=False)
+    stage.model.radios["behind_s"] = 10
+    assert bodies(without_counters(stage).run()) == stage.frames

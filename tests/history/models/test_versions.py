@@ -8,6 +8,7 @@ from skywatch.cluster.backups.folder import SavedLogs
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.clocks import CLOCK, unknown_clocks
 from skywatch.core.model.model import Model
+from skywatch.core.model.radios import RADIO
 from skywatch.history.models.parts import read_calibration, read_cells
 from skywatch.history.models.versions import NO_VERSION, Versions, decode_version, next_version
 from tests.cluster.released.samples import unpack
@@ -94,5 +95,6 @@ def test_the_last_release_s_model_logs_and_saved_model_are_read(tmp_path):
     assert clocks.dtype == CLOCK and (clocks["strangers"] == -1).all()
     saved = Model.load(folder / "model")
     assert saved.sites.ids == sites.ids
+    assert saved.radios.dtype == radios.dtype == RADIO
     assert np.nanmedian(np.abs(saved.radios["gain_db"] - radios["gain_db"])) < 3
     assert cells.outcomes.any() and saved.cells.outcomes.any()

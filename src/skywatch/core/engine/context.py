@@ -13,7 +13,7 @@ from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.history.chains import MOST_ENTRIES
 from skywatch.core.engine.history.pages import CURSOR, ENTRY
 from skywatch.core.engine.outcome import LOST, VERDICT
-from skywatch.core.engine.samples import OUTVOTED, SAMPLE, SAMPLED_COPY
+from skywatch.core.engine.samples import OUTVOTED, SAMPLE, SAMPLED_COPY, STALE
 from skywatch.core.engine.state import MAX_COPIES
 from skywatch.core.engine.timing.ranges import MAX_RANGES, RANGE
 from skywatch.core.engine.timing.rivals import DEBT
@@ -24,7 +24,7 @@ from skywatch.core.model.sites import first_rows
 
 FEED = np.dtype(
     [
-        *((name, "f4") for name in ("delay_s", "spread_s", "share")),
+        *((name, "f4") for name in ("delay_s", "spread_s", "behind_s", "share")),
         ("first_row", "i4"),
         ("set_aside", "?"),
     ],
@@ -35,12 +35,15 @@ UNKNOWN_SPREAD_S = 0.6  # of a feed whose delay is not learned yet, and may be 2
 BLOCK = 64
 """Aircraft or receptions whose rows are fetched together."""
 
+_MOST_STALE = 256  # in a tick
+
 
 def feeds_of(model: Model) -> Array:
     """The few numbers of each receiver that every copy needs, packed to stay in the cache."""
     feeds = np.zeros(len(model.radios), FEED)
     feeds["delay_s"] = model.radios["delay_s"]
     feeds["spread_s"] = np.nan_to_num(model.radios["delay_spread_s"], posinf=UNKNOWN_SPREAD_S)
+    feeds["behind_s"] = model.radios["behind_s"]
     feeds["share"] = model.clocks["share"]
     feeds["first_row"] = first_rows(model.sites.ids)
     _mark_set_aside(feeds, model.radios)
@@ -78,6 +81,7 @@ class Work(NamedTuple):
     blank_track: Array
     old_track: Array
     trial: Array  # a copy of a track, on which unsettled messages are weighed
+    stale: Array  # STALE, by a hash. One may overwrite another.
 
 
 def new_work(messages: int) -> Work:
@@ -94,6 +98,7 @@ def new_work(messages: int) -> Work:
         np.zeros(1, TRACK),
         np.zeros(1, TRACK),
         np.zeros(1, TRACK),
+        np.zeros(_MOST_STALE, STALE),
     )
 
 

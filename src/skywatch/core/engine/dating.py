@@ -49,9 +49,12 @@ def _sent_at(copy: Record, heard: float, feeds: Array) -> tuple[float, float]:
 def date(message: Record, arrival: Arrival, flags: int) -> None:
     """Take the time of sending from the promptest copy, unless two agree on an earlier one.
 
-    A long lag may be a clock that jumped back, so one such copy alone is not believed.
+    A long lag may be a clock that jumped back, so one such copy alone is not believed. Nor
+    is a time after the message had arrived: that copy is slow, or of a repeat.
     """
     sent, spread_s, lag_s = arrival.sent, arrival.spread_s, arrival.reception.lag_s
+    if SAME_S < sent - message.first_seen < UNKNOWN_AGE_S:
+        spread_s = max(spread_s, sent - message.first_seen)
     rank = sent + lag_s + 2.0 * spread_s + (lag_s if lag_s > LONGEST_BATCH_S else 0.0)
     agreed = abs(sent - message.earliest) + spread_s < SAME_S and flags & CLOCKED
     if agreed and sent < message.claim.time - SAME_S:
@@ -63,6 +66,7 @@ def date(message: Record, arrival: Arrival, flags: int) -> None:
     elif message.spread_s >= UNKNOWN_AGE_S and not flags & CLOCKED:
         sent = min(sent, message.claim.time)
     if rank < message.rank:
-        message.rank, message.claim.time, message.spread_s = rank, sent, spread_s
+        message.rank, message.spread_s = rank, spread_s
+        message.claim.time = min(sent, message.first_seen)
         message.clocked, message.fitted = flags & CLOCKED != 0, 0
     message.earliest = min(message.earliest, sent)

@@ -62,6 +62,7 @@ class Engine:
             self.listening.spans, self._crowd, self._scratch, model.zones,
         )  # fmt: skip
         self._group(batch.receptions, tick)
+        stale = self._take_stale()
         self._name(batch.squitters, now)
         due = (self._roster.sky.due <= now).nonzero()[0]
         self._make_room(len(due))
@@ -70,7 +71,7 @@ class Engine:
         self._oversized_ticks = self._oversized_ticks + 1 if self._roster.is_oversized else 0
         if self._oversized_ticks > _SHRINK_AFTER_TICKS:
             self._roster = self.restore([self.snapshot()])._roster
-        return self._collect(model, issued)
+        return self._collect(model, issued, stale)
 
     @property
     def due(self) -> float:
@@ -135,6 +136,12 @@ class Engine:
             if roster.sky.spare_marks[0] < MOST_AT_ONCE:
                 roster.sweep_marks(tick.now)
 
+    def _take_stale(self) -> Array:
+        rows = self._work.stale
+        stale = rows.compress(rows["age_s"] > 0.0)
+        rows["age_s"] = 0.0
+        return stale
+
     def _name(self, squitters: Array, now: float) -> None:
         order = np.lexsort([squitters[name] for name in ("body", "receiver", "server_time")])
         squitters = squitters.take(order)
@@ -150,11 +157,12 @@ class Engine:
             self._work = new_work(len(sky.messages))
         self._out.counts.fill(0)
 
-    def _collect(self, model: Model, issued: float) -> tuple[Outcome, Training]:
+    def _collect(self, model: Model, issued: float, stale: Array) -> tuple[Outcome, Training]:
         verdicts, receptions, lost, changes, *samples, tallies, outvoted = (
             join([rows[:count]])
             for rows, count in zip(self._out[:-1], self._out.counts[0].tolist(), strict=True)
         )
         incidents = [describe(row, issued) for row in changes]
         outcome = Outcome(issued, model.version, verdicts, receptions, lost, incidents)
-        return outcome, Training(Samples(*samples[:2]), Samples(*samples[2:]), tallies, outvoted)
+        prompt, settled = Samples(*samples[:2]), Samples(*samples[2:])
+        return outcome, Training(prompt, settled, tallies, outvoted, stale)

@@ -6,7 +6,7 @@ A message keeps one copy from each receiver, however many connections or decoder
 import math
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.engine import dating, pools
+from skywatch.core.engine import dating, pools, silence
 from skywatch.core.engine.context import BLOCK, Tick, Work
 from skywatch.core.engine.identity.matching import match, own_copy, receiver_of
 from skywatch.core.engine.identity.repeats import SURPLUS
@@ -46,10 +46,14 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
         index, moment, repeat = match(aircraft, sky, arrival, tick, work)
         if index == SURPLUS:
+            if tick.now < aircraft.registered_until:
+                silence.note_further_copy(aircraft, arrival, aircraft.last_time)
             continue
         if index == NONE:
             index = _open(aircraft, sky, reception, tick.now)
             sky.messages[index].moment, sky.messages[index].repeat = moment, repeat
+        else:
+            silence.note_further_copy(aircraft, arrival, sky.messages[index].claim.time)
         message = sky.messages[index]
         held = own_copy(message, sky.copies, reception, feeds) != NONE
         if reception.receiver >= len(feeds) and reception.clock:  # its site may be just corrected

@@ -8,12 +8,8 @@ from skywatch.core.engine.history import chains
 from skywatch.core.engine.history.pages import ENTRY
 from skywatch.core.engine.outcome import Outcome, Verdict, incident_id
 from skywatch.core.engine.roster import Roster
+from skywatch.core.engine.silence import LEEWAY_S
 from skywatch.core.engine.state import NONE, Sky
-
-# A verdict does not say when its message was first seen: after its time, and before it was issued.
-# Silence counts from the later end, as far as still lets `lost` come within 12 s. If it was seen
-# later still, the input that is given again shows that.
-_HEARD_WITHIN_S = 1.5
 
 
 def take_up(roster: Roster, outcome: Outcome) -> None:
@@ -46,7 +42,9 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
             chain, route = chains.NUMBERED, aircraft.route
             aircraft.last_seq, aircraft.last_issued, aircraft.lost = verdict.seq, issued, False
             aircraft.last_time = verdict.time
-            aircraft.last_heard = min(issued, verdict.time + _HEARD_WITHIN_S)
+            # A verdict does not say when its message was first seen. If that was later still, the
+            # input that is given again shows it.
+            aircraft.last_heard = min(issued, verdict.time + LEEWAY_S)
             route.lat, route.lon = verdict.route_lat, verdict.route_lon
             route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
         chains.remember(sky, aircraft, chain, verdict, issued, entries[0])

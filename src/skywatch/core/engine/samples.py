@@ -52,6 +52,9 @@ SAMPLED_COPY = np.dtype(
 OUTVOTED = np.dtype([("receiver", "i4"), ("aircraft", "u4")], align=True)
 """A witness to a message that lay off the crowd's track, while that track went on."""
 
+STALE = np.dtype([("receiver", "i4"), ("aircraft", "u4"), ("age_s", "f4")], align=True)
+"""A copy of old bytes, which came while other feeds had the aircraft further on."""
+
 
 class Samples(NamedTuple):
     """Decoded messages, with about as many copies as each receiver's `share` asks for."""
@@ -67,6 +70,7 @@ class Training(NamedTuple):
     settled: Samples  # a fifth as many, sent once late copies are in
     tallies: Array  # TALLY: who heard a track and who did not, over a few seconds
     outvoted: Array = np.zeros(0, OUTVOTED)
+    stale: Array = np.zeros(0, STALE)
 
 
 def joined(trainings: Sequence[Training]) -> Training:

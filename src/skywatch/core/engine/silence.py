@@ -11,15 +11,26 @@
 import math
 from typing import Final
 
-from skywatch.base.jit import inner
+from skywatch.base.jit import Record, inner
 from skywatch.core.engine import incidents
 from skywatch.core.engine.context import Output, Work
+from skywatch.core.engine.dating import Arrival
 from skywatch.core.engine.history import chains
-from skywatch.core.engine.state import GONE, Sky
+from skywatch.core.engine.state import GONE, UNKNOWN_AGE_S, Sky
+from skywatch.core.intake.repeats import SAME_S
 
 LOST_S: Final = 10.0
+LEEWAY_S: Final = 1.5
+"""In doubt, silence counts from up to this much later. `lost` then still comes within 12 s."""
 
 _TRACKS_KEPT_S = 180.0
+
+
+@inner
+def note_further_copy(aircraft: Record, arrival: Arrival, time: float) -> None:
+    """Of a message sent at `time`. If it seems later, it may be of a repeat that nothing shows."""
+    if arrival.sent > time + SAME_S and arrival.spread_s < UNKNOWN_AGE_S:
+        aircraft.last_copied = max(aircraft.last_copied, arrival.reception.server_time)
 
 
 @inner
@@ -27,8 +38,10 @@ def tell_lost(sky: Sky, slot: int, now: float, out: Output) -> float:
     """For an aircraft with no message waiting. Returns when it will be lost, unless it is."""
     aircraft = sky.aircraft[slot]
     if not aircraft.lost:
-        if now < aircraft.last_heard + LOST_S:
-            return float(aircraft.last_heard + LOST_S)
+        repeated = min(aircraft.last_copied, aircraft.last_heard + LEEWAY_S)
+        due = max(aircraft.last_heard, repeated) + LOST_S
+        if now < due:
+            return float(due)
         aircraft.lost = True
         lost, route = out.lost[out.counts[0].lost], aircraft.route
         out.counts[0].lost += 1

@@ -49,6 +49,9 @@ STAMP = np.dtype([("receiver", "i4"), ("connection", "i4"), ("clock", "i8")], al
 
 VOTE = np.dtype([("callsign", "i8"), ("time", "f8"), ("receiver", "i4")], align=True)
 
+KEPT_UP = np.dtype([("feed", "i8"), ("time", "f8")], align=True)
+"""The last numbered message that a connection brought."""
+
 LATE_CASE = np.dtype(
     [
         *((name, "f8") for name in ("since", "until", "shared_at")),
@@ -123,6 +126,7 @@ AIRCRAFT = whole_lines(
         ("open", "i8"),
         ("open_bits", "i8"),  # `bit_of` each open message, to spare a search of them
         ("hovering", "?"),
+        ("looping", "?"),  # old bytes of it have been sent again
         ("registered_until", "f8"),  # when the last register of its bytes lapses
         ("last_time", "f8"),  # of the last message that took a seq in its own right
         ("last_spread_s", "f8"),
@@ -130,6 +134,7 @@ AIRCRAFT = whole_lines(
         ("last_stamp", STAMP),
         ("last_issued", "f8"),
         ("last_heard", "f8"),
+        ("last_copied", "f8"),  # when a further copy came that may have been of a repeat
         ("latest_seen", "f8"),  # the greatest `first_seen` of any message with a seq
         ("last_judged", "f8"),  # the engine's time at its last verdict of any kind
         ("last_seq", "u4"),
@@ -165,6 +170,7 @@ AIRCRAFT = whole_lines(
         ("late_verdicts", "u4"),
         ("votes", VOTE, 6),
         ("late_case", LATE_CASE),
+        ("kept_up", KEPT_UP, 8),  # the latest, once it is `looping`
     ]
 )
 

@@ -21,7 +21,7 @@ from skywatch.core.engine import (
 )
 from skywatch.core.engine.context import BLOCK, Output, Tick, Work
 from skywatch.core.engine.history import chains
-from skywatch.core.engine.identity import attribution
+from skywatch.core.engine.identity import attribution, returning
 from skywatch.core.engine.judging import judge
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.position import tracks as tracking
@@ -150,6 +150,7 @@ def _settle(
         outvoting.note_hearers(sky.tracks[slot, which].crowd, message)
     attribution.vet(sky.aircraft[slot], message, sky, tick)
     settle(sky, slot, open_[place], tick, work, out)
+    returning.note_settled(sky.aircraft[slot], message, sky.copies)
     if message.seq == sky.aircraft[slot].last_seq:
         precedence.note_last_copies(sky.aircraft[slot], message, sky.copies)
     undecided = message.verdict == Verdict.INSUFFICIENT_COVERAGE.value

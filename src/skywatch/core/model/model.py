@@ -97,6 +97,7 @@ class Model:
             parts = {name: unpack_part(name, packed[name]) for name in _LASTING}
         except (zstandard.ZstdError, FormatError) as error:
             raise FormatError(f"{path}: {error}") from error
+        parts["radios"] = radios.as_stored(parts["radios"])
         return cls(clocks=unknown_clocks(len(parts["radios"])), **parts)
 
 

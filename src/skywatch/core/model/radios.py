@@ -58,7 +58,8 @@ RADIO = np.dtype(
         ("delay_spread_s", "f4"),  # one sigma of that; infinite until it is learned
         ("gain_db", "f4"),  # dBFS of an average transponder 100 km away; NaN until it is learned
         ("slope_db", "f4"),  # how much weaker at ten times the range
-        ("state", "i8"),  # wide enough to leave no padding, whose stray bytes would be hashed
+        ("state", "i4"),  # wide enough to leave no padding, whose stray bytes would be hashed
+        ("behind_s", "f4"),  # the age of its copies, if they keep coming after their messages close
     ],
     align=True,
 )
@@ -72,11 +73,20 @@ def unknown_radios(count: int) -> Array:
     return radios
 
 
+def as_stored(stored: Array) -> Array:
+    """From any release. What that one lacked is not learned yet."""
+    radios = unknown_radios(len(stored))
+    for name in set(stored.dtype.names or ()) & set(RADIO.names or ()):
+        radios[name] = stored[name]
+    return radios
+
+
 def remap(radios: Array, old_rows: Array) -> Array:
     """The radios of another receiver list, given each one's row in the old list, or -1."""
     carried = np.append(radios, unknown_radios(1))[old_rows]
     carried["steady_since"] = 0.0  # the model may be loaded at an earlier time
     carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
+    carried["behind_s"] = 0.0
     return carried
 
 

@@ -16,7 +16,7 @@ from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.cells import Cells, blank_cells
 from skywatch.core.model.clocks import CLOCK, UNTRIED_SITE_M, ClockState, unknown_clocks
 from skywatch.core.model.model import Model
-from skywatch.core.model.radios import RADIO, unknown_radios
+from skywatch.core.model.radios import RADIO, as_stored
 from skywatch.core.model.sites import Sites
 from skywatch.core.model.zones import ZONE, no_zones
 from skywatch.history.models.source import Source
@@ -85,7 +85,7 @@ def read_calibration(version: Version) -> tuple[Array, Array]:
     clocks, radios = version.arrays["clocks"], version.arrays["radios"]
     return (
         clocks if clocks.dtype == CLOCK else _earlier_clocks(clocks),
-        radios if radios.dtype == RADIO else unknown_radios(len(radios)),
+        radios if radios.dtype == RADIO else as_stored(radios),
     )
 
 

@@ -48,9 +48,13 @@ def body_of(key: int) -> int:
 def remember(
     sky: Sky, aircraft: Record, chain: int, verdict: Record, now: float, entry: Record
 ) -> None:
-    """Add a message by its first verdict. `entry` is scratch space."""
+    """Add a message by its first verdict. `entry` is scratch space.
+
+    The time of one that is not numbered in its own right is a guess, so `now` stands for it.
+    """
     cursor = aircraft.cursors[chain]
-    entry.key, entry.time = key_of(verdict.head, verdict.body), verdict.time
+    entry.key = key_of(verdict.head, verdict.body)
+    entry.time = verdict.time if chain == NUMBERED else now
     entry.seq = 0 if verdict.late else verdict.seq
     entry.decided = verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value
     entry.standing = _standing(verdict, cursor.standing) if chain == NUMBERED else UNDECODED
@@ -90,8 +94,7 @@ def look_up(
     """Put the judged messages that had these bytes in `found`, and return their count. Unless
     `every` one is wanted, some may be left out if any is found.
 
-    The time of one that was not numbered in its own right is a guess. So it is given no `seq`, and
-    a time by which it had arrived.
+    One that was not numbered in its own right is given no `seq`.
     """
     count, bookmark = 0, aircraft.bookmark
     for chain, newest in enumerate(aircraft.pages):
@@ -106,7 +109,7 @@ def look_up(
                     1 if at_once else paging.search(page, key, bookmark, cursors, found[count:])
                 )
                 for entry in found[before : count * (chain != NUMBERED)]:
-                    entry.seq, entry.time = 0, page.written
+                    entry.seq = 0
                 if at_once:
                     return count
             index = page.older

@@ -29,6 +29,7 @@ _SILENCE_S: Final = 10.0
 _AT_ONCE_S: Final = 0.3  # less than any interval between one transponder's messages
 _DISORDER_S: Final = 1.5  # of a feed that delays each copy separately
 _FAST_M_S: Final = 300.0
+_FALLING_BACK: Final = 1.5  # a feed may be this many times as far behind as when that was learned
 
 
 @inner
@@ -51,7 +52,20 @@ def weigh(
     silent = latest + SETTLE_S > aircraft.last_time and sent > aircraft.last_time + _SILENCE_S
     if silent and reception.flags & (CLOCKED | BACKLOG | YOUNG | HEARSAY) == CLOCKED:
         return AGAIN
-    return AGAIN if _has_kept_up(aircraft, sky, arrival, latest + _DISORDER_S) else UNTOLD
+    kept_up = _has_kept_up(aircraft, sky, arrival, latest + _DISORDER_S)
+    aircraft.looping |= kept_up
+    return AGAIN if kept_up else UNTOLD
+
+
+@inner
+def note_settled(aircraft: Record, message: Record, copies: Array) -> None:
+    """Who brought a numbered message. Of most aircraft, that is not worth remembering."""
+    for copy in copies[message.copies : message.copies + message.count * aircraft.looping]:
+        feed, chosen = _feed_of(copy), aircraft.kept_up[0]
+        for row in aircraft.kept_up:
+            if row.feed == feed or (chosen.feed != feed and row.time < chosen.time):
+                chosen = row
+        chosen.feed, chosen.time = feed, message.claim.time
 
 
 @inner
@@ -60,13 +74,13 @@ def _is_behind(
 ) -> bool:
     """A feed is, if it has no part in other messages that claim another place at the same time.
 
-    That is remembered, since the others may fall silent first. A feed may also be behind if its
-    copies have never come together with other feeds', unless it brought these bytes before itself.
+    That is remembered, since the others may fall silent first, and learning is told. A feed may
+    also be behind if it is so with other aircraft, or if its copies have never come together with
+    other feeds', unless it brought these bytes before itself.
     """
     reception, sent, _ = arrival
     row, feeds = reception.receiver, tick.feeds
-    feed = int(np.int64(row)) << 16 | int(np.int64(reception.connection))
-    key = marks.under(marks.root_of(int(np.int64(reception.head))), feed)
+    key = marks.under(marks.root_of(int(np.int64(reception.head))), _feed_of(reception))
     body, rivalled, index = int(np.int64(reception.body)), False, aircraft.newest
     while index != NONE:
         message = sky.messages[index]
@@ -79,9 +93,19 @@ def _is_behind(
             rivalled |= abs(later_s) < _AT_ONCE_S
     if rivalled or _was_rivalled(aircraft, sky, reception, latest, work):
         marks.write(sky.marks, sky.spare_marks, key, 1, tick.now)
+        if row < len(feeds):
+            stale = work.stale[key % len(work.stale)]
+            stale.receiver, stale.aircraft = row, reception.head & 0xFFFFFF
+            stale.age_s = sent - latest
     untimed = row >= len(feeds) or feeds[row].spread_s >= UNKNOWN_SPREAD_S
+    untimed = untimed or sent - latest < _FALLING_BACK * feeds[row].behind_s
     alone = aircraft.last_stamp.receiver == row and aircraft.changed_hands < latest + SAME_S
     return bool((untimed and not alone) or marks.read(sky.marks, key, tick.now))
+
+
+@inner
+def _feed_of(copy: Record) -> int:
+    return int(np.int64(copy.receiver)) << 16 | int(np.int64(copy.connection))
 
 
 @inner
@@ -151,7 +175,10 @@ def _has_kept_up(aircraft: Record, sky: Sky, arrival: Arrival, latest: float) ->
         if since and _has_brought(copies, reception):
             return True
         index = message.older
-    return False
+    found = False
+    for row in aircraft.kept_up:
+        found |= row.feed == _feed_of(reception) and row.time > latest
+    return found
 
 
 @inner

@@ -6,8 +6,8 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import OUTVOTED, Training
-from skywatch.core.learning.radios import delays, gains, health, identity, steps
+from skywatch.core.engine.samples import OUTVOTED, STALE, Training
+from skywatch.core.learning.radios import behind, delays, gains, health, identity, steps
 from skywatch.core.learning.rounding import round_radios
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model.cells import PLATEAUS
@@ -21,6 +21,7 @@ class RadioCalibrator:
         self._radios = radios.copy()
         self._published = radios
         self._delays = delays.start(radios)
+        self._behind = behind.start(radios)
         self._gains = gains.start(radios)
         self._health = health.start(radios)
         self._identity = identity.start(sites.places[: len(radios)], radios)
@@ -28,6 +29,7 @@ class RadioCalibrator:
         self._listening_since = np.zeros(len(radios))
         self._tallies: list[Array] = []
         self._outvoted: list[Array] = []
+        self._stale: list[Array] = []
         self._latest: tuple[Model, Array] | None = None
         self.add_sites(sites)
 
@@ -37,6 +39,7 @@ class RadioCalibrator:
         self._identity = np.append(self._identity, identities)
         self._radios = np.append(self._radios, added)
         self._delays = np.append(self._delays, delays.start(added))
+        self._behind = np.append(self._behind, behind.start(added))
         self._gains = np.append(self._gains, gains.start(added))
         self._health = np.append(self._health, health.start(added))
         self._steps = np.append(self._steps, np.zeros(len(added), steps.STEP))
@@ -48,6 +51,7 @@ class RadioCalibrator:
         identity.note(self._identity, *training.prompt, model.zones)
         self._tallies.append(training.tallies)
         self._outvoted.append(training.outvoted)
+        self._stale.append(training.stale)
         self._latest = model, spans
 
     def unlearn(self, receivers: Array) -> None:
@@ -61,6 +65,8 @@ class RadioCalibrator:
         """Call this about once a second."""
         radios = self._radios
         delays.end_round(self._delays, radios)
+        behind.end_round(self._behind, join(self._stale, STALE), radios)
+        self._stale.clear()
         steps.end_round(self._steps)
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
         gains.shift(self._gains, stepped, self._steps["step_db"][stepped])
