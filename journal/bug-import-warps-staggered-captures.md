@@ -1,21 +1,22 @@
-# `import beast` misdates captures that did not start and stop together
+# `import beast` misdated captures that did not start and stop together
 
-Open. An independent test of the importers found it.
+Fixed. An independent test of the importers found it.
 
-**Promise.** `import beast` merges captures that share ten messages, and they need not start together.
+**How it showed.** Twelve captures of 200 s, of which six began 100 s after the others, under 20 aircraft that also sent velocities. The import
+reported success, and a quarter of the frames were up to 101 s out. `score` then gave 3,280 of 11,768 messages a late verdict. Two cuts of the Helsinki
+capture, overlaid to about eight times its traffic, were up to 143 s out in two of three trials.
 
-**Trigger.** Twelve captures of 200 s, of which six begin 100 s after the others, under 20 aircraft that
-also send velocities.
+**Cause.** Bytes that occur once in each of two captures were taken for one message. Velocities and status messages recur, so some such pairs are
+two sendings. Beyond the overlap there are only such pairs, so they won the median of nine, and shifted all the rest of the capture.
 
-**Got.** The import reports success, and a quarter of the frames are up to 101 s out. `score` then gives
-3,280 of 11,768 messages a late verdict. A second seed gave the same. Real frames do it too: two cuts of the Helsinki
-capture, overlaid to about eight times its traffic, were up to 143 s out in two of three trials. That
-capture alone, which is quiet, was right in all 11.
+| option | outcome |
+| --- | --- |
+| Pair only position messages | Not tried. It would refuse quiet captures that merge today, and a spoofer's replay would still shift a capture. |
+| Keep a pair only if most of the nine around it agree within 0.5 s | Kept. It removes scattered pairs, so captures that never overlapped are refused. |
+| Of those, keep the longest run over which time never goes back | Kept. A replayed track agrees with itself, but not with the overlap before it. |
 
-**Cause.** `aligning._squitters` takes bytes that occur once in each of two captures for one message.
-Velocities and status messages recur, so some such pairs are two sendings. Beyond the overlap there are
-only such pairs, so they win the median of nine in `_best_shared`, and shift all the rest of the capture.
+The same captures now have every frame within 2 s, and no late verdict. A replay that is longer than the overlap itself can still win: nothing in the
+captures tells the two apart.
 
-**Control.** With no velocities, every frame is within 2 s and no verdict is late.
-
-`tests/finds/field/import-warps-staggered-captures.py` shows it.
+**Tests.** In tests/offline/importers/test_import.py, `test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture` and
+`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before.

@@ -15,7 +15,6 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
-import-warps-staggered-captures
 late-retrace-is-clean
 late-turn-misdated
 outage-hides-spoof

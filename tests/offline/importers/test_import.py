@@ -9,6 +9,7 @@ import pytest
 import zstandard
 from click.testing import CliRunner
 
+from skywatch.base.errors import InputError
 from skywatch.cli import main
 from skywatch.core.intake.records import FRAME
 from skywatch.offline.importers.captures import read_capture
@@ -111,11 +112,15 @@ def test_captures_that_began_at_different_times_merge_into_one_recording(tmp_pat
     assert "suspect" not in {v["verdict"] for v in verdicts}
 
 
-def captures_of(folder, *clocks):
-    """Of the same 1,000 messages, 0.1 s apart. A clock gives seconds, or NaN while it is down."""
+def captures_of(folder, *clocks, again=()):
+    """Of the same 1,000 messages, 0.1 s apart. A clock gives seconds, or NaN while it is down.
+
+    The last messages have the bytes of those numbered in `again`.
+    """
     sent_s, frames = np.arange(1000) / 10, np.zeros(1000, FRAME)
     frames["length"], frames["data"] = 14, np.random.default_rng(0).integers(1, 256, (1000, 14))
     frames["data"][:, 0] = 17 << 3
+    frames[1000 - len(again) :] = frames[list(again)]
     paths = [folder / str(row) for row in range(len(clocks))]
     for path, clock in zip(paths, clocks, strict=True):
         heard = ~np.isnan(clock(sent_s))
@@ -144,6 +149,22 @@ def test_the_other_captures_measure_how_long_one_was_down(tmp_path, resumes_at_s
     sent_s, merged_s = captures_of(tmp_path, *clocks)
 
     assert merged_s == pytest.approx(sent_s, abs=0.01)
+
+
+SCATTERED = np.random.default_rng(1).permutation(200)
+
+
+@pytest.mark.parametrize("again", [SCATTERED, range(200)], ids=["scattered", "replayed"])
+def test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture(tmp_path, again):
+    _, merged_s = captures_of(tmp_path, down(70, 100, 1), down(0, 30, 1), again=again)
+
+    heard = np.sort(np.r_[0:700, 300:1000])
+    assert merged_s == pytest.approx(heard / 10, abs=0.01)
+
+
+def test_captures_that_share_only_recurring_bytes_are_refused(tmp_path):
+    with pytest.raises(InputError, match="shares under 10 messages"):
+        captures_of(tmp_path, down(50, 100, 1), down(0, 50, 1), again=SCATTERED)
 
 
 def test_captures_that_all_restarted_together_stay_together(tmp_path):

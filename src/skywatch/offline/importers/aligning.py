@@ -4,12 +4,14 @@ A capture's clock says nothing of how long a restart took. So each unbroken stre
 against the others by itself, beginning with a stretch that does not make the others skip.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from numpy.lib.recfunctions import repack_fields
+from numpy.lib.stride_tricks import sliding_window_view
 from scipy.ndimage import median_filter
 
 from skywatch.base.errors import InputError
@@ -106,12 +108,35 @@ def _best_shared(
         for row, stretch in enumerate(stretches)
         if row not in laid
     }
-    row = max(shared, key=lambda row: len(shared[row]), default=None)
-    if row is None or len(shared[row]) < _FEWEST_SHARED:
-        return None
-    _, messages, times, at = stretches[row]
-    behind_s = (heard_at[messages] - times)[shared[row]]
-    return row, Shift(at[shared[row]], median_filter(behind_s, _SMOOTHED))
+    for row in sorted(shared, key=lambda row: -len(shared[row])):
+        if len(shared[row]) < _FEWEST_SHARED:
+            break
+        messages, times, at = (column[shared[row]] for column in stretches[row][1:])
+        behind_s = heard_at[messages] - times
+        same = np.flatnonzero(_borne_out(behind_s))
+        same = same[_longest_rise(heard_at[messages[same]])]
+        if len(same) >= _FEWEST_SHARED:
+            return row, Shift(at[same], median_filter(behind_s[same], _SMOOTHED))
+    return None
+
+
+def _borne_out(behind_s: Array) -> Array:
+    """Which pairs agree with most of those around them. Two sendings of equal bytes do not."""
+    around = sliding_window_view(np.pad(behind_s, _SMOOTHED // 2, "reflect"), _SMOOTHED)
+    return np.asarray((abs(around - behind_s[:, None]) < _SKIP_S).sum(axis=1) > _SMOOTHED // 2)
+
+
+def _longest_rise(times: Array) -> list[int]:
+    """The most rows over which time never goes back, as it does for messages that are replayed."""
+    ends, last_rows, before = list[float](), [-1], list[int]()
+    for row, time in enumerate(times.tolist()):
+        length = bisect_right(ends, time)
+        ends[length : length + 1], last_rows[length + 1 : length + 2] = [time], [row]
+        before.append(last_rows[length])
+    rows = [last_rows[-1]]
+    while rows[-1] >= 0:
+        rows.append(before[rows[-1]])
+    return rows[-2::-1]
 
 
 def _adjoining(stretches: list[_Stretch], laid: dict[int, Shift]) -> tuple[int, Shift] | None:
