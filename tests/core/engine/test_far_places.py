@@ -184,3 +184,22 @@ def test_noisy_receivers_nearly_in_line_take_no_side():
         if row["true_lat"] is not None
     ]
     assert len(radii) > 500 and np.mean(np.array(radii) > 2) < 0.01
+
+
+@pytest.mark.parametrize("speed_share", [0.0, 0.4])
+def test_a_claim_that_brakes_as_its_clocks_fall_silent_is_not_clean_beyond_its_resolution(
+    speed_share,
+):
+    sky = h.Sky(1, 75)
+    for receiver in sky.add_receivers(12, 150):
+        receiver.online = 0, 60
+    for receiver in sky.add_receivers(3, 100):
+        receiver.has_clock = False
+    flights = sky.add_traffic(40, 120)
+    for flight, since in zip(flights, np.linspace(59, 62, 10), strict=False):
+        flight.claim = lambda t, course=flight.course, since=since: course(
+            np.minimum(t, since + speed_share * (t - since))
+        )
+    clean = h.clean([row for row in h.score(sky).verdicts if row["t"] > 63])
+    assert sum(row["resolution_km"] < 1 for row in clean) > 200
+    assert not [row["t"] for row in clean if row["sent"].error_km > row["resolution_km"]]

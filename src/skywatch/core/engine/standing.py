@@ -24,7 +24,8 @@ COARSEST_KM = 100.0
 _CONVICTION_S = 30.0
 _TIMING_LASTS_S = 10.0
 _COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what it can see
-_UNSEEN_DRAG_KM_S = 0.04
+_UNSEEN_DRAG_M_S = 40.0
+_FLYING_M_S, _AIRLINER_M_S, _HOVER_HEIGHT_M = 100.0, 250.0, 3000.0
 _STRAIN_GAIN = 4.0  # a freeze first looks like a turn, and is up to this many `strain_m` out
 _TRUTH_LASTS_S = 60.0
 _FASTEST_M_S = 450.0
@@ -76,8 +77,17 @@ def timing_resolution_km(track: Record, time: float) -> float:
     seen_m = track.timing_resolution_m + _STRAIN_GAIN * track.motion.strain_m
     if track.allowed_m:  # a smaller error would not have been held against it
         seen_m = max(seen_m, honest.least_error_m(track.allowed_m))
-    resolution = 1e-3 * seen_m + _UNSEEN_DRAG_KM_S * (age_s + window.MEMORY_S)
+    unseen_s = age_s + max(track.window.lag_s, window.MEMORY_S)
+    resolution = 1e-3 * (seen_m + _unseen_drag_m_s(track) * unseen_s)
     return float(resolution) if resolution < _COARSEST_TIMING_KM else math.inf
+
+
+@inner
+def _unseen_drag_m_s(track: Record) -> float:
+    """How fast its error could be growing. A claim that stands still may have been left behind."""
+    stillness = 1.0 - motion.ground_speed_m_s(track.motion) / _FLYING_M_S
+    left_m_s = _AIRLINER_M_S * stillness * (track.alt_m > _HOVER_HEIGHT_M)
+    return float(max(_UNSEEN_DRAG_M_S, motion.swerve_m_s(track.motion), left_m_s))
 
 
 @inner

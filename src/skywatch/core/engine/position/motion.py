@@ -14,6 +14,7 @@ MOTION = np.dtype(
             *("time", "x", "y", "z", "vx", "vy", "vz"),
             *("place_m2", "cross_m2_s", "speed_m2_s2"),  # covariance, the same on every axis
             "strain_m",  # how far recent claims have been from their predictions
+            *("sx", "sy", "sz"),  # the swerve: its velocity less the one that it had lately
         )
     ],
     align=True,
@@ -24,6 +25,8 @@ _CLAIM_NOISE_M = 30.0
 _UNKNOWN_SPEED_M_S = 150.0
 _HONEST_STEP_M = 350.0  # a navigation update or a second of latency
 _HARD_TURN_M_S2 = 2.0
+_SWERVE_FADES_S = 15.0
+_KNOWN_SPEED_M_S = 25.0
 
 
 @inner
@@ -63,6 +66,12 @@ def ground_speed_m_s(motion: Record) -> float:
 
 
 @inner
+def swerve_m_s(motion: Record) -> float:
+    """How fast the claim is leaving the aircraft, if that did not turn or brake with it."""
+    return level_m((motion.sx, motion.sy, motion.sz), (motion.x, motion.y, motion.z))
+
+
+@inner
 def level_m(vector: Point, at: Point) -> float:
     """The length of a vector's horizontal part."""
     up = dot(vector, at)
@@ -88,6 +97,10 @@ def update(motion: Record, point: Point, time: float, spread_s: float) -> None:
     miss = minus(point, predicted)
     motion.x, motion.y, motion.z = moved(predicted, miss, place_m2 * weight)
     motion.vx, motion.vy, motion.vz = moved(velocity(motion), miss, cross * weight)
+    if motion.speed_m2_s2 < _KNOWN_SPEED_M_S * _KNOWN_SPEED_M_S:
+        swerve = motion.sx, motion.sy, motion.sz
+        faded = moved(swerve, swerve, -dt / (dt + _SWERVE_FADES_S))
+        motion.sx, motion.sy, motion.sz = moved(faded, miss, cross * weight)
     motion.speed_m2_s2 += _MANOEUVRE_M2_S3 * dt - cross * cross * weight
     motion.cross_m2_s = cross * (1.0 - place_m2 * weight)
     motion.place_m2 = place_m2 * (1.0 - place_m2 * weight)

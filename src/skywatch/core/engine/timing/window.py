@@ -20,6 +20,7 @@ _LINKS = 10
 WINDOW = np.dtype(
     [
         ("time", "f8"),
+        ("lag_s", "f4"),  # the mean age of its evidence then
         ("range_m", "f4"),  # typical of its latest message
         ("blind_m", "f4"),  # the error that its clocks could have been taught
         ("room_m", "f4"),  # by how much its error has usually been under the least that is spoofing
@@ -59,6 +60,7 @@ def absorb(
     fade *= fade if fits else 0.7 * fade  # so that a misfit soon outweighs the past
     window.time = max(window.time, time)
     newness = sums[6] / (sums[6] + fade * window.sums[0, 6])
+    window.lag_s = (1.0 - newness) * (window.lag_s + step_s)
     window.range_m += newness * (rg.typical_m(ranges, count) - window.range_m)
     window.blind_m += newness * (blind_m - window.blind_m)
     for row in range(1 + _LINKS):
