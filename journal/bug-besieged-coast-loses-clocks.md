@@ -7,4 +7,7 @@ worlds the median true radius grew from 5 km to over 250 km within six minutes. 
 
 [Sieges](sieges.md) has what was tried. Fitting each track's position and velocity along with the clocks is the next thing, and was not built.
 
+We also let such messages vouch when they fix the time only to 2 km, not 600 m, and let corrections go on for 200 s after a vouching. After five minutes the radii of three worlds were 248, 285 and 167 km,
+against 250, 306 and 278. Neither was kept. Those coasts have 0.2 to 0.9 messages a second with four hearers, for eight clocks.
+
 Test: tests/core/engine/test_sieges.py. It is expected to fail.

@@ -1,12 +1,19 @@
 # On a chain of receivers, one site that is 3 km or more out can open an incident
 
-Open. What is left of [one wrong site](bug-one-wrong-site.md), and measured while fixing that.
+Open in part. What is left of [one wrong site](bug-one-wrong-site.md), and measured while fixing that.
 
-Ten receivers stand along 1,200 km, and 25 honest airliners fly beside them for 300 s. With one site 3 km out, 2 worlds of 60 had a false incident. At 8 km, 3 had.
-With traffic in every direction there were none in 60.
+Ten receivers stand along 1,200 km, and 25 honest airliners fly beside them for 300 s. With one site 3 km out, 2 worlds of 60 had a false incident. At 8 km 3 of 60 had, and at 20 km 2 of 30.
+With traffic in every direction there were none in 60. We traced all seven.
 
-Traffic along a chain hides the error in the neighbours' clocks, and few messages have the three other hearers that a site's fit needs. We take the convictions to be by a pair of clocks,
-as were those that we traced earlier. A pair already needs a gap of 3 km for each unit by which a line of sight has turned. A larger figure only moves the limit, and
-it delays every spoof that two clocks time. Nothing more was tried.
+| worlds | cause | now |
+| --- | --- | --- |
+| 4 | A pair of clocks convicted an aircraft in a direction that one of them had never been tried in. | Fixed. The gap must be 40 km for each unit of angle from a tried direction, unless the line of sight has turned less since it agreed. |
+| 1 | The wrong site put clocks 300 m apart. Seen from 90 km, that passed for an altitude 6 km out. | Fixed. An altitude with no step in it must put its steepest and flattest ranges 600 m apart. |
+| 2 | The wrong site led its neighbours astray. Honest clocks were set aside in its place, and in one world an honest site was moved 8 km to agree with it. Three to five clocks then convicted. | **Open.** |
 
-Test: `test_a_site_far_out_on_a_chain_of_receivers_opens_no_incident` in tests/core/engine/test_shared_errors.py, expected to fail.
+The first fix cost the coasts nothing in 30 s, and at most a point of those ever alerted. Forbidding pairs altogether cured no more.
+
+In the open worlds each clock is vouched for by aircraft on one side, and several aircraft on the other side misfit alike. A spoof of those few aircraft looks the same, so we built
+no rule against it. The cure is probably to fit a district's sites together, and move the one that explains most.
+
+Tests: tests/core/engine/test_shared_errors.py. `test_a_wrong_site_that_leads_its_neighbours_astray_opens_no_incident` is expected to fail.

@@ -91,19 +91,28 @@ def test_two_groups_of_clocks_that_one_wrong_site_ties_together_convict_nobody(k
     assert_no_incident(sky)
 
 
+def chain(seed, wrong_km):
+    sky = h.Sky(seed, 300)
+    for _ in range(10):
+        sky.add_receiver(sky.random.uniform(-30, 30), sky.random.uniform(-600, 600))
+    for _ in range(25):
+        east, north = sky.random.normal(0, 60), sky.random.uniform(-600, 600)
+        heading = sky.random.choice([0, 180]) + sky.random.normal(0, 10)
+        course = h.straight(east, north, heading, 230, at=150)
+        sky.add_flight(course, alt_m=sky.random.uniform(3000, 12_000))
+    misplace(sky.receivers[0], wrong_km)
+    return sky
+
+
+@pytest.mark.parametrize(("seed", "km"), [(14, 8), (16, 8), (1, 20), (43, 3)])
+def test_a_site_far_out_on_a_chain_of_receivers_opens_no_incident(seed, km):
+    assert_no_incident(chain(seed, km), clean_share=0.2)
+
+
 @pytest.mark.xfail(reason="wrong-site-on-a-chain", strict=True)
-def test_a_site_far_out_on_a_chain_of_receivers_opens_no_incident():
-    for seed in 14, 16, 49:
-        sky = h.Sky(seed, 300)
-        for _ in range(10):
-            sky.add_receiver(sky.random.uniform(-30, 30), sky.random.uniform(-600, 600))
-        for _ in range(25):
-            east, north = sky.random.normal(0, 60), sky.random.uniform(-600, 600)
-            heading = sky.random.choice([0, 180]) + sky.random.normal(0, 10)
-            course = h.straight(east, north, heading, 230, at=150)
-            sky.add_flight(course, alt_m=sky.random.uniform(3000, 12_000))
-        misplace(sky.receivers[0], 8)
-        assert_no_incident(sky, clean_share=0.2)
+def test_a_wrong_site_that_leads_its_neighbours_astray_opens_no_incident():
+    for seed, km in (49, 8), (51, 3):
+        assert_no_incident(chain(seed, km), clean_share=0.2)
 
 
 def test_old_positions_on_an_airway_off_a_coast_open_no_incident():
@@ -223,7 +232,6 @@ def test_heights_typed_in_feet_open_no_incident(share):
     assert_no_incident(high_city(1, lambda alt_m, draw: alt_m / 0.3048 if draw < share else alt_m))
 
 
-@pytest.mark.xfail(reason="wrong-heights-convict", strict=True)
 def test_a_high_city_listed_at_sea_level_opens_no_incident():
     for seed in 11, 8, 1:
         assert_no_incident(high_city(seed, lambda *_: 10.0))

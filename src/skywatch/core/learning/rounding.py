@@ -12,6 +12,8 @@ from skywatch.base.jit import Array, Record, inner, kernel
 
 _SLACK: Final = 0.2  # of a sigma or a share
 _DIRECTION_SLACK: Final = 2.0**-3
+_STEEPNESS_SLACK: Final = 2.0**-5
+_SUNK_SLACK_M: Final = 256.0
 _LINE_SLACK_M: Final = 12.0
 _RATE_SLACK_M_S: Final = 1.5
 _OFFSET_STEP_S: Final = 2.0**-27  # 2.2 m
@@ -37,6 +39,8 @@ def round_clocks(clocks: Array, last: Array) -> None:
             clock.wander_m_s = _near(clock.wander_m_s, old.wander_m_s)
             clock.unseen_m = _near(clock.unseen_m, old.unseen_m)
             clock.hidden_m = _near(clock.hidden_m, old.hidden_m)
+            clock.sunk_m = _within(clock.sunk_m, old.sunk_m, _SUNK_SLACK_M)
+            clock.taught_up = _within(clock.taught_up, old.taught_up, _STEEPNESS_SLACK)
             clock.taught_east = _within(clock.taught_east, old.taught_east, _DIRECTION_SLACK)
             clock.taught_north = _within(clock.taught_north, old.taught_north, _DIRECTION_SLACK)
 

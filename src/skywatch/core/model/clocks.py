@@ -78,6 +78,8 @@ CLOCK = np.dtype(
         ("unseen_m", "f4"),  # one sigma, of a wrong site that the tried sectors would not show
         ("taught_east", "f4"),  # the mean direction to the aircraft that it is learned from
         ("taught_north", "f4"),
+        ("taught_up", "f4"),
+        ("sunk_m", "f4"),  # how much higher above the sites they seem than they and the list say
         ("hidden_m", "f4"),  # an offset that they could all have, and still agree
         ("noise_m", "f4"),  # one sigma, independent from copy to copy
         ("bias_m", "f4"),  # one sigma, lasting

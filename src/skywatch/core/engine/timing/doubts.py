@@ -17,6 +17,7 @@ _SEAM_M = 6000.0  # one sigma, between clocks that only a third one ties togethe
 _WELL_TAUGHT_M = 1500.0  # a smaller hidden offset is mostly the teachers' own honest errors
 _TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
 _IN_FEET = 0.25  # of a listed height, one sigma. If it was typed in feet, 70% of it is error.
+_USUALLY_SUNK_M, _SUNK_GAIN = 400.0, 2.0  # the estimate falls short, as misfits pass for noise
 _LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
 
 
@@ -32,6 +33,32 @@ def allow_for_sites(ranges: Array, count: int) -> None:
         line_m2 = max(clock.bias_m * clock.bias_m - clock.site_m * clock.site_m, 0.0)
         repeated_m2 = _echoes(entry, ranges[:count], town_m2) * (site_m2 + line_m2)
         entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * (site_m2 + repeated_m2))
+
+
+@inner
+def allow_for_heights(ranges: Array, count: int) -> None:
+    """Lower the weights of ranges whose clocks took up an error of height at another steepness.
+
+    It is one error that all of them share, so each bears it as often as there are ranges.
+    """
+    sunk_m = up = taught_up = 0.0
+    for entry in ranges[:count]:
+        sunk_m, up = sunk_m + entry.clock.sunk_m / count, up + entry.up / count
+        taught_up += entry.clock.taught_up / count
+    doubt_m = _SUNK_GAIN * max(abs(sunk_m) - _USUALLY_SUNK_M, 0.0)
+    for entry in ranges[: count if doubt_m else 0]:
+        steeper = entry.clock.taught_up - taught_up
+        error_m = doubt_m * min(abs(steeper), abs(steeper - entry.up + up))
+        entry.weight = 1.0 / (1.0 / entry.weight + _LASTING * count * error_m * error_m)
+
+
+@inner
+def least_tried(ranges: Array, count: int) -> float:
+    """The furthest that any of these directions is from one that its clock was tried in."""
+    most = 0.0
+    for entry in ranges[:count]:
+        most = max(most, _from_tried(entry.clock.untried, entry.east, entry.north))
+    return most
 
 
 @inner

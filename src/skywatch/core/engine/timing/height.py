@@ -42,6 +42,7 @@ _LEVEL_M2 = 250.0**2  # an honest horizontal error, which can pass for one of he
 _WEATHER_M = 1000.0  # pressure altitude can be this far from height
 _LEAST_ERROR_M, _LEAST_UNANNOUNCED_M = 3000.0, 4000.0
 _SITE_HEIGHTS = 3.0  # the error that sites could feign, if all their heights were typed in feet
+_BENT_M = 600.0  # a wrong site nearby can put clocks less than this apart, for minutes
 _MOST_ERROR_M = 16_000.0
 _INDEPENDENT = 2.0  # the most messages that the sums are worth, since errors last
 _LEAST_MESSAGES = 3.5
@@ -96,6 +97,7 @@ def weigh(track: Record, ranges: Array, count: int, time: float) -> float:
     least_m = max(_WEATHER_M + _SIGMAS * sigma_m, _LEAST_UNANNOUNCED_M)
     clear = abs(error_m) > max(least_m, _SITE_HEIGHTS * _highest_site_m(ranges[:count]))
     clear &= -_LEAST_ERROR_M < altitude.alt_m + error_m < rg.HIGHEST_M  # else it is wrong sites
+    clear &= abs(error_m) * _steepness_spread(ranges[:count]) > _BENT_M
     if not _is_seconded(height, ranges, count, error_m) or not clear:
         return 0.0
     height.refuted_s += min(step_s, 2.0)
@@ -108,6 +110,14 @@ def _highest_site_m(ranges: Array) -> float:
     for entry in ranges:
         highest_m = max(highest_m, rg.altitude_m((entry.x, entry.y, entry.z)))
     return highest_m
+
+
+@inner
+def _steepness_spread(ranges: Array) -> float:
+    steepest, flattest = -1.0, 1.0
+    for entry in ranges:
+        steepest, flattest = max(steepest, entry.up), min(flattest, entry.up)
+    return steepest - flattest
 
 
 @inner

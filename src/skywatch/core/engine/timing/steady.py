@@ -16,6 +16,7 @@ _SURE_M, _FAIRLY_SURE_M = 450.0, 900.0
 _BEYOND_SEAM = 2.0
 _LEAST_GAP_M = 250.0  # warm air bends a city's clocks by less, in the pattern of a far offset
 _WRONG_SITE_M = 3000.0  # can pass unnoticed where receivers stand in a chain
+_UNTRIED_SITE_M = 40_000.0  # and this, from a direction that no other aircraft has confirmed
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
 
 
@@ -68,6 +69,7 @@ def weigh(
         return Reason.HEIGHT.value
     if count < 2:
         return Reason.NONE.value
+    doubts.allow_for_heights(ranges, count)
     blind_m = doubts.allow_for_clocks(ranges, count)
     disc, sums = honest.disc_of(track, place), rg.total(ranges, count)[0]
     east_m, north_m, chi2 = honest.best_in(disc, sums)
@@ -86,7 +88,9 @@ def weigh(
     if max(together, track.timing_against) < 1.0:
         return Reason.NONE.value
     against, wide_m = misfit.on_vouched_clocks(track.misfit, ranges, count, disc)
-    vouched = against, wide_m > _WRONG_SITE_M * window.turn(track.window, ranges, count)
+    turn = window.turn(track.window, ranges, count)
+    untried = min(turn, doubts.least_tried(ranges, count))
+    vouched = against, wide_m > max(_WRONG_SITE_M * turn, _UNTRIED_SITE_M * untried)
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
     located = agreeing >= max(5, count - count // 8)
     misfit.note_place(track.misfit, located or window.is_shifted(track.window))

@@ -33,6 +33,7 @@ WITNESS = np.dtype(
         ("sent_m", "f8"),  # when the message was sent, by this receiver's clock and the claim
         ("east", "f8"),  # unit vector from the receiver towards the claim
         ("north", "f8"),
+        ("up", "f8"),
         ("weight", "f8"),  # 1 / variance of `sent_m`
         ("receiver", "i8"),
         ("agrees", "?"),
@@ -80,7 +81,8 @@ def gather(
         track = tracks[copy.receiver]
         if track.island == island and message.time > track.since and copy.receiver != without:
             witness = witnesses[count]
-            range_m, witness.east, witness.north, height_m2 = sight(message, track, axes)
+            range_m, witness.east, witness.north, witness.up = sight(message, track, axes)
+            height_m2 = (witness.up * message.height_m) ** 2
             arrival_s = track.island_s + (copy.reading_s - track.reading_s) * track.rate
             witness.sent_m = arrival_s * LIGHT_M_S - range_m
             variance_m2 = track.noise_m2 + line_variance_m2(track, message.time) + height_m2
@@ -93,12 +95,12 @@ def gather(
 def sight(
     message: Record, site: Record, axes: tuple[Point, Point, Point]
 ) -> tuple[float, float, float, float]:
-    """Range to the claim, its direction east and north, and the variance due to its height."""
+    """Range to the claim, and its direction east, north and up."""
     line = minus(point_of(message), point_of(site))
     range_m = math.sqrt(dot(line, line)) + 1e-6
     scale = 1.0 / range_m
-    height_m = dot(line, axes[2]) * scale * message.height_m
-    return range_m, dot(line, axes[0]) * scale, dot(line, axes[1]) * scale, height_m * height_m
+    east, north, up = axes
+    return range_m, dot(line, east) * scale, dot(line, north) * scale, dot(line, up) * scale
 
 
 @inner

@@ -133,9 +133,9 @@ def take_marks(
         fit = agree(message, others, believed)
         if fit.agreeing:
             axes = east_north_up(point_of(message))
-            _, east, north, height_m2 = sight(message, tracks[copy.receiver], axes)
+            _, east, north, up = sight(message, tracks[copy.receiver], axes)
             mark = marks[count]
-            mark.variance_m2 = expected(fit, east, north)[1] + height_m2
+            mark.variance_m2 = expected(fit, east, north)[1] + (up * message.height_m) ** 2
             (mark.x, mark.y, mark.z), sent_m = located(fit, message, axes)
             mark.elapsed_s = copy.reading_s - copy_at(window, serials[0]).reading_s
             mark.sent_m, mark.aircraft = sent_m - mark.elapsed_s * LIGHT_M_S, message.aircraft

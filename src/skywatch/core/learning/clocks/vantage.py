@@ -7,8 +7,9 @@ Agreement proves little in a geometry that would hide the error:
 | a wrong site                        | the clock's offset   | in that direction from it |
 | a wrong site between two groups     | one group's clocks   | by both groups at once |
 | an offset that the aircraft share   | every clock's offset | far apart |
+| a height that the sites share       | every clock's offset | at that steepness |
 
-Each clock is published with these three limits, and the engine draws no conclusion beyond them.
+Each clock is published with these limits, and the engine draws no conclusion beyond them.
 """
 
 import math
@@ -17,6 +18,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.timing.ranges import solve
 from skywatch.core.model.clocks import BEARINGS, SECTORS, UNTRIED_SITE_M, peer_bit
 
 VANTAGE = np.dtype(
@@ -26,6 +28,8 @@ VANTAGE = np.dtype(
         ("peers", "i8", 2),
         ("east", "f8"),  # running mean of the direction to its vouchers
         ("north", "f8"),
+        ("up", "f8"),
+        *((name, "f8") for name in ("uu", "ur")),  # what they show of a shared error of height
         *((name, "f8") for name in ("ee", "en", "nn")),  # what they show of a shared offset
         ("misfit_m2", "f8"),  # by how much the clocks disagree with their claims
         ("ways", "f8"),  # in how many sectors its vouchers have a hearer
@@ -37,6 +41,8 @@ VANTAGE = np.dtype(
 GENERATION_S: Final = 60.0
 
 _MEMORY: Final = 64.0  # copies
+_HEIGHT_MEMORIES: Final = 4.0  # few aircraft pass steeply overhead
+_ANY_HEIGHT_M: Final = 3000.0
 _LEVEL: Final = 0.7  # a steeper line of sight says little of the site
 _UNNOTICED_M: Final = 150.0  # a misfit between aircraft that passes for their own errors
 _UNNOTICED_SIGMAS: Final = 2.0  # and one that was learned as noise
@@ -59,6 +65,7 @@ def note(tracks: Array, witnesses: Array, sent_m: float, honest: bool) -> None:
             vantage.copies = min(vantage.copies + 1.0, _MEMORY)
             vantage.east += (witness.east - vantage.east) / vantage.copies
             vantage.north += (witness.north - vantage.north) / vantage.copies
+            vantage.up += (witness.up - vantage.up) / vantage.copies
             de, dn = witness.east - vantage.east, witness.north - vantage.north
             count, east, north = count + 1, east + de, north + dn
             ee, en, nn = ee + de * de, en + de * dn, nn + dn * dn
@@ -70,11 +77,14 @@ def note(tracks: Array, witnesses: Array, sent_m: float, honest: bool) -> None:
     # What all the receivers see alike passes for the time of sending.
     ee, en, nn = ee - east * east / count, en - east * north / count, nn - north * north / count
     misfit_m2 = _misfit_m2(witnesses, sent_m) / (count - 1)
+    uu, ur = _height_sums(tracks, witnesses, sent_m)
     for witness in witnesses:
         vantage = tracks[witness.receiver].vantage
         if witness.agrees:
             worst_m2 = _WORST_MISFIT * vantage.misfit_m2 + _USUAL_MISFIT_M**2
             vantage.misfit_m2 += (min(misfit_m2, worst_m2) - vantage.misfit_m2) / vantage.copies
+            vantage.uu += (uu - vantage.uu) / (_HEIGHT_MEMORIES * vantage.copies)
+            vantage.ur += (ur - vantage.ur) / (_HEIGHT_MEMORIES * vantage.copies)
             vantage.ways += (ways - vantage.ways) / vantage.copies
             vantage.ee += (ee / (count - 1) - vantage.ee) / vantage.copies
             vantage.en += (en / (count - 1) - vantage.en) / vantage.copies
@@ -92,6 +102,29 @@ def inherited(vantage: Record) -> float:
     Their errors cancel only if they stand in more directions than it takes to place an aircraft.
     """
     return float(_INHERITED * (_FEW_WAYS / max(vantage.ways, _FEW_WAYS)) ** 2)
+
+
+@inner
+def _height_sums(tracks: Array, witnesses: Array, sent_m: float) -> tuple[float, float]:
+    """The message's information on its height above the sites, and its pull on that.
+
+    Each clock has taken up the error at its usual steepness, so only the difference shows.
+    """
+    weight = east = north = up = 0.0
+    for w in witnesses:
+        k = w.agrees * w.weight
+        weight, east, north = weight + k, east + k * w.east, north + k * w.north
+        up += k * (w.up - tracks[w.receiver].vantage.up)
+    ee = en = nn = eu = nu = uu = er = nr = ur = 0.0
+    for w in witnesses:
+        k, r = w.agrees * w.weight, w.sent_m - sent_m
+        e, n = w.east - east / weight, w.north - north / weight
+        u = w.up - tracks[w.receiver].vantage.up - up / weight
+        ee, en, nn = ee + k * e * e, en + k * e * n, nn + k * n * n
+        eu, nu, uu = eu + k * e * u, nu + k * n * u, uu + k * u * u
+        er, nr, ur = er + k * e * r, nr + k * n * r, ur + k * u * r
+    as_east, as_north, information = solve((ee, en, nn, eu, nu, uu, 0.0), _USUAL_MISFIT_M**2)
+    return information, ur - as_east * er - as_north * nr
 
 
 @inner
@@ -120,6 +153,7 @@ def describe(vantage: Record, noise_m: float, clock: Record) -> None:
     clock.untried = ~(vantage.sectors[0] | vantage.sectors[1]) & (1 << SECTORS) - 1
     clock.strangers = ~(vantage.peers[0] | vantage.peers[1])
     clock.taught_east, clock.taught_north = vantage.east, vantage.north
+    clock.taught_up, clock.sunk_m = vantage.up, vantage.ur / (vantage.uu + _ANY_HEIGHT_M**-2)
     unnoticed_m = math.hypot(_UNNOTICED_M, _UNNOTICED_SIGMAS * noise_m)
     unnoticed_m += _MISFIT_GAIN * max(math.sqrt(vantage.misfit_m2) - _USUAL_MISFIT_M, 0.0)
     spread = _least_spread(vantage.ee, vantage.en, vantage.nn)
