@@ -15,12 +15,16 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
+full-disk-hangs-remove
+import-warps-staggered-captures
 late-retrace-is-clean
 late-turn-misdated
 outage-hides-spoof
 reused-name-holds-balance
 shaded-antennas-convict
+since-skips-verdicts
 spoofs-missed
+swap-doubles-ingest
 two-feeders-hide-spoof
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
