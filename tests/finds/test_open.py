@@ -15,12 +15,17 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
+clockless-loop-loses-verdicts
+closing-changes-largest-offset
+first-repeat-takes-verdict
 full-disk-hangs-remove
 import-warps-staggered-captures
 late-retrace-is-clean
 late-turn-misdated
+merged-events-miscount
 outage-hides-spoof
 reused-name-holds-balance
+revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 since-skips-verdicts
 spoofs-missed
