@@ -13,24 +13,23 @@ from pathlib import Path
 import pytest
 
 OPEN = """
+clock-step-second-seq
 clockless-coast-seldom-clean
 clockless-false-clean
-clockless-loop-loses-verdicts
 closing-changes-largest-offset
-first-repeat-takes-verdict
 full-disk-hangs-remove
-import-warps-staggered-captures
 late-retrace-is-clean
 late-turn-misdated
+loop-in-backlog-unjudged
 merged-events-miscount
 outage-hides-spoof
-reused-name-holds-balance
 revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 since-skips-verdicts
 spoofs-missed
 swap-doubles-ingest
 two-feeders-hide-spoof
+two-stalls-undate-feeds
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
