@@ -1,18 +1,11 @@
-# `export verdicts --since` can leave out the period's first verdicts
+# `export verdicts --since` could leave out the period's first verdicts
 
-Open. Found by an independent test of the administrator's commands.
+Found by an independent test of the administrator's commands.
 
-**Promise.** `export verdicts` gives each verdict of the period once, by `issued`.
+**How it showed.** With `--since` just after the time of a segment that a standby had planned, the export exited 0 without that segment's last tick: 101 and 94 verdicts in two runs.
 
-**Trigger.** `--since` falls just after the time at which a segment was listed, and the archiver was slow to plan that segment. A standby that
-plans its first segment is: it has yet to import the planner. A busy machine did the same with no fault, by 56 ms.
+**Cause.** An archiver reads the time before it reads the logs' ends, so a segment can hold entries from after its `time`. Every export of a period skipped the segments whose `time` was before it.
 
-**Got.** The export exits 0 without that segment's last tick: 101 and 94 verdicts in two runs. The period before does not have them either.
+**Fix.** The scan begins one segment earlier, whose manifest says which files to skip. Reading the time later would not have mended the segments that are already listed.
 
-**Cause.** `Archiver._plan` (history/archive/node.py) reads the time before it imports the planner and reads the logs' ends. So a segment can
-hold ticks that were issued after its `time`. `Archive.scan` (history/archive/opening.py) skips every segment whose `time` is before `--since`.
-Segments that are already listed have such times too.
-
-**Control.** In two runs in which no standby planned, nothing was missing at the same places.
-
-**Test.** `tests/finds/admin/since-skips-verdicts.py`.
+**Test.** `test_a_period_has_the_ticks_that_were_issued_while_a_segment_was_planned` in tests/history/archive/test_archive.py.

@@ -25,7 +25,6 @@ merged-events-miscount
 outage-hides-spoof
 revoked-receiver-recorded-after-pause
 shaded-antennas-convict
-since-skips-verdicts
 spoofs-missed
 swap-doubles-ingest
 two-feeders-hide-spoof

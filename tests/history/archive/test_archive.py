@@ -22,6 +22,7 @@ from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.formats.tick import decode_progress
 from skywatch.history.archive import export, planning
 from skywatch.history.archive.manifest import Part
+from skywatch.history.archive.planning import Planner
 from skywatch.history.archive.recording import Period
 from skywatch.history.archive.sources import Sources
 from skywatch.history.archive.tables.contents import alerts, sent
@@ -108,6 +109,26 @@ def test_export_reads_each_row_once_from_the_archive_and_the_logs(run, monkeypat
         assert set(rows["id"][period.has(sent(rows))]) < set(part["id"]) < set(rows["id"])
 
     run(story, shards=2)
+
+
+def test_a_period_has_the_ticks_that_were_issued_while_a_segment_was_planned(run, monkeypatch):
+    plan = Planner.plan
+
+    async def plan_slowly(*arguments):
+        await asyncio.sleep(8)
+        return await plan(*arguments)
+
+    async def story(rig):
+        await asyncio.sleep(170)
+        rig.pipeline.kill()
+        extent = await export.extent_of(rig.store, rig.layout)
+        period = Period(rig.segments()[1].time + 0.001, rig.now())
+        found = by_aircraft([each async for each in export.verdicts(rig.history(), extent, period)])
+        made = by_aircraft([rig.written_verdicts("shard-0-0")])
+        assert found == [row for row in made if row["issued"] >= period.since]
+
+    monkeypatch.setattr(Planner, "plan", plan_slowly)
+    run(story)
 
 
 def test_an_area_event_is_stored_once_however_many_operators_it_reaches():

@@ -25,7 +25,7 @@ class Segment(msgspec.Struct, frozen=True):
 
     number: int = 0  # of its entry in the catalogue
     name: str = ""  # of its folder
-    time: float = 0.0  # when it was listed; every entry in it was committed by then
+    time: float = 0.0  # when its listing began; its entries were committed by the next one's
     author: str = ""  # the archiver that listed it
     ends: dict[str, int] = {}  # by log: the last entry in this segment or an earlier one
     generation: int = 0  # of the shards to archive next; earlier ones are all listed

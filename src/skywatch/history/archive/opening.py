@@ -103,7 +103,7 @@ class Archive:
         ahead = deque[asyncio.Future[Contents]]()
         catalogue = await Catalogue.open(self._store)
         first = await catalogue.bisect(last, lambda segment: segment.time >= query.since)
-        async for segment in catalogue.read(first, last):
+        async for segment in catalogue.read(max(first - 1, 1), last):  # see `Segment.time`
             fetched = await self._sources.fetch(segment.name, query.tables_of)
             while fetched:
                 decoding = asyncio.to_thread(decode_part, fetched.pop(0), query.aircraft)
