@@ -8,7 +8,8 @@ catalogue and the gateways' index are never trimmed.
 **Cause.** Logs are trimmed only behind a segment that two machines hold.
 
 **Open.** Trimming with one archiver would leave recorded receptions on one disk, so that one more failure
-lost them. It also takes two failures to get there. `status` fails, and says why, after 5 minutes. Alerts are
+lost them. No other design bounds the growth: nothing may be deleted and each reception must be on two disks, so a second machine has to keep
+something for each one, and with its archiver gone that is its log. It also takes two failures to get there, since supervisors restart archivers. `status` fails, and says why, after 5 minutes. Alerts are
 promised for ever, at about 240 MB of index for 100,000 incidents. Whether one archiver keeps up on 24
 machines was not measured again.
 

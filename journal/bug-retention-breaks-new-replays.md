@@ -15,7 +15,8 @@ which leaves about one minute.
 **One of the two scripts can no longer set itself up.** It feeds for 35 to 95 s, stops 55 s after a
 checkpoint, and requires some of those receptions to be deleted. But new verdicts replay from that checkpoint,
 which comes before the end of the first segment with traffic in most runs. Deleting nothing is then the right
-answer. The other script, which archives traffic before the stop, passes. A checkpoint at each restart, and a
+answer. With 90 s more before the stop it sets up, and its 200 verdicts replay. The script for
+[backups](bug-retention-deletes-from-backup.md) has the same fault, and passes with three more segments before the stop. The other script, which archives traffic before the stop, passes. A checkpoint at each restart, and a
 segment cut at the gap, would let the last minute go too. That needs the scorer and the planner to agree on
 what a gap is, and saves no verdict, so it was not built.
 
