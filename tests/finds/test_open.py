@@ -17,6 +17,7 @@ clock-step-second-seq
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
+enrolled-receiver-lost-after-pause
 full-disk-hangs-remove
 late-retrace-is-clean
 late-turn-misdated
