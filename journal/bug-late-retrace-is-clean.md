@@ -1,19 +1,15 @@
-# A late message that claims its aircraft's own earlier path is `clean`
+# A late message that claimed its aircraft's own earlier path was `clean`
 
-Open. Found by an independent test of the core under faults, on 56a4659. It breaks the promises that no message 100 km or more out is `clean`, and that a fault never gives a false clean.
+Found by an independent test of the core under faults. One ingest node was paused for 25 s, while an aircraft that only its seven feeders heard claimed the path that it had flown earlier.
+At 20 km back, 10 of 30 late verdicts were `clean` to 1 km, and at 110 km back 12 of 30. Their `time` and `after_seq` were those of the earlier stretch.
 
-One ingest node is paused for 25 s. Meanwhile an aircraft that only its seven feeders hear claims, for 15 s, the path that it flew earlier, as a delayed replay of the satellites' signals would make it.
-All seven have steady counters. On that earlier stretch nobody had heard one message in five.
+**Cause.** When a late message's position did not fit the gap that its time gave, `hindsight.find_gap` took any gap of the last ten minutes that held the position, however well counters dated it.
+The message then had the standing of the two round that gap.
 
-| the claim is | late verdicts that are `clean` | their resolution | their `time` | alerts |
-| --- | --- | --- | --- | --- |
-| 80 s and 20 km back | 10 of 30 | 1.0 km | 80 s too early | none |
-| 440 s and 110 km back (`--far`) | 12 of 30 | 1.41 km | 440 s too early | one |
-| 20 km back, with no pause (`--control`) | none; 27 of 30 are numbered and `suspect` | | right | one |
+**Fix.** A position no longer overrules the time of a message with a counter and two witnesses, unless its feed is known to be behind. Any other message may still be placed by position.
+But it could have been sent in any later gap before it arrived, so its resolution grows by 450 m for each second up to the last of those. Past 100 km it is `insufficient_coverage`.
+Growing it up to the arrival itself was tried first. That also took `clean` from an aircraft that had been heard on every beat since, and so cannot have sent it later.
 
-Their `after_seq` is wrong too. With no message missing from the earlier stretch, all 30 were `insufficient_coverage`.
+The run at 20 km now has 30 of 30 `insufficient_coverage`, each dated to 0.01 s. The cost is coarser late verdicts for undated backlogs.
 
-**Cause,** from reading the code. When a late message's position does not fit the gap that its time gives, `hindsight.find_gap` looks for any gap of the last ten minutes that holds the position.
-It does so however well the copies date the message. `late.issue_late` then takes that gap's time, and `verdict_then` gives it the standing of the two messages round that gap.
-
-`tests/finds/record/late-retrace-is-clean.py` shows it.
+Test: `test_a_late_claim_of_the_aircraft_s_own_earlier_path_is_not_clean_as_that_was` in tests/core/engine/test_late.py, at 20 and 100 km.

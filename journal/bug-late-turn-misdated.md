@@ -1,14 +1,11 @@
-# A turning aircraft's late verdicts have the wrong `time`
+# A turning aircraft's late verdicts had the wrong `time`
 
-Open. Found by an independent test of the core under faults, on 56a4659. It breaks the promise that `time` is when the message was sent, as best known.
+Found by an independent test of the core under faults. An ingest node was paused for 80 s, while only its feeders heard an aircraft that turned at 2 degrees a second.
+Of its 153 late verdicts, 49 were over 2 s out. After a storage outage of 100 s, 5,178 verdicts had a `time` after their message had arrived.
 
-One ingest node is paused for 80 s, while only its feeders hear an honest aircraft that turns at 2 degrees a second. Every receiver has a steady counter.
-Of its 153 late verdicts, 49 were over 2 s out, and the worst by 5.2 s. `--control` has it fly straight.
+**Cause.** That of the [false clean](bug-late-retrace-is-clean.md): a position overruled a time that counters proved. The share of the straight line between two numbered messages was taken for a share of the time, however long the gap.
 
-After 100 s with no storage majority, in a sky of 350 aircraft, 10,036 of 67,744 late verdicts were of honest messages and over 2 s out, by up to 35 s.
-5,178 had a `time` over a second after the message's first `server_time`, which cannot be.
+**Fix.** Besides the one for that bug, a position may be as far along the line from its time as a turn could take it aside. A time that is taken from a position is never after the message arrived.
+The same run's worst verdict is now 0.02 s out.
 
-**Cause,** from reading the code. It is that of the [false clean](bug-late-retrace-is-clean.md): `hindsight.find_gap` lets a position overrule a time that counters prove.
-It takes the share of the straight line between two numbered messages for a share of the time, however long the gap.
-
-`tests/finds/record/late-turn-misdated.py` shows it.
+Test: `test_late_messages_of_a_long_turn_keep_the_time_that_counters_give` in tests/core/engine/test_late.py.

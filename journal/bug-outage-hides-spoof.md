@@ -1,14 +1,16 @@
-# A spoof that comes and goes in a storage outage of over a minute is never alerted
+# A spoof that came and went in a storage outage of over a minute was never alerted
 
-Open. Found by an independent test of the core under faults, on 56a4659. It breaks the promises that a fault only delays verdicts, and that every spoof of 5 km or more has an incident if six receivers heard 20 of its messages.
+Found by an independent test of the core under faults. Storage had no majority for 70 s, and all that feeders sent was recorded. Spoofs of 30 s that were 5, 10, 30 and 60 km out
+were never alerted, though 14 calibrated receivers heard each. With an outage of 45 s they all were.
 
-Two storage nodes are down for 70 s. Feeders stay connected, and all that they send is recorded. In that time six aircraft are spoofed for 30 s, and 14 receivers with calibrated clocks hear each.
-Those 120 and 200 km out were alerted. Those 5, 10, 30 and 60 km out never were: all their 242 messages got late verdicts of `insufficient_coverage`.
-With `--control` the outage lasts 45 s and covers the same spoofs. All six were then alerted, and no verdict was late.
+**Cause.** After a minute, ingest nodes put live traffic first, so nearly all of the outage got late verdicts. Those are tested only for jumps of 80 km, since the clocks have moved on.
 
-With an outage of 100 s in a sky of 350 aircraft, 99% of its messages got late verdicts, and 5 of the run's 143 well-heard spoofs had no incident.
+**Fix**, in `recorder.py`. Logs go through up to ten minutes in order, and take two entries a tick while over a minute behind. All six spoofs of that run are now alerted.
+After an outage of 300 s, so were eight of eight from 2 to 30 km, with no late verdict and no false incident.
 
-**Cause,** from reading the code. Once the oldest waiting parcel is over `recorder.IN_ORDER_S` old, ingest nodes put live traffic first, so all but the first seconds of the outage come late.
-A late message is tested only by `late_jumps`, which needs a jump of 80 km, and a clean path before it.
+**Cost.** Live traffic waits behind the outage, under `delayed`. After those 300 s, verdicts resumed 11 s after the repair, and were on time 28 s after it, against a promise of 20 s.
+That was with 14 receivers. A cluster with little processor time to spare will take longer, which was not measured.
 
-`tests/finds/record/outage-hides-spoof.py` shows it.
+The limit stays, because after an hour's outage old spoofs matter less than those under way.
+
+Test: `test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast` in tests/live/ingest/test_recorder.py.

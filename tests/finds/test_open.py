@@ -19,11 +19,8 @@ clockless-false-clean
 closing-changes-largest-offset
 enrolled-receiver-lost-after-pause
 full-disk-hangs-remove
-late-retrace-is-clean
-late-turn-misdated
 loop-in-backlog-unjudged
 merged-events-miscount
-outage-hides-spoof
 revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 spoofs-missed

@@ -12,7 +12,7 @@ from skywatch.core.engine.outcome import id_of
 from skywatch.core.intake.records import BACKLOG, joined
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import SCENARIOS
-from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late
+from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late, near
 from tests.core.engine.worlds import World
 
 ASIDE = partial(cruise, north_km=20)
@@ -44,6 +44,30 @@ def test_a_late_message_is_placed_and_judged_as_its_track_then_stood(late_s, clo
     assert verdict["verdict"] == "clean" and len(verdict["receptions"]) == 3
     assert first(verdicts)[20]["resolution_km"] <= verdict["resolution_km"] < 3
     assert verdict["id"] == f"4ca123-late1-0-{int(verdict['issued'])}"
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("back_s", [80, 440])
+def test_a_late_claim_of_the_aircraft_s_own_earlier_path_is_not_clean_as_that_was(back_s, clocked):
+    now_s = 10 + back_s
+    stage = Stage().fly(0, 10).fly(10.5, now_s).fly(now_s + 0.5, now_s + 20)
+    hold(stage, now_s, now_s + 0.5, now_s + 15, lambda t: cruise(t - back_s), clocked=clocked)
+    (verdict,) = late(stage.run())
+    assert verdict["verdict"] != "clean" or verdict["resolution_km"] > 0.23 * back_s
+    if clocked:
+        assert verdict["time"] - T0 == pytest.approx(now_s, abs=0.1)
+        assert verdict["verdict"] != "clean" and verdict["after_seq"] in (2 * now_s - 1, None)
+
+
+def test_late_messages_of_a_long_turn_keep_the_time_that_counters_give():
+    def turning(t):
+        return near(3.4 * np.sin(0.035 * t), 3.4 * np.cos(0.035 * t))
+
+    stage = Stage().fly(0, 10, turning, turning).fly(85, 100, turning, turning)
+    verdicts = late(hold(stage, 10, 85, 90, turning, turning).run())
+    assert sorted(v["time"] - T0 for v in verdicts) == pytest.approx(
+        np.arange(10, 85, 0.5), abs=0.1
+    )
 
 
 def test_after_seq_is_not_told_wrongly_beside_a_misdated_message():

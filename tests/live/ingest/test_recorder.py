@@ -192,14 +192,25 @@ async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(t
     )
 
 
-async def test_after_an_outage_of_over_a_minute_live_traffic_goes_first(tmp_path):
+async def test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast(tmp_path):
+    log = Log()
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        recorder.in_order = True
+        for second in range(1, 301):
+            recorder.add(batch_of([second], time=second), second, False)
+        await until(lambda: len(log.entries) >= 2)
+    assert log.serials() == [[1, 2], [3, 4]]
+
+
+async def test_after_an_outage_of_over_ten_minutes_live_traffic_goes_first(tmp_path):
     log = Log()
     log.working.set()
     async with log.recorder(tmp_path) as recorder:
         recorder.in_order = True
         recorder.add(batch_of([1], time=1), 1, False)
-        await log.tick(recorder, batch_of([2], time=70), 70)
-    assert log.entries[0][0].through == 70 and 2 in log.serials()[0]
+        await log.tick(recorder, batch_of([2], time=610), 610)
+    assert log.entries[0][0].through == 610 and 2 in log.serials()[0]
 
 
 async def test_a_node_whose_feeders_left_in_an_outage_is_not_held_back_for_good(tmp_path):

@@ -2,7 +2,7 @@
 
 import math
 
-from skywatch.base.jit import Record, inner
+from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import incidents, late_jumps, verdicts
 from skywatch.core.engine.context import Output, Reason, Tick, Work
 from skywatch.core.engine.history import chains, hindsight
@@ -17,7 +17,7 @@ def issue_late(
 ) -> None:
     """Judge it by its own copies, and the track as it then stood."""
     claim, outvoted = message.claim, message.role == Role.CONTESTED.value
-    gap = hindsight.find_gap(sky.pages, aircraft, message, work)
+    gap = hindsight.find_gap(sky.pages, aircraft, message, work, _is_sure(message, tick.feeds))
     lat, lon = hindsight.decode(gap, message.body)
     misdated = math.isnan(lat) and not message.corroborated and hindsight.is_placed(gap)
     if gap.on_path or math.isnan(claim.lat):
@@ -25,8 +25,8 @@ def issue_late(
     kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan
     chain, found = chains.DOUBTFUL, late_jumps.NOT_CONVICTED
     if gap.on_path and not outvoted:
-        chain, claim.time = chains.LATE, gap.time
         kind, resolution_km = hindsight.verdict_then(gap, message)
+        chain, claim.time = chains.LATE, gap.time
     elif message.corroborated and not outvoted:
         chain = chains.LATE
     after_seq = UNTOLD if misdated else hindsight.after_seq(gap)
@@ -89,6 +89,12 @@ def conclude(
         counts.verdicts, counts.receptions = verdicts_before, receptions_before  # it is not issued
         if counts.changes > change:
             out.changes[change].verdict_issued = message.answered
+
+
+@inner
+def _is_sure(message: Record, feeds: Array) -> bool:
+    """Of its time. One clock alone may have jumped, and a feed may be steadily behind."""
+    return bool(message.clocked and message.corroborated and not feeds[message.witness].behind_s)
 
 
 @inner

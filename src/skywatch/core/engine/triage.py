@@ -130,11 +130,15 @@ def _is_passed(sky: Sky, aircraft: Record, message: Record, work: Work) -> bool:
     if precedence.is_passed(aircraft, message, sky.copies):
         if not precedence.may_step_back(aircraft, message):
             return True
-        return hindsight.find_gap(
-            sky.pages, aircraft, message, work
-        ).on_path  # there is room for it
+        return _has_room(sky, aircraft, message, work)
     if message.clocked or message.spread_s >= UNKNOWN_AGE_S or not math.isnan(message.lead_s):
         return False
     heard = message.claim.time - aircraft.last_time < SETTLE_S
     doubtful = heard and message.fit == NONE and not message.corroborated
-    return doubtful and hindsight.find_gap(sky.pages, aircraft, message, work).on_path
+    return doubtful and _has_room(sky, aircraft, message, work)
+
+
+@inner
+def _has_room(sky: Sky, aircraft: Record, message: Record, work: Work) -> bool:
+    """Whether the numbered messages left a gap at its position."""
+    return hindsight.find_gap(sky.pages, aircraft, message, work, False).on_path

@@ -5,7 +5,7 @@ entry takes every fresh parcel, and a limited amount of the others, oldest first
 that are still waiting, so after a crash the log says which of the held ones it lacks.
 
 If no other node has got ahead, nothing has been judged without the waiting parcels. Entries then
-go through up to a minute of them in order, and each message keeps its place.
+go through up to ten minutes of them in order, and each message keeps its place.
 """
 
 import asyncio
@@ -24,8 +24,11 @@ from skywatch.live.ingest.holding import Holding
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
-IN_ORDER_S: Final = 60.0
-"""Going in order through a longer outage would hold live traffic up for too long after it."""
+IN_ORDER_S: Final = 600.0
+"""Going in order through a longer outage would hold live traffic up for too long after it. What is
+passed over gets late verdicts, which show only gross spoofs."""
+HURRIED_S: Final = 60.0
+"""While it is held back further than this, the log gets two entries a tick."""
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry. Scorers spend ten times as long on them as on live ones."""
 HOLD_AFTER_S: Final = 0.3
@@ -173,6 +176,8 @@ class Recorder:
             ticks = self.ticks_behind
             if self._waiting or self._more_to_come or self._last.backlog:
                 await self._commit()
+                if self.is_held_back and self._last.through < self.through - HURRIED_S:
+                    await self._commit()
             else:
                 self.is_held_back = False
                 await self._outlet.quiet(self.through)

@@ -13,6 +13,7 @@ from skywatch.core.engine.position import cpr
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
 
 _LEAST_APART_S = 0.25  # of two messages, with room for the rounding of stored times
+_ROOM_S = 0.75  # between two messages, for another
 _NEIGHBOURS = 8  # entries either side of the nearest one of the same parity
 _WIDTH_M, _SLIP_M, _OVERSHOOT_M = 200.0, 400.0, 15.0
 _TURN_M_S2, _FASTEST_M_S = 5.0, 450.0
@@ -32,8 +33,11 @@ class Gap(NamedTuple):
 
 
 @inner
-def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap:
-    """By its time if its position agrees, or else by its position, or else by its time alone."""
+def find_gap(pages: Array, aircraft: Record, message: Record, work: Work, sure: bool) -> Gap:
+    """By its time if its position agrees, or else by its position, or else by its time alone.
+
+    If its time is `sure`, a position from elsewhere on the path is the aircraft's own, or a spoof.
+    """
     time, by_time = message.claim.time, NONE
     if message.spread_s < UNKNOWN_AGE_S:
         first = chains.read_numbered(pages, aircraft, time, work.cursor, work.entries)
@@ -43,7 +47,8 @@ def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap
             earlier, later = entries[by_time - 1], entries[by_time]
             share, length_m = _along(earlier, later, message.body)
             slip_m = (share - (time - earlier.time) / (later.time - earlier.time)) * length_m
-            if abs(slip_m) < _SLIP_M and _is_between(share, length_m, message.clocked):
+            fits = abs(slip_m) < _SLIP_M + _bend_m(share, later.time - earlier.time)
+            if fits and _is_between(share, length_m, message.clocked):
                 return Gap(entries, by_time, time, True)
             if not math.isnan(share):  # on their line but elsewhere, so one of the times is wrong
                 by_time = NONE
@@ -52,7 +57,11 @@ def find_gap(pages: Array, aircraft: Record, message: Record, work: Work) -> Gap
     after, share = _by_place(entries, message.body)
     if after != NONE:
         earlier, later = entries[after - 1], entries[after]
-        return Gap(entries, after, earlier.time + share * (later.time - earlier.time), True)
+        placed = earlier.time + share * (later.time - earlier.time)
+        arrived = min(message.first_seen, time + SETTLE_S if sure else math.inf)
+        if earlier.time < arrived + _LEAST_APART_S and not (sure and placed < time - SETTLE_S):
+            return Gap(entries, after, min(placed, arrived), True)
+        by_time = NONE
     if by_time != NONE:
         # A clock that jumped, or a stall that passed for a pause, misdates all of one feed.
         doubt_s = 3.0 * message.spread_s if message.corroborated and message.clocked else SETTLE_S
@@ -71,7 +80,11 @@ def after_seq(gap: Gap) -> int:
 
 @inner
 def verdict_then(gap: Gap, message: Record) -> tuple[int, float]:
-    """A claim between two others is as right as they were, if both were judged alike."""
+    """A claim between two others is as right as they were, if both were judged alike.
+
+    But if only its position puts it there, it may have been sent in a later gap, and be out by
+    all that was flown meanwhile.
+    """
     if gap.on_path and message.corroborated:
         earlier, later = gap.entries[gap.after - 1], gap.entries[gap.after]
         body = chains.body_of(earlier.key)
@@ -83,8 +96,25 @@ def verdict_then(gap: Gap, message: Record) -> tuple[int, float]:
             if coarsest == chains.SUSPECT:
                 return Verdict.SUSPECT.value, math.nan
             if min(earlier.standing, later.standing) >= chains.CLEAN:
-                return Verdict.CLEAN.value, float(chains.RESOLUTIONS_KM[coarsest - chains.CLEAN])
+                flown_km = 1e-3 * _FASTEST_M_S * _doubt_s(gap, message.claim.time)
+                resolution_km = chains.RESOLUTIONS_KM[coarsest - chains.CLEAN] + flown_km
+                if resolution_km <= chains.RESOLUTIONS_KM[-1]:
+                    return Verdict.CLEAN.value, float(resolution_km)
     return Verdict.INSUFFICIENT_COVERAGE.value, math.nan
+
+
+@inner
+def _doubt_s(gap: Gap, time: float) -> float:
+    """How much later than its place says a message may have been sent, if that was by `time`."""
+    entries, latest = gap.entries, gap.time
+    for place in range(gap.after, len(entries)):
+        following = entries[place + 1].time if place + 1 < len(entries) else math.inf
+        if (
+            entries[place].time < time - _LEAST_APART_S
+            and following - entries[place].time > _ROOM_S
+        ):
+            latest = min(following, time)
+    return float(latest - gap.time)
 
 
 @inner
@@ -128,7 +158,7 @@ def clean_path_at(entries: Array, time: float, alt_m: float) -> tuple[int, float
         if distance_m(there, end) < _SLIP_M + _FASTEST_M_S * apart_s < _LONGEST_PATH_M:
             there, radius_m = (
                 moved(there, minus(end, there), share),
-                _SLIP_M + _width_m(share, apart_s),
+                _SLIP_M + _WIDTH_M + _bend_m(share, apart_s),
             )
     climb_m = abs(cpr.altitude_m(chains.body_of(earlier.key)) - alt_m)
     if not (climb_m < _CLIMB_M + _CLIMB_M_S * since_s and radius_m < _LONGEST_PATH_M):
@@ -180,16 +210,16 @@ def _along(earlier: Record, later: Record, body: int) -> tuple[float, float]:
     length_m = math.sqrt(dot(way, way)) + 1e-3
     share = dot(step, way) / (length_m * length_m)
     aside = moved(step, way, -share)
-    width_m = _width_m(share, apart_s)
+    width_m = _WIDTH_M + _bend_m(share, apart_s)
     decoded = min(earlier.standing, later.standing) != chains.UNDECODED
     flown = decoded and length_m < _SLIP_M + _FASTEST_M_S * apart_s
     return (share if flown and dot(aside, aside) < width_m * width_m else math.nan), length_m
 
 
 @inner
-def _width_m(share: float, apart_s: float) -> float:
+def _bend_m(share: float, apart_s: float) -> float:
     """How far a turn could take an aircraft from the line between two of its positions."""
-    return _WIDTH_M + 0.5 * _TURN_M_S2 * max(share * (1.0 - share), 0.0) * apart_s * apart_s
+    return 0.5 * _TURN_M_S2 * max(share * (1.0 - share), 0.0) * apart_s * apart_s
 
 
 @inner
