@@ -5,6 +5,7 @@ cut the feeder would go on filling its buffer for about as long again. Told at o
 and its kernel still delivers what it holds.
 """
 
+from collections.abc import Mapping
 from typing import Final
 
 from skywatch.live.ingest.connections import PROBE_S, Connection
@@ -23,12 +24,13 @@ class Farewells:
         self._feeders = feeders
         self._owed: dict[Connection, float] = {}  # and since when
 
-    def owe_all(self, now: float) -> None:
-        for each in self._feeders:
+    def owe(self, connections: Mapping[Connection, float]) -> None:
+        """Each comes with the time from which it may have been out of reach."""
+        for each, since in connections.items():
             if each.relay:
                 self._feeders.send_away([each])
-            elif not each.sent_away:
-                self._owed.setdefault(each, now)
+            elif not (each.sent_away or each in self._owed):
+                self._owed[each] = since
                 each.probe_every(_EAGER_PROBE_S)
 
     def send(self, now: float, *, refusing: bool) -> None:

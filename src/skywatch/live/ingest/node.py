@@ -160,6 +160,7 @@ class _Ingest:
             began = now()
             self._cut_off &= not bus.connected
             awaited = self._resends.are_awaited(uptime(), connected=bus.connected)
+            self._farewells.owe(self._resends.silenced)
             sweep = self._feeders.sweep() if self._stopping or not self._recorder.is_full else None
             ended = now()
             through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
@@ -219,7 +220,7 @@ class _Ingest:
                 self._node.log.error("refusing feeders", reason=self._problem())
                 self._rested = self._ticks + RESTING_TICKS
                 self._ports.close()
-                self._farewells.owe_all(uptime())
+                self._farewells.owe(dict.fromkeys(self._feeders, uptime()))
         elif (
             self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
         ):
