@@ -21,12 +21,14 @@ enrolled-receiver-lost-after-pause
 full-disk-hangs-remove
 loop-in-backlog-unjudged
 merged-events-miscount
+remove-drops-unnamed-backlog
 revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 spoofs-missed
 swap-doubles-ingest
 two-feeders-hide-spoof
 two-stalls-undate-feeds
+up-starts-failed-restore
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
