@@ -1,19 +1,15 @@
-# Exchanging a machine leaves two ingest nodes on one
+# Exchanging a machine left two ingest nodes on one
 
-Open. Found by an independent test of the administrator's commands.
+Found by an independent test of the administrator's commands.
 
-**Promise.** One machine's death leaves the other verdicts on time, and streams say only `partial`. The feed addresses "are on different
-machines", so a receiver that feeds two loses nothing ([volunteers](../docs/volunteers.md)).
+**How it showed.** After `machines add m4` and `machines remove m1`, `status` passed and listed two feed addresses on m4. Once m4 was killed, 49 of 49 statuses said
+`delayed`, and a receiver that fed those two addresses was cut off.
 
-**Trigger.** `machines add m4`, then `machines remove m1`, in a cluster with an ingest node on each machine (over 2,800 receivers). A smaller
-cluster gets there at its second exchange. Later the machine that inherited m1's ingest node dies.
+**Cause.** A removed machine's ingest node goes to an heir, since [its log needs a writer](moving-machines.md). That heir was listed like any other. And `delayed` was set by two absent logs, wherever they were.
 
-**Got.** `status` passed with no alarm, and listed two feed addresses on m4. Once m4 was killed, 49 of 49 statuses from 12 to 22 s later said
-`delayed`. One of the six pairs of addresses had no node left. After three exchanges two of three machines were like that.
+**Fix.** An heir beside another ingest node has no ports, and asks for no share of the feeders. `delayed` now takes absent logs on two machines, which also cures clusters that are planned with several ingest nodes a machine.
+`restore` had the same fault when there were more logs than machines. It now gives a machine no more addresses than any had before.
 
-**Cause.** `add` makes a new ingest node, and `remove` gives the old one to an heir and never retires it (`add_heir` in cluster/planning/plan.py).
-Two absent logs set `delayed` even if they are on one machine, and live/ingest/pairs.py counts nodes, not machines.
+Ending the log instead needs a seal that scorers, archivers and `export` all understand, so each exchange still costs one idle process. A cluster in which an earlier release removed a machine keeps its addresses.
 
-**Control.** With no exchange, no status is `delayed`.
-
-**Test.** `tests/finds/admin/swap-doubles-ingest.py`.
+**Tests.** `test_feed_addresses_stay_on_different_machines_as_machines_are_exchanged` in tests/cluster/test_plan.py, and `test_logs_that_stop_count_once_for_each_machine` in tests/live/scoring/test_pacer.py.

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from skywatch.cluster.config import load_config
 from tests.faults.record import MOVED, Fault, append
 from tests.support.cluster import is_gone, wait_until
 
@@ -62,8 +63,9 @@ class Nemesis:
         self.fault.sick += self.addresses("feed", names)
 
     def addresses(self, kind, names):
-        """`status` lists addresses by the nodes' numbers, but nodes by machine."""
-        in_order = sorted(self.named(role={"feed": "ingest", "api": "gateway"}[kind]))
+        """`status` lists addresses in the layout's order, but nodes by machine."""
+        nodes = load_config(self.cluster.folder).layout.nodes
+        in_order = [node.name for node in nodes if kind in node.ports]
         return [
             each for name, each in zip(in_order, self.status[kind], strict=True) if name in names
         ]

@@ -25,7 +25,6 @@ remove-drops-unnamed-backlog
 revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 spoofs-missed
-swap-doubles-ingest
 two-feeders-hide-spoof
 two-stalls-undate-feeds
 up-starts-failed-restore

@@ -61,7 +61,7 @@ class NodeSpec(msgspec.Struct, frozen=True):
     role: Role
     index: int
     machine: str
-    ports: dict[Port, int]
+    ports: dict[Port, int]  # none for an ingest node that only keeps a removed machine's log going
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -123,7 +123,7 @@ class Layout(msgspec.Struct, frozen=True):
         return self.machine(node.machine).address(node.ports[port])
 
     def addresses(self, role: Role, port: Port) -> list[str]:
-        return [self.address(node, port) for node in self.with_role(role)]
+        return [self.address(node, port) for node in self.with_role(role) if node.ports]
 
 
 class Tls(NamedTuple):

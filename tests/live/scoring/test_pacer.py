@@ -16,9 +16,10 @@ from skywatch.live.scoring.pacer import (
 )
 
 
-def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0):
+def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines=""):
     """Each log is a list of (arrival, through). Returns (clock, input) for every tick."""
     pacer = Pacer(0.0, dict.fromkeys(range(len(logs)), Consumed()))
+    pacer.machines = dict(enumerate(machines))
     batch = empty_batch()._replace(receptions=np.zeros(receptions, RECEPTION))
     offered, ticks = [0] * len(logs), []
     for clock in (step / 100 for step in range(round(until_s * 100))):
@@ -75,6 +76,12 @@ def test_a_stalled_log_costs_one_grace_and_is_awaited_again_once_it_has_caught_u
     assert all(is_whole(due) for clock, due in ticks if clock > 12)
     partial = [due.now for _, due in ticks if due.lagging]
     assert (partial[0], partial[-1]) == pytest.approx((7.2, 11.8))
+
+
+@pytest.mark.parametrize(("machines", "lagging"), [("abcc", 1), ("abcb", 2)])
+def test_logs_that_stop_count_once_for_each_machine(machines, lagging):
+    ticks = run(log(), log(), log(last_s=5), log(last_s=5), until_s=20, machines=machines)
+    assert max(due.lagging for _, due in ticks) == lagging
 
 
 def test_time_goes_on_when_most_logs_stop():

@@ -3,6 +3,7 @@
 import itertools
 import math
 import secrets
+from collections import Counter
 from collections.abc import Sequence
 from string import ascii_lowercase
 from typing import Final
@@ -36,15 +37,19 @@ def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None)
     """Lay out a new cluster. Every job has a second node on another machine."""
     count = len(machines)
     ingests, shards = max(_needed(receivers, count), 2), shards or _needed(receivers, count)
-    return _lay_out(machines, ingests, [_within_limit(shards, count)])
+    return _lay_out(machines, ingests, ingests, [_within_limit(shards, count)])
 
 
 def plan_successor(old: Layout, machines: Sequence[Machine]) -> Layout:
     """Lay out a new cluster that can carry on with the logs of an old one."""
-    return _lay_out(machines, len(old.with_role(Role.INGEST)), old.shard_counts)
+    ingests = old.with_role(Role.INGEST)
+    each = max(Counter(node.machine for node in ingests if node.ports).values())
+    return _lay_out(machines, len(ingests), each * len(machines), old.shard_counts)
 
 
-def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int]) -> Layout:
+def _lay_out(
+    machines: Sequence[Machine], ingests: int, most_feeds: int, shard_counts: list[int]
+) -> Layout:
     count = len(machines)
     if count < REPLICAS:
         raise InputError(f"a cluster needs at least {REPLICAS} machines, not {count}")
@@ -53,7 +58,7 @@ def _lay_out(machines: Sequence[Machine], ingests: int, shard_counts: list[int])
         placer.add_next(Role.STORAGE, machine.name)
         placer.add_next(Role.KEEPER, machine.name)
     for index in range(ingests):
-        placer.add_next(Role.INGEST, machines[index % count].name)
+        placer.add_next(Role.INGEST, machines[index % count].name, listens=index < most_feeds)
     for index in range(min(ingests, count)):
         placer.add_next(Role.GATEWAY, machines[-1 - index].name)
     placer.add_scorers(shard_counts[-1])
@@ -193,9 +198,9 @@ class _Placer:
         self.nodes = list(nodes)
         self._machines = {machine.name: machine for machine in machines}
 
-    def add_next(self, role: Role, machine: str) -> None:
+    def add_next(self, role: Role, machine: str, listens: bool = True) -> None:
         index = 1 + max((node.index for node in self.nodes if node.role is role), default=-1)
-        self._add(f"{role}-{index}", role, index, machine)
+        self._add(f"{role}-{index}", role, index, machine, listens)
 
     def add_scorers(self, shards: int) -> None:
         """Writers go round the machines in order, as the replicas of their logs do.
@@ -229,15 +234,20 @@ class _Placer:
                 self._add(name, Role.ARCHIVER, 0, machine)
 
     def add_heir(self, node: NodeSpec) -> None:
-        """Apart from the rest of its group. No machine needs a second gateway or archiver."""
+        """Apart from the rest of its group. No machine needs a second gateway or archiver.
+
+        Nor a second feed address, which would pass for another machine's. But every reception log
+        needs a writer, so that heir has no ports.
+        """
         alike = [other for other in self.nodes if other.role is node.role]
         taken = {n.machine for n in alike if n.index == node.index or n.role is Role.GATEWAY}
         if free := [name for name in self._machines if name not in taken]:
             emptiest = min(free, key=lambda name: self._load(node.role, name))
-            self._add(node.name, node.role, node.index, emptiest)
+            listens = all(other.machine != emptiest for other in alike)
+            self._add(node.name, node.role, node.index, emptiest, listens)
 
-    def _add(self, name: str, role: Role, index: int, machine: str) -> None:
-        wanted = _PORTS.get(role, ())
+    def _add(self, name: str, role: Role, index: int, machine: str, listens: bool = True) -> None:
+        wanted = _PORTS.get(role, ()) if listens else ()
         site = self._machines[machine]
         sharing = {m.name for m in self._machines.values() if m.host == site.host}
         neighbours = [node for node in self.nodes if node.machine in sharing]

@@ -305,7 +305,7 @@ class _Ingest:
         prompt, slow = self._is_prompt, self._node.store.bus.slow
         if slow:
             self._rested = self._ticks + RESTING_TICKS
-        is_well = self._ports.are_open and prompt and not slow
+        is_well = bool(self._node.spec.ports) and self._ports.are_open and prompt and not slow
         has_room = is_well and self._ticks >= self._rested
         health = Health(prompt, is_well, has_room, slow and not prompt)
         report = self._gossip.exchange(heard, self._node.now(), health)

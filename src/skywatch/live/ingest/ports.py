@@ -29,7 +29,7 @@ class Ports:
     @property
     def are_shut(self) -> bool:
         """Not open, and done closing, which takes a moment."""
-        return all(task.done() for task in self._serving)
+        return not self.are_open and all(task.done() for task in self._serving)
 
     @property
     def may_admit(self) -> bool:
@@ -39,7 +39,8 @@ class Ports:
     def open(self, group: asyncio.TaskGroup) -> None:
         self.are_open = True
         self._serving = [
-            group.create_task(door.serve(self._listen(port))) for port, door in self._doors.items()
+            group.create_task(self._doors[port].serve(self._listen(port)))
+            for port in self._node.spec.ports
         ]
 
     def close(self) -> None:

@@ -47,7 +47,7 @@ class TickInput(NamedTuple):
     now: float
     consumed: dict[int, Consumed]
     slices: list[Slice]  # by ingest node, then by number
-    lagging: int  # how many logs are far behind, or say that they have a backlog
+    lagging: int  # how many machines have logs that are far behind, or that tell of a backlog
 
 
 @dataclass
@@ -94,6 +94,7 @@ class Pacer:
 
     def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         self.now = now
+        self.machines: Mapping[int, str] = {}  # by ingest node; one left out is on its own
         self._backlog_at = -math.inf  # the uptime at which a tick last took any
         self._logs = {each: _Log(read, reached=read.through) for each, read in consumed.items()}
 
@@ -153,8 +154,8 @@ class Pacer:
                 slices.append(log.take())
         self.advance(now, {})
         expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
-        behind = (log.backlog or log.is_behind(expected) for log in self._logs.values())
-        return TickInput(now, self.consumed, slices, sum(behind))
+        behind = (i for i, log in self._logs.items() if log.backlog or log.is_behind(expected))
+        return TickInput(now, self.consumed, slices, len({self.machines.get(i, i) for i in behind}))
 
     def _budget(self, clock: float, uptime_s: float, now: float) -> int:
         gives_way = now > self.now and clock - self.now > PROMPT_S

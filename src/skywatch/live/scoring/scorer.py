@@ -138,7 +138,9 @@ class Scorer:
             tasks.create_task(inputs.hear_watermarks())
             tasks.create_task(checkpointer.run())
             while True:
-                inputs.include(each.index for each in node.newest_layout.with_role(Role.INGEST))
+                ingests = node.newest_layout.with_role(Role.INGEST)
+                inputs.pacer.machines = {each.index: each.machine for each in ingests}
+                inputs.include(inputs.pacer.machines)
                 due = await inputs.step(node.now)
                 await self._routing.prepare(replica.number, replica.progress)
                 node.way.claim(node.now() - due.now > LATE_S)

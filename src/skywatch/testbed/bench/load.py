@@ -42,6 +42,7 @@ def run_load(plan: Plan, config: Config, part: Part) -> None:
     bits = {
         layout.address(node, port): 1 << names.index(node.machine)
         for node in layout.with_role(Role.INGEST)
+        if node.ports
     }
     with ExitStack() as stack:
         copies = stack.enter_context(table_writer(plan.path("copies", part[0]), _COPIES))
