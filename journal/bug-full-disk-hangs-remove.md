@@ -1,19 +1,12 @@
-# `machines remove` of a machine with a full disk never ends
+# `machines remove` of a machine with a full disk never ended
 
-Open. Found by an independent test of the administrator's commands, in two runs of two.
+Found by an independent test of the administrator's commands, in two runs of two.
 
-**Promise.** `machines remove` takes away a running or dead machine.
+**How it showed.** The command stayed at "Waiting for m2: moving to a new layout", which named a sound machine. The full machine had sent its feeders away, and its heirs never started. Nothing was lost.
 
-**Trigger.** One of four machines has a full disk, and is removed while it runs.
+**Cause.** Nodes read the layout from the folder, so a supervisor took a new one only once it had saved it. Every other machine waits for a leaving one, and any new layout goes round the machines in turn.
 
-**Got.** The replicas move, and the command then stays at "Waiting for m2: moving to a new layout", which names a sound machine. The full
-machine's ingest node has sent its feeders away, and its heir stays `not started yet`, as does the dispatcher's. So the cluster is left with one
-ingest node, and receivers' two connections are both on it or refused. `status` fails meanwhile. Nothing was lost.
+**Fix.** A supervisor hands its nodes the configuration in memory, takes each layout at once, and saves it when there is room. A start on the older file asks the other machines first, as it always has.
+A limit on the others' wait was the alternative, but an heir that starts beside its predecessor fences off its last entries.
 
-**Cause.** `_adopt` (cluster/supervision/layouts.py) retries for ever until it can save the layout, so the full machine keeps its old nodes and
-reports its old version. `_renew` on every other machine waits for it, with no limit, before it starts an heir. From the code, any new layout
-holds up the machines that come after the full one in the same way, and `remove` and `balance` then refuse to begin.
-
-**Control.** With room on the disk, the removal ends and `status` passes.
-
-**Test.** `tests/finds/admin/full-disk-hangs-remove.py`, which needs root to mount a small disk.
+**Test.** tests/cluster/test_layouts.py. It used to demand only that the wait be survived.

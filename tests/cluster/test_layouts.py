@@ -1,5 +1,6 @@
 """A machine that learns of a new layout, on a virtual clock."""
 
+import asyncio
 import errno
 from types import SimpleNamespace
 
@@ -11,7 +12,7 @@ from skywatch.cluster.supervision.supervisor import Supervisor
 from tests.storage.log.fake import now, simulate
 
 
-def test_a_full_disk_delays_a_new_layout_and_stops_nothing(tmp_path, monkeypatch):
+def test_a_full_disk_holds_up_no_new_layout_and_gets_it_once_there_is_room(tmp_path, monkeypatch):
     old = plan([Machine(f"m{n}", f"10.0.0.{n}", 7400) for n in range(3)], 100)
     new, write = with_shards(old, 2), configs.write_private
 
@@ -28,6 +29,9 @@ def test_a_full_disk_delays_a_new_layout_and_stops_nothing(tmp_path, monkeypatch
         supervisor = Supervisor(config, restart=True)
         peers = SimpleNamespace(ask_machine=ask_machine)
         await ask_for_layout(SimpleNamespace(supervisor=supervisor, peers=peers))
+        assert supervisor.config.layout == new and now() < 30
+        await asyncio.sleep(30)
+        supervisor.save()
         return supervisor.config.layout
 
     monkeypatch.setattr(configs, "write_private", write_once_there_is_room)

@@ -18,7 +18,6 @@ clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
 enrolled-receiver-lost-after-pause
-full-disk-hangs-remove
 loop-in-backlog-unjudged
 merged-events-miscount
 remove-drops-unnamed-backlog

@@ -209,18 +209,25 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         """Where a node answers its supervisor. It is abstract, so the folder's path may be long."""
         return f"\0skywatch-{hashlib.sha256(bytes(self.folder)).hexdigest()[:16]}-{node.name}"
 
-    def save(self) -> None:
+    def encode(self) -> bytes:
         fields = msgspec.to_builtins(self, enc_hook=str)
         del fields["folder"]  # so that the folder can be moved or copied
-        write_private(self.folder / CONFIG_FILE, msgspec.json.format(msgspec.json.encode(fields)))
+        return msgspec.json.format(msgspec.json.encode(fields))
+
+    def save(self) -> None:
+        write_private(self.folder / CONFIG_FILE, self.encode())
 
 
 def load_config(folder: Path) -> Config:
     path = folder / CONFIG_FILE
     if not path.exists():
         raise SkywatchError(f"{folder} holds no cluster: start one with `skywatch up`")
+    return decode_config(folder, path.read_bytes())
+
+
+def decode_config(folder: Path, data: bytes) -> Config:
     try:
-        fields = msgspec.json.decode(path.read_bytes(), type=dict) | {"folder": folder.resolve()}
+        fields = msgspec.json.decode(data, type=dict) | {"folder": folder.resolve()}
         return msgspec.convert(fields, Config, dec_hook=lambda _kind, value: Path(value))
     except msgspec.DecodeError as error:
-        raise FormatError(f"{path}: {error}") from error
+        raise FormatError(f"{folder / CONFIG_FILE}: {error}") from error

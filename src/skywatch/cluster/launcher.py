@@ -3,6 +3,8 @@
 Loading a role's code takes a second or two and 50 to 100 MB. So nodes that start together share
 one loading: this process loads each in turn and forks it, and then becomes the last one itself.
 A forked node becomes the supervisor's child, and its output begins with a line that holds its pid.
+
+The configuration comes on standard input, as a full disk may have an older one.
 """
 
 import gc
@@ -13,7 +15,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from skywatch.base.children import allow_timer_slack, die_with, name_process
-from skywatch.cluster.config import load_config
+from skywatch.cluster.config import decode_config
 from skywatch.cluster.roles import NICENESS, load_role
 
 
@@ -23,7 +25,7 @@ def main(folder: str, supervisor: str, *nodes: str) -> NoReturn:
     gc.disable()  # a collection would leave holes, and filling them would copy the shared pages
     from skywatch.cluster import runtime  # only now, so that nothing outlives the supervisor
 
-    config = load_config(Path(folder))
+    config = decode_config(Path(folder), sys.stdin.buffer.read())
     outputs = {name: int(output) for name, output in (node.split(":") for node in nodes[:-1])}
     name = nodes[-1]
     for each in list(outputs):

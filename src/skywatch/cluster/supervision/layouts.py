@@ -17,7 +17,6 @@ from skywatch.storage.log import Store
 SETTLE_S: Final = 60.0
 """How long a restarted node may hold up the next one."""
 _POLL_S: Final = 0.25
-_RETRY_S: Final = 2.0
 
 _log = structlog.get_logger()
 
@@ -27,17 +26,7 @@ async def ask_for_layout(survey: Survey) -> None:
     others = survey.supervisor.config.other_machines
     asking = (survey.peers.ask_machine(machine, "/layout", Layout) for machine in others)
     for layout in await asyncio.gather(*asking):
-        await _adopt(survey, layout)
-
-
-async def _adopt(survey: Survey, layout: Layout | None) -> bool:
-    """On a full disk the nodes run on as they are, until there is room to save the layout."""
-    while True:
-        try:
-            return survey.supervisor.adopt(layout)
-        except OSError as error:
-            _log.error("cannot save the new layout", error=str(error))
-            await asyncio.sleep(_RETRY_S)
+        survey.supervisor.adopt(layout)
 
 
 async def follow_layouts(survey: Survey, proposal: Proposal) -> NoReturn:
@@ -57,7 +46,7 @@ async def follow_layouts(survey: Survey, proposal: Proposal) -> NoReturn:
 async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
     """Return once a newer layout is adopted."""
     supervisor, changed = survey.supervisor, asyncio.Event()
-    if await _adopt(survey, registry.layout):
+    if supervisor.adopt(registry.layout):
         return
     await _redirect_storage(survey)
     registry.on_change(lambda _change: changed.set())
@@ -70,7 +59,7 @@ async def _run_layout(survey: Survey, registry: StoredRegistry) -> None:
             await changed.wait()
             changed.clear()
         following.cancel()
-    await _adopt(survey, registry.layout)
+    supervisor.adopt(registry.layout)
 
 
 async def _redirect_storage(survey: Survey) -> None:

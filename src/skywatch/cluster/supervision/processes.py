@@ -15,7 +15,7 @@ import psutil
 import structlog
 
 from skywatch.base.children import adopt_orphans, dying_with_parent
-from skywatch.cluster.config import NodeSpec, Role
+from skywatch.cluster.config import Config, NodeSpec, Role
 from skywatch.cluster.roles import rank_of
 
 STOP_GRACE_S: Final = 5.0
@@ -86,9 +86,9 @@ class _Launch(NamedTuple):
 class Launches:
     """Starts nodes through `cluster/launcher.py`, those of the lowest rank first."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, config: Callable[[], Config]) -> None:
         adopt_orphans()
-        self._folder = folder
+        self._config = config
         self._waiting: list[_Launch] = []
 
     async def start(self, name: str, rank: int) -> tuple[int, asyncio.StreamReader]:
@@ -125,15 +125,21 @@ class Launches:
 
     def _spawn(self, forked: Iterable[_Launch], last: _Launch) -> None:
         nodes = [f"{launch.name}:{launch.output}" for launch in forked]
-        arguments = str(self._folder), str(os.getpid()), *nodes, last.name
-        files = [
-            (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
-            *((os.POSIX_SPAWN_DUP2, last.output, standard) for standard in (1, 2)),
-            *((os.POSIX_SPAWN_DUP2, launch.output, launch.output) for launch in forked),
-        ]
+        config = self._config()
+        arguments = str(config.folder), str(os.getpid()), *nodes, last.name
         command = _command("skywatch.cluster.launcher", *arguments)
-        # In a group of its own: Ctrl-C is for the supervisor, which stops the nodes in order.
-        pid = os.posix_spawn(command[0], command, _environment(), file_actions=files, setpgroup=0)
+        with os.fdopen(os.memfd_create("config"), "w+b") as given:
+            given.write(config.encode())
+            given.seek(0)
+            files = [
+                (os.POSIX_SPAWN_DUP2, given.fileno(), 0),
+                *((os.POSIX_SPAWN_DUP2, last.output, standard) for standard in (1, 2)),
+                *((os.POSIX_SPAWN_DUP2, launch.output, launch.output) for launch in forked),
+            ]
+            # In a group of its own: Ctrl-C is for the supervisor, which stops the nodes in order.
+            pid = os.posix_spawn(
+                command[0], command, _environment(), file_actions=files, setpgroup=0
+            )
         os.write(last.output, b"%d\n" % pid)
 
 

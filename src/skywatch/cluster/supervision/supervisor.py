@@ -21,7 +21,8 @@ class Supervisor:
         self.children: dict[str, Child] = {}
         self.layout_version = config.layout.version  # the newest that every child runs
         self._restart = restart
-        self._launches = Launches(config.folder)
+        self._launches = Launches(lambda: self.config)
+        self._saved = config
         self._started_on: dict[str, Layout] = {}
 
     def start_role(self, role: Role) -> None:
@@ -30,19 +31,27 @@ class Supervisor:
                 self._start(node.name)
 
     def adopt(self, layout: Layout | None) -> bool:
-        """Save the layout, for the nodes that start from now on, if it is a newer one."""
+        """Take the layout, for the nodes that start from now on, if it is a newer one."""
         if layout is None or layout.version <= self.config.layout.version:
             return False
         if self.config.own_machine not in layout.machines:
             path = self.config.folder / CONFIG_FILE
             path.rename(path.with_suffix(".retired"))  # so that it never starts again
             raise SkywatchError(f"{self.config.machine} has been removed or replaced")
-        config = replace(self.config, layout=layout)
-        config.save()
-        self.config = config
+        self.config = replace(self.config, layout=layout)
+        self.save()
         if not self.children:
             self.layout_version = layout.version
         return True
+
+    def save(self) -> None:
+        """If need be and there is room. Other machines wait for this one, so it cannot wait too."""
+        try:
+            if self._saved is not self.config:
+                self.config.save()
+                self._saved = self.config
+        except OSError as error:
+            _log.error("cannot save the new layout", error=str(error))
 
     async def shed(self) -> None:
         """Stop the nodes that now run elsewhere, and replace the scorers of old shards.
