@@ -1,11 +1,11 @@
-# When a counter steps by a third of a second, messages take a second `seq`
+# When a counter stepped by a third of a second, messages took a second `seq`
 
-Open. Found by an independent test of the core under faults, on 56a4659. It breaks the promise that a further copy never takes a second `seq`.
+Found by an independent test of the core, with no node failing. Six receivers' counters each stepped once, by 0.32 to 0.35 s, and 20 of 17,712 messages got two verdicts.
 
-No node fails. Six prompt receivers' counters each step once, by 0.32 to 0.35 s, and four of the 14 receivers have no counter. Of 17,712 messages, 20 got two verdicts, and 16 of those two `seq`s,
-all within 2 s of a step. With `--control`, which has no step, none did. In a sky of 900 aircraft, one step of -0.315 s gave 27 messages a second `seq`.
+**Cause.** Intake takes so small a step back for lag, so the copy's time moves with its counter. The calibrated clocks and the server's time then agreed on two sendings, though both came from that one counter.
+The guard against this lapsed once any second witness had joined. And the clocks were compared by one copy, but the times by the message's, which another stepped clock might have given.
 
-**Likely cause,** from reading the code. Intake takes so small a step for a change of lag, so the copy's time moves with its counter. Until the clock is quarantined, the server's time and the calibrated
-clocks then agree that two copies are 0.3 s apart, and `timings.apart_s` calls them two sendings. Its guard against a step back lapses once a second witness has joined, even one with no counter. It has none against a step forward.
+**Fix**, in `timings.apart_s`. Both signs must come from the same pair of copies. If the earlier of them seems slow, it takes two such pairs.
+Asking for a step of at least 0.4 s, the least between two messages, would have cured only these sizes.
 
-`tests/finds/record/clock-step-second-seq.py` shows it.
+Test: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` in tests/core/engine/test_repeats.py, with steps up to 0.55 s.

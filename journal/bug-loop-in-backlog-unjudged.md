@@ -1,13 +1,13 @@
-# A looping claim's first lap gets no verdicts, if it arrives after the second
+# A looping claim's lap got no verdicts, if it came in a backlog
 
-Open. Found by an independent test of the core under faults, on 56a4659. It breaks the promise that every recorded message gets a verdict, where a counter shows that equal bytes were sent again.
+Found by an independent test of the core under faults. A spoof's positions came again every 20 s, and its first lap was held by a paused ingest node. 33 frames that were each sent three times got two verdicts.
+In a larger sky, 58 frames of aircraft that honestly circled were short, and there it was the later lap that had been held.
 
-An aircraft is spoofed onto a circle whose positions come again every 20 s. One ingest node is paused for 45 s, and only its seven feeders hear the first lap. All receivers hear the later ones,
-and all have steady counters. 33 frames that were each sent three times got two verdicts. With `--control`, which pauses nothing, none was short.
+**Cause.** A backlog's copy of known bytes was dropped unless it was in step with the aircraft's latest messages, which a backlog is not. It was dropped uncounted, so even a receiver that brought both laps showed nothing.
 
-In a sky of 900 aircraft, some of them honestly circling, a pause of one machine for 40 s left 58 frames short. Those had been sent 314 s apart, and it was the later sending that came in the backlog.
+**Fix.** If a counter puts such a copy over 2.3 s from the known message, its bytes get a register, which counts what each receiver brings. A later lap is also believed once two receivers agree on its time.
 
-**Likely cause,** from reading the code. A backlog's copy that is near no known sending is a new message only if `returning.weigh` says `AGAIN`, or its source has heard more sendings than are known.
-`weigh` says `UNTOLD` of any copy that was sent before the latest known sending, and of a later one if no clock compares it with the aircraft's last message. The copy is then dropped, and later copies do not bring it back.
+One counter is not believed, since a clock that jumps in a stall misdates its whole backlog. Nor are two about an earlier lap, since it may be the known message that was misdated, by a stall that nothing showed.
+So an earlier lap is judged only if its backlog also has the later one, and its verdicts can then name the later lap's copies.
 
-`tests/finds/record/loop-in-backlog-unjudged.py` shows it.
+Tests, in tests/core/engine/test_returning.py: `test_a_first_lap_is_judged_though_it_comes_after_the_second` and `test_a_second_lap_is_judged_if_two_backlogs_agree_on_it`.

@@ -1,12 +1,12 @@
-# After two stalls close together, feeds with no counter count as a backlog for good
+# After two stalls close together, feeds with no counter counted as a backlog for good
 
-Open. Found by an independent test of the core under faults, on 56a4659. It breaks the promises that a fault only delays verdicts, and that every well-heard gross spoof has an incident.
+Found by an independent test of the core under faults. Forty receivers with no counter fed a node that was paused for 10 s, and 0.6 s later for 3 s. Every later reception had the `backlog` flag.
+No verdict was `clean` any more, none of 30 jumps of 212 km was alerted, and `status` passed.
 
-Forty receivers with no counter feed one ingest node. It is paused for 10 s, and 0.6 s later for 3 s. From then to the end of the run, 90 s later, every reception had the `backlog` flag.
-From 50 s after the pauses no verdict was `clean`. None of 30 aircraft that then jumped 212 km was alerted, and `status` passed. `score` on the export also gave no incident.
-With `--control`, which leaves out the second pause, 82% stayed `clean` and there were 30 alerts.
+**Cause.** With no counter, a backlog is a burst at over twice the pace from before a silence. The first silence had raised the mean gap, so the ordinary pace passed for a burst, in which the mean is not updated.
+Only another silence could end it. The same befell any feed that was twice as busy after a silence as before.
 
-**Cause,** from reading the code. In `spans.note_arrival` the first silence raises `gap_s`, and the second copies that to `gap_before_s`. Each frame then adds more to `burst_s` than time takes away,
-since the feed's usual pace is over twice that one. `gap_s` is not updated in a burst, so nothing but another silence ends it. No span is told meanwhile, so nobody counts as listening.
+**Fix**, in `intake/spans.py`. A silence that soon follows another keeps the faster of the two paces. And at twice the pace, a backlog is made up in as long as the silences lasted,
+so a burst ends by then, or after 30 s if that is longer.
 
-`tests/finds/record/two-stalls-undate-feeds.py` shows it.
+Tests, in tests/core/intake/test_lag.py: `test_a_second_stall_soon_after_the_first_does_not_leave_a_feed_in_a_backlog` and `test_a_feed_that_is_busier_after_a_silence_is_not_a_backlog_for_good`.

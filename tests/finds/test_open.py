@@ -13,19 +13,16 @@ from pathlib import Path
 import pytest
 
 OPEN = """
-clock-step-second-seq
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
 enrolled-receiver-lost-after-pause
-loop-in-backlog-unjudged
 merged-events-miscount
 remove-drops-unnamed-backlog
 revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 spoofs-missed
 two-feeders-hide-spoof
-two-stalls-undate-feeds
 up-starts-failed-restore
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}

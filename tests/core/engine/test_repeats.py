@@ -274,3 +274,24 @@ def test_a_first_repeat_from_a_feed_just_learned_does_not_take_over_the_first_se
     verdicts = first(without_counters(stage).run())
     assert bodies(verdicts)[:2] == stage.frames[:2]
     assert verdicts[0]["receptions"] == [0]
+
+
+@pytest.mark.parametrize("step_s", [-0.32, -0.45, -0.55])
+def test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict(step_s):
+    stage = Stage().fly(0, 10)
+    stage.clock_errors_s[0] = step_s
+    stage.send(10, cruise(10), cruise(10), [0])
+    row = stage._rows.pop()
+    stage._rows.append((*row[:6], -step_s, *row[7:]))  # intake takes the step for lag
+    stage.send(10, cruise(10), cruise(10), [1], clocked=False, late_s=0.01)
+    stage.send(10, cruise(10), cruise(10), [2, 3], late_s=0.05)
+    assert set(judged(stage.fly(10.5, 15, by=range(1, 8)).run()).values()) == {1}
+
+
+@pytest.mark.parametrize("by", [range(4), range(4, 8)], ids=["the same hearers", "others"])
+def test_a_repeat_on_the_very_next_beat_has_its_witnesses(by):
+    stage = Stage().fly(0, 10)
+    stage.send(10.13, cruise(10.13), cruise(10.13), range(4), odd=0)
+    stage.send(10.55, cruise(10.13), cruise(10.55), by, odd=0)
+    verdicts = first(stage.fly(11, 15).run(), 10, 11)
+    assert [len(verdict["receptions"]) for verdict in verdicts] == [4, 4]

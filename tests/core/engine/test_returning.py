@@ -2,11 +2,13 @@
 
 import math
 from collections import Counter
+from itertools import product
 
 import numpy as np
 import pytest
 
 from skywatch.core.engine.tables import verdict_table
+from skywatch.core.intake.records import BACKLOG
 from skywatch.offline.pipeline import Pipeline
 from tests.core.engine.stage import HEAD, Stage, bodies, cruise, late, near
 from tests.core.engine.test_repeats import judged, without_counters
@@ -68,6 +70,26 @@ def test_a_loop_is_judged_where_only_a_receiver_that_seldom_hears_it_does():
         by = {35: [0, 1, 2], 45: [2]}.get(t, [0, 1])
         stage.send(t, circling(t), circling(t), by, clocked=False)
     assert bodies(without_counters(stage).run()) == stage.frames
+
+
+def held(stage, start_s, end_s, until_s, by):
+    """Each backlog comes after the other, when its clock is no longer calibrated."""
+    stage.model.clocks["island"][by] = 0
+    for receiver, t in product(by, np.arange(start_s, end_s, 0.5)):
+        how = {"late_s": until_s + 0.1 * receiver - t, "flags": BACKLOG}
+        how["connection"] = 1 + int(t // 30)  # intake counts no turns from one lap to the next
+        stage.send(t, circling(t), circling(t), [receiver], **how)
+    return stage
+
+
+def test_a_first_lap_is_judged_though_it_comes_after_the_second():
+    stage = held(Stage().fly(30, 55, circling, circling, by=range(3)), 0, 55, 55, [5, 6])
+    assert judged(stage.run()) == Counter(stage.frames[50:160])
+
+
+def test_a_second_lap_is_judged_if_two_backlogs_agree_on_it():
+    stage = Stage().fly(0, 30, circling, circling).fly(45, 50, circling, circling, by=range(3))
+    assert judged(held(stage, 30, 45, 52, [5, 6]).run()) == Counter(stage.frames[:100])
 
 
 def test_equal_bytes_over_ten_minutes_apart_are_two_messages():

@@ -94,6 +94,19 @@ def test_a_burst_after_a_stall_is_backlog_even_with_no_clock():
     assert not np.any(flags[(heard < START + 20) | (heard > START + 36.5)])
 
 
+def test_a_second_stall_soon_after_the_first_does_not_leave_a_feed_in_a_backlog():
+    heard = heard_times(60)
+    server_time = np.maximum(stalled(heard, 20, 30), stalled(heard, 30.6, 33.6))
+    flags, _ = run(heard, server_time, 0)
+    assert np.all(flags[(heard > START + 30.7) & (heard < START + 33.5)] == BACKLOG)
+    assert not np.any(flags[heard > START + 36])
+
+
+def test_a_feed_that_is_busier_after_a_silence_is_not_a_backlog_for_good():
+    heard = np.append(heard_times(20, rate=10), 25 + heard_times(60, rate=50))
+    assert not np.any(run(heard, flushed(heard), 0)[0][heard > START + 56])
+
+
 def test_a_radio_that_was_only_off_sends_no_backlog():
     heard = heard_times(60)
     heard = heard[(heard < START + 20) | (heard > START + 35)]

@@ -13,6 +13,7 @@ LONGEST_UPTIME_S: Final = 16.0
 """More than any gap within a span. Most uptimes are this long, so their starts take no room."""
 
 _BURST_S, _BURST_FRAMES = 1.0, 700  # either; one read of a busy feed holds under a second
+_LEAST_DRAIN_S = 30.0  # a line may have fallen behind before it fell silent
 _UPTIME_EVERY_S = 0.35  # rounded up to whole ticks
 _BREAK_GAPS = 12.0  # by chance, one gap in 160,000 is this many times the mean
 _SHORTEST_BREAK_S, _LONGEST_BREAK_S = 1.5, 10.0
@@ -24,10 +25,12 @@ PACE = np.dtype(
         ("told_through", "f8"),
         ("told_at", "f8"),
         ("arrived", "f8"),  # server time of the last frame
+        ("drained_at", "f8"),  # by when twice the usual pace would have made up for all silences
         ("burst_s", "f4"),  # seconds' worth of frames beyond twice the pace before a silence
         ("gap_s", "f4"),  # the mean time between frames
-        ("gap_before_s", "f4"),  # the same before the silence; 0 once any burst is over
+        ("gap_before_s", "f4"),  # the same before the silence
         ("frames", "i4"),
+        ("draining", "?"),  # frames have come at twice that pace ever since
     ],
     align=True,
 )
@@ -37,12 +40,16 @@ PACE = np.dtype(
 def note_arrival(pace: Record, time: float) -> None:
     gap = time - pace.arrived
     if gap > _break_s(pace) and pace.frames:
-        pace.burst_s, pace.gap_before_s = 0.0, min(max(pace.gap_s, _BURST_S / _BURST_FRAMES), 0.4)
-    elif pace.burst_s < 2.0 * gap:
-        pace.burst_s = pace.gap_before_s = 0.0
+        usual_s = min(max(pace.gap_s, _BURST_S / _BURST_FRAMES), 0.4)
+        recent = pace.arrived < pace.drained_at  # so an earlier silence may have raised the mean
+        pace.gap_before_s = min(usual_s, pace.gap_before_s) if recent else usual_s
+        pace.drained_at = max(max(pace.drained_at, time) + gap, time + _LEAST_DRAIN_S)
+        pace.burst_s, pace.draining = 0.0, True
+    elif pace.burst_s < 2.0 * gap or time > pace.drained_at:  # or else its pace has risen
+        pace.burst_s, pace.draining = 0.0, False
     else:
         pace.burst_s -= 2.0 * gap
-    pace.burst_s = min(pace.burst_s + pace.gap_before_s, 2.0 * _BURST_S)
+    pace.burst_s = min(pace.burst_s + pace.gap_before_s * pace.draining, 2.0 * _BURST_S)
     pace.arrived = time
     pace.frames = min(pace.frames + 1, 200)
     if pace.frames == 1:

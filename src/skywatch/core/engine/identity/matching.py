@@ -17,7 +17,7 @@ from skywatch.core.engine.history import chains
 from skywatch.core.engine.identity import marks, registers, repeats, returning, timings
 from skywatch.core.engine.identity.registers import Register
 from skywatch.core.engine.identity.repeats import SURPLUS
-from skywatch.core.engine.identity.returning import AGAIN
+from skywatch.core.engine.identity.returning import AGAIN, BEHIND
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Sky, bit_of
 from skywatch.core.intake.clock import COUNTS_PER_S, clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
@@ -62,7 +62,8 @@ def match(
                 return NONE, NONE, False
             if plain and count == 1:
                 latest = found[0].time if spread_s < UNKNOWN_AGE_S else sent
-                if returning.weigh(aircraft, sky, arrival, latest, tick, work) != AGAIN:
+                step = returning.weigh(aircraft, sky, arrival, latest, tick, work)
+                if step != AGAIN and (step == BEHIND or not _is_elsewhen(arrival, found[0])):
                     if found[0].seq and found[0].seq == aircraft.last_seq:
                         precedence.note_further_copy(aircraft, reception)
                     if resumed and found[0].time > aircraft.last_time - SETTLE_S:
@@ -97,6 +98,14 @@ def own_copy(message: Record, copies: Array, reception: Record, feeds: Array) ->
 def _is_repeated(reception: Record) -> bool:
     """Whether its connection has counted a repeat."""
     return bool(reception.flags >= TURN and not reception.flags & HEARSAY)
+
+
+@inner
+def _is_elsewhen(arrival: Arrival, entry: Record) -> bool:
+    """Whether a backlog's counter puts it far from this message. Further copies may bear it out."""
+    later_s = arrival.sent - entry.time
+    far = later_s > SETTLE_S or (later_s < -SETTLE_S and entry.seq != 0)
+    return bool(far and arrival.reception.flags & (BACKLOG | CLOCKED) == BACKLOG | CLOCKED)
 
 
 @inner
@@ -144,7 +153,7 @@ def _is_copy(aircraft: Record, message: Record, sky: Sky, arrival: Arrival, tick
         return not _shows_two(sky.copies[own], reception)
     if abs(sent - message.claim.time) < SAME_S or max(spread_s, message.spread_s) >= UNKNOWN_AGE_S:
         return True
-    apart_s = timings.apart_s(message, sky.copies, reception, sent, tick.clocks)
+    apart_s = timings.apart_s(message, sky.copies, reception, sent, tick)
     if apart_s == math.inf:
         return False
     held = reception.flags & BACKLOG != 0

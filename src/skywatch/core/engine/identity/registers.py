@@ -23,7 +23,7 @@ EVERYONE, ROUGH = range(2)
 SENDINGS, LATEST, UNDATED, LATEST_UNDATED = range(1, 5)
 """How many there were, and the second by which all had arrived. Then those that have no moment."""
 
-_FITTED, _COUNTER, _FIRST_COUNTER, _BROUGHT, _LINE = range(5, 10)
+_FITTED, _COUNTER, _FIRST_COUNTER, _BROUGHT, _LINE, _PROPOSED = range(5, 11)
 _NAME_BITS: Final = 4
 _WORD: Final = VIEW // 2
 _STUCK: Final = 1 << 17
@@ -116,6 +116,17 @@ def note_fitted(register: Register, source: int) -> None:
 
 
 @inner
+def is_seconded(register: Register, receiver: int, time: float) -> bool:
+    """Note a time that no known sending has. Returns whether another receiver has given it too."""
+    moment, own, seconded = moment_of(time), int(receiver) + 1, False
+    for near in range(moment - 1, moment + 2):
+        other = get(register, _PROPOSED | near << _NAME_BITS)
+        seconded |= other not in (0, own)
+    put(register, _PROPOSED | moment << _NAME_BITS, own)
+    return seconded
+
+
+@inner
 def moment_of(time: float) -> int:
     return int(time * MOMENTS_PER_S + 0.5)
 
@@ -146,14 +157,6 @@ def nearest(bits: int, first: int, moment: int, reach: int) -> int:
             if bits >> found - first & 1:
                 return found
     return NONE
-
-
-@inner
-def has_sending_at(register: Register, time: float) -> bool:
-    """Whether one that is well dated has this moment, or one next to it."""
-    first = view_around(moment_of(time))
-    sure = line(register, EVERYONE, first) & ~line(register, ROUGH, first)
-    return nearest(sure, first, moment_of(time), 1) != NONE
 
 
 @inner

@@ -97,10 +97,12 @@ def assign(
         latest = float(registers.get(register, registers.LATEST))
         step = returning.weigh(aircraft, sky, arrival, latest, tick, work)
         trust += step == returning.AGAIN
+        if reception.flags & BACKLOG and source != NONE and sent > latest + SETTLE_S:
+            trust += registers.is_seconded(register, reception.receiver, sent)
         behind = step == returning.BEHIND and known < MOST_TURNS  # a frozen aircraft may go on
         if heard <= known and (trust <= 0 or behind):
             return SURPLUS, NONE
-    if reception.flags & CLOCKED and registers.has_sending_at(register, sent):
+    if reception.flags & CLOCKED and _has_sending_at(register, aircraft, sky, arrival):
         doubt_s = UNKNOWN_AGE_S  # so the one that it shows is an earlier copy's
     moment = registers.add(register, sent, doubt_s, reception.server_time)
     _bring(register, source, moment)
@@ -129,7 +131,7 @@ def _nearest(
         equal = message.body == np.int64(reception.body) and message.head == reception.head
         if equal and 0 <= message.moment - first < VIEW and closed >> message.moment - first & 1:
             closed ^= 1 << message.moment - first
-            apart_s = timings.apart_s(message, sky.copies, reception, sent, tick.clocks)
+            apart_s = timings.apart_s(message, sky.copies, reception, sent, tick)
             trust |= apart_s == math.inf
             doubts_s = doubt_s + _doubt_s(message.spread_s, message.stamp.clock)
             if apart_s <= min(least_s, SAME_S + _SIGMAS * doubts_s):
@@ -148,6 +150,25 @@ def _nearest(
         return int(best) if fits else SURPLUS, int(message.moment), 0
     clashes = registers.nearest(brought, first, own_moment, 1) != NONE
     return SURPLUS, moment, -2 if clashes else trust
+
+
+@inner
+def _has_sending_at(register: Register, aircraft: Record, sky: Sky, arrival: Arrival) -> bool:
+    """Whether one that is well dated has this copy's moment, or one next to it.
+
+    The next may be a whole interval away, which an open message's own time shows.
+    """
+    reception, sent, _ = arrival
+    moment, index = registers.moment_of(sent), aircraft.newest
+    first = registers.view_around(moment)
+    sure = registers.line(register, EVERYONE, first) & ~registers.line(register, ROUGH, first)
+    for _ in range(min(aircraft.open, _NEWEST)):
+        message = sky.messages[index]
+        equal = message.body == np.int64(reception.body) and abs(message.moment - moment) == 1
+        if equal and abs(message.claim.time - sent) > 1.5 * SAME_S:
+            sure &= ~(1 << message.moment - first)
+        index = message.older
+    return registers.nearest(sure, first, moment, 1) != NONE
 
 
 @inner

@@ -8,6 +8,8 @@ from typing import Final
 
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.engine.context import Tick
+from skywatch.core.engine.dating import copy_sent_at
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import CLOCKED, HEARSAY
 from skywatch.core.intake.repeats import SAME_S
@@ -23,19 +25,25 @@ _VOTERS = 4
 
 
 @inner
-def apart_s(message: Record, copies: Array, reception: Record, sent: float, clocks: Array) -> float:
-    """0 if calibrated clocks show one sending. Infinite if they and the server agree on two."""
-    by_server_s = sent - message.claim.time
-    by_clocks_s = _by_calibrated_clocks_s(message, copies, reception, clocks)
-    if abs(by_clocks_s) < FLIGHT_S:
-        return 0.0
-    agreed = abs(by_clocks_s) > 1.5 * SAME_S and abs(by_server_s - by_clocks_s) < _AGREED_S
-    # They also agree if the earlier one's only clock has just jumped back, but then it seems slow.
-    if by_clocks_s > 0.0:
-        agreed &= message.corroborated or copies[message.copies].lag_s < SAME_S
-    else:
-        agreed &= reception.lag_s < SAME_S
-    return math.inf if agreed else float(abs(by_server_s))
+def apart_s(message: Record, copies: Array, reception: Record, sent: float, tick: Tick) -> float:
+    """0 if calibrated clocks show one sending. Infinite if they and the server agree on two.
+
+    They also agree if the earlier copy's clock has just jumped back, but then that one seems slow.
+    """
+    reading_s, agreeing = clock_seconds(reception.clock, reception.flags), 0
+    voters = min(message.count, _VOTERS) * (reception.flags & (CLOCKED | HEARSAY) == CLOCKED)
+    for copy in copies[message.copies : message.copies + voters]:
+        if copy.flags & (CLOCKED | HEARSAY) == CLOCKED:
+            step_s = counted_s(copy, reception.receiver, reading_s, tick.clocks)
+            if abs(step_s) < FLIGHT_S:
+                return 0.0
+            by_server_s = sent - copy_sent_at(copy, tick.feeds)[0]
+            if abs(step_s) > 1.5 * SAME_S and abs(by_server_s - step_s) < _AGREED_S:
+                if step_s > 0.0:
+                    agreeing += 1 + (copy.lag_s < SAME_S)
+                else:
+                    agreeing += 2 * (reception.lag_s < SAME_S)
+    return math.inf if agreeing > 1 else float(abs(sent - message.claim.time))
 
 
 @inner
@@ -53,18 +61,3 @@ def counted_s(copy: Record, receiver: int, reading_s: float, clocks: Array) -> f
     if not one.island or one.island != two.island:
         return math.nan
     return (arrival_m(two, reading_s) - arrival_m(one, copy.reading_s)) / LIGHT_M_S
-
-
-@inner
-def _by_calibrated_clocks_s(
-    message: Record, copies: Array, reception: Record, clocks: Array
-) -> float:
-    """How long after the message this copy was heard, by the nearest clock. NaN if none tells."""
-    nearest_s, reading_s = math.nan, clock_seconds(reception.clock, reception.flags)
-    if reception.flags & (CLOCKED | HEARSAY) == CLOCKED:
-        for copy in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
-            if copy.flags & (CLOCKED | HEARSAY) == CLOCKED:
-                step_s = counted_s(copy, reception.receiver, reading_s, clocks)
-                nearer = math.isnan(nearest_s) or abs(step_s) < abs(nearest_s)
-                nearest_s = step_s if nearer else nearest_s
-    return nearest_s
