@@ -1,6 +1,6 @@
 # Two transmitters in formation on one address were numbered out of order
 
-Open in part. Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
+Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
 
 Place no longer counts on a track that gets more messages than one transponder sends, nor alone against two counters' times. Of about 16,000 messages,
 on three seeds:
@@ -22,9 +22,11 @@ What was left was a track's first seconds, and pairs heard so thinly that their 
 
 Taking "unknown" from the sum of the two spreads doubled the late verdicts of unsteady feeds, so it is taken from each.
 
-Of two fresh seeds, one still had 1 in 15,887, in its fourth second. It was not traced, but place still counts with delays unknown if both messages have two witnesses.
+Of two fresh seeds, one still had 1 in 15,887, in its fourth second. It was not traced, but place still counted with delays unknown if both messages had two witnesses.
+That exception is now gone, which a scripted pair confirms. The seed was not run again.
 
 **Cost.** In ordinary worlds with no clocks, 13 late of 141,000 against 12, and on a coast 118 of 135,000 against 115. With clocks there was no change.
 With no counters and unsteady feeds, 459 of 141,000 keep their order of arrival against that of sending, where 424 did.
+Dropping the exception changed nothing in three ordinary worlds. With up to 1.2 s added to each copy, 288 of 67,400 were late against 281, and with no clocks 445 of 68,900 against 390.
 
-Test: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` in tests/core/engine/test_order.py, where the rest is an expected failure.
+Tests: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` and the next, in tests/core/engine/test_order.py.

@@ -281,3 +281,10 @@ def test_a_verdict_on_what_a_node_held_for_over_ten_seconds_is_followed_by_lost_
         outcomes.append(engine.tick(joined([]), stage.model, now, now)[0])
     (lost,) = (o.issued for o in outcomes if len(o.lost))
     assert lost == max(o.issued for o in outcomes if (o.verdicts["revision"] == 0).any())
+
+
+@pytest.mark.xfail(reason="short-spoof-in-backlog-missed", strict=True)
+def test_a_spoof_of_20_km_that_only_a_backlog_shows_opens_an_incident():
+    stage = hold(Stage().fly(0, 10), 10, 30, 40, ASIDE, by=range(8)).fly(30, 70)
+    stage.run()
+    assert stage.incidents

@@ -356,7 +356,6 @@ def test_two_transmitters_in_formation_keep_their_order_with_no_counters(spread_
     assert numbered == [frame for frame in stage.frames if frame in numbered]
 
 
-@pytest.mark.xfail(reason="two-transmitters-out-of-order", strict=True)
 def test_two_well_heard_transmitters_in_formation_keep_their_order_before_delays_are_known():
     stage = Stage().fly(0, 10, by=range(2), clocked=False)
     stage.model.radios["delay_spread_s"] = np.inf

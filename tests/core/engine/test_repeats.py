@@ -295,3 +295,24 @@ def test_a_repeat_on_the_very_next_beat_has_its_witnesses(by):
     stage.send(10.55, cruise(10.13), cruise(10.55), by, odd=0)
     verdicts = first(stage.fly(11, 15).run(), 10, 11)
     assert [len(verdict["receptions"]) for verdict in verdicts] == [4, 4]
+
+
+def test_a_feed_that_brings_both_sendings_seconds_late_shows_no_third():
+    stage = Stage().fly(0, 10)
+    for t in 10, 10.5:
+        stage.send(t, cruise(10), cruise(t), range(4), odd=0)
+        stage.send(t, cruise(10), cruise(t), [7], odd=0)
+        stage.hold_back(1, t + 5)
+    stage.model.clocks["island"][7] = 0
+    assert judged(stage.fly(11, 20, by=range(4)).run())[stage.frames[20]] == 2
+
+
+@pytest.mark.xfail(reason="choked-feed-adds-a-repeat", strict=True)
+def test_a_feed_that_brings_both_sendings_one_interval_late_shows_no_third():
+    stage = Stage().fly(0, 10)
+    for t in 10, 10.5:
+        stage.send(t, cruise(10), cruise(t), range(4), odd=0)
+        stage.send(t, cruise(10), cruise(t), [7], odd=0)
+        stage.hold_back(1, t + 0.55)
+    stage.model.clocks["island"][7] = 0
+    assert judged(stage.fly(11, 20, by=range(4)).run())[stage.frames[20]] == 2

@@ -88,7 +88,7 @@ def shown_order(message: Record, other: Record, copies: Array, clocks: Array) ->
     if spread_s < UNKNOWN_AGE_S:  # two transmitters in formation share one track
         learned = max(message.spread_s, other.spread_s) < UNKNOWN_SPREAD_S
         far &= abs(placed_s - apart_s) < noise_s
-        far &= learned or borne_out or abs(placed_s) > _LATENCY_S
+        far &= learned or abs(placed_s) > _LATENCY_S
     timed = borne_out and (by_clocks or (message.clocked and other.clocked and by_time))
     return _sign(signs, 0.0) if abs(signs) > 1 or (by_place and far) or timed else 0
 

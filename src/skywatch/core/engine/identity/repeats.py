@@ -93,7 +93,7 @@ def assign(
         if heard <= known and _dates_an_undated(register, source, sent, doubt_s):
             return SURPLUS, NONE
         again = heard > 1 or reception.flags >= TURN
-        trust += again and (reception.clock != 0 or known >= MOST_TURNS)
+        trust += again and (known >= MOST_TURNS or _has_kept_time(register, source, arrival))
         latest = float(registers.get(register, registers.LATEST))
         step = returning.weigh(aircraft, sky, arrival, latest, tick, work)
         trust += step == returning.AGAIN
@@ -150,6 +150,13 @@ def _nearest(
         return int(best) if fits else SURPLUS, int(message.moment), 0
     clashes = registers.nearest(brought, first, own_moment, 1) != NONE
     return SURPLUS, moment, -2 if clashes else trust
+
+
+@inner
+def _has_kept_time(register: Register, source: int, arrival: Arrival) -> bool:
+    """Whether its counter has lately dated a sending as others did. On a choked line none does."""
+    first = registers.view_around(registers.moment_of(arrival.sent))
+    return bool(arrival.reception.clock and registers.line(register, source, first))
 
 
 @inner
