@@ -17,7 +17,7 @@ publishes that with each clock's usual steepness, and the engine doubts each ran
 | none | 6 in 12 worlds |
 | 600 or 900 m everywhere, as each range's own noise | 4 in 12. A shared error then averages away. |
 | the measured error less 400 m, borne by each range as often as there are ranges | 1 in 12 |
-| **twice that** | 0 in the five worlds that had failed, and in seven new ones |
+| **twice that** | 0 in the five worlds that had failed, and in 19 new ones |
 | twice that, in place of the doubt for feet | 6 in 6 worlds listed in feet, where the measure falls far short |
 
 **Cost.** That city's resolution goes from 0.77 to 0.81 km. `warm-city` is unchanged. Each published clock is 8 bytes longer.

@@ -7,11 +7,11 @@ With traffic in every direction there were none in 60. We traced all seven.
 
 | worlds | cause | now |
 | --- | --- | --- |
-| 4 | A pair of clocks convicted an aircraft in a direction that one of them had never been tried in. | Fixed. The gap must be 40 km for each unit of angle from a tried direction, unless the line of sight has turned less since it agreed. |
+| 4 | A pair of clocks convicted an aircraft in a direction that one of them had never been tried in. | Three are fixed. The gap must be 40 km for each unit of angle from a tried direction, unless the line of sight has turned less since it agreed. A site 20 km out still passed that once. |
 | 1 | The wrong site put clocks 300 m apart. Seen from 90 km, that passed for an altitude 6 km out. | Fixed. An altitude with no step in it must put its steepest and flattest ranges 600 m apart. |
 | 2 | The wrong site led its neighbours astray. Honest clocks were set aside in its place, and in one world an honest site was moved 8 km to agree with it. Three to five clocks then convicted. | **Open.** |
 
-The first fix cost the coasts nothing in 30 s, and at most a point of those ever alerted. Forbidding pairs altogether cured no more.
+The first fix cost the coasts nothing in 30 s, and at most a point of those ever alerted.
 
 In the open worlds each clock is vouched for by aircraft on one side, and several aircraft on the other side misfit alike. A spoof of those few aircraft looks the same, so we built
 no rule against it. The cure is probably to fit a district's sites together, and move the one that explains most.
