@@ -5,7 +5,12 @@ import pytest
 
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.intake.frames import frame_bytes
+from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState, describe_set_aside
+from skywatch.core.model.sites import make_sites
+from skywatch.offline.pipeline import Pipeline
+from skywatch.testbed.simulator.scenario import Scenario
+from skywatch.testbed.simulator.simulation import Simulation
 from tests.core.learning.clockless import busiest, record, score
 
 SHORT = {"duration_s": 50}
@@ -31,6 +36,23 @@ def test_swapped_sites_are_named_and_accuse_nobody(share):
 
 def test_sites_where_latitude_and_longitude_are_alike_are_not_taken_for_swapped():
     assert not set_aside(score(centre=(35.0, 34.0), **SHORT))
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        1002,
+        1007,
+        pytest.param(
+            1005, marks=pytest.mark.xfail(reason="near-swapped-sites-convict", strict=True)
+        ),
+    ],
+)
+def test_swapped_sites_that_are_a_few_hundred_kilometres_out_accuse_nobody(seed):
+    world = {"receivers": 60, "aircraft": 200, "duration_s": 40, "seed": seed, "world_seed": seed}
+    simulation = Simulation(Scenario(centre=(36.0, 33.0), swapped=1.0, other_frames=1, **world))
+    pipeline = Pipeline(Model.blank(make_sites(*simulation.listed)))
+    assert not [o.incidents for o in pipeline.run(s.frames for s in simulation) if o.incidents]
 
 
 def with_more(frames, more):

@@ -33,6 +33,7 @@ IDENTITY: Final = np.dtype(
         ("counted_at", "f8"),
         ("slip_case", "f4"),
         ("slip_state", "i4"),  # the `RadioState` that the case is for
+        ("nearer", "i4"),  # aircraft that were nearer the listed site, less those nearer a slip
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
         ("last_signal", "i4"),
@@ -84,8 +85,8 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
 def _compare_sites(row: Record, message: Record, zones: Array) -> None:
     """An aircraft speaks for another site only if it is out of reach of the listed one.
 
-    It speaks for the listed one by being nearer, so that later spoofing cannot unseat a site that
-    stands close to its mirror image.
+    Those in reach of both can settle it for the listed one, if most are nearer to that. So later
+    spoofing cannot unseat a site that stands close to its mirror image.
     """
     claim = float(message.x), float(message.y), float(message.z)
     listed = row.listed[0], row.listed[1], row.listed[2]
@@ -96,7 +97,12 @@ def _compare_sites(row: Record, message: Record, zones: Array) -> None:
     meant = _meant(row, slip)
     reach_m = row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
     listed_m, meant_m = distance_m(claim, listed), distance_m(claim, meant)
-    lean = int(meant_m < reach_m) - int(listed_m < reach_m) - int(listed_m <= min(meant_m, reach_m))
+    if max(listed_m, meant_m) < reach_m:
+        row.nearer += 1 if listed_m <= meant_m else -1
+        if row.nearer >= _SLIP_MOST and row.slip_case <= 0.0:
+            row.slip_case = -_SLIP_MOST
+        return
+    lean = int(meant_m < reach_m) - 2 * int(listed_m < reach_m)
     if lean > 0 and zone_at(zones, ZoneKind.SPOT.value, claim, message.time) != NO_ZONE:
         return
     weight = _SLIP_SURE if distance_m(listed, meant) > _FAR_APART_M else 1.0
