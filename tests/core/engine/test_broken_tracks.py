@@ -234,3 +234,11 @@ def test_a_twin_that_misses_some_beats_has_not_jumped_though_the_same_receivers_
     stage, other, how = Stage(), passing_by(40, 30), {"by": range(3), "clocked": False}
     stage.fly(0, 20, **how).fly(20.25, 40, other, other, **how).fly(25, 40, **how).run()
     assert not stage.incidents
+
+
+def test_a_twin_that_was_outvoted_has_not_jumped_when_the_crowd_goes_over_to_it():
+    stage, other, how = Stage(), passing_by(40, 30), {"clocked": False}
+    stage.fly(0, 20, by=range(3), **how).fly(20, 40, by=[0, 1], **how)
+    stage.fly(10.25, 20, other, other, [0, 1], **how).fly(20.25, 40, other, other, range(4), **how)
+    stage.run()
+    assert not stage.incidents

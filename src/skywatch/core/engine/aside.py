@@ -3,7 +3,7 @@
 import math
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import ordering, outvoting, precedence, verdicts
+from skywatch.core.engine import kinematics, ordering, outvoting, precedence, verdicts
 from skywatch.core.engine.context import Output, Tick, Work
 from skywatch.core.engine.history import chains
 from skywatch.core.engine.identity import attribution
@@ -38,6 +38,7 @@ def outvote_before(
         if message.dissents and message.fit != next_.fit:
             if outvoting.leaves_no_room(aircraft, next_):
                 outvoting.doubt(aircraft, message, tick.now)
+                kinematics.note_beside(aircraft.sharing, message)
                 _report(message, out)
         elif message.clocked and next_.clocked and outvoting.collides(message, next_):
             outvoting.doubt(aircraft, message, tick.now)

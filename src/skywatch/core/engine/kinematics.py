@@ -11,7 +11,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import clearing
 from skywatch.core.engine.fingerprint import evidence as fingerprint
 from skywatch.core.engine.position import cpr, motion
-from skywatch.core.engine.position.tracks import is_confirmed, is_established
+from skywatch.core.engine.position.tracks import decode_on, is_confirmed, is_established
 from skywatch.core.engine.state import NONE, UNKNOWN_AGE_S
 from skywatch.core.engine.timing import height, honest, misfit, window
 
@@ -30,7 +30,7 @@ _GROSS_JUMP_M = 30_000.0
 _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
 _SHARED_RETURNS, _RETURNS_FADE_S = 2.5, 20.0
-_SHARED_S = 600.0
+_SHARED_S, _BESIDE_S = 600.0, 5.0
 _TIMED_S, _FLICKER_S = 10.0, 3.0
 
 _STILL_M = 30.0
@@ -57,7 +57,7 @@ def follow(aircraft: Record, tracks: Array, message: Record) -> None:
     if track.messages == 1:
         _note_jump(track, tracks[1 - message.track], message, aircraft.incident.began != 0)
     clearing.note_heading(track)
-    if is_shared(aircraft, time):
+    if is_shared(aircraft, time) or (track.leap_m and _was_beside(aircraft.sharing, track)):
         track.leap_m = track.reckoning.ended_m = 0.0
     if message.corroborated and honest.is_barometric(message.body):
         height.note_claim(track, message.claim.alt_m, time)
@@ -80,6 +80,23 @@ def ends_glitch(aircraft: Record, track: Record, other: Record, time: float) -> 
 def is_shared(aircraft: Record, time: float) -> bool:
     """Whether several aircraft use this address, so that a jump may be from one to another."""
     return bool(time < aircraft.sharing.until)
+
+
+@inner
+def note_beside(sharing: Record, message: Record) -> None:
+    """It was outvoted, and the crowd's messages left no room for one transponder to send it."""
+    if message.corroborated and message.fit == NONE:
+        sharing.beside_body, sharing.beside_time = message.body, message.claim.time
+
+
+@inner
+def _was_beside(sharing: Record, track: Record) -> bool:
+    """Whether a new track's place was claimed while the old one still was. It is then a twin's."""
+    before_s = track.began - sharing.beside_time
+    if track.messages > 1 or not 0.0 < before_s < _BESIDE_S:
+        return False
+    there = decode_on(track, sharing.beside_body)[2]
+    return bool(motion.miss_m(track.motion, there, track.began) < _FASTEST_M_S * (before_s + 1.0))
 
 
 @inner

@@ -98,6 +98,8 @@ SHARING = np.dtype(
         ("time", "f8"),  # of its last corroborated message
         ("until", "f8"),  # it counts as shared until then
         ("doubled", "f8"),  # when it last changed tracks as one transponder could not
+        ("beside_body", "i8"),  # the last outvoted stray that came between two of the crowd's
+        ("beside_time", "f8"),
         ("generation", "u4"),  # of that message's track
         ("alt_m", "f4"),  # that it gave
         ("returns", "f4"),  # a fading count of returns to a track from somewhere else
