@@ -110,3 +110,10 @@ def test_it_takes_a_crowd_to_rename_an_aircraft_that_a_crowd_hears(hearers, vote
     for t in range(5, 100, 5):
         stage.identify(t, "EWG77", voters)
     assert stage.run()[-1]["callsign"] == name
+
+
+def test_feeders_that_are_set_aside_cannot_hold_the_track_that_two_receivers_see_left():
+    stage = Stage().fly(0, 20, by=range(3), clocked=False)
+    stage.model.radios["state"][LIARS] = RadioState.UNCORROBORATED
+    stage.fly(20, 40, SPOOF, by=[0, 1], clocked=False).fly(10.25, 40, by=LIARS, clocked=False).run()
+    assert [change.issued - T0 < 25 for change in stage.incidents[:1]] == [True]

@@ -52,9 +52,11 @@ def is_contested(
     heard: bool = now - aircraft.crowd_at < SILENT_S and not unanswered
     if not message.dissents:
         track = tracks[message.fit]
+        if message.witness == NONE and _has_been_left(aircraft.sharing, track, now):
+            return True
         crowded = is_crowded(track.crowd, message.claim.time)
         surplus = doubted or (crowded and _is_one_too_many(track, messages, line, place))
-        message.backed = crowded and not surplus
+        message.backed = crowded and not surplus and message.witness != NONE
         return bool(surplus and heard)
     if doubted:
         return bool(has_authority(aircraft, now) or aircraft.incident.began)
@@ -172,6 +174,12 @@ def _is_with_crowd(aircraft: Record, tracks: Array, message: Record) -> bool:
     if is_crowded(track.crowd, message.claim.time):
         return bool(message.miss <= _LOOSE)
     return bool(track.generation == aircraft.main_generation)
+
+
+@inner
+def _has_been_left(sharing: Record, track: Record, now: float) -> bool:
+    """Whether the last claim with two witnesses was elsewhere. Hearsay then cannot hold it."""
+    return bool(now - sharing.time < _AUTHORITY_S and sharing.generation != track.generation)
 
 
 @inner
