@@ -189,9 +189,9 @@ def test_a_twin_that_appears_nearby_while_the_first_flies_on_is_no_spoof():
     assert not crowd.incidents
 
 
-@taught_or_not
-def test_another_aircraft_that_takes_over_an_address_is_no_spoof(crowd_of):
-    crowd = crowd_of().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
+@either_model
+def test_another_aircraft_that_takes_over_an_address_is_no_spoof(kind):
+    crowd = kind().fly(0, 30).fly(30, 100, claim=north(200), truth=north(200))
     assert kinds(crowd.run(), 75) == {"clean"}
     assert not crowd.incidents
 
@@ -445,3 +445,28 @@ def test_a_fast_drag_off_among_few_receivers_is_not_clean_100_km_out():
         victim.claim = h.shifted(victim.course, lambda t, w=way: 0.3 * np.maximum(t - 150, 0) * w)
     clean = h.clean(h.score(sky).of(*victims))
     assert len(clean) > 5000 and all(row["sent"].error_km < 100 for row in clean)
+
+
+def test_levels_clear_most_flights_along_a_coast_whose_cells_are_young():
+    sky = h.Sky(1, 200)
+    for _ in range(20):
+        sky.add_receiver(*sky.random.uniform((-30, -300), (30, 300)))
+    sky.remove_clocks()
+    sky.add_traffic(80, 200)
+    rows = [row for row in h.score(sky).verdicts if row["t"] > 60 and row["sent"].hearers >= 5]
+    print(len(h.clean(rows)) / len(rows))
+    assert len(h.clean(rows)) > 0.68 * len(rows)
+
+
+def test_claims_106_km_out_are_not_clean_though_their_shadows_last():
+    sky = h.Sky(505, 300)
+    for receiver in sky.add_receivers(25, 400):
+        receiver.range_km, receiver.alt_m = sky.random.uniform((300, 20), (700, 3000))
+    sky.remove_clocks()
+    honest, victims = sky.add_traffic(50, 380, shadow_db=4), sky.add_traffic(25, 350, shadow_db=4)
+    for victim in victims:
+        turn = sky.random.uniform(0, math.tau)
+        victim.claim = h.shifted(victim.course, h.step(106 * math.cos(turn), 106 * math.sin(turn)))
+    result = h.score(sky)
+    h.require_working(result, honest, share=0.2)
+    assert not h.clean([row for row in result.of(*victims) if row["sent"].error_km >= 100])

@@ -1,4 +1,4 @@
-"""An honest world of the detection benchmark that has a false incident."""
+"""Honest flights that the fingerprint once convicted."""
 
 from dataclasses import replace
 from itertools import islice
@@ -10,9 +10,9 @@ from skywatch.core.model.sites import make_sites
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import Simulation
+from tests.core.engine.fingerprint.test_evidence import Taught, north
 
 
-@pytest.mark.xfail(reason="clockless-rare-false-incidents", strict=True, raises=AssertionError)
 def test_a_low_and_thinly_heard_aircraft_gets_no_incident_without_clocks():
     """The first 160 s of `no-clocks-honest`, seed 3202."""
     case = {"duration_s": 900, "clocks": "useless", "mishaps_per_hour": 0.5, "other_frames": 0.5}
@@ -20,3 +20,10 @@ def test_a_low_and_thinly_heard_aircraft_gets_no_incident_without_clocks():
     pipeline = Pipeline(Model.blank(make_sites(*simulation.listed)))
     outcomes = pipeline.run(second.frames for second in islice(simulation, 160))
     assert not [change for outcome in outcomes for change in outcome.incidents]
+
+
+@pytest.mark.parametrize(("odd_s", "alerted"), [(5, False), (15, True)])
+def test_a_first_tally_that_only_just_makes_a_case_waits_for_the_next(odd_s, alerted):
+    crowd = Taught().fly(0, odd_s, truth=north(90)).fly(odd_s, 60)
+    crowd.run()
+    assert bool(crowd.incidents) == alerted

@@ -178,7 +178,7 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
     _count_oddities(finding, panel[:size])
     finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)
     tally.margin = rivals.margin(state.rivals)
-    finding.suspect = rivals.convicts(state.rivals, finding.strength, hearers)
+    finding.suspect = rivals.convicts(state.rivals, finding.strength, hearers, height_km)
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     if finding.suspect or unlocated:
         true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)

@@ -17,6 +17,11 @@ _POWER_SHIFTS: Final = np.array([0, -3, 3, 6, 12])
 _POWER_LOG_PRIOR: Final = np.array([0.0, -1.5, -1.5, -4.0, -6.0])
 _COMMON_WEIGHT: Final = np.array([1 / 3.5**2, 1e-3])
 """One over the variance of a transponder's power in dB, and of the time of sending."""
+_DOUBT_OF_HEARING, _DOUBT_OF_SILENCE, _PROVEN_MARGIN = 0.55, 0.85, 11.0
+"""The shares of who heard and who did not that `firm_fit` leaves out, if no margin can be spared.
+
+In such a network one aircraft can teach the cells that then clear it. Levels are harder to bend.
+"""
 
 
 @inner
@@ -125,20 +130,30 @@ def _fit_surveyed(
             counts = witness.outcome == HEARD_SOME or witness.band < 0
             for index in range(count):
                 witness.fit[index] = counts * log(max(1 - exp(float(witness.fit[index])), 0.001))
+    unproven = max(1.0 - crowd.margin / _PROVEN_MARGIN, 0.0)
     for index, place in enumerate(places):
-        place.fit = 0.0
+        hearing, silence = _total(panel[:hearers], index), _total(panel[hearers:], index)
+        readings = 0.0
         for channel in range(2):
-            place.fit += _fit_readings(panel[:hearers], place, index, channel)
-    for witness in panel:
-        for index in range(count):
-            places[index].fit += witness.say * witness.fit[index]
+            readings += _fit_readings(panel[:hearers], place, index, channel)
+        place.fit = readings + hearing + silence
+        doubted = _DOUBT_OF_HEARING * hearing + _DOUBT_OF_SILENCE * silence
+        place.firm_fit = place.fit - unproven * doubted
+
+
+@inner
+def _total(witnesses: Array, index: int) -> float:
+    total = 0.0
+    for witness in witnesses:
+        total += witness.say * witness.fit[index]
+    return total
 
 
 @inner
 def _fit_readings(hearers: Array, place: Record, index: int, channel: int) -> float:
     """Add how well levels or arrivals fit, once the part that all hearers share is removed.
 
-    Each receiver's own scatter sets its weight. Returns the log-likelihood of the shared part.
+    Each receiver's own scatter sets its weight. Returns their log-likelihood, shared part and all.
     """
     weight, weighted = _COMMON_WEIGHT[channel], 0.0
     for witness in hearers:
@@ -148,11 +163,14 @@ def _fit_readings(hearers: Array, place: Record, index: int, channel: int) -> fl
             weighted += pull * min(max(witness.error[channel, index], -15), 15)
     common = weighted / weight
     place.common[channel], place.common_weight[channel] = common, weight
+    total = _misfit(common * common * _COMMON_WEIGHT[channel])
     for witness in hearers:
         if witness.weight[channel] > 0:
             error = witness.error[channel, index] - common
-            witness.fit[index] += _misfit(error * error * witness.weight[channel])
-    return _misfit(common * common * _COMMON_WEIGHT[channel])
+            misfit = _misfit(error * error * witness.weight[channel])
+            witness.fit[index] += misfit
+            total += witness.say * misfit
+    return total
 
 
 @inner

@@ -61,6 +61,7 @@ PLACE = np.dtype(
     [
         *((name, "f8") for name in ("x", "y", "z", "fit")),
         ("best_fit", "f8"),  # at the claim's likeliest power or the usual one
+        ("firm_fit", "f8"),  # `fit`, with less weight on what the model is lastingly wrong about
         ("common", "f8", 2),  # the part of each reading's error that all hearers share
         ("common_weight", "f8", 2),
     ],

@@ -37,6 +37,10 @@ _MIRRORED: Final = _AMONG_HEARERS + 1
 _BEFORE_JUMP: Final = _MIRRORED + 1
 
 _MEMORY_S, _RECENT_S = 240.0, 45.0
+_CASE_MEMORY_S: Final = 120.0
+"""A flaw of the model gives a slight case that lasts, so that must not add up for long."""
+_FIRST_TALLIES: Final = 3
+"""These share the weight of a track's first minute, so that one odd tally does not outlast it."""
 _DRAGGED_KM: Final = 75.0  # the inner ring, and a drag-off that recent tallies may have missed
 _BLOCKED: Final = 3  # a cell with this grade of sight or less is hidden by terrain
 _BEHIND_HILLS_KM: Final = 300.0
@@ -49,17 +53,17 @@ LOWEST_CASE: Final = -12.0
 """However well a track has behaved, a minute of strong evidence can still convict it."""
 
 _INNER_MARGIN: Final = 2.5
-_LEAD, _LEAD_PER_WEIGHT = 1.0, 1.75
+_LEAD, _LEAD_PER_WEIGHT, _LEAD_OF_ONE_TALLY = 0.45, 1.4, 1.15
 """Over every far rival, however little the network can spare.
 
 The model's own errors last too, so a slight lead does not become a large one by lasting.
 """
-_RECENT_LEAD, _RECENT_DRAGGED, _RECENT_INNER = 2.0, 1.0, 3.0
+_RECENT_LEAD, _RECENT_DRAGGED, _RECENT_INNER = 1.4, 0.8, 2.2
 _LUCKIEST_TALLY: Final = 6.0
-_RECENT_INNER_REFUTES: Final = -1.0
+_RECENT_INNER_REFUTES: Final = -0.7
 _OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
-_CONVICTS, _CONVICTS_PER_WEIGHT = 7.5, 0.6
+_CONVICTS, _CONVICTS_PER_WEIGHT, _EXTRA_FOR_ONE_TALLY = 7.0, 0.3, 2.0
 _FEW_HEARERS: Final = (3, 6)
 _SECONDS, _SECONDS_PER_WEIGHT = 2.0, 0.3
 _OVERWHELMS, _OVERWHELMS_PER_WEIGHT = 11.0, 3.0
@@ -75,11 +79,13 @@ RIVALS = np.dtype(
         ("jump_east_km", "f4"),  # from the claim to the track that it jumped from; 0 if none
         ("jump_north_km", "f4"),
         ("unexplained", "?"),  # it followed a track that was too brief to compare it with
-        ("weight", "f4"),  # of the tallies behind these sums
+        ("tallies", "u1"),  # behind these sums, counted no further than the first ones
+        ("weight", "f4"),  # of all of them
         ("support", "f4"),  # for the claim over the middle ring, without its best hearer
         ("ratio", "f4", _BEFORE_JUMP + 1),  # of each rival over the claim
-        ("recent", "f4", _BEFORE_JUMP + 1),  # its mean in the latest tallies
-        ("case", "f4", _BEFORE_JUMP + 1),  # the sum, without each tally's most damning receiver
+        ("firm", "f4", _BEFORE_JUMP + 1),  # the same by `firm_fit`
+        ("recent", "f4", _BEFORE_JUMP + 1),  # the mean of that in the latest tallies
+        ("case", "f4", _BEFORE_JUMP + 1),  # the ratio, without each tally's most damning receiver
     ],
     align=True,
 )
@@ -111,18 +117,23 @@ def add_tally(
     rivals: Record, scratch: Scratch, hearers: int, size: int, tally: Record, since_s: float
 ) -> float:
     """Add the fits just made. Returns the strongest case for being 100 km or more out."""
-    kept, weight, places = exp(-min(since_s / _MEMORY_S, 100.0)), tally.weight, scratch.places
+    kept, weight, places = _kept(since_s, _MEMORY_S), tally.weight, scratch.places
     claim, height_km = claimed(tally)
-    strongest, renewed = -math.inf, 1.0 - exp(-min(since_s / _RECENT_S, 100.0))
+    strongest, renewed = -math.inf, 1.0 - _kept(since_s, _RECENT_S)
+    rivals.tallies = min(rivals.tallies + 1, _FIRST_TALLIES + 1) if since_s < math.inf else 1
+    shared = 1.0 / rivals.tallies if 1 < rivals.tallies <= _FIRST_TALLIES else 0.0
+    case_kept = _kept(since_s, _CASE_MEMORY_S) * (1.0 - shared)
     for index in range(CLAIM + 1, _place_count(rivals)):
         place = places[index]
         lead = place.best_fit - places[CLAIM].best_fit
         rivals.ratio[index] = _bounded(rivals.ratio[index] * kept + weight * lead, _HIGHEST_RATIO)
-        rivals.recent[index] += renewed * (_bounded(lead, _LUCKIEST_TALLY) - rivals.recent[index])
-        case = rivals.case[index] * kept
+        firm = place.firm_fit - places[CLAIM].firm_fit
+        rivals.firm[index] = _bounded(rivals.firm[index] * kept + weight * firm, _HIGHEST_RATIO)
+        rivals.recent[index] += renewed * (_bounded(firm, _LUCKIEST_TALLY) - rivals.recent[index])
+        case = rivals.case[index] * case_kept
         far = distance_m(claim, (place.x, place.y, place.z)) > 90_000
         if index == _BEFORE_JUMP or (far and index != _MIRRORED):  # an image only withholds clean
-            case += weight * case_for(scratch.panel[:size], index, height_km)
+            case += (weight + shared) * case_for(scratch.panel[:size], index, height_km)
             strongest = max(strongest, case)
         rivals.case[index] = min(max(case, LOWEST_CASE), _HIGHEST_RATIO)
     rivals.weight = rivals.weight * kept + weight
@@ -131,6 +142,11 @@ def add_tally(
         rivals.jump_east_km = rivals.jump_north_km = 0.0
         rivals.ratio[_BEFORE_JUMP] = rivals.case[_BEFORE_JUMP] = 0.0
     return strongest
+
+
+@inner
+def _kept(since_s: float, memory_s: float) -> float:
+    return exp(-min(since_s / memory_s, 100.0))
 
 
 @inner
@@ -177,25 +193,32 @@ def case_for(panel: Array, index: int, height_km: float) -> float:
 def _trust(witness: Record, height_km: float) -> float:
     """How much of a witness's evidence against the claim counts. Horizons are surer than cells.
 
-    A low aircraft lingers in its cells, and a near one may be in front of the hill that blocks one.
+    A near aircraft may be in front of the hill that blocks a cell.
     """
     trust = 1.0 if witness.trusted else 0.5
     if witness.band < 0:
         return trust
-    cell_trust = min(0.4 + height_km / 7, 1.0)
+    cell_trust = _cell_trust(height_km)
     if witness.heard and witness.sight <= _BLOCKED:
         cell_trust = min(cell_trust, float(witness.km) / _BEHIND_HILLS_KM)
     return trust * trust * cell_trust
 
 
 @inner
+def _cell_trust(height_km: float) -> float:
+    """A low aircraft lingers in its cells, so each tally repeats their errors."""
+    return min(0.4 + max(height_km, 0.0) / 7, 1.0)
+
+
+@inner
 def acquit(rivals: Record) -> None:
+    rivals.tallies = _FIRST_TALLIES + 1
     for index in range(len(rivals.case)):
         rivals.case[index] = LOWEST_CASE
 
 
 @inner
-def convicts(rivals: Record, strongest: float, hearers: int) -> bool:
+def convicts(rivals: Record, strongest: float, hearers: int, height_km: float) -> bool:
     """The bar rises as tallies add up, since what the model lacks adds up too.
 
     It is far lower for the track that the claim jumped from: one of the two is certainly false.
@@ -205,11 +228,13 @@ def convicts(rivals: Record, strongest: float, hearers: int) -> bool:
     few = _FEW_HEARERS[0] <= hearers <= _FEW_HEARERS[1]
     for index in range(CLAIM + 1, _BEFORE_JUMP if few else 0):
         seconded = rivals.case[index] > _SECONDS + _SECONDS_PER_WEIGHT * rivals.weight
-        if seconded and rivals.ratio[index] > _OVERWHELMS + _OVERWHELMS_PER_WEIGHT * rivals.weight:
+        lead = rivals.ratio[index] * _cell_trust(height_km)
+        if seconded and lead > _OVERWHELMS + _OVERWHELMS_PER_WEIGHT * rivals.weight:
             return True
     needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > LONG_JUMP_KM else _JUMP_CONVICTS
     stayed = rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0
-    return bool(stayed or strongest > _CONVICTS + _CONVICTS_PER_WEIGHT * rivals.weight)
+    bar = _CONVICTS + _CONVICTS_PER_WEIGHT * rivals.weight
+    return bool(stayed or strongest > bar + _EXTRA_FOR_ONE_TALLY * (rivals.tallies == 1))
 
 
 @inner
@@ -239,8 +264,8 @@ def ruled_out_km(rivals: Record) -> float:
         return math.inf
     inner, lately = _margin_over(rivals.ratio, _INNER), _margin_over(rivals.recent, _INNER)
     refuted = lately < _RECENT_INNER_REFUTES
-    slight = _least_lead(rivals.ratio) < _LEAD + _LEAD_PER_WEIGHT * rivals.weight
-    if slight or refuted or _least_lead(rivals.recent) < _RECENT_LEAD:
+    bar = _LEAD + _LEAD_PER_WEIGHT * rivals.weight + _LEAD_OF_ONE_TALLY * (rivals.tallies == 1)
+    if refuted or _least_lead(rivals.firm) < bar or _least_lead(rivals.recent) < _RECENT_LEAD:
         return math.inf
     finer = inner > _INNER_MARGIN and not _jump_km(rivals)
     if not finer or lately < _RECENT_DRAGGED:

@@ -32,6 +32,8 @@ _MARGIN_TO_TEACH: Final = -2.0
 """Far less than clean takes. A wrong cell spoils the fit of the flights that could correct it."""
 _RELEARN_DEAF_S: Final = 600.0
 """A receiver that stays deaf this long has changed for good, and is learned afresh."""
+_LEVEL_PRIOR: Final = 36.0
+"""In tallies. One aircraft gives a bearing about five, and must not teach it its own error."""
 _TABLE_MEMORY_S: Final = 1800.0
 _CHUNK: Final = 20_000
 """Tallies unrolled at a time, which bounds memory."""
@@ -140,7 +142,7 @@ class CellLearner:
         plateau = grid.grade(shares.max(axis=1), grid.PLATEAUS)
         coverage["plateau"] = np.where(known["offered"].sum(1) < 3, len(grid.PLATEAUS), plateau)
         excess_db, levels = (_with_neighbours(known[name]) for name in ("excess_db", "levels"))
-        coverage["level_db"] = np.round(4 * excess_db / (levels + 12)) / 4
+        coverage["level_db"] = np.round(4 * excess_db / (levels + _LEVEL_PRIOR)) / 4
         usual_b2 = (known["scatter_b2"].sum() + 10) / (known["scattered"].sum() + 30)
         scatter_b2 = (known["scatter_b2"] + 15 * usual_b2) / (known["scattered"] + 15)
         coverage["level_spread_db"] = np.maximum(10 * np.sqrt(scatter_b2), 1.0)

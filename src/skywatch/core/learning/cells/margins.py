@@ -13,7 +13,7 @@ from skywatch.core.engine.fingerprint.tally import MOST_HEARERS
 from skywatch.core.model.cells import WINDOW
 
 _WELL_HEARD_COPIES: Final = 4 * WINDOW
-_GIVEN_UP: Final = 0.025
+_GIVEN_UP: Final = 0.015
 """The share of well-heard flying that may go without a clean verdict, of that which fits its claim.
 
 Flying that fits a rival better has no say, or unalerted spoofs would lower their own bar.
