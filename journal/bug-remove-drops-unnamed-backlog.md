@@ -1,19 +1,21 @@
-# `machines remove` drops the backlog of a machine that was stopped last
+# `machines remove` dropped the backlog of a machine that was stopped last
 
-Open. Found by an independent test of the administrator's commands.
+Found by an independent test of the administrator's commands, in two runs of two.
 
-**Promise.** If a machine "is dead or stopped and may hold a backlog, `remove` refuses" ([administration](../docs/administration.md)).
+**How it showed.** Four machines were stopped in turn, and the last took plain Beast for 15 s more. The others were started with `--trust-disk`, and it was removed. The command
+exited 0, saying that its logs named no backlog, and all 4,454 receptions were lost.
 
-**Trigger.** Four machines are stopped in good order, and m1 takes plain Beast for 15 s before it is stopped last. The others are started again,
-with `--trust-disk` since m1 is absent. Then `machines remove m1`, without `--lose-backlog`.
+**Cause.** [The first fix](bug-remove-drops-backlog.md) believed the log's last entry. But a node holds files mostly when it cannot write its log.
 
-**Got.** It exits 0, saying "Its logs name no backlog", and `status` passes. All 4,454 receptions are lost. They are in 77 sound files in m1's
-folder, which can no longer start.
+**Fix.** A node goes on taking feeders without a log only while its peers are down; one that is cut off sends them away. Those peers can come back without it only by `--trust-disk`.
+So `status` now shows which storage nodes were let in that way, and while any was, the removal of a silent machine needs `--lose-backlog`.
 
-**Cause.** `_has_backlog` (live/ingest/draining.py) believes the log's last entry. A node holds files mostly when it cannot write its log, so
-that entry cannot name them. [The first fix](bug-remove-drops-backlog.md) notes this for a machine that was cut off. Only an entry that says
-"stopped with nothing held" could show that there is no backlog.
+| other options | why not |
+| --- | --- |
+| Refuse every dead machine. | A crash leaves no "nothing held" entry, so the documented removal of a dead machine would always need the flag. |
+| Look for an outage after its log's last entry. | An idle node writes no entries, and the shards' ticks are trimmed after an hour. |
 
-**Control.** If m1 is started with the others, the removal loses nothing.
+**Left.** A machine that dies after its peers have passed the gate, and before its first entry names the backlog, still looks like one with none. So does one that was cut off with what it had read by then.
+Those receptions are on its disk alone, and were never recorded.
 
-**Test.** `tests/finds/admin/remove-drops-unnamed-backlog.py`.
+**Test.** `test_a_removal_refuses_a_dead_machine_that_its_peers_started_without` in tests/live/ingest/test_draining.py.

@@ -1,17 +1,11 @@
-# `up` starts the folder of a `restore` that did not finish
+# `up` started the folder of a `restore` that did not finish
 
-Open. Found by an independent test of the administrator's commands, in two runs of two.
+Found by an independent test of the administrator's commands, in two runs of two.
 
-**Promise.** `restore` takes exactly what the backup lists, and no folder can start without that.
+**How it showed.** After Ctrl-C during `restore`, `up` loaded the half-copied backup. Its scorers stayed at `loading its shard`, `export` failed, and nothing said why.
 
-**Trigger.** `restore backup --out cluster` is stopped with Ctrl-C while it copies the archive. Then `up --dir cluster`.
+**Cause.** `restore` writes `cluster.json` last, so that an unfinished folder cannot start. But `up` takes a folder without one for new.
 
-**Got.** `up` loads the half-copied backup. The cluster had been resharded, and its scorers stay at `loading its shard`. The archivers lack a
-segment, so `export` fails. `status` fails, and nothing says that the restore was cut short. The backup is unharmed.
+**Fix.** `up` refuses a folder that has a backup waiting and no configuration, and says what to do. `serve` already refused it.
 
-**Cause.** `restore` writes `cluster.json` last, so that an unfinished folder cannot start. But `local_folder` (cluster/planning/folders.py) takes
-a folder without one for new, and plans a layout with the first generation of shards. `load_if_waiting` then loads `to-restore` under it.
-
-**Control.** If `restore` finishes, every verdict is there and new traffic is judged.
-
-**Test.** `tests/finds/admin/up-starts-failed-restore.py`.
+**Test.** `test_up_refuses_the_folder_of_a_restore_that_did_not_finish` in tests/cluster/test_backups.py.

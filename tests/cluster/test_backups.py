@@ -3,9 +3,10 @@ from msgspec.structs import fields
 
 from skywatch.base.errors import FormatError, InputError
 from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
-from skywatch.cluster.backups.restore import _whole
+from skywatch.cluster.backups.restore import WAITING, _whole
 from skywatch.cluster.config import Layout
 from skywatch.cluster.logs import upstream_rank
+from skywatch.cluster.planning.folders import local_folder
 from skywatch.cluster.registry import (
     Change,
     Hub,
@@ -80,3 +81,9 @@ def test_logs_are_cut_before_the_logs_that_they_refer_to():
     names = ["archive", "alerts", "shard-1-0", "shard-0-0", "checkpoints-0-0", "calibration"]
     names += ["cells", "receptions-0", "registry"]
     assert sorted(set(names), key=upstream_rank) == names
+
+
+def test_up_refuses_the_folder_of_a_restore_that_did_not_finish(tmp_path):
+    (tmp_path / WAITING).mkdir()
+    with pytest.raises(InputError, match="did not finish"):
+        local_folder(tmp_path, 10)

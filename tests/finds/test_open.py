@@ -18,12 +18,10 @@ clockless-false-clean
 closing-changes-largest-offset
 enrolled-receiver-lost-after-pause
 merged-events-miscount
-remove-drops-unnamed-backlog
 revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 spoofs-missed
 two-feeders-hide-spoof
-up-starts-failed-restore
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster.health import DRAINED, MachineStatus, NodeHealth, node_status
+from skywatch.cluster.health import DRAINED, TRUSTED, MachineStatus, NodeHealth, node_status
 from skywatch.cluster.registry import Change
 from skywatch.cluster.supervision.processes import INGEST_GRACE_S
 from skywatch.live.ingest import draining, recorder
@@ -81,11 +81,11 @@ async def backlogged(monkeypatch):
         yield rig
 
 
-def wait_until_drained(rig, monkeypatch, health, is_up=True):
+def wait_until_drained(rig, monkeypatch, health, is_up=True, others=()):
     def read_status(config):
         machines = [MachineStatus(name=n, layout_version=n == "b" or is_up) for n in "ab"]
         return SimpleNamespace(
-            machines=machines, nodes=[node_status(config, rig.specs[0], 1, health())]
+            machines=machines, nodes=[node_status(config, rig.specs[0], 1, health()), *others]
         )
 
     monkeypatch.setattr(draining, "read_status", read_status)
@@ -120,3 +120,12 @@ async def test_a_dead_machine_with_no_backlog_is_not_waited_for(monkeypatch):
         writer.close()
         await rig.stop()
         assert await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([]), False) is None
+
+
+async def test_a_removal_refuses_a_dead_machine_that_its_peers_started_without(monkeypatch):
+    monkeypatch.setattr(draining, "SILENT_S", 0.1)
+    storage = SimpleNamespace(name="storage-1", facts={TRUSTED: "yes"})
+    async with Rig() as rig:
+        await rig.stop()
+        with pytest.raises(SkywatchError, match="--lose-backlog"):
+            await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([]), False, [storage])

@@ -8,6 +8,7 @@ from typing import Final
 from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
+from skywatch.cluster.backups.restore import WAITING
 from skywatch.cluster.config import (
     CONFIG_FILE,
     LOOPBACK,
@@ -28,6 +29,10 @@ _SEED_FILE: Final = "first-registry.bin"
 def local_folder(folder: Path, receivers: int) -> Config:
     """The folder of `up`, laid out if it is new."""
     if not (folder / CONFIG_FILE).exists():
+        if (folder / WAITING).exists():
+            raise InputError(
+                f"a restore into {folder} did not finish: delete it and restore again"
+            )
         whole_folder(folder, plan(local_machines(), receivers))
     config = load_config(folder)
     if config.machine:

@@ -10,6 +10,7 @@ import msgspec
 from skywatch.cluster.clock import SKEW_ALARM_S
 from skywatch.cluster.config import Machine, NodeSpec, Role
 from skywatch.cluster.health import (
+    TRUSTED,
     ClusterStatus,
     MachineStatus,
     NodeHealth,
@@ -24,6 +25,7 @@ from skywatch.cluster.supervision.peers import Supervisors, ask_node
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.timekeeper import Timekeeper
 from skywatch.storage.log import Store
+from skywatch.storage.log.server.gate import is_trusted
 
 HASTE_S: Final = 0.75
 
@@ -74,10 +76,13 @@ class Survey:
         return node_status(self.supervisor.config, spec, child.pid if child else None, health)
 
     async def _health(self, spec: NodeSpec) -> NodeHealth:
+        config = self.supervisor.config
         if spec.role is Role.STORAGE:  # the store answers for these
-            return NodeHealth([])
+            child, disk = self.supervisor.children.get(spec.name), config.data_dir(spec)
+            trusted = child and child.pid and disk and is_trusted(disk, child.pid)
+            return NodeHealth([], {TRUSTED: "yes"} if trusted else {})
         version = self.registry.version if self.registry else 0
-        body = await ask_node(self.supervisor.config, spec, "health")
+        body = await ask_node(config, spec, "health")
         if not body:
             return NodeHealth(["starting, or stuck"])
         health = msgspec.json.decode(body, type=NodeHealth)

@@ -6,7 +6,7 @@ from typing import Final
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Config, NodeSpec, Role
-from skywatch.cluster.health import DRAINED, ClusterStatus, NodeStatus, problems_of
+from skywatch.cluster.health import DRAINED, TRUSTED, ClusterStatus, NodeStatus, problems_of
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.supervision.control import read_status
 from skywatch.formats.receptions import decode_header, unrecorded_parcels
@@ -35,7 +35,9 @@ async def wait_until_drained(config: Config, store: Store, machine: str, say: Sa
         say(f"Waiting for {_state_of(answering or waiting)}")
         await asyncio.sleep(_LOOK_S)
     is_up = is_running(status, machine)
-    if is_up or any([await _has_backlog(store, spec) for spec in specs]):
+    # If its peers had to start without it, it may have run on while its log could name nothing.
+    may_have_outlasted = any(TRUSTED in node.facts for node in status.nodes)
+    if is_up or may_have_outlasted or any([await _has_backlog(store, spec) for spec in specs]):
         raise SkywatchError(
             f"{machine} may hold receptions that are not yet recorded, and "
             f"{_state_of(waiting) if is_up else 'does not answer'}. Start it and run this again, "
