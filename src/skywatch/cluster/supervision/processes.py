@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import sys
+import threading
 from collections.abc import Callable, Iterable
 from logging import LogRecord
 from logging.handlers import RotatingFileHandler
@@ -77,6 +78,12 @@ async def _keep_output(output: asyncio.StreamReader, path: Path) -> None:
         file.close()
 
 
+def _hand_over(pipe: int, data: bytes) -> None:
+    """Blocks, if a large cluster's configuration fills the pipe before the launcher reads it."""
+    with contextlib.suppress(BrokenPipeError), os.fdopen(pipe, "wb") as file:
+        file.write(data)
+
+
 class _Launch(NamedTuple):
     rank: int
     name: str
@@ -128,18 +135,20 @@ class Launches:
         config = self._config()
         arguments = str(config.folder), str(os.getpid()), *nodes, last.name
         command = _command("skywatch.cluster.launcher", *arguments)
-        with os.fdopen(os.memfd_create("config"), "w+b") as given:
-            given.write(config.encode())
-            given.seek(0)
-            files = [
-                (os.POSIX_SPAWN_DUP2, given.fileno(), 0),
-                *((os.POSIX_SPAWN_DUP2, last.output, standard) for standard in (1, 2)),
-                *((os.POSIX_SPAWN_DUP2, launch.output, launch.output) for launch in forked),
-            ]
-            # In a group of its own: Ctrl-C is for the supervisor, which stops the nodes in order.
+        reading, writing = os.pipe()
+        threading.Thread(target=_hand_over, args=(writing, config.encode()), daemon=True).start()
+        files = [
+            (os.POSIX_SPAWN_DUP2, reading, 0),
+            *((os.POSIX_SPAWN_DUP2, last.output, standard) for standard in (1, 2)),
+            *((os.POSIX_SPAWN_DUP2, launch.output, launch.output) for launch in forked),
+        ]
+        # In a group of its own: Ctrl-C is for the supervisor, which stops the nodes in order.
+        try:
             pid = os.posix_spawn(
                 command[0], command, _environment(), file_actions=files, setpgroup=0
             )
+        finally:
+            os.close(reading)
         os.write(last.output, b"%d\n" % pid)
 
 
