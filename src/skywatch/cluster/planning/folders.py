@@ -30,9 +30,7 @@ def local_folder(folder: Path, receivers: int) -> Config:
     """The folder of `up`, laid out if it is new."""
     if not (folder / CONFIG_FILE).exists():
         if (folder / WAITING).exists():
-            raise InputError(
-                f"a restore into {folder} did not finish: delete it and restore again"
-            )
+            raise InputError(f"a restore into {folder} did not finish: delete it and restore again")
         whole_folder(folder, plan(local_machines(), receivers))
     config = load_config(folder)
     if config.machine:
