@@ -1,17 +1,11 @@
-# An ingest node that was paused drops the frames of newly enrolled receivers
+# An ingest node that was paused dropped the frames of newly enrolled receivers
 
-Open. An independent test of the feeders found it.
+Found by an independent test of the feeders. Receivers were enrolled while a node was paused, and fed it. It lost all 174 receptions of those behind a hub,
+and all 252 of those that fed directly.
 
-**Promise.** Enrolment needs no restart, and on one connection only an ingest node's crash loses anything.
+It split the hub's frames and greeted the waiting connections before it had read the registry's new entries. The first sweep now
+[waits for the registry](bug-revoked-receiver-recorded-after-pause.md). So does the refusal of a Beast connection's UUID, pause or not, for up to 2 s. The same run then recorded all 545.
 
-**Trigger.** Pause an ingest node, and run `hubs add` and `receivers add` with four new receivers each. They send to that node for 6 s, from
-2 s after the commands have returned. Then resume it.
+**Cost.** An unknown UUID causes two reads from storage. Those that come together share them.
 
-**Got.** In both runs it lost all 174 receptions of those behind the hub, and all 252 of those that fed directly. It recorded all 119 of the hub's earlier receivers.
-
-**Likely cause,** from reading the code. It greets the waiting connections and splits the hub's frames before it has read the registry's new entries.
-That is also why it [takes frames from revoked receivers](bug-revoked-receiver-recorded-after-pause.md).
-
-**Control.** With no pause, all 545 are recorded.
-
-`tests/finds/field/enrolled-receiver-lost-after-pause.py` shows it.
+Test: `test_a_node_asks_the_registry_before_it_refuses_a_uuid` in tests/live/ingest/test_node.py.

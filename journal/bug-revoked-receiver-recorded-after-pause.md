@@ -1,17 +1,13 @@
-# An ingest node that was paused takes frames from revoked receivers
+# An ingest node that was paused took frames from revoked receivers
 
-Open. An independent test of the feeders found it.
+Found by an independent test of the feeders. With a node paused across `receivers revoke`, all 662 receptions that were sent afterwards were recorded.
 
-**Promise.** A revoked receiver is disconnected, and the change is on a majority when the command returns.
+The first sweep after a pause ran before the registry's new entry had been read. And closing a revoked connection read it to its end, as any other close does.
+A node that has not swept for 2.5 s now first [proves its registry current](registry-proof.md), and drops what a revoked connection has left unread.
 
-**Trigger.** Pause an ingest node, run `receivers revoke`, and let the receivers send from 2 s after it has returned. Then resume the node.
+It waits 2 s for that at most. Waiting for ever would stop intake whenever there is no majority, and lose honest feeders' frames. So a node that cannot
+reach a majority goes by the registry that it has. So does one sweep, if the pause begins inside it.
 
-**Got.** All of it was recorded: 95 of 95 receptions after 4 s of sending, and 525 of 525 after 20 s. In the script, 662 were
-recorded and an operator was sent 179 verdicts on them, none `clean`. Hubs and `skywatch feed` were not tried.
+**Cost.** Two reads from storage after a pause. A socket does not say when each byte came, so what a receiver sent to a paused node before its revocation is dropped too.
 
-**Likely cause,** from reading the code. The first sweep after the pause runs before the registry's new entry has
-been read, so before `_close_revoked`. Gateways got a [proof](registry-proof.md) for this, and ingest nodes have none.
-
-**Control.** With no pause, nothing is recorded.
-
-`tests/finds/field/revoked-receiver-recorded-after-pause.py` shows it.
+Test: `test_a_paused_node_takes_nothing_from_a_receiver_that_was_revoked_meanwhile` in tests/live/ingest/test_node.py.

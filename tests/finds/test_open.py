@@ -16,9 +16,7 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
-enrolled-receiver-lost-after-pause
 merged-events-miscount
-revoked-receiver-recorded-after-pause
 shaded-antennas-convict
 spoofs-missed
 two-feeders-hide-spoof

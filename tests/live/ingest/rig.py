@@ -28,10 +28,21 @@ async def until(condition, timeout_s=60):
             await asyncio.sleep(0.02)
 
 
+class LaggingRegistry(Registry):
+    def __init__(self):
+        super().__init__()
+        self.unread = []  # changes that it learns of only by asking
+
+    async def confirm(self):
+        await asyncio.sleep(0.05)
+        while self.unread:
+            self.apply(self.unread.pop(0))
+
+
 class Rig:
     def __init__(self, nodes=1, folder=None, machines="abc", **options):
         ingest.warm()
-        self.world, self.registry = World(0), Registry()
+        self.world, self.registry = World(0), LaggingRegistry()
         rows = {i: Receiver(f"r{i}", 60, 25, 0, uuid_digest(uuid_of(f"r{i}"))) for i in range(8)}
         self.registry.apply(Change(receivers=rows))
         ports = iter(free_ports(2 * nodes))

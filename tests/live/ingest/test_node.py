@@ -13,7 +13,7 @@ import structlog.testing
 from msgspec.structs import replace
 
 from skywatch.cluster import edits
-from skywatch.cluster.registry import Change, Receiver
+from skywatch.cluster.registry import Change, Receiver, uuid_digest
 from skywatch.core.intake.records import BACKLOG, YOUNG
 from skywatch.formats.receptions import decode_batch
 from skywatch.live.ingest import door, peers, ports, recorder, sweep
@@ -149,6 +149,29 @@ async def test_revoking_a_uuid_closes_its_connection_and_no_other(digest):
         assert (await ask_about(rig.world.store().bus, 1)).node == "ingest-0"
         other.write(messages([5]))
         await until(lambda: rig.serials(1) == [5])
+
+
+async def test_a_paused_node_takes_nothing_from_a_receiver_that_was_revoked_meanwhile():
+    async with Rig() as rig:
+        links = [(await rig.connect(name))[1] for name in ("r0", "r1")]
+        await until(lambda: rig.nodes[0].facts.get("feeders") == 2)
+        rig.registry.unread.append(edits.revoke_receivers(rig.registry, ["r0"]))
+        for link in links:
+            link.write(messages([1]))
+        time.sleep(3)
+        await until(lambda: rig.serials(1) == [1])
+        links[1].close()
+    assert rig.serials(0) == []
+
+
+async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
+    async with Rig() as rig:
+        newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
+        rig.registry.unread.append(Change(receivers={8: newcomer}))
+        _, writer = await rig.connect("r8")
+        writer.write(messages([1]))
+        await until(lambda: rig.serials(8) == [1], timeout_s=30)
+        writer.close()
 
 
 async def test_correcting_a_site_keeps_its_connection_and_loses_nothing():

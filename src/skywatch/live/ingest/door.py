@@ -134,7 +134,7 @@ class Door:
                     data += await _more(link, data)
                 if self._proxy_protocol and header:
                     peer, data = header[0] or peer, header[1]
-                while not (connection := self._greeter(link, data)):
+                while not (connection := await self._greeter(link, data)):
                     data += await _more(link, data)
         except (RefusedError, OSError) as error:
             link.close()

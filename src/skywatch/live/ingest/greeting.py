@@ -3,7 +3,7 @@
 import contextlib
 import ipaddress
 import socket
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Final, TypeAlias
 
 from skywatch.cluster.registry import Registry
@@ -16,7 +16,7 @@ UNKNOWN_UUID: Final = "unknown or revoked UUID"
 
 _PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
 
-Greeter: TypeAlias = Callable[[socket.socket, bytes], Connection | None]
+Greeter: TypeAlias = Callable[[socket.socket, bytes], Awaitable[Connection | None]]
 """Given what a socket has sent so far. None if more is needed."""
 
 
@@ -24,17 +24,22 @@ class RefusedError(Exception):
     """The message is a metric's label, so it is one of a few fixed phrases."""
 
 
-def greet_beast(registry: Registry, link: socket.socket, data: bytes) -> Connection | None:
+async def greet_beast(
+    registry: Registry, catch_up: Callable[[], Awaitable[None]], link: socket.socket, data: bytes
+) -> Connection | None:
+    """A refusal loses what the feeder has sent, so the registry is first brought up to date."""
     if not (named := find_uuid(data)):
         return None
     uuid, rest = named
+    if not registry.hub_of(uuid) and registry.row_of(uuid) is None:
+        await catch_up()
     sender = registry.hub_of(uuid) or registry.row_of(uuid)
     if sender is None:
         raise RefusedError(UNKNOWN_UUID)
     return Connection(link, sender, unread=rest, uuid=uuid)
 
 
-def greet_relay(
+async def greet_relay(
     registry: Registry, name: str, link: socket.socket, data: bytes
 ) -> Connection | None:
     try:

@@ -5,6 +5,7 @@ side of every connection, so that feeders try that one. It records whatever it h
 """
 
 import asyncio
+import contextlib
 import math
 from typing import Final
 
@@ -14,9 +15,11 @@ from prometheus_client import Gauge
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Role
 from skywatch.cluster.health import DRAINED
+from skywatch.cluster.lease import Lease
 from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
+from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, RECEPTION, Batch, empty_batch
 from skywatch.formats.receptions import (
     Header,
@@ -61,6 +64,7 @@ LAST_HOLD_TICKS: Final = 150
 
 _LONGEST_LEAVING_TICKS = 600
 _KNOCK_EVERY_S = 1.0
+_REGISTRY_WAIT_S = 2.0
 _REPORT_TICKS = 5
 _STEADY_TICKS = 25
 _TIMER_S = 0.004  # more than a timer is usually off by
@@ -97,7 +101,8 @@ class _Ingest:
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
         outlet = Outlet(self._commit, self._slices.publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
-        self._ports = Ports(node, self._feeders)
+        self._lease = Lease(node, lambda: -math.inf)
+        self._ports = Ports(node, self._feeders, self._learn_who_may_feed)
         self._farewells = Farewells(self._feeders)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._unacknowledged: set[Connection] = set()
@@ -154,13 +159,16 @@ class _Ingest:
         time, so the entry can say at once that it has everything up to it.
         """
         now, bus, sweep_s = self._node.now, self._node.store.bus, 0.0
+        swept_at = uptime()
         while True:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
-            began = now()
             self._cut_off &= not bus.connected
             awaited = self._resends.are_awaited(uptime(), connected=bus.connected)
             self._farewells.owe(self._resends.silenced)
+            if uptime() - swept_at > LIVE_S:
+                await self._learn_who_may_feed()
+            began, swept_at = now(), uptime()
             sweep = self._feeders.sweep() if self._stopping or not self._recorder.is_full else None
             ended = now()
             through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
@@ -176,6 +184,12 @@ class _Ingest:
                 await self._report(reports)
             self._ticked.set()
             await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
+
+    async def _learn_who_may_feed(self) -> None:
+        """It does not wait for long, since feeders must be read with no majority too."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_REGISTRY_WAIT_S):
+                await self._lease.renew()
 
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)
@@ -337,6 +351,7 @@ class _Ingest:
         for each in (each for each in self._feeders if each.sender in senders):
             if each.is_hub or (row := registry.row_of(each.uuid)) is None:
                 self._feeders.close([each])
+                each.unread = b""  # it may have come after the revocation
             else:
                 self._cutter.feeds.close(each, each.feeds)
                 self._feeders.reassign(each, row)

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import socket
+from collections.abc import Awaitable, Callable
 
 from skywatch.cluster.config import Port
 from skywatch.cluster.node import Node
@@ -14,12 +15,14 @@ from skywatch.live.ingest.sweep import Feeders
 
 
 class Ports:
-    def __init__(self, node: Node, feeders: Feeders) -> None:
+    def __init__(
+        self, node: Node, feeders: Feeders, catch_up: Callable[[], Awaitable[None]]
+    ) -> None:
         self.are_open = False
         self._node, self._feeders = node, feeders
         self._serving: list[asyncio.Task[None]] = []
         name, tls = f"{node.layout.cluster_id}/{node.name}", node.config.public_tls
-        beast = functools.partial(greet_beast, node.registry)
+        beast = functools.partial(greet_beast, node.registry, catch_up)
         relay = functools.partial(greet_relay, node.registry, name)
         self._doors: dict[Port, Door] = {
             "feed": Door(beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol),
