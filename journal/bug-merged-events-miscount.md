@@ -1,17 +1,14 @@
-# After two area events merge, the counts of both are wrong
+# After two area events merged, the counts of both were wrong
 
-Open. An independent test of the API and the console found it.
+Found by an independent test of the API and the console. Events of five and three aircraft merged, after one of the three had been cleared. The one that went on
+listed 8 incidents and counted 7. The merged one counted 3 incidents of 8 aircraft.
 
-**Promise.** `incident_count` and `aircraft_count` are an event's, in all regions.
+Only open incidents move by an alert, and only those were counted, while the history gives the heir all of them. And a merged event's aircraft were counted from its
+heir's members. The heir now gains the closed ones with the notice that ends the merged event, as the history does.
 
-**Trigger.** Five aircraft are sent to one place and three to another. One of the three is cleared, and then the other two are sent to the first place.
+We first moved the whole count with the first alert. The dispatcher's state then no longer followed from its log, in five random histories: a step's
+alerts may be taken before its notices, so an incident that left an ended event looked like a merge.
 
-**Got.** The event that goes on lists 8 incidents, and counts 7. The merged one counts 3 incidents of 8 aircraft. In a
-longer run, the console said "114 listed here, of 113 in all regions" of one event, and "3 listed here, of 89 in all regions" of another.
+An event that was saved by an earlier release does not know how many of its incidents had closed by then.
 
-**Cause.** `AreaEvents.enrol` counts only the open incidents that move, while the history gives the heir all of the merged event's.
-And `describe` takes a merged event's `aircraft_count` from its heir's members too, but not its `incident_count`.
-
-**Control.** With no merge, each event's list and counts agree.
-
-`tests/finds/field/merged-events-miscount.py` shows it.
+Test: `test_a_merged_event_keeps_its_counts_and_its_heir_gains_them_all` in tests/live/delivery/test_area_events.py.

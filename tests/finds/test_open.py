@@ -16,7 +16,6 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
-merged-events-miscount
 shaded-antennas-convict
 spoofs-missed
 two-feeders-hide-spoof

@@ -116,6 +116,22 @@ def test_an_aircraft_that_is_struck_twice_is_counted_once():
     assert (event.aircraft_count, event.incident_count) == (5, 6)
 
 
+def test_a_merged_event_keeps_its_counts_and_its_heir_gains_them_all():
+    run, elsewhere = Run(), lambda _: (56.0, 3.0)
+    run.at(0, *ring(5, "opened"))
+    run.at(20, *ring(3, "opened", first=10, at=elsewhere))
+    run.at(26)
+    run.at(30, ring(3, "closed", first=10, at=elsewhere)[0])
+    run.at(50, *ring(3, "updated", first=10)[1:])
+    areas = run.state.areas
+    heir, merged = (areas.describe(name, run.state.incidents(), BEGAN) for name in areas.events)
+    assert merged.merged_into == heir.area_event
+    assert [(each.incident_count, each.aircraft_count) for each in (heir, merged)] == [
+        (8, 8),
+        (3, 3),
+    ]
+
+
 def test_of_two_announced_events_that_meet_the_smaller_ends_as_merged():
     run = Run()
     run.at(0, *ring(3, "opened", (50, 1)), *ring(5, "opened", (50, 11), first=10))

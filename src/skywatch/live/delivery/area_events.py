@@ -33,6 +33,7 @@ class Event(msgspec.Struct):
     told: list[str] | None = None  # who were sent a notice; None before the first
     merged_into: str | None = None
     ended: AreaEvent | None = None
+    closed_count: int = 0  # of its incidents
 
 
 class AreaEvents(msgspec.Struct):
@@ -84,11 +85,12 @@ class AreaEvents(msgspec.Struct):
         members = [each for each in stories if each.latest.area_event in (name, heir)]
         # In a backlog every member can close and be forgotten first, leaving only the founder.
         summary = summarise(name, members or [Story(event.founder, event.founder)], now)
+        seen = None if event.merged_into else summary.aircraft_count
         return replace(
             summary,
             spoofed_from=event.spoofed_from,
             incident_count=event.incident_count,
-            aircraft_count=max(len(event.aircraft), summary.aircraft_count or 0),
+            aircraft_count=max(len(event.aircraft), seen or 0) or None,
             merged_into=heir if event.merged_into else None,
         )
 
@@ -111,6 +113,7 @@ class AreaEvents(msgspec.Struct):
             event.open[alert.incident] = alert.last_suspect
             if alert.state == "closed":
                 del event.open[alert.incident]
+                event.closed_count += 1
 
     def reach(self, name: str | None, operators: Iterable[str]) -> None:
         """These operators have been sent an alert of that event."""
@@ -124,6 +127,10 @@ class AreaEvents(msgspec.Struct):
         if summary.state == "opened":
             event.told = [*(event.told or []), *notice.seqs]
             return
+        if heir := self.going_on(summary.merged_into):  # the open ones have moved by their alerts
+            heir.incident_count += event.closed_count
+            heir.closed_count += event.closed_count
+            heir.aircraft |= event.aircraft
         # An ended event keeps only its summary, so members added since then can be dropped.
         self.events[summary.area_event] = Event(event.founder, summary.spoofed_from, ended=summary)
         self.events = {
