@@ -157,6 +157,23 @@ def test_a_crowd_that_comes_to_both_nodes_at_once_is_not_sent_from_both():
     assert network.run(10) == [300, 300]
 
 
+def test_two_connections_stay_together_long_enough_to_be_compared_each_time():
+    network = Network([(7, 0)], stubborn=True)
+    for _ in range(3):
+        network.places[:] = [[7, 0]]
+        network.run(15)
+        network.places.append([7, 0])
+        network.run(10)
+        assert network.moves[-10:] == [[]] * 9 + [[7]]
+
+
+def test_two_connections_that_a_crash_has_brought_together_part_sooner():
+    network = Network([(7, 0), (7, 1)])
+    network.run(10)
+    network.places[0][1] = 1
+    assert network.run(4, silent=(0,)) == [0, 1, 1]
+
+
 def test_two_connections_that_stay_on_one_node_are_asked_again():
     network = Network([(7, 0), (7, 0)], stubborn=True)
     network.run(30)

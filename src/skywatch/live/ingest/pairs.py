@@ -16,10 +16,13 @@ LONGEST_PARTING_REPORTS: Final = 75
 get back to two nodes, and `status` must pass within 120 s of a repair."""
 
 _TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
+_ASKING_REPORTS = 10  # together before each request to part, so as to compare their stations
+_FIRST_ASKING_REPORTS = 4  # if they have just been apart. By then a dead node is known to be gone.
 
 _PAIR = np.dtype(
     [
         ("twice", "i8"),  # reports running with two connections; never reset from _TWICE_REPORTS on
+        ("wait", "i8"),  # reports with two connections here, until they are asked to part
         ("apart", "i8"),  # reports that showed it on two machines
         ("sending", "i8"),  # reports since the change of nodes in which it was
     ]
@@ -43,6 +46,9 @@ class Pairs:
         pairs = self._pairs = np.append(self._pairs, np.zeros(size - len(self._pairs), _PAIR))
         goes_on = (here + elsewhere > 1) | (pairs["twice"] >= _TWICE_REPORTS)
         pairs["twice"] = (pairs["twice"] + 1) * goes_on
+        pairs["wait"][pairs["twice"] < 2] = _ASKING_REPORTS
+        pairs["wait"][(here == 1) & (elsewhere > 0)] = _FIRST_ASKING_REPORTS
+        pairs["wait"] -= here > 1
         pairs["apart"] += (here > 0) + elsewhere > 1
         pairs["sending"] *= since_change > 0
         pairs["sending"][sending] += 1
@@ -57,5 +63,8 @@ class Pairs:
     def are_single(self, receivers: Array) -> Array:
         return np.asarray(self._pairs["twice"][receivers] == 0)
 
-    def are_twice(self, receivers: Array) -> Array:
-        return np.asarray(self._pairs["twice"][receivers] >= _TWICE_REPORTS)
+    def ask(self, receivers: Array) -> Array:
+        """Those of them that are now to be asked to part."""
+        due = np.asarray(receivers[self._pairs["wait"][receivers] <= 0])
+        self._pairs["wait"][due] = _ASKING_REPORTS
+        return due

@@ -28,7 +28,6 @@ SETTLED_REPORTS: Final = 4
 _FORMAT = "ingest-report/2"
 _GONE_REPORTS = 3
 _CROWDED_REPORTS = 3  # by then the other nodes have said what became of them at the same time
-_PARTING_REPORTS = 10  # between requests to a receiver whose connections stay on one machine
 _FEWEST_MOVES = 20  # at a time; of a large excess, a third
 
 _C = TypeVar("_C")
@@ -67,7 +66,6 @@ class Peers:
         self._feeders: dict[int, int] = {}  # of the others that take feeders
         self._asked: set[int] = set()
         self._refuges: set[int] = set()  # the nodes on other machines that are well
-        self._parted: dict[int, int] = {}  # when each receiver was lately asked to go to one
         self.pairs = Pairs()
         self._even = 0  # the last report at which this node had no more than its share
 
@@ -85,13 +83,8 @@ class Peers:
             self._changed = self._count
             self._asked.clear()
         self._feeders = feeders
-        refuges = {r.ingest for r in self._reports(here=False) if r.is_well or r.ingest in feeders}
-        self._parted = {
-            row: count
-            for row, count in self._parted.items()
-            if self._count - count < _PARTING_REPORTS and refuges <= self._refuges
-        }
-        self._refuges = refuges
+        others = self._reports(here=False)
+        self._refuges = {each.ingest for each in others if each.is_well or each.ingest in feeders}
 
     @property
     def most_keep_up(self) -> bool:
@@ -161,11 +154,9 @@ class Peers:
         newest = dict(connections)
         rows = np.array([*newest], np.int64)
         beside = self.elsewhere(rows, here=True, since=self._count) > self._ingest
-        spare = {row: newest[row] for row in rows[beside & self.pairs.are_twice(rows)].tolist()}
+        spare = {row: newest[row] for row in rows[beside].tolist()}
         spare |= {row: each for row, each in connections if newest[row] is not each}
-        chosen = {row: each for row, each in spare.items() if row not in self._parted}
-        self._parted |= dict.fromkeys(chosen, self._count)
-        return chosen
+        return {row: spare[row] for row in self.pairs.ask(np.array([*spare], np.int64)).tolist()}
 
     def _reports(self, *, here: bool, since: int = 0) -> list[Report]:
         """Of the other nodes of this machine, or of other machines."""
