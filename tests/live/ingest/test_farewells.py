@@ -42,7 +42,7 @@ def after_a_cut():
         farewells = Farewells(feeders)
         with cut(feeder):
             time.sleep(0.6)
-            farewells.owe({connection: 0.0})
+            farewells.owe_all(0.0)
             farewells.send(0.2, refusing=True)
             assert not connection.sent_away
         yield feeder, connection, farewells

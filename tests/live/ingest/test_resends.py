@@ -71,8 +71,7 @@ def test_after_a_pause_it_waits_less_than_a_repair_may_take():
     node.now += 60
     for feeder in node.feeders:
         feeder.answered = node.now - 2  # the kernel ran on
-    assert node.run(0.2) and not node._resends.silenced
-    assert 0.2 + node.run(300) == pytest.approx(15, abs=0.5)
+    assert node.run(300) == pytest.approx(15, abs=0.5)
 
 
 def test_a_receiver_that_fell_quiet_while_most_got_through_is_not_waited_for():
@@ -94,4 +93,3 @@ def test_after_a_whole_machine_was_paused_it_waits_for_the_first_resend(answered
     for feeder in node.feeders if answered_on_waking else ():
         feeder.answered = node.now + 0.15
     assert node.run(45) == 45
-    assert [*node._resends.silenced] == node.feeders

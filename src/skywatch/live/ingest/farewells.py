@@ -5,15 +5,14 @@ cut the feeder would go on filling its buffer for about as long again. Told at o
 and its kernel still delivers what it holds.
 """
 
-from collections.abc import Mapping
 from typing import Final
 
 from skywatch.live.ingest.connections import PROBE_S, Connection
 from skywatch.live.ingest.sweep import Feeders
 
-LONGEST_CUT_S: Final = 45.0
-"""After a longer one the feeder's next resend may be over 100 s from its first. Linux drops what a
-closed connection still holds by then, so such a feeder is left alone until it has delivered."""
+LONGEST_CUT_S: Final = 23.0
+"""Linux drops what a closed connection still holds 100 s after its first resend. After a longer cut
+that may leave only one more try, so the feeder is left alone until it has delivered."""
 
 _JUST_HEARD_S = 0.5
 _EAGER_PROBE_S = 1
@@ -24,13 +23,12 @@ class Farewells:
         self._feeders = feeders
         self._owed: dict[Connection, float] = {}  # and since when
 
-    def owe(self, connections: Mapping[Connection, float]) -> None:
-        """Each comes with the time from which it may have been out of reach."""
-        for each, since in connections.items():
+    def owe_all(self, now: float) -> None:
+        for each in self._feeders:
             if each.relay:
                 self._feeders.send_away([each])
-            elif not (each.sent_away or each in self._owed):
-                self._owed[each] = since
+            elif not each.sent_away:
+                self._owed.setdefault(each, now)
                 each.probe_every(_EAGER_PROBE_S)
 
     def send(self, now: float, *, refusing: bool) -> None:

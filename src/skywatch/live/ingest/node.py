@@ -165,7 +165,6 @@ class _Ingest:
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             self._cut_off &= not bus.connected
             awaited = self._resends.are_awaited(uptime(), connected=bus.connected)
-            self._farewells.owe(self._resends.silenced)
             if uptime() - swept_at > LIVE_S:
                 await self._learn_who_may_feed()
             began, swept_at = now(), uptime()
@@ -234,7 +233,7 @@ class _Ingest:
                 self._node.log.error("refusing feeders", reason=self._problem())
                 self._rested = self._ticks + RESTING_TICKS
                 self._ports.close()
-                self._farewells.owe(dict.fromkeys(self._feeders, uptime()))
+                self._farewells.owe_all(uptime())
         elif (
             self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
         ):

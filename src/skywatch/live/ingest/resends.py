@@ -6,7 +6,7 @@ that came, so only the silence of its connections shows that something is missin
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Final
 
 from skywatch.core.intake.lag import LIVE_S
@@ -34,11 +34,6 @@ class Resends:
         self._was_cut = False  # the path to those that are silent
         self._sending: dict[Connection, bool] = {}  # as an outage began that is still short
         self._silent: dict[Connection, float] = {}  # with the time after which nothing came
-
-    @property
-    def silenced(self) -> Mapping[Connection, float]:
-        """Those whose path was cut, and since when, until they have delivered."""
-        return self._silent if self._was_cut else {}
 
     def are_awaited(self, now: float, *, connected: bool) -> bool:
         """Call it each tick, before the sockets are read. `now` is a clock that never steps."""
