@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import asdict
 
+from skywatch.cluster.config import NodeSpec, Role
 from skywatch.cluster.registry import Change, Settings
 from skywatch.core.intake.frames import frame_bytes
 from skywatch.formats.alerts import AreaEvent, Notice
@@ -128,6 +129,23 @@ def test_a_period_has_the_ticks_that_were_issued_while_a_segment_was_planned(run
         assert found == [row for row in made if row["issued"] >= period.since]
 
     monkeypatch.setattr(Planner, "plan", plan_slowly)
+    run(story)
+
+
+@pytest.mark.xfail(reason="export-waits-for-added-machine", strict=True)
+def test_export_needs_no_new_log_for_an_ingest_node_that_has_never_run(run, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(10)
+        added, open_log = NodeSpec("ingest-9", Role.INGEST, 9, "a", {}), rig.store.log
+        rig.change_layout(nodes=[*rig.layout.nodes, added])
+
+        async def without_room(name):
+            assert name != "receptions-9"
+            return await open_log(name)
+
+        monkeypatch.setattr(rig.store, "log", without_room)
+        await export.extent_of(rig.store, rig.layout)
+
     run(story)
 
 

@@ -315,10 +315,12 @@ class _Ingest:
 
     async def _report(self, reports: Inbox) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
+        if not self._node.spec.ports:  # it is idle, and so would always vote that nodes keep up
+            return
         prompt, slow = self._is_prompt, self._node.store.bus.slow
         if slow:
             self._rested = self._ticks + RESTING_TICKS
-        is_well = bool(self._node.spec.ports) and self._ports.are_open and prompt and not slow
+        is_well = self._ports.are_open and prompt and not slow
         has_room = is_well and self._ticks >= self._rested
         health = Health(prompt, is_well, has_room, slow and not prompt)
         report = self._gossip.exchange(heard, self._node.now(), health)
