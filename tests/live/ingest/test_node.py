@@ -428,6 +428,15 @@ async def test_a_machine_that_was_slow_rests_before_it_asks_for_feeders(monkeypa
     assert wants.count(False) >= 5
 
 
+async def test_a_node_with_no_ports_has_no_say_in_whether_the_others_keep_up(monkeypatch):
+    monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
+    rig = Rig(nodes=2)
+    rig.specs[1].ports.clear()
+    async with rig, rig.world.store().bus.subscribe(peers.SUBJECT) as reports:
+        heard = [peers.decode_report((await anext(reports)).data) for _ in range(10)]
+    assert {report.ingest for report in heard} == {0}
+
+
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
     monkeypatch.setattr(peers, "MOST_FEEDERS", 4)
