@@ -1,4 +1,4 @@
-# Without clocks, a third of well-covered honest messages along a coast are not clean
+# Without clocks, a fifth to a half of well-covered honest messages along a coast are not clean
 
 Open. Rank 3, since they read `insufficient_coverage`. Found by an independent test of detection. It is a regression, and partly a price that was chosen.
 
@@ -8,8 +8,11 @@ Open. Rank 3, since they read `insufficient_coverage`. Found by an independent t
   square of 300 km went from 95 to 62%, and ten from 92 to 79%, in 150 s with many other aircraft spoofed.
 - **Cause**, from reading: `ruled_out_km` in `core/engine/fingerprint/rivals.py` now asks for a lead over every single far rival and the mirror image,
   both in the long sum and lately. That was done against [false cleans](bug-clockless-false-clean.md). The price stays, since the looser bars called false claims clean in just such networks, and the figures now show it.
+- **Won back:** 80% on seed 3, once [levels counted for more than young cells](bug-clockless-false-clean.md#fading-that-lasts-and-cells-that-one-aircraft-taught). Our own coasts, of 8 to 22 receivers along 1,200 km, stay at 46%.
+  On the strip nearly all of the loss is the mirror image. Without that rival 84% were clean and not 52%, but so were 43 false claims and not 2.
 - **Control:** the same number in a square of 400 km gives 98%.
 - **Script:** `tests/finds/verdicts/clockless-coast-seldom-clean.py`
 - **Tests that passed before, and are now expected to fail:** `test_among_liars_and_wrong_sites_honest_traffic_is_clean_from_40_s` in
-  tests/core/learning/radios/test_calibrator.py (77% clean, where it asks for 90%), and the ten cases marked `SELDOM_CLEAN` in
+  tests/core/learning/radios/test_calibrator.py (77% clean, where it asks for 90%), and the nine cases marked `SELDOM_CLEAN` in
   tests/core/engine/fingerprint/test_evidence.py. There a crowd that has learned no ranges no longer calls an honest flight clean.
+  `test_a_slight_lead_is_not_clean_however_little_the_network_can_spare` asks the opposite of that crowd, so both cannot pass.

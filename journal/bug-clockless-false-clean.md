@@ -1,6 +1,6 @@
 # Without clocks, a few messages 100 km out are clean
 
-Open, though now rare. Known from a second simulator.
+Open. Known from a second simulator. It is rare where fading passes, and about 1 in 200 messages just over 100 km out where it lasts.
 
 ## Earlier changes
 
@@ -57,9 +57,41 @@ of 8.1, on a rival that is not new. The strongest honest first tallies of four r
 
 Four `no-clocks-honest` worlds (seeds 3200 to 3203) then had two in 1,482 hours, both low and thinly heard. One was ours: the mirror image could convict, and among three or four
 hearers it is a strong rival. It now only withholds `clean`, and that seed has none. The other, at 136 s of seed 3202, remains with that change, and comes 12 s later without the weakest
-power instead. It is [not traced](bug-clockless-rare-false-incidents.md).
+power instead. It was [traced later](bug-clockless-rare-false-incidents.md).
 
 The two kinds of tally overlap, so no bar short of never saying clean removes the rest. A drag-off among 14 receivers still reached 101 and 103 km in two of nine worlds, where it had reached 137.
 
-Script: tests/finds/verdicts/clockless-false-clean.py, which now has those drag-offs. Its first scene had none of 90,556 clean on its old seeds, against 122. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
+## Fading that lasts, and cells that one aircraft taught
+
+Both simulators' fading passes in a minute or two. We added a loss to each link that never changes, of 2 or 4 dB, and 0.7% of the messages 106 km out
+were clean again. Most came after two minutes. With no cell learned at all, 1 aircraft was clean where 22 had been, so an aircraft teaches the cells that then clear it.
+Nearly all were in networks whose learned margin was at its least.
+
+We split each tally's lead into levels, counts of hearers and silence, and replayed weights on about 220 worlds. Silence misled most, and levels least. So the lead over every rival now counts
+hearing and silence in full only where the network has margin to spare, and at about a half and a quarter where it has none. The bar fell to match. A bearing's level is also learned three times more slowly.
+The learned margin gives up 1.5% of flying and not 2.5%, since a warm start had lost a point.
+
+| tried | result |
+| --- | --- |
+| A probation of 120 s, or a margin of 3 to teach | About the same clean share for as many false ones. |
+| More weight for levels where their scatter is small | 2 points better, but only since the quiet worlds were those whose fading passes. Not taken. |
+| For drag-offs: the last tally alone, a falling lead, or a stricter 50 km ring | At most 2 of 7 aircraft, at a cost in clean share. |
+| A resolution that grows with the claim's motion | Not built. Above 100 km there is no `clean`, so it would be one more bar, and it helps no claim that is out from the start. |
+
+On seeds that were not tuned to, from no model:
+
+| worlds | messages clean 100 km out: before; after | aircraft | of | honest clean: before; after |
+| --- | --- | --- | --- | --- |
+| ours, 50 receivers | 0; 0 | | 130,000 | 92.8; 93.2% |
+| ours, a coast | 0; 0 | | 184,000 | 46.6; 46.1% |
+| 6 to 11 receivers | 0; 0 | | 72,000 | 41.8; 50.8% |
+| drag-offs among 14 | 0; 0 | | 91,000 | 74.1; 80.3% |
+| a strip, with mirror images | 0; 0 | | 143,000 | 60.0; 73.7% |
+| the same, with 2 dB that lasts | 1,330; 1,263 | 6; 5 | 118,000 | 61.5; 68.7% |
+| the same, with 4 dB | 593; 214 | 3; 1 | 71,000 | 25.3; 25.6% |
+| high sites, with 4 dB | 1,162; 493 | 7; 5 | 209,000 | 40.7; 35.5% |
+
+Most of those left on a strip claim their own mirror image, up to 285 km away. A lasting loss can make a false claim fit better than the truth, and no bar on such evidence is certain.
+
+Script: tests/finds/verdicts/clockless-false-clean.py. Its first two scenes now have none of 146,457 clean, and the third has the lasting loss. Two tests fail without the mirror image. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
 tests/core/learning/cells/test_company.py.

@@ -12,7 +12,14 @@ Asking for the same hearers of every track left 12, but missed jumps during whic
 to return also left 12. With it, 88% of jumps were alerted in 5 s without clocks, against 91%, so we dropped it. Where the same few receivers hear both aircraft,
 the receptions are those of a real jump until the first is heard again.
 
-Tests: tests/core/engine/test_broken_tracks.py, where that last case is expected to fail.
+## Twins that were outvoted
+
+In 72 more worlds, 4 of 7,200 addresses had an incident, and in all four the first aircraft had not fallen silent. Its messages were being outvoted, as the crowd went over to its twin.
+Two feeders that hide a jump look the same afterwards, but not before: a twin's place is claimed while the old track still is. Such a place, with two witnesses in the last 5 s, is now no leap. That left 2.
+Feeders would have to know a spoof's place in advance to abuse it, and clocks and the fingerprint would still convict.
+
+Tests: tests/core/engine/test_broken_tracks.py, where the twin that misses some beats is expected to fail.
 
 A twin at another height that takes over on the very beat now gets an incident too. That is a regression, from alerting jumps whose altitude also jumps.
-`test_a_jump_to_another_height_is_another_aircraft` in tests/core/engine/test_witnesses.py passed before, and is now expected to fail.
+`test_a_jump_to_another_height_is_another_aircraft` in tests/core/engine/test_witnesses.py passed before, and is now expected to fail. Without calibrated clocks its
+receptions differ only in the heights from those of `test_without_clocks_a_jump_is_alerted_though_its_altitude_jumps_too`, so one of the two must be answered wrongly. The spoof is far likelier.

@@ -6,7 +6,8 @@ We measured it again in the independent simulator, for aircraft with four hearer
 of 124 freezes were alerted in 30 s, as most traffic was spoofed and four receivers dropped out. Without clocks, 80 of
 85 aircraft that entered 200 km out were alerted in 30 s. Of 120 jumps that [also dropped their altitude](bug-jump-with-altitude-missed.md), 16 were never alerted.
 
-Nothing was tried here. Lower bars for the fingerprint were [tried before](fingerprint-thresholds.md), and convict
+A [shorter memory with a lower bar](bug-clockless-rare-false-incidents.md) took the 80 to 83. In replays, more weight for levels alerted three times as many
+spoofs just over 100 km out in 30 s in that simulator, but doubled the worst case against [an honest aircraft](bug-shaded-antennas-convict.md). Lower bars for the fingerprint were [tried before](fingerprint-thresholds.md), and convict
 honest aircraft.
 
 Script: tests/finds/verdicts/spoofs-missed.py.

@@ -1,7 +1,7 @@
 # Feeders that report false positions can hide a thinly heard jump
 
-Open in part. Found by an independent test of hostile feeders: two that reported every address 30 km north and 50 km south hid 1 of 38
-spoofs. All of this is without clocks. It had four causes, and the first two were mended before the others were traced.
+Fixed where the feeders are outnumbered or set aside. Found by an independent test of hostile feeders: two that reported every address 30 km north and 50 km south hid 1 of 38
+spoofs. All of this is without clocks. It had five causes.
 
 | cause | change |
 | --- | --- |
@@ -22,7 +22,15 @@ Jumps of 20 km with three hearers, alerted in 10 s, in 40 worlds of an independe
 | the true position | 1,146 of 1,151 | 1,150 |
 | 30 km north and 50 km south | 1,148 of 1,150 | 1,149 |
 
-The one that is left has three hearers on average, and often two. The liars' frames then pass the true ones, which get late verdicts. With two to three
-hearers, 192 of 208 and 201 of 209 were alerted, against 197 and 199: two receivers against two is no crowd.
+## The fifth cause
 
-Script: tests/finds/verdicts/two-feeders-hide-spoof.py. Tests of what was mended: tests/core/engine/test_outvoting.py.
+We had put the last one down to a thin crowd. But the liars had been set aside by then, and were no witnesses. Their messages still continued the old track, and passed for the crowd's,
+so the two honest witnesses were outvoted. A message with no witness now backs nothing, and is itself outvoted while the last claim with two witnesses was elsewhere.
+The script then had 86 of 86 alerted in 10 s, and 90 of 90 on other seeds.
+
+## The limit
+
+Two feeders that are not yet set aside, against two honest hearers, give the receptions of two feeders that invent a jump for an honest aircraft. No rule can answer both rightly,
+and no incident is opened. With two to three hearers, 192 of 208 and 201 of 209 were alerted before the fifth change, against 197 and 199 with no liars.
+
+Tests: tests/core/engine/test_outvoting.py.

@@ -18,7 +18,6 @@ clockless-false-clean
 closing-changes-largest-offset
 shaded-antennas-convict
 spoofs-missed
-two-feeders-hide-spoof
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600

@@ -470,3 +470,17 @@ def test_claims_106_km_out_are_not_clean_though_their_shadows_last():
     result = h.score(sky)
     h.require_working(result, honest, share=0.2)
     assert not h.clean([row for row in result.of(*victims) if row["sent"].error_km >= 100])
+
+
+def test_aircraft_that_claim_their_own_image_across_a_line_of_receivers_are_not_clean():
+    """They are 140 to 160 km out, which is between two rings of rivals."""
+    sky = h.Sky(1, 150)
+    for north_km in range(-300, 301, 30):
+        sky.add_receiver(0, north_km)
+    sky.remove_clocks()
+    sky.add_traffic(60, 200)
+    mirrored = []
+    for east_km, north_km in sky.random.uniform((70, -150), (80, 150), (8, 2)):
+        course, claim = (h.straight(side * east_km, north_km, 0, 220, 75) for side in (1, -1))
+        mirrored.append(sky.add_flight(course, claim=claim))
+    assert not h.clean(h.score(sky).of(*mirrored))
