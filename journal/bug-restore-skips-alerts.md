@@ -1,6 +1,6 @@
 # After a restore, resuming by `seq` skipped alerts
 
-Found by an independent test of the administrator's tools. A program had handled alerts 1 to 6, which followed the backup. The restored cluster
+Open for programs that share a token and send no header. Found by an independent test of the administrator's tools. A program had handled alerts 1 to 6, which followed the backup. The restored cluster
 used those numbers again, and the program never got its first six.
 
 A bare number beyond the backup's last cannot say which cluster it counts.
@@ -24,7 +24,11 @@ new alerts. Now each token must have read across for itself.
 request is the same bytes as a sound resume, so no server can tell them apart. Spelling the ids `07` after a restore would tell only clients that echo them from
 those that do not, and a bare `7` would be as unclear as before.
 
+Take one program that reads this cluster's 3 and 4, saves 3, dies and resumes after 3. Take two that share a token, of which the first reads the same and stops, and the second resumes
+after the old cluster's 3. The gateway gets the same requests in both cases. It must send 4 alone in the first, and 3 as well in the second. Their addresses do not help, since
+two programs may share a host, and one may move. We serve the first case, which the interface promises and which comes up at every reconnection.
+
 **The cost.** On a restored cluster `Client.alerts(after=N)` needs a cursor file beside it, for an N beyond the backup. A token's first
 stream there makes a write, and its first resume at each gateway another. A program that sends no header and changes its token must open one stream with no `Last-Event-ID` first.
 
-Tests: the two about a restore in `tests/live/gateway/test_resuming.py`.
+Tests: those about a restore in `tests/live/gateway/test_resuming.py`. The one with a shared token is expected to fail.

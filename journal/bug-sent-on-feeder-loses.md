@@ -28,11 +28,21 @@ many. The engine had taken an entry of 2 s in the order of its receivers, and no
 
 Closing is also needless when a site is corrected. The receiver gets a new row in the registry, and both its connections were reset. They now carry on under the new row.
 
-**What is left.** A node that is cut off, slow or overloaded while another is well still sends its feeders away, and so does one that stops. They lose what they hear
+**A farewell that is lost in the cut.** `tests.faults local --world small --seed 5 unplug-machine` lost 215 frames, all heard after the repair. The feeders' kernels resend at doubling intervals, and
+so did ours with the farewell. Their buffers filled in between. The farewell now waits until the feeder's kernel answers a probe, so it arrives within about a second of the repair. The feeder dials again, and its kernel still delivers
+the rest. The same run then lost none.
+
+A closed connection gives up 100 s after its first resend, though. We also sent feeders away after a whole machine's pause of up to 45 s, which saved 96 frames in one run. An independent test paused it again for 18 s, so
+that one resend was lost, and five of five readsb feeders lost all of the first 30 s. We undid that. After a cut it is done only if two more resends fit, which means up to 23 s. A second cut that takes both of those still costs the feeder its backlog. We kept that, since the loss
+that it cures took only one cut.
+
+**What is left.** After a longer cut or a pause, a feeder loses what overflows its buffer before its kernel resends. Only its own timer, or an ICMP message, which takes privileges to send, can bring that resend about.
+
+A node that is cut off, slow or overloaded while another is well still sends its feeders away, and so does one that stops. They lose what they hear
 until they have dialled another. There is no other in an upgrade's stop, or when two machines are silent. Beast cannot open a new connection before the old one ends, so the
 only way to lose nothing is to keep them. That would leave their frames on one sick disk, with no verdicts, for as long as the fault lasts, and break the promise above. Only a second
 connection or `skywatch feed` avoids both.
 
-Tests: `test_correcting_a_site_keeps_its_connection_and_loses_nothing`, `test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority` and `test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them` in tests/live/ingest/test_node.py.
+Tests: tests/live/ingest/test_farewells.py, and `test_correcting_a_site_keeps_its_connection_and_loses_nothing`, `test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority` and `test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them` in tests/live/ingest/test_node.py.
 In tests/live/ingest/test_peers.py, `test_plain_beast_is_never_sent_on_by_a_node_that_can_bear_it`, and for what is left
 `test_a_feeder_with_one_plain_connection_never_has_to_dial_again`, which is expected to fail.

@@ -14,6 +14,9 @@ It worked, and we [took it out again](bug-padding-holds-up-alerts.md). A gateway
 choked a thin line. A sign of life each second needs 4 kB/s at the least, so padding less often only moves that limit. The hang is the
 lesser fault: it shows at once, and the client reports it.
 
+So no answer suits both. The request that reaches a gateway is the same after one stock hop as after two. The second hop never sees the one header that would make it flush, and passes on nothing short of 4 KiB.
+The answer must be over 4 kB/s for two hops, and under that for a thin line behind one.
+
 **A slow link.** No fix is possible at the gateway. A stream is one ordered connection, so a link that carries nothing for over a second
 carries no status either. The client leaves a gateway that is silent for 1.5 s, and statuses
 [count the line's queue](bug-slow-link-says-live.md). The 79 resumed streams that waited up to 1.54 s under `: ok` were timed with their

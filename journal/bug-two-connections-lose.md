@@ -1,7 +1,7 @@
 # Two connections could lose receptions
 
 Open for a feeder that will not part its connections. Found by the project's own fault runs: 5 receptions at peak on c22825b, and 4,920 that were never sent while a
-restart took 25 s. Neither record was kept, neither was traced, and the peak was not run again. Four ways to lose them are gone.
+restart took 25 s. Neither record was kept, neither was traced, and the peak was not run again. Six ways to lose them are gone.
 
 **Moving one of the two.** To even the nodes out, one connection was moved while the other was sending. If that other's machine failed before the feeder had dialled again,
 both were down. [Three cures](two-connections.md#three-more-ways-to-move-the-wrong-one) had narrowed that window, and none could close it. Such connections are
@@ -25,8 +25,19 @@ if both fell quiet together. The cost is that `status` can take up to 75 s after
 **Both on one node.** The node asks them to part every 10 s, but cannot choose where a feeder dials. `status` waited for one or two requests. It now waits for seven if the two
 have been apart before.
 
-**What is left.** A feeder that comes back every time feeds one machine, and nothing on our side can change that. `status` passes with an alarm that counts them. Failing for as
+**A rest after a cut.** An independent check lost 483 receptions to a kill 21 s after a cut had healed. A node that had refused feeders asked for none for 30 s, and parting
+used the same signal, and then waited 4 s more. The rest protects a slow machine from a crowd, which is not worth leaving every receiver on one machine. Parting now needs only a node that
+keeps up and is not slow. With `tests/finds/record/load.py --machines --connections 2 --faults cut:m1:15:8,kill:m2:44:6`, on 30 receivers, 127 were lost before and none after. The
+connections parted 7 s after the repair.
+
+We first parted them at the first report. Two stations with one UUID then [took turns](bug-shared-uuid-takes-turns.md), so two connections now stay together for 4 or 10 s first. That is the cost:
+with three nodes, a crash leaves some receivers on one machine for 4 s, where it had been about 1.
+
+**Two nodes of one machine.** They counted as two places, so such connections were never parted, and `status` passed. We found that by reading. Reports now name their machine.
+
+**What is left.** `status` can pass while both connections are on one machine: for the first 10 s of a pair that comes there over 75 s after any change of nodes, and for a pair that will not part.
+A server can only close a connection. The feeder chooses where it dials, so one that comes back every time feeds one machine, which is outside the promise. `status` passes with an alarm that counts them. Failing for as
 long as it lasts was rejected, since one volunteer who gives the same address twice would then fail `status` for good.
 
-Tests: those about waiting in tests/live/ingest/test_peers.py, and about deaf feeders and a killed node in tests/live/ingest/test_node.py. For what is left,
+Tests: those about waiting in tests/live/ingest/test_peers.py, and about parting, deaf feeders and a killed node in tests/live/ingest/test_node.py. For what is left,
 `test_no_node_is_ready_while_a_receiver_has_both_its_connections_there` is expected to fail.

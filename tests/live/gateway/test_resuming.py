@@ -158,6 +158,13 @@ async def test_a_seq_that_may_be_from_before_a_restore_is_refused(rig, patient):
     assert await status_of(gateway, "alerts", 3, "other") == 400
 
 
+@pytest.mark.xfail(reason="restore-skips-alerts", strict=True)
+async def test_an_old_seq_is_refused_though_another_program_has_the_same_token(rig, patient):
+    gateway = await restored_after_two_of_four_alerts(rig)
+    assert await status_of(gateway, "alerts", 2) == 200  # one program, which then reads 3 and 4
+    assert await status_of(gateway, "alerts", 3) == 400  # the other had the old cluster's 3
+
+
 async def test_the_client_needs_a_cursor_file_to_vouch_for_such_a_seq(rig, tmp_path):
     client = Client([str((await restored_after_two_of_four_alerts(rig)).make_url(""))], "west")
 

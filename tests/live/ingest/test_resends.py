@@ -93,3 +93,10 @@ def test_after_a_whole_machine_was_paused_it_waits_for_the_first_resend(answered
     for feeder in node.feeders if answered_on_waking else ():
         feeder.answered = node.now + 0.15
     assert node.run(45) == 45
+
+
+@pytest.mark.xfail(reason="delay-not-shown", strict=True)
+def test_nothing_is_partial_from_20_s_after_a_repair():
+    node = Node()
+    node.run(40, cut=True)
+    assert node.run(27) <= 20  # the next resend is 67 s after the cut began
