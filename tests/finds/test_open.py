@@ -13,11 +13,15 @@ from pathlib import Path
 import pytest
 
 OPEN = """
+caught-up-feeds-silence-loop
+clock-step-doubles-repeats
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
+machines-outage-hides-spoof
 shaded-antennas-convict
 spoofs-missed
+stalled-laps-unjudged
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600
