@@ -19,7 +19,7 @@ One or two slow feeds gave none in any of these runs. The rule on history then [
 The run with no counters then had one false incident, which was not traced.
 
 **Second fix.** Feeds that are behind by the same time learn their delays from each other, and where the prompt ones barely hear an aircraft, nothing about that aircraft shows it.
-So learning is now told of each mark. A feed that earns one for two aircraft within a second has its age of copies in the model, as `behind_s`, for 20 s more each time and ten minutes at most.
+So learning is now told of each mark. A feed that earns one for two aircraft within a second has its age of copies in the model, as `behind_s`, for 20 s more each time and two minutes at most.
 Its old bytes are then not believed about any aircraft, unless they are 1.5 times that old. Messages with two verdicts, of 57,700 in four runs (two seeds, with counters and without):
 
 | | 3 at 20 s | 5 at 20 s | 3 at 6 s | 3 at 3 s |
@@ -29,6 +29,9 @@ Its old bytes are then not believed about any aircraft, unless they are 1.5 time
 
 No run had a message without a verdict, or an incident. Two designs were set aside untried. Dating its copies by that age would make every message that it heard late, once it had caught up.
 Reporting every dropped copy, and not only the marked ones, would let a loop keep its own hearers disbelieved.
+
+At first this lasted up to ten minutes whatever happened. An independent test found that feeds which had caught up then lost 140 messages of new loops that only they heard.
+It now ends within seconds of their copies coming together with a prompt feed's, and that run loses none.
 
 **Open.** If slow feeds share only one aircraft with prompt ones, and bring it only after those have lost it, their copies are exactly what a replay of its track would give. They are judged as one.
 

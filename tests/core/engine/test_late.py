@@ -283,8 +283,33 @@ def test_a_verdict_on_what_a_node_held_for_over_ten_seconds_is_followed_by_lost_
     assert lost == max(o.issued for o in outcomes if (o.verdicts["revision"] == 0).any())
 
 
-@pytest.mark.xfail(reason="short-spoof-in-backlog-missed", strict=True)
-def test_a_spoof_of_20_km_that_only_a_backlog_shows_opens_an_incident():
-    stage = hold(Stage().fly(0, 10), 10, 30, 40, ASIDE, by=range(8)).fly(30, 70)
+@pytest.mark.parametrize(
+    "claim",
+    [
+        ASIDE,
+        partial(cruise, north_km=5),
+        pytest.param(
+            partial(cruise, east_km=20),
+            marks=pytest.mark.xfail(reason="short-spoof-in-backlog-missed", strict=True),
+        ),
+    ],
+    ids=["20 km aside", "5 km aside", "20 km ahead"],
+)
+def test_a_short_spoof_that_only_a_backlog_shows_opens_an_incident(claim):
+    stage = hold(Stage().fly(0, 10), 10, 30, 40, claim, by=range(8)).fly(30, 70)
     stage.run()
     assert stage.incidents
+
+
+@pytest.mark.parametrize("lap_s", [60, 120, 240])
+def test_a_whole_turn_that_only_a_backlog_shows_opens_no_incident(lap_s):
+    def turning(t):
+        angle, radius_km = 2 * np.pi * (t - 10) / lap_s, 0.23 * lap_s / (2 * np.pi)
+        return cruise(10, radius_km * np.sin(angle), radius_km * (1 - np.cos(angle)))
+
+    def on(t):
+        return cruise(t - lap_s)
+
+    stage = Stage().fly(0, 10).fly(10 + lap_s, 50 + lap_s, on, on)
+    hold(stage, 10, 10 + lap_s, 30 + lap_s, turning, turning, range(8)).run()
+    assert not stage.incidents

@@ -10,7 +10,7 @@ import pytest
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import BACKLOG
 from skywatch.offline.pipeline import Pipeline
-from tests.core.engine.stage import HEAD, Stage, bodies, cruise, late, near
+from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, late, near
 from tests.core.engine.test_repeats import judged, without_counters
 
 
@@ -139,3 +139,9 @@ def test_a_loop_is_judged_though_its_hearers_are_behind_by_less_than_a_lap():
     stage = Stage().fly(0, 50, circling, circling, by=[0, 1], clocked=False)
     stage.model.radios["behind_s"] = 10
     assert bodies(without_counters(stage).run()) == stage.frames
+
+
+def test_a_third_lap_in_a_backlog_is_judged_if_its_one_receiver_heard_the_second():
+    stage = Stage().fly(0, 60, circling, circling, by=[0, 5]).fly(70, 75, circling, circling, [0])
+    stage._rows = [(*row[:-1], int(row[1] - T0) // 30) for row in stage._rows]
+    assert judged(held(stage, 60, 65, 80, [5]).run()) == Counter(stage.frames)

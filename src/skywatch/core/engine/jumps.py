@@ -41,7 +41,7 @@ _TOTAL_CHI2 = 24.0
 # Means over the messages, in nats. They share their hearers, so a sum would overstate.
 CONVINCING = 2.0
 FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
-_NOT_AGAINST = -2.0
+NOT_AGAINST = -2.0
 
 _PLAIN_LEAP_M = 1300.0
 _SEAMLESS_S = 1.3  # two messages, since a track begins with a pair
@@ -117,7 +117,7 @@ def test(
             missed = old.well_heard > _WELL_HEARD or _are_two(kept)  # or it may just be unheard
             soon = near.began - old.motion.time < _TESTED_S
             unbroken = (missed and soon) or standing.is_crawling(near)
-            if total_llr > (_NOT_AGAINST if unbroken else FAVOURED) * compared:
+            if total_llr > (NOT_AGAINST if unbroken else FAVOURED) * compared:
                 reason = Reason.JUMP.value
     return reason, True
 

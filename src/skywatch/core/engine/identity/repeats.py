@@ -30,6 +30,7 @@ SURPLUS: Final = -2
 
 _NEWEST: Final = 8
 _SIGMAS: Final = 5.0
+_UNSEEN_STEP_S: Final = 0.7  # intake notices a larger one
 _REACH: Final = int(SETTLE_S * MOMENTS_PER_S)
 
 
@@ -93,7 +94,7 @@ def assign(
         if heard <= known and _dates_an_undated(register, source, sent, doubt_s):
             return SURPLUS, NONE
         again = heard > 1 or reception.flags >= TURN
-        trust += again and (known >= MOST_TURNS or _has_kept_time(register, source, arrival))
+        trust += again and (reception.clock != 0 or known >= MOST_TURNS)
         latest = float(registers.get(register, registers.LATEST))
         step = returning.weigh(aircraft, sky, arrival, latest, tick, work)
         trust += step == returning.AGAIN
@@ -134,7 +135,10 @@ def _nearest(
             apart_s = timings.apart_s(message, sky.copies, reception, sent, tick)
             trust |= apart_s == math.inf
             doubts_s = doubt_s + _doubt_s(message.spread_s, message.stamp.clock)
-            if apart_s <= min(least_s, SAME_S + _SIGMAS * doubts_s):
+            # A clock that has stepped back makes its copy seem slow, and so sent that much earlier.
+            lag_s = sky.copies[message.copies].lag_s * (not message.corroborated)
+            lag_s = reception.lag_s if sent < message.claim.time else lag_s
+            if apart_s <= min(least_s, SAME_S + _SIGMAS * doubts_s + min(lag_s, _UNSEEN_STEP_S)):
                 best, least_s = index, apart_s
         index = message.older
     reach = min(int((SAME_S + 2 * _SIGMAS * doubt_s) * MOMENTS_PER_S + 0.5), _REACH)
@@ -150,13 +154,6 @@ def _nearest(
         return int(best) if fits else SURPLUS, int(message.moment), 0
     clashes = registers.nearest(brought, first, own_moment, 1) != NONE
     return SURPLUS, moment, -2 if clashes else trust
-
-
-@inner
-def _has_kept_time(register: Register, source: int, arrival: Arrival) -> bool:
-    """Whether its counter has lately dated a sending as others did. On a choked line none does."""
-    first = registers.view_around(registers.moment_of(arrival.sent))
-    return bool(arrival.reception.clock and registers.line(register, source, first))
 
 
 @inner

@@ -9,9 +9,23 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import runs
+from skywatch.core.engine.samples import Samples
+from skywatch.core.intake.records import BACKLOG, HEARSAY
 
 _FEWEST_AIRCRAFT: Final = 2  # one alone may be a replay, which only this receiver hears
-_HELD_ROUNDS, _MOST_ROUNDS = 20, 600
+_HELD_ROUNDS, _MOST_ROUNDS = 20, 120
+
+
+def note_caught_up(rounds_left: Array, samples: Samples, radios: Array) -> None:
+    """A feed has, if its copy has come together with that of one that is not behind."""
+    if rounds_left.any():
+        messages = samples.messages
+        copies = samples.copies[runs(messages["first"], messages["count"])]
+        message = np.repeat(np.arange(len(messages)), messages["count"])
+        live = copies["flags"] & (BACKLOG | HEARSAY) == 0
+        prompt = live & (radios["behind_s"][copies["receiver"]] == 0.0)
+        rounds_left[copies["receiver"][live & np.isin(message, message[prompt])]] //= 2
 
 
 def end_round(rounds_left: Array, stale: Array, radios: Array) -> None:

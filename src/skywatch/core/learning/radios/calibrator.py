@@ -47,6 +47,7 @@ class RadioCalibrator:
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
         delays.compare(self._delays, *training.settled)
+        behind.note_caught_up(self._behind, training.settled, self._radios)
         steps.note(self._steps, *training.prompt)
         identity.note(self._identity, *training.prompt, model.zones)
         self._tallies.append(training.tallies)
