@@ -18,6 +18,7 @@ clock-step-doubles-repeats
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
+flap-drops-feeders-backlog
 machines-outage-hides-spoof
 shaded-antennas-convict
 spoofs-missed
