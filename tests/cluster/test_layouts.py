@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from skywatch.cluster import config as configs
 from skywatch.cluster.config import Config, Machine, load_config
 from skywatch.cluster.planning.plan import plan, with_shards
+from skywatch.cluster.supervision.host import _watch
 from skywatch.cluster.supervision.layouts import ask_for_layout
 from skywatch.cluster.supervision.supervisor import Supervisor
 from tests.storage.log.fake import now, simulate
@@ -28,10 +29,13 @@ def test_a_full_disk_holds_up_no_new_layout_and_gets_it_once_there_is_room(tmp_p
         config = Config(folder=tmp_path, layout=old, machine="m0", password="p")
         supervisor = Supervisor(config, restart=True)
         peers = SimpleNamespace(ask_machine=ask_machine)
-        await ask_for_layout(SimpleNamespace(supervisor=supervisor, peers=peers))
+        disk = SimpleNamespace(sample=lambda _: None)
+        survey = SimpleNamespace(supervisor=supervisor, peers=peers, disk=disk)
+        await ask_for_layout(survey)
         assert supervisor.config.layout == new and now() < 30
-        await asyncio.sleep(30)
-        supervisor.save()
+        watching = asyncio.create_task(_watch(survey))
+        await asyncio.sleep(45)
+        watching.cancel()
         return supervisor.config.layout
 
     monkeypatch.setattr(configs, "write_private", write_once_there_is_room)
