@@ -14,3 +14,4 @@ That was with 14 receivers. A cluster with little processor time to spare will t
 The limit stays, because after an hour's outage old spoofs matter less than those under way.
 
 Test: `test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast` in tests/live/ingest/test_recorder.py.
+The cost has one too: `test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end` is expected to fail after an outage of 590 s. It passed before the fix.

@@ -203,6 +203,22 @@ async def test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast(t
     assert log.serials() == [[1, 2], [3, 4]]
 
 
+@pytest.mark.parametrize(
+    "outage_s",
+    [70, pytest.param(590, marks=pytest.mark.xfail(reason="outage-hides-spoof", strict=True))],
+)
+async def test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end(tmp_path, outage_s):
+    log = Log()
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        recorder.in_order = True
+        for second in range(1, outage_s + 1):
+            recorder.add(batch_of([second], time=second), second, False)
+        for tick in range(1, 101):
+            await log.tick(recorder, empty_batch(), outage_s + tick / 5)
+    assert recorder.is_empty and not recorder.is_held_back
+
+
 async def test_after_an_outage_of_over_ten_minutes_live_traffic_goes_first(tmp_path):
     log = Log()
     log.working.set()
