@@ -22,6 +22,7 @@ flap-drops-feeders-backlog
 idle-node-ends-order
 machines-outage-hides-spoof
 shaded-antennas-convict
+spoof-unseats-sound-sites
 spoofs-missed
 stalled-laps-unjudged
 """
