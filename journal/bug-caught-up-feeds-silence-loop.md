@@ -1,10 +1,11 @@
-# Feeds that were behind, and have caught up, get no verdicts for a looping claim
+# Feeds that had been behind, and caught up, got no verdicts for a looping claim
 
-Open. Found by an independent test of the fix for [slow feeds](bug-slow-feed-second-seq.md), on 6401dd8. That fix brought it in. It breaks the promises that every message gets a verdict, and that `lost` means unheard for 10 s.
+Found by an independent test of the fix for [slow feeds](bug-slow-feed-second-seq.md), which brought it in. Four of 14 feeds were 20 s behind for 40 s, and then caught up.
+Five new aircraft that only they heard were spoofed onto a circle. 267 messages got no verdict, and three aircraft were called `lost` while they were being heard.
 
-Four of 14 feeds, all with counters, are 20 s behind for 40 s, and then catch up at once. Five new aircraft that only they hear are then spoofed onto a circle of 10 s.
-267 messages got no verdict, and three aircraft were called `lost` while they were being heard. With `--control`, where no feed falls behind, none was short. Nor was any on 56a4659.
+**Cause.** `behind_s` lasted for up to ten minutes, and nothing ended it sooner. Meanwhile those feeds' old bytes were not believed.
 
-**Likely cause,** from reading the code. `behind_s` lasts for up to ten minutes after a feed has caught up. `returning._is_behind` then disbelieves its old bytes, before counters or calibrated clocks are asked, and they are dropped uncounted.
+**Fix**, in `learning/radios/behind.py`. Its time is halved whenever the feed's copy is sampled together with a prompt feed's, and is two minutes at most. The same run now loses no verdict.
+A feed that then shares no aircraft with a prompt one is still disbelieved for those two minutes.
 
-`tests/finds/record/caught-up-feeds-silence-loop.py` shows it.
+Test: `test_a_feed_is_no_longer_behind_once_its_copies_come_with_a_prompt_feed_s` in tests/core/learning/radios/test_behind.py.

@@ -1,10 +1,12 @@
-# When a counter steps back by under half a second, repeated positions get a second verdict
+# When a counter stepped back by under half a second, repeated positions got a second verdict
 
-Open. Found by an independent test of the fix for [small clock steps](bug-clock-step-second-seq.md), on 6401dd8. `score` shows it on 56a4659 too. It breaks the promise that a further copy never takes a second `seq`.
+Found by an independent test of the fix for [small clock steps](bug-clock-step-second-seq.md). Ten aircraft were frozen, and three counters each stepped back by 0.33 to 0.45 s. There were 131 verdicts too many.
 
-Ten aircraft are frozen, and no node fails. Three of 14 receivers' counters each step back once, by 0.33 to 0.45 s. There were 131 verdicts too many, and 63 messages had two `seq`s. With `--control`, which has no step, there were none.
-In `score`, aircraft with one fix a second were hit too, and one step gave doubles for 9 s.
+**Cause.** Intake takes the step for lag, so that feed's copies are dated early. Where the bytes have a register, such a copy was near no sending, and was believed because its source had brought earlier ones.
 
-**Likely cause,** from reading the code. Intake takes the step for lag, so that feed's copies are dated early for as long as it does. Where the bytes have a register, such a copy is near no sending, and `repeats.assign` believes it because its source has brought earlier ones.
+**Fix**, in `repeats._nearest`. An open message is also near if the earlier copy's lag, up to 0.7 s, explains the difference. The same run now has no verdict too many.
+In `score`, with random steps on every receiver, 45 fell to 1.
 
-`tests/finds/record/clock-step-doubles-repeats.py` shows it.
+**Cost.** More repeats that no one counter shows count as one message: 4,324 of 1.5 million simulated messages, against 4,055.
+
+Test: `test_a_clock_that_steps_back_gives_a_frozen_aircraft_no_verdict_too_many` in tests/core/engine/test_repeats.py.

@@ -1,11 +1,13 @@
 # When a counter stepped by a third of a second, messages took a second `seq`
 
-Found by an independent test of the core, with no node failing. Six receivers' counters each stepped once, by 0.32 to 0.35 s, and 20 of 17,712 messages got two verdicts.
+Open in part. Found by an independent test of the core, with no node failing. Six receivers' counters each stepped once, by 0.32 to 0.35 s, and 20 of 17,712 messages got two verdicts.
 
 **Cause.** Intake takes so small a step back for lag, so the copy's time moves with its counter. The calibrated clocks and the server's time then agreed on two sendings, though both came from that one counter.
 The guard against this lapsed once any second witness had joined. And the clocks were compared by one copy, but the times by the message's, which another stepped clock might have given.
 
 **Fix**, in `timings.apart_s`. Both signs must come from the same pair of copies. If the earlier of them seems slow, it takes two such pairs.
 Asking for a step of at least 0.4 s, the least between two messages, would have cured only these sizes.
+
+An independent test in `score` still had 40 second `seq`s when clock steps and stalls of the path came together. That was not traced.
 
 Test: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` in tests/core/engine/test_repeats.py, with steps up to 0.55 s.

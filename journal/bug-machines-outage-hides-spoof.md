@@ -8,4 +8,6 @@ With the two machines down for 42 s, all six were alerted too.
 
 **Likely cause,** from reading the code. The restarted ingest node holds nothing, so its log is at once up to date and it reports itself prompt. The survivor then stops going in order, and the rest of what it holds gets late verdicts.
 
+No fix was tried. A restarted node could hold its log's time back with its peers', but must then tell a peer that is catching up from one that is stuck.
+
 `tests/finds/record/machines-outage-hides-spoof.py` shows it.

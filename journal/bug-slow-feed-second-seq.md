@@ -34,5 +34,6 @@ At first this lasted up to ten minutes whatever happened. An independent test fo
 It now ends within seconds of their copies coming together with a prompt feed's, and that run loses none.
 
 **Open.** If slow feeds share only one aircraft with prompt ones, and bring it only after those have lost it, their copies are exactly what a replay of its track would give. They are judged as one.
+An independent test in `score` also had 150 verdicts too many for looping aircraft with one feed 6 s behind, which was not traced.
 
 Tests: tests/core/engine/test_returning.py, where the rest is an expected failure, and tests/core/learning/radios/test_behind.py.

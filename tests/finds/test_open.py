@@ -13,8 +13,6 @@ from pathlib import Path
 import pytest
 
 OPEN = """
-caught-up-feeds-silence-loop
-clock-step-doubles-repeats
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
