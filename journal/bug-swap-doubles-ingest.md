@@ -10,8 +10,7 @@ Found by an independent test of the administrator's commands.
 **Fix.** An heir beside another ingest node has no ports, and asks for no share of the feeders. `delayed` now takes absent logs on two machines, which also cures clusters that are planned with several ingest nodes a machine.
 `restore` had the same fault when there were more logs than machines. It now gives a machine no more addresses than any had before.
 
-**A fault of that fix.** An independent test found that such heirs still voted on whether most nodes keep up, which idle ones always do. With three of them, 4,836 of 9,534 verdicts were late
-after an outage of 130 s, against none. They now send no reports; tests/live/ingest/test_draining.py shows it.
+At first such heirs [outvoted the nodes with feeders](bug-portless-nodes-end-order.md) after an outage.
 
 Ending the log instead needs a seal that scorers, archivers and `export` all understand, so each exchange still costs one idle process. A cluster in which an earlier release removed a machine keeps its addresses.
 

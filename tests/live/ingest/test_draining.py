@@ -11,7 +11,7 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster.health import DRAINED, TRUSTED, MachineStatus, NodeHealth, node_status
 from skywatch.cluster.registry import Change
 from skywatch.cluster.supervision.processes import INGEST_GRACE_S
-from skywatch.live.ingest import draining, peers, recorder
+from skywatch.live.ingest import draining, recorder
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.holding import Holding
 from tests.core.intake.streams import beast
@@ -129,11 +129,3 @@ async def test_a_removal_refuses_a_dead_machine_that_its_peers_started_without(m
         await rig.stop()
         with pytest.raises(SkywatchError, match="--lose-backlog"):
             await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([]), False, [storage])
-
-
-async def test_an_heir_with_no_ports_has_no_say_among_the_nodes_that_take_feeders():
-    rig = Rig(2)
-    rig.specs[1] = replace(rig.specs[1], ports={})
-    async with rig, rig.world.store().bus.subscribe(peers.SUBJECT) as inbox:
-        heard = [peers.decode_report((await anext(inbox)).data).ingest for _ in range(4)]
-        assert heard == [0] * 4 and not rig.nodes[1].problems()

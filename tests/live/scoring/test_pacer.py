@@ -16,10 +16,10 @@ from skywatch.live.scoring.pacer import (
 )
 
 
-def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines=""):
+def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines="", portless=()):
     """Each log is a list of (arrival, through). Returns (clock, input) for every tick."""
     pacer = Pacer(0.0, dict.fromkeys(range(len(logs)), Consumed()))
-    pacer.machines = dict(enumerate(machines))
+    pacer.machines, pacer.portless = dict(enumerate(machines)), set(portless)
     batch = empty_batch()._replace(receptions=np.zeros(receptions, RECEPTION))
     offered, ticks = [0] * len(logs), []
     for clock in (step / 100 for step in range(round(until_s * 100))):
@@ -82,6 +82,13 @@ def test_a_stalled_log_costs_one_grace_and_is_awaited_again_once_it_has_caught_u
 def test_logs_that_stop_count_once_for_each_machine(machines, lagging):
     ticks = run(log(), log(), log(last_s=5), log(last_s=5), until_s=20, machines=machines)
     assert max(due.lagging for _, due in ticks) == lagging
+
+
+def test_a_log_with_no_ports_does_not_hurry_the_shard_past_those_that_go_through_an_outage():
+    in_order = log(lambda through: max(through, 10 + through / 2))
+    ticks = run(in_order, in_order, stalled(0, 10), portless=[2])
+    slices = [(each, due) for _, due in ticks for each in due.slices]
+    assert taken(ticks) == 300 and all(each.through > due.now - 1.1 for each, due in slices)
 
 
 def test_time_goes_on_when_most_logs_stop():

@@ -7,7 +7,7 @@ and the engine has a place for input of any age, so a wrong guess here only make
 
 import math
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -95,6 +95,7 @@ class Pacer:
     def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         self.now = now
         self.machines: Mapping[int, str] = {}  # by ingest node; one left out is on its own
+        self.portless: Container[int] = ()  # ingest nodes that take no feeders
         self._backlog_at = -math.inf  # the uptime at which a tick last took any
         self._logs = {each: _Log(read, reached=read.through) for each, read in consumed.items()}
 
@@ -144,7 +145,7 @@ class Pacer:
             return None
         slices, budget = [], self._budget(clock, uptime_s, now)
         # If most logs have a backlog, there is no live input left to put first.
-        few = 2 * sum(log.has_backlog for log in self._logs.values()) <= len(self._logs)
+        few = 2 * sum(log.has_backlog for log in self._fed) <= len(self._fed)
         for _, log in sorted(self._logs.items()):
             while log.waiting and (entry := log.waiting[0]).begins <= now:
                 if (entry.backlog and few) or entry.through < self.now - BEHIND_S:
@@ -156,6 +157,12 @@ class Pacer:
         expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
         behind = (i for i, log in self._logs.items() if log.backlog or log.is_behind(expected))
         return TickInput(now, self.consumed, slices, len({self.machines.get(i, i) for i in behind}))
+
+    @property
+    def _fed(self) -> list[_Log]:
+        """The logs that can outvote a slow one. The others have nothing to be slow with."""
+        fed = [log for ingest, log in self._logs.items() if ingest not in self.portless]
+        return fed or list(self._logs.values())
 
     def _budget(self, clock: float, uptime_s: float, now: float) -> int:
         gives_way = now > self.now and clock - self.now > PROMPT_S
@@ -181,9 +188,9 @@ class Pacer:
         return not self.has_room(ingest) and self._logs[ingest].waiting[0].begins <= self.now
 
     def _next_time(self, clock: float, uptime_s: float) -> float:
-        logs = list(self._logs.values())
+        logs, fed = list(self._logs.values()), self._fed
         awaited = [log for log in logs if not log.is_behind(self.now)] or logs
-        overdue = max((log.reached_by(uptime_s - LONG_GRACE_S) for log in logs), default=0.0)
+        overdue = max((log.reached_by(uptime_s - LONG_GRACE_S) for log in fed), default=0.0)
         if clock - self.now > BEHIND_S:
             awaited = logs
         else:
