@@ -6,7 +6,7 @@ Found by a review of the documents.
 
 **Cause.** They take hours, or many machines.
 
-**Open.** The peak with no fault, and most detection with clocks and the `no-clocks` case are measured again. Pages say which figures
-are of engine 2: the other cases without clocks, poisoning, the faults, and growth.
+**Open.** The peak with no fault, detection with clocks, poisoning and the `no-clocks` case are measured again. That found [a regression](bug-near-swapped-sites-convict.md). Pages say which figures
+are of engine 2: the other cases without clocks, the plot of offsets, the cluster's faults, and growth.
 
 **Test.** tests/test_figures.py. It is expected to fail while any page says so.

@@ -1,6 +1,6 @@
 # Some sick receivers are quarantined late, or never
 
-Open. Found by the `sick` benchmark: 87% of clock jumps and 56% of gain steps are quarantined within 2 s.
+Open. Found by the `sick` benchmark: 88% of clock jumps and 55% of gain steps are quarantined within 2 s.
 
 A receiver's own copies are the evidence, and the model is published once a second. So a feed that runs late cannot be caught in 2 s.
 Publishing sooner [was built and removed](timing-evidence.md#quarantine-within-2-s): it gained 6 and 14 points, and changed no verdict, since
