@@ -318,3 +318,11 @@ def test_a_clock_that_steps_back_gives_a_frozen_aircraft_no_verdict_too_many():
         stage._rows.append((0, row[1] - 0.42, *row[2:]))  # intake takes the step for lag
         stage.send(t, still(t), cruise(t), range(1, 8), late_s=0.05)
     assert judged(stage.run()).total() == 50
+
+
+def test_a_clock_that_steps_on_by_less_than_an_interval_gives_no_second_verdict():
+    stage = Stage().fly(0, 10)
+    stage.clock_errors_s[7] = 0.33
+    stage.send(10, cruise(10), cruise(10), [0, 1, 7])
+    stage.hold_back(1, 10.34)  # the step hides its lag
+    assert set(judged(stage.fly(10.5, 15, by=range(7)).run()).values()) == {1}

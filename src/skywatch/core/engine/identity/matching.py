@@ -153,11 +153,12 @@ def _is_copy(aircraft: Record, message: Record, sky: Sky, arrival: Arrival, tick
         return not _shows_two(sky.copies[own], reception)
     if abs(sent - message.claim.time) < SAME_S or max(spread_s, message.spread_s) >= UNKNOWN_AGE_S:
         return True
-    apart_s = timings.apart_s(message, sky.copies, reception, sent, tick)
+    repeating = tick.now < aircraft.registered_until
+    apart_s = timings.apart_s(message, sky.copies, reception, sent, tick, repeating)
     if apart_s == math.inf:
         return False
     held = reception.flags & BACKLOG != 0
-    wary = tick.now < aircraft.registered_until or (held and message.clocked)
+    wary = repeating or (held and message.clocked)
     corrects = not (held or message.corroborated) and sent < message.first_seen  # a misdated copy
     return bool(not wary or corrects or apart_s < timings.tolerance_s(message, spread_s))
 

@@ -132,7 +132,7 @@ def _nearest(
         equal = message.body == np.int64(reception.body) and message.head == reception.head
         if equal and 0 <= message.moment - first < VIEW and closed >> message.moment - first & 1:
             closed ^= 1 << message.moment - first
-            apart_s = timings.apart_s(message, sky.copies, reception, sent, tick)
+            apart_s = timings.apart_s(message, sky.copies, reception, sent, tick, True)
             trust |= apart_s == math.inf
             doubts_s = doubt_s + _doubt_s(message.spread_s, message.stamp.clock)
             # A clock that has stepped back makes its copy seem slow, and so sent that much earlier.

@@ -20,16 +20,21 @@ FLIGHT_S: Final = 0.01
 NEXT_SENDING_S: Final = 0.5
 """A copy that is this far from a message's time is nearer to where a repeat would be."""
 
+_LEAST_INTERVAL_S = 0.39  # of a transponder, less a signal's flight
 _AGREED_S = 0.1
 _VOTERS = 4
 
 
 @inner
-def apart_s(message: Record, copies: Array, reception: Record, sent: float, tick: Tick) -> float:
+def apart_s(
+    message: Record, copies: Array, reception: Record, sent: float, tick: Tick, repeating: bool
+) -> float:
     """0 if calibrated clocks show one sending. Infinite if they and the server agree on two.
 
     They also agree if the earlier copy's clock has just jumped back, but then that one seems slow.
+    A step forward can hide, so an aircraft that is not yet `repeating` needs a whole interval.
     """
+    least_s = 1.5 * SAME_S if repeating else _LEAST_INTERVAL_S
     reading_s, agreeing = clock_seconds(reception.clock, reception.flags), 0
     voters = min(message.count, _VOTERS) * (reception.flags & (CLOCKED | HEARSAY) == CLOCKED)
     for copy in copies[message.copies : message.copies + voters]:
@@ -38,7 +43,7 @@ def apart_s(message: Record, copies: Array, reception: Record, sent: float, tick
             if abs(step_s) < FLIGHT_S:
                 return 0.0
             by_server_s = sent - copy_sent_at(copy, tick.feeds)[0]
-            if abs(step_s) > 1.5 * SAME_S and abs(by_server_s - step_s) < _AGREED_S:
+            if abs(step_s) > least_s and abs(by_server_s - step_s) < _AGREED_S:
                 if step_s > 0.0:
                     agreeing += 1 + (copy.lag_s < SAME_S)
                 else:
