@@ -20,7 +20,6 @@ flap-drops-feeders-backlog
 idle-node-ends-order
 machines-outage-hides-spoof
 shaded-antennas-convict
-spoof-unseats-sound-sites
 spoofs-missed
 stalled-laps-unjudged
 """

@@ -12,6 +12,7 @@ from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import Scenario
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.core.learning.clockless import busiest, record, score
+from tests.finds.verdicts import harness as h
 
 SHORT = {"duration_s": 50}
 
@@ -38,16 +39,7 @@ def test_sites_where_latitude_and_longitude_are_alike_are_not_taken_for_swapped(
     assert not set_aside(score(centre=(35.0, 34.0), **SHORT))
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        1002,
-        1007,
-        pytest.param(
-            1005, marks=pytest.mark.xfail(reason="near-swapped-sites-convict", strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [1002, 1007, 1005])
 def test_swapped_sites_that_are_a_few_hundred_kilometres_out_accuse_nobody(seed):
     world = {"receivers": 60, "aircraft": 200, "duration_s": 40, "seed": seed, "world_seed": seed}
     simulation = Simulation(Scenario(centre=(36.0, 33.0), swapped=1.0, other_frames=1, **world))
@@ -115,3 +107,15 @@ def test_two_feeders_that_agree_on_wrong_places_are_both_set_aside():
     run = score(tamper, **SHORT)
     assert set_aside(run, 27) == set_aside(run) == dict.fromkeys(liars, RadioState.UNCORROBORATED)
     assert not len(run.model.zones)
+
+
+def test_a_spoof_towards_their_images_does_not_unseat_sites_whose_traffic_is_on_that_side():
+    sky = h.Sky(1, 240, 51.0, 1.0)
+    sky.add_receivers(16, 40)
+    for _ in range(50):
+        east, north, heading = sky.random.uniform((-250, -120, 0), (-40, 120, 360))
+        sky.add_flight(h.straight(east, north, heading, 230, 120))
+    for flight in sky.flights[10:]:
+        flight.claim = h.shifted(flight.course, h.step(-400, 0, sky.random.uniform(100, 140)))
+    result = h.score(sky)
+    assert len(result.opened()) == 40 and "set aside" not in result.output

@@ -19,6 +19,7 @@ from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 _SLIPS: Final = 7  # ways to write a site wrongly: exchanged or not, and with either sign of each
 _EXCHANGED: Final = 3  # the first of them in which it is
 _SLIP_SURE, _SLIP_MOST = 3.0, 12.0
+_NEARER_SLIP: Final = 0.25  # still for the listed site, whose traffic may all be on one side
 _FAR_APART_M: Final = 1500e3  # then one aircraft near the other site is no coincidence
 _RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
 _MOST_COMPARED: Final = 16  # copies of one message, each with every other
@@ -33,7 +34,7 @@ IDENTITY: Final = np.dtype(
         ("counted_at", "f8"),
         ("slip_case", "f4"),
         ("slip_state", "i4"),  # the `RadioState` that the case is for
-        ("nearer", "i4"),  # aircraft that were nearer the listed site, less those nearer a slip
+        ("plausible", "f4"),  # aircraft that were in reach of both the listed site and a slip
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
         ("last_signal", "i4"),
@@ -85,7 +86,7 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
 def _compare_sites(row: Record, message: Record, zones: Array) -> None:
     """An aircraft speaks for another site only if it is out of reach of the listed one.
 
-    Those in reach of both can settle it for the listed one, if most are nearer to that. So later
+    Those in reach of both settle it for the listed one, unless something is against that. So later
     spoofing cannot unseat a site that stands close to its mirror image.
     """
     claim = float(message.x), float(message.y), float(message.z)
@@ -98,8 +99,8 @@ def _compare_sites(row: Record, message: Record, zones: Array) -> None:
     reach_m = row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
     listed_m, meant_m = distance_m(claim, listed), distance_m(claim, meant)
     if max(listed_m, meant_m) < reach_m:
-        row.nearer += 1 if listed_m <= meant_m else -1
-        if row.nearer >= _SLIP_MOST and row.slip_case <= 0.0:
+        row.plausible += 1.0 if listed_m <= meant_m else _NEARER_SLIP
+        if row.plausible >= _SLIP_MOST and row.slip_case <= 0.0:
             row.slip_case = -_SLIP_MOST
         return
     lean = int(meant_m < reach_m) - 2 * int(listed_m < reach_m)
