@@ -8,6 +8,6 @@ longitude are alike, a swapped site 200 to 600 km out hears many such aircraft. 
 **Fix.** Those aircraft have a tally of their own, which can only settle a site that nothing is against. Keeping them in the one tally, as far as zero, still left some
 sites unnamed. With all 60 sites swapped, six worlds had 24 false incidents in 40 s. Now 14 worlds have one, and the same sites are set aside as on 4e097ac, but for one.
 
-**The last one.** In that world, 28 of the 60 sites are too near their images to be named in time, and their fingerprint convicts an aircraft after 7 s. 4e097ac named no more of them, but did not convict. That was not traced. It went with the changes to [first tallies](bug-clockless-rare-false-incidents.md) and to [one-sided traffic](bug-spoof-unseats-sound-sites.md), and all 14 now have none.
+**The last one.** In that world, 28 of the 60 sites are too near their images to be named in time, and their fingerprint convicts an aircraft after 7 s. 4e097ac named no more of them, but did not convict. That was not traced. It went with the change to [the fingerprint's bars](bug-clockless-rare-false-incidents.md), and all 14 now have none.
 
 Test: `test_swapped_sites_that_are_a_few_hundred_kilometres_out_accuse_nobody` in tests/core/learning/radios/test_identity.py.
