@@ -91,6 +91,8 @@ On seeds that were not tuned to, from no model:
 | the same, with 4 dB | 593; 214 | 3; 1 | 71,000 | 25.3; 25.6% |
 | high sites, with 4 dB | 1,162; 493 | 7; 5 | 209,000 | 40.7; 35.5% |
 
+Where no receiver reports a level, the clean share fell from 68 to 57% in our worlds, from 45 to 26% in the other simulator, and from 4 to 1% on a coast. The false cleans there went from 305 to none.
+
 Most of those left on a strip claim their own mirror image, up to 285 km away. A lasting loss can make a false claim fit better than the truth, and no bar on such evidence is certain.
 
 Script: tests/finds/verdicts/clockless-false-clean.py. Its first two scenes now have none of 146,457 clean, and the third has the lasting loss. Two tests fail without the mirror image. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
