@@ -1,17 +1,17 @@
-# A link that is cut twice loses what its feeders had sent
+# A link that was cut twice lost what its feeders had sent
 
-Open. An independent test of the feeders found it.
+Found by an independent test of [the farewell that waits for the path](bug-sent-on-feeder-loses.md), which caused it. It was never released. A machine was unplugged for 18 s, plugged in for 3 s,
+and unplugged for 41 s more. 516 of 3,521 receptions were lost, and none before that change.
 
-**Promise.** On one connection, only an ingest node's crash loses anything.
+Between the cuts the node sent its feeders away, and they hung up. Their kernels' next two resends fell in the second cut, and Linux gives up on a closed connection after about 100 s.
 
-**Trigger.** Unplug an ingest machine for 18 s, plug it in for 3 s, and unplug it for 41 s more.
+| after a cut, send a silent feeder away | one cut of 20 s | the two cuts |
+| --- | --- | --- |
+| never | 215 lost, as busy feeders' buffers fill | none lost |
+| always | none lost | 516 lost |
+| **only if it sent over 1 kB/s** | none lost | none lost |
 
-**Got.** 516 of 3521 receptions were lost. In another run, each of five real readsb feeders lost what it had heard in the first cut,
-464 receptions in all. On 56a4659 the same cuts lost none, in the script or from readsb.
+We reason that such a feeder fills Linux's usual send buffer within those 100 s, and then hangs up by itself, so that leaving early costs it nothing more. We did not run the two cuts with
+busy feeders. One with a much larger buffer, or that blocks and never hangs up, would lose by it.
 
-**Cause.** Between the cuts a probe is answered, so the node sends the feeder away, and it hangs up. Its kernel's next two resends fall
-in the second cut. Linux gives up on a closed connection after about 100 s, before the third. Feeders that did not hang up lost nothing.
-
-**Control.** With only the first cut, all are recorded.
-
-`tests/finds/field/flap-drops-feeders-backlog.py` shows it. It needs root.
+Test: `test_a_feeder_whose_buffer_will_not_fill_is_left_to_deliver` in tests/live/ingest/test_farewells.py.

@@ -33,8 +33,7 @@ so did ours with the farewell. Their buffers filled in between. The farewell now
 the rest. The same run then lost none.
 
 A closed connection gives up 100 s after its first resend, though. We also sent feeders away after a whole machine's pause of up to 45 s, which saved 96 frames in one run. An independent test paused it again for 18 s, so
-that one resend was lost, and five of five readsb feeders lost all of the first 30 s. We undid that. After a cut it is done only if two more resends fit, which means up to 23 s. A second cut that takes both of those still costs the feeder its backlog. We kept that, since the loss
-that it cures took only one cut.
+that one resend was lost, and five of five readsb feeders lost all of the first 30 s. We undid that. After a cut it is done only if two more resends fit, which means up to 23 s, and [only to a busy feeder](bug-flap-drops-feeders-backlog.md).
 
 **What is left.** After a longer cut or a pause, a feeder loses what overflows its buffer before its kernel resends. Only its own timer, or an ICMP message, which takes privileges to send, can bring that resend about.
 

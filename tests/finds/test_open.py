@@ -16,7 +16,6 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
-flap-drops-feeders-backlog
 idle-node-ends-order
 machines-outage-hides-spoof
 shaded-antennas-convict

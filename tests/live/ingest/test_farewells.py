@@ -31,7 +31,7 @@ def cut(link):
 
 
 @pytest.fixture
-def after_a_cut():
+def after_a_cut(request):
     with (
         socket.create_server(("127.0.0.1", 0)) as server,
         socket.create_connection(server.getsockname()) as feeder,
@@ -40,6 +40,8 @@ def after_a_cut():
         feeders = Feeders()
         feeders.add(connection := Connection(ours, 0))
         farewells = Farewells(feeders)
+        feeder.sendall(bytes(getattr(request, "param", 60_000)))
+        time.sleep(0.3)  # until that is acknowledged, or it would be sent again
         with cut(feeder):
             time.sleep(0.6)
             farewells.owe_all(0.0)
@@ -61,6 +63,14 @@ def test_a_feeder_is_sent_away_once_its_kernel_answers_again(after_a_cut):
     feeder, _, farewells = after_a_cut
     send_until(lambda: select.select([feeder], [], [], 0)[0], farewells, 20.0, refusing=False)
     assert feeder.recv(1) == b""
+
+
+@pytest.mark.parametrize("after_a_cut", [100], indirect=True)
+def test_a_feeder_whose_buffer_will_not_fill_is_left_to_deliver(after_a_cut):
+    _, connection, farewells = after_a_cut
+    send_until(lambda: connection.unheard_s < 0.3, farewells, 20.0, refusing=False)
+    farewells.send(20.0, refusing=False)
+    assert not connection.sent_away
 
 
 @pytest.mark.parametrize("refusing", [False, True])

@@ -15,6 +15,7 @@ PROBE_S: Final = 4
 
 _GIVE_UP_MS = 20 * 60_000  # with no answer. A feeder's kernel resends for about 15 minutes.
 _SINCE_MS = struct.Struct("52xII")  # `tcpi_last_data_recv` and `tcpi_last_ack_recv`
+_TRAFFIC = struct.Struct("44xI4xI72xQ")  # `tcpi_last_data_sent` and `_recv`, `tcpi_bytes_received`
 
 
 @dataclass(slots=True, eq=False)
@@ -50,6 +51,13 @@ class Connection:
     def unheard_s(self) -> float:
         """Since bytes did, or the answer to a probe."""
         return min(self._since_ms()) / 1000
+
+    @property
+    def bytes_per_s(self) -> float:
+        """Until it fell quiet, if nothing has been sent to it."""
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TRAFFIC.size)
+        age_ms, quiet_ms, received = _TRAFFIC.unpack(info)
+        return float(1000 * received / max(age_ms - quiet_ms, 1000))
 
     def probe_every(self, seconds: int) -> None:
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

@@ -13,7 +13,11 @@ from skywatch.live.ingest.sweep import Feeders
 LONGEST_CUT_S: Final = 23.0
 """Linux drops what a closed connection still holds 100 s after its first resend. After a longer cut
 that may leave only one more try, so the feeder is left alone until it has delivered."""
+BUSY_BYTES_PER_S: Final = 1000
+"""A slower feeder's buffer outlasts those 100 s, so it loses nothing by staying and may by leaving.
+It is left alone after any cut."""
 
+_SHORTEST_CUT_S = 3.0  # a feeder that is only quiet answers sooner
 _JUST_HEARD_S = 0.5
 _EAGER_PROBE_S = 1
 
@@ -37,9 +41,14 @@ class Farewells:
             if each.closed:
                 del self._owed[each]
             elif (is_through := each.quiet_s < _JUST_HEARD_S) or (
-                each.unheard_s < _JUST_HEARD_S and now - since < LONGEST_CUT_S
+                each.unheard_s < _JUST_HEARD_S and now - since < _harmless_s(each)
             ):
                 del self._owed[each]
                 each.probe_every(PROBE_S)
                 if refusing or not is_through:
                     self._feeders.send_away([each])
+
+
+def _harmless_s(connection: Connection) -> float:
+    """The longest cut after which a feeder is better off hanging up before it has delivered."""
+    return LONGEST_CUT_S if connection.bytes_per_s > BUSY_BYTES_PER_S else _SHORTEST_CUT_S

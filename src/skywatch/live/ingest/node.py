@@ -324,8 +324,7 @@ class _Ingest:
         has_room = is_well and self._ticks >= self._rested
         health = Health(prompt, is_well, has_room, slow and not prompt)
         report = self._gossip.exchange(heard, self._node.now(), health)
-        if self._node.spec.ports:  # one with no feeders always keeps up, which says nothing
-            await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
+        await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
     async def _commit(self, header: Header, batch: Batch) -> None:
         node = self._node
