@@ -11,6 +11,6 @@ Asking for a step of at least 0.4 s, the least between two messages, would have 
 An independent test in `score` still had 40 second `seq`s when clock steps and stalls of the path came together, with times 0.3 s apart. A step forward can hide in a feed's lag.
 So an aircraft's first repeat must now be a whole interval after the message, which leaves 2.
 
-**Open.** For an aircraft that already repeats itself, or with a step of one interval, such a copy is exactly what a real repeat would give. No test can ask for both answers.
+**Open.** For an aircraft that already repeats itself, or with a step of one interval, such a copy is exactly what a real repeat would give.
 
-Test: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` in tests/core/engine/test_repeats.py, with steps up to 0.55 s, and `test_a_clock_that_steps_on_by_less_than_an_interval_gives_no_second_verdict`.
+Test: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` in tests/core/engine/test_repeats.py, with steps up to 0.55 s, and `test_a_clock_that_steps_on_gives_no_second_verdict`, whose step of one interval is expected to fail.

@@ -320,9 +320,16 @@ def test_a_clock_that_steps_back_gives_a_frozen_aircraft_no_verdict_too_many():
     assert judged(stage.run()).total() == 50
 
 
-def test_a_clock_that_steps_on_by_less_than_an_interval_gives_no_second_verdict():
+@pytest.mark.parametrize(
+    "step_s",
+    [
+        0.33,
+        pytest.param(0.45, marks=pytest.mark.xfail(reason="clock-step-second-seq", strict=True)),
+    ],
+)
+def test_a_clock_that_steps_on_gives_no_second_verdict(step_s):
     stage = Stage().fly(0, 10)
-    stage.clock_errors_s[7] = 0.33
+    stage.clock_errors_s[7] = step_s
     stage.send(10, cruise(10), cruise(10), [0, 1, 7])
-    stage.hold_back(1, 10.34)  # the step hides its lag
+    stage.hold_back(1, 10.01 + step_s)  # the step hides its lag
     assert set(judged(stage.fly(10.5, 15, by=range(7)).run()).values()) == {1}
