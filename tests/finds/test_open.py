@@ -18,6 +18,7 @@ clockless-false-clean
 closing-changes-largest-offset
 idle-node-ends-order
 machines-outage-hides-spoof
+near-images-convict
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
