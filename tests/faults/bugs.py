@@ -194,7 +194,7 @@ BUGS = {
         "partial is shown",
         "crash-ingest",
         "live/scoring/pacer.py",
-        "sum(behind))",
+        "len({self.machines.get(i, i) for i in behind}))",
         "0)",
     ),
     "partial counts as delayed": Bug(
