@@ -1,15 +1,27 @@
 # A spoof that is under way at the start gets sound sites set aside
 
-Open. Found by an independent test of the [fix for one-sided traffic](bug-spoof-unseats-sound-sites.md), which needs some honest flying first.
+Open where latitude and longitude are alike. Found by an independent test of the [fix for one-sided traffic](bug-spoof-unseats-sound-sites.md), which needs some honest flying first.
 
-**Promise.** Every well-heard gross spoof has an incident.
+**How it showed.** Sixteen sound receivers stand around 51 N, 1 E, and their traffic is to the west. Five of 40 aircraft claim to be 400 km further west from the start, and 27 more
+jump there within a minute. All 16 were set aside, and in three worlds 14, 13 and 11 of the 32 spoofs had an incident. On 4e097ac, which did not look for a
+[dropped minus sign](bug-dropped-minus-sign.md), all 32 had one. Around 33 N, 35 E the same sky has all 16 set aside as swapped, and no incident, on 4e097ac too.
 
-**Trigger.** Sixteen sound receivers stand around 51 N, 1 E, and their traffic is to the west. Five of 40 aircraft claim to be 400 km further west from the start, and 27 more jump there within a minute.
+**Cause.** Three claims that only a site's image could hear set it aside, unless it is settled. Close to its image, a site hears few aircraft that speak for it.
 
-**Got.** All 16 are set aside. In three worlds 14, 13 and 11 of the 32 spoofs have an incident. On 4e097ac, which did not look for a [dropped minus sign](bug-dropped-minus-sign.md), all 32 have one.
+**Fix.** If the mirror image is within 280 km, a claim counts only if half of its hearers are listed well within reach of it. One wrong site has such neighbours, and a spoof has none.
+The price is paid by a list in which every site is wrong. False incidents are among 70 honest aircraft, on three seeds, with all of 20 sites around 52 N, 3 W lacking their sign.
 
-**Cause.** In `radios/identity.py`, three claims that only a site's mirror image could hear set it aside, unless it is settled. Aircraft in reach of both do not speak for it once anything is against it.
+| the other hearers must bear out | spoofs alerted, of 32 | false incidents |
+| --- | --- | --- |
+| (4e097ac, which names no mirror image) | 32 | 65, 50, 51 |
+| nothing | 11 to 14 | 0, 0, 0 |
+| any mirror image, by being in reach at all | 32, but 10 sites set aside at the edge of reach | not run |
+| any mirror image, within three quarters of reach | 32 | 47, 30, 38 |
+| any image within 350 km, swapped ones too | 32, also around 33 N, 35 E | 25, 6, 19; and two tests of swapped lists failed |
+| **a mirror image within 280 km** | 32, on four seeds | 19, 1, 9 |
 
-**Control.** The same sky at 10 E has 32 incidents.
+With 6 of the 20 wrong, six worlds had no false incident. We kept it because a right list must work, and a spoofer could otherwise blind it.
 
-Script: tests/finds/verdicts/early-spoof-unseats-sites.py.
+**Open.** By reach alone, a list that is wholly swapped looks just like this spoof. Arrival times could tell them apart, by fitting the clocks to both lists. That is untried.
+
+Test: `test_a_spoof_that_is_under_way_at_the_start_unseats_no_site` in tests/core/learning/radios/test_identity.py, whose swapped case is expected to fail.

@@ -17,6 +17,8 @@ Similar worlds without clocks gave about the same. With 6 of the 20 sites wrong,
 
 **Cause.** Not traced. Most aircraft are in reach of both a site and its image, and `radios/identity.py` counts those for the listed site. The sites that are left in use then agree on the wrong place.
 
+[A later fix](bug-early-spoof-unseats-sites.md) for sound sites made the first row worse: 36, 30 and 36, with none set aside, in its trial.
+
 **Control.** With the right sites there is none.
 
 Script: tests/finds/verdicts/near-images-convict.py.

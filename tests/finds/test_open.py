@@ -16,7 +16,6 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
-early-spoof-unseats-sites
 idle-node-ends-order
 machines-outage-hides-spoof
 near-images-convict

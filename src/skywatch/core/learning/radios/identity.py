@@ -21,6 +21,8 @@ _EXCHANGED: Final = 3  # the first of them in which it is
 _SLIP_SURE, _SLIP_MOST = 3.0, 12.0
 _NEARER_SLIP: Final = 0.25  # still for the listed site, whose traffic may all be on one side
 _FAR_APART_M: Final = 1500e3  # then one aircraft near the other site is no coincidence
+_CLOSE_M: Final = 280e3  # then few aircraft are in reach of the listed site alone
+_WELL_WITHIN: Final = 0.75
 _RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
 _MOST_COMPARED: Final = 16  # copies of one message, each with every other
 _TWIN_SURE, _TWIN_MOST = 12.0, 20.0
@@ -79,24 +81,25 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
                 row.counted, row.counted_at = 0, message.time
             if not row.counted >> (message.aircraft % 61) & 1:
                 row.counted |= 1 << (message.aircraft % 61)
-                _compare_sites(row, message, zones)
+                _compare_sites(row, message, zones, rows, own)
 
 
 @inner
-def _compare_sites(row: Record, message: Record, zones: Array) -> None:
+def _compare_sites(row: Record, message: Record, zones: Array, rows: Array, copies: Array) -> None:
     """An aircraft speaks for another site only if it is out of reach of the listed one.
 
     Those in reach of both settle it for the listed one, unless something is against that. So later
-    spoofing cannot unseat a site that stands close to its mirror image.
+    spoofing cannot unseat a site that stands close to its mirror image. Until then, a close
+    mirror image needs a claim that the other hearers bear out.
     """
     claim = float(message.x), float(message.y), float(message.z)
-    listed = row.listed[0], row.listed[1], row.listed[2]
+    listed = _listed(row)
     slip = 0
     for other in range(1, _SLIPS):
         if distance_m(claim, _meant(row, other)) < distance_m(claim, _meant(row, slip)):
             slip = other
     meant = _meant(row, slip)
-    reach_m = row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
+    reach_m = _reach_m(row, claim)
     listed_m, meant_m = distance_m(claim, listed), distance_m(claim, meant)
     if max(listed_m, meant_m) < reach_m:
         row.plausible += 1.0 if listed_m <= meant_m else _NEARER_SLIP
@@ -106,13 +109,37 @@ def _compare_sites(row: Record, message: Record, zones: Array) -> None:
     lean = int(meant_m < reach_m) - 2 * int(listed_m < reach_m)
     if lean > 0 and zone_at(zones, ZoneKind.SPOT.value, claim, message.time) != NO_ZONE:
         return
-    weight = _SLIP_SURE if distance_m(listed, meant) > _FAR_APART_M else 1.0
+    apart_m = distance_m(listed, meant)
+    close_mirror = slip < _EXCHANGED and apart_m < _CLOSE_M
+    if lean > 0 and close_mirror and not _borne_out(claim, rows, copies):
+        return
+    weight = _SLIP_SURE if apart_m > _FAR_APART_M else 1.0
     case = row.slip_case + weight * lean
     row.slip_case = min(max(case, -_SLIP_MOST), _SLIP_MOST)
     if lean > 0:
         row.slip_state = (
             RadioState.MIRRORED.value if slip < _EXCHANGED else RadioState.SWAPPED.value
         )
+
+
+@inner
+def _reach_m(row: Record, claim: Point) -> float:
+    return float(row.reach_m) + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
+
+
+@inner
+def _borne_out(claim: Point, rows: Array, copies: Array) -> bool:
+    """Whether at least half of its hearers are listed well within reach of it."""
+    in_reach = 0
+    for copy in copies:
+        row = rows[copy.receiver]
+        in_reach += distance_m(claim, _listed(row)) < _WELL_WITHIN * _reach_m(row, claim)
+    return 2 * in_reach >= len(copies)
+
+
+@inner
+def _listed(row: Record) -> Point:
+    return row.listed[0], row.listed[1], row.listed[2]
 
 
 @inner
