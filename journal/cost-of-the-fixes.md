@@ -31,6 +31,31 @@ We did not keep the share of attacks alerted.
 
 Every window's p99 was between 1.88 and 2.02 s on both, and no verdict was missing or took over 5 s.
 
+## At 7c5f50b
+
+The same benchmark on 4e097ac and 7c5f50b, in turn, three times each, on an idle 32-core AMD EPYC machine. The figures are the report's own, in the order of the runs.
+
+| | 4e097ac | 7c5f50b |
+| --- | --- | --- |
+| cores | 2.92, 2.76, 2.37 | 2.77, 2.49, 2.69 |
+| of them the scorers' | 1.11, 1.06, 0.91 | 1.15, 1.04, 1.11 |
+| GiB | 3.70, 3.44, 3.41 | 3.89, 3.59, 3.63 |
+| of them the scorers', at the end | 0.99, 0.91, 0.93 | 1.10, 1.13, 1.10 |
+| verdict p50, s | 0.43, 0.43, 0.42 | 0.43, 0.41, 0.42 |
+| verdict p99, s | 1.97, 1.97, 1.95 | 1.97, 1.94, 1.96 |
+| longest verdict, s | 2.78, 2.68, 2.75 | 2.70, 2.63, 2.65 |
+| onset to alert, median, s | 1.90, 1.88, 1.90 | 1.91, 1.90, 1.89 |
+| of 137 attacks, alerted in 2 s | 59.9, 62.0, 61.3% | 56.9, 58.4, 60.6% |
+| alerted in 5 s | 87.6, 88.3, 88.3% | 85.4, 87.6, 86.9% |
+| alerted in 30 s | 94.2, 94.9, 94.9% | 92.7, 93.4, 93.4% |
+| of 153 spoofed aircraft, alerted at all | 130 each time | 128 each time |
+| honest messages clean | 87.9 to 88.0% | 87.8 to 87.9% |
+
+No run had a wrong or missing answer, or alerted an honest aircraft.
+
+The medians are 2.76 and 2.69 cores, but 4e097ac alone ranges over 0.55. So these runs neither show nor rule out the rise of 4 to 10% in the two earlier sets.
+Memory is about 0.2 GiB higher in each pair, and the scorers' grew by about as much. The waits are unchanged. One to three fewer attacks are alerted in 5 s, and two fewer in 30 s.
+
 ## Where the alerts went
 
 We switched each group of fixes off in turn, offline, on smaller worlds with more attacks (seeds 700 to 702). The shares are of episodes alerted in 5 s and in 30 s.
