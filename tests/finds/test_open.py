@@ -16,6 +16,8 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
+early-spoof-unseats-sites
+few-near-images-convict
 idle-node-ends-order
 machines-outage-hides-spoof
 near-images-convict
