@@ -1,6 +1,6 @@
 # A spoof that is under way at the start gets sound sites set aside
 
-Open where latitude and longitude are alike. Found by an independent test of the [fix for one-sided traffic](bug-spoof-unseats-sound-sites.md), which needs some honest flying first.
+Open 2 to 4 degrees from Greenwich, and where latitude and longitude are alike. Found by an independent test of the [fix for one-sided traffic](bug-spoof-unseats-sound-sites.md), which needs some honest flying first.
 
 **How it showed.** Sixteen sound receivers stand around 51 N, 1 E, and their traffic is to the west. Five of 40 aircraft claim to be 400 km further west from the start, and 27 more
 jump there within a minute. All 16 were set aside, and in three worlds 14, 13 and 11 of the 32 spoofs had an incident. On 4e097ac, which did not look for a
@@ -20,8 +20,10 @@ The price is paid by a list in which every site is wrong. False incidents are am
 | any image within 350 km, swapped ones too | 32, also around 33 N, 35 E | 25, 6, 19; and two tests of swapped lists failed |
 | **a mirror image within 280 km** | 32, on four seeds | 19, 1, 9 |
 
-With 6 of the 20 wrong, six worlds had no false incident. We kept it because a right list must work, and a spoofer could otherwise blind it.
+With 6 of the 20 wrong, six worlds had no false incident. An independent test then showed that [a few wrong neighbours](bug-few-near-images-convict.md) do convict, about as often as on 4e097ac.
+We kept the fix because a right list must work, and a spoofer could otherwise blind it.
 
-**Open.** By reach alone, a list that is wholly swapped looks just like this spoof. Arrival times could tell them apart, by fitting the clocks to both lists. That is untried.
+**Open.** That test also moved the sky past the limit. At 51 N and 2.6 or 3 E, and around Paris, no spoof of 32 was alerted, where 4e097ac alerts all at 2.6 E. At 2 and 4 E all were, but 8 and 14
+sites were set aside. From 5 E on, all was well. A limit in kilometres only moves the trade: by reach alone, a list that is wholly wrong looks just like this spoof. Arrival times could tell them apart, by fitting the clocks to both lists. That is untried.
 
 Test: `test_a_spoof_that_is_under_way_at_the_start_unseats_no_site` in tests/core/learning/radios/test_identity.py, whose swapped case is expected to fail.
