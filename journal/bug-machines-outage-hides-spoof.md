@@ -1,13 +1,34 @@
-# A spoof that comes and goes while two machines are down is never alerted
+# A spoof that came and went while two machines were down was never alerted
 
-Open. Found by an independent test of the fix for [storage outages](bug-outage-hides-spoof.md), on 6401dd8. It breaks the promises that a fault only delays verdicts, and that a well-heard spoof of 5 km or more has an incident.
+Found by an independent test of the fix for [storage outages](bug-outage-hides-spoof.md). Two machines were down for 95 s, and the third held all that the receivers sent.
+Six aircraft were spoofed for 30 s, each heard by 14 calibrated receivers. In both of two runs, those 5, 10, 30 and 60 km out were never alerted, and 2,373 or 3,746 messages were late.
 
-Two machines are down for 95 s. Every receiver also feeds the third, which holds all that it hears and records it later. Six aircraft are spoofed for 30 s near the outage's end, and 14 calibrated receivers hear each.
-In both of two runs, those 5, 10, 30 and 60 km out were never alerted, and 2,373 or 3,746 messages were late. With `--control`, which stops only those machines' storage nodes, all six were alerted and none was late.
-With the two machines down for 42 s, all six were alerted too.
+**Cause.** A node that holds nothing of an outage is up to date as soon as it is over, whether it restarted, [was idle](bug-idle-node-ends-order.md) or [has no ports](bug-portless-nodes-end-order.md).
+The survivor took that to mean that shards had gone on without it, and put live traffic first. Shards also passed its log over, 1.5 s after the other had reached the present.
 
-**Likely cause,** from reading the code. The restarted ingest node holds nothing, so its log is at once up to date and it reports itself prompt. The survivor then stops going in order, and the rest of what it holds gets late verdicts.
+**Fix.** Being up to date after an outage no longer outvotes a log that is going through it.
 
-No fix was tried. A restarted node could hold its log's time back with its peers', but must then tell a peer that is catching up from one that is stuck.
+- Nodes report how long they have run and kept up. One leaves the order only if most others kept up for 5 s while its own log was stalled.
+- A shard that resumes waits for each log that gains on the clock, by [the rule on patience](../docs/scoring.md). That replaces its list of portless nodes.
 
-`tests/finds/record/machines-outage-hides-spoof.py` shows it.
+In both of two reruns all six spoofs were alerted, and 0 of 8,264 messages were late.
+
+**Fault runs,** on the small world. An ingest pause and a machine crash kept all 33 promises tried, and the others' longest waits were 2.4 and 2.8 s.
+Two runs that added outages of 20 s each broke one promise, once. Neither was run without the fix, so it is not known whether the fix makes them likelier.
+
+- "Lost follows a backlog", after two frozen replicas. A log returned 3 s after its shard and had been passed over, and a verdict stood for 0.2 s with no `lost`.
+  Patience is therefore spent more slowly while no other log has entries waiting. In the second run, made with that, this promise held.
+- "Lost is told", after two crashed machines, in the second run. The aircraft was heard again 0.3 s before any status said that all was on time, so no `lost` was due.
+  That message got a late verdict, and the check ends a silence only at a numbered one. The check is unchanged.
+
+**Rejected,** by reasoning alone:
+
+- Staying in order whenever commits are prompt. A node that had been cut off alone would keep its live traffic behind a backlog that shards had already passed.
+- A fixed patience. An idle shard's standby has a tick up to 30 s old, so a plain failover would look like an outage, and wait for the dead machine's log.
+
+**Cost.** After an outage of a minute or more, a log that does not return holds shards up for 4.5 s in the pacer's test, where the grace is 1.5 s. If no other log has entries, it may be five times the patience, 15 s.
+A log that returns after its patience is spent is still passed over, so a restarted node that records over 3 s before the survivor can still make the outage's verdicts late.
+The slowest log that goes at twice the clock's speed or more now sets the pace of recovery. Reports have one more field, and a node that does not send it counts as before.
+
+Tests: `test_a_backlog_is_recorded_in_order_unless_another_node_kept_up_meanwhile` in tests/live/ingest/test_node.py, and
+`test_a_restarted_log_does_not_either_though_the_other_resumes_later` in tests/live/scoring/test_pacer.py.

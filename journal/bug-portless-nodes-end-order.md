@@ -6,7 +6,7 @@ verdicts were late ones after a storage outage of 130 s. With none, 0 of 9,541 w
 A node goes through its backlog in order unless most other nodes keep up. One with no feeders has no backlog, so it keeps up as soon as storage is back.
 The same vote decides whether a node that is behind sends its feeders away. A node with no ports now makes no reports.
 
-That alone left 1,100 of 9,540 late. An idle log reaches the present at once, and a shard waits only 1.5 s after any log has. Logs of nodes with no ports no longer start that wait,
-which left 49 of 9,543. tests/live/scoring/test_pacer.py shows it. [A node that listens but has no feeders](bug-idle-node-ends-order.md) would need both changes too.
+That alone left 1,100 of 9,540 late. An idle log reaches the present at once, and a shard waits only 1.5 s after any log has. Leaving portless logs out of that wait left 49 of 9,543.
+[A rule for every log that holds nothing of an outage](bug-machines-outage-hides-spoof.md) has since replaced that. Such a node still makes no reports, since no feeder can be sent to it.
 
 Test: `test_a_node_with_no_ports_has_no_say_in_whether_the_others_keep_up` in tests/live/ingest/test_node.py.

@@ -18,8 +18,6 @@ clockless-false-clean
 closing-changes-largest-offset
 early-spoof-unseats-sites
 few-near-images-convict
-idle-node-ends-order
-machines-outage-hides-spoof
 near-images-convict
 shaded-antennas-convict
 spoofs-missed

@@ -437,6 +437,39 @@ async def test_a_node_with_no_ports_has_no_say_in_whether_the_others_keep_up(mon
     assert {report.ingest for report in heard} == {0}
 
 
+@pytest.mark.parametrize("other", ["idle", "restarted", "well"])
+async def test_a_backlog_is_recorded_in_order_unless_another_node_kept_up_meanwhile(
+    other, monkeypatch
+):
+    monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
+    monkeypatch.setattr(ingest, "LIVE_S", 600)  # a busy host must not look like a freeze
+    recovered = stall_commits(monkeypatch)
+    async with Rig(nodes=2) as rig, rig.world.store().bus.subscribe(peers.SUBJECT) as inbox:
+
+        async def reports_of(index, count):
+            inbox.drain()
+            while count:
+                count -= peers.decode_report((await anext(inbox)).data).ingest == index
+
+        _, writer = await rig.connect("r0")
+        if other == "restarted":
+            await rig.stop(1)
+        with monkeypatch.context() as outage:
+            if other == "idle":
+                outage.setattr(type(rig.nodes[1].store.bus), "connected", property(lambda _: False))
+            for serial in range(30):
+                writer.write(messages([serial]))
+                await reports_of(0, 1)
+        if other == "restarted":
+            await rig.start(1)
+        await reports_of(1, 3)
+        await reports_of(0, 2)
+        recovered.set()
+        await until(lambda: len(rig.serials(0)) == 30)
+        writer.close()
+    assert (rig.headers()[1].count < 20) == (other != "well")
+
+
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
     monkeypatch.setattr(peers, "MOST_FEEDERS", 4)

@@ -16,10 +16,10 @@ from skywatch.live.scoring.pacer import (
 )
 
 
-def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines="", portless=()):
+def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines=""):
     """Each log is a list of (arrival, through). Returns (clock, input) for every tick."""
     pacer = Pacer(0.0, dict.fromkeys(range(len(logs)), Consumed()))
-    pacer.machines, pacer.portless = dict(enumerate(machines)), set(portless)
+    pacer.machines = dict(enumerate(machines))
     batch = empty_batch()._replace(receptions=np.zeros(receptions, RECEPTION))
     offered, ticks = [0] * len(logs), []
     for clock in (step / 100 for step in range(round(until_s * 100))):
@@ -84,11 +84,46 @@ def test_logs_that_stop_count_once_for_each_machine(machines, lagging):
     assert max(due.lagging for _, due in ticks) == lagging
 
 
-def test_a_log_with_no_ports_does_not_hurry_the_shard_past_those_that_go_through_an_outage():
+def is_in_order(ticks):
+    return all(each.through > due.now - 1.1 for _, due in ticks for each in due.slices)
+
+
+def test_an_idle_log_does_not_hurry_the_shard_past_those_that_go_through_an_outage():
     in_order = log(lambda through: max(through, 10 + through / 2))
-    ticks = run(in_order, in_order, stalled(0, 10), portless=[2])
-    slices = [(each, due) for _, due in ticks for each in due.slices]
-    assert taken(ticks) == 300 and all(each.through > due.now - 1.1 for each, due in slices)
+    ticks = run(in_order, in_order, stalled(0, 10))
+    assert taken(ticks) == 300 and is_in_order(ticks)
+
+
+RESTARTED = [(through, through) for _, through in log(last_s=130) if not 5 < through < 100]
+
+
+@pytest.mark.parametrize("third", [RESTARTED, log(last_s=5)], ids=["restarted", "dead"])
+def test_a_restarted_log_does_not_either_though_the_other_resumes_later(third):
+    in_order = log(lambda at: at if at <= 5 else max(at, 102 + at / 10), 130)
+    ticks = run(in_order, RESTARTED, third, until_s=130)
+    assert is_in_order(ticks) and longest_lag_s(ticks, since_s=116) < 0.02
+
+
+@pytest.mark.parametrize("arrival", [lambda _: 1000, lambda at: 95 + 2 * at], ids=["dead", "slow"])
+def test_a_log_that_does_not_gain_on_the_clock_after_an_outage_is_passed_over(arrival):
+    behind = log(lambda at: at if at <= 5 else arrival(at), 130)
+    ticks = run(behind, RESTARTED, RESTARTED, until_s=130)
+    assert longest_lag_s(ticks, since_s=105) < GRACE_S + 0.02
+
+
+def test_after_an_outage_a_log_is_awaited_longer_but_not_for_good_if_the_other_is_idle():
+    pacer = Pacer(0.0, {0: Consumed(), 1: Consumed()})
+    for clock in (20 + step / 5 for step in range(50)):
+        pacer.offer_watermark(1, 0, clock, clock)
+        if pacer.step(clock, clock):
+            break
+    assert 24.5 < clock < 25.5
+
+
+def test_a_standby_with_an_idle_shards_old_tick_waits_no_longer_for_a_dead_log():
+    live = [(through, through) for _, through in log(last_s=40) if through >= 30]
+    ticks = run(live, live, [], until_s=40, paused=lambda at: at < 30)
+    assert ticks[0][0] < 30.02 + LONG_GRACE_S
 
 
 def test_time_goes_on_when_most_logs_stop():

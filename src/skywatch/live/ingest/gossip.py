@@ -24,6 +24,7 @@ class Health(NamedTuple):
     is_well: bool  # it also takes feeders, on a machine that is not slow
     has_room: bool  # and has been well for so long that it wants its share of them
     slow: bool  # its log lags, and its machine is much slower than the others
+    steady_ticks: int  # for how long it has run and kept up without a break
 
 
 class Gossip:
@@ -69,6 +70,7 @@ class Gossip:
             as_bits(np.array([*sending.tolist(), *(row for row, _ in staying)], np.int64)),
             self._machine,
             health.is_well,
+            health.steady_ticks,
         )
 
     def sending_at(self, time: float) -> dict[Connection, bool]:

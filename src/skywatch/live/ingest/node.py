@@ -75,7 +75,7 @@ FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 def warm() -> None:
     cutter = Cutter(0, lambda _hub, _source: None)
     batch = cutter.cut(Feeders().sweep(), 1.0)
-    report = Gossip(0, "", Feeders(), cutter).exchange([], 1.0, Health(True, True, True, False))
+    report = Gossip(0, "", Feeders(), cutter).exchange([], 1.0, Health(True, True, True, False, 0))
     cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
@@ -108,6 +108,7 @@ class _Ingest:
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = self._cut_off = False
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
+        self._woke = self._stuck = 0  # the ticks of its last start or thaw, and of its last stall
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
         FEEDERS.set_function(lambda: len(self._feeders))
@@ -166,6 +167,7 @@ class _Ingest:
             self._cut_off &= not bus.connected
             awaited = self._resends.are_awaited(uptime(), connected=bus.connected)
             if uptime() - swept_at > LIVE_S:
+                self._woke = self._ticks
                 await self._learn_who_may_feed()
             began, swept_at = now(), uptime()
             sweep = self._feeders.sweep() if self._stopping or not self._recorder.is_full else None
@@ -173,6 +175,7 @@ class _Ingest:
             through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
             self._record(sweep, ended, through, awaited=awaited)
             sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
+            self._note_pace()
             self._open_or_close()
             self._farewells.send(uptime(), refusing=not self._ports.are_open)
             if self._recorder.is_empty:
@@ -222,12 +225,23 @@ class _Ingest:
                 connection.relay.went_into(self._recorder.with_receiver(parcels, row))
                 self._unacknowledged.add(connection)
 
+    def _note_pace(self) -> None:
+        """It goes in order unless most others kept up while it was stuck, so that shards went on.
+
+        One that holds nothing of an outage keeps up as soon as that is over, but no sooner.
+        """
+        recorder = self._recorder
+        no_majority = not self._node.store.bus.connected  # an idle node has no other sign of it
+        if recorder.ticks_behind > SLOW_TICKS or recorder.is_held_back or no_majority:
+            self._lagged = self._ticks
+        if recorder.ticks_behind > STALLED_TICKS:
+            self._stuck = self._ticks
+        since_stuck = self._ticks - self._stuck
+        recorder.in_order = not self._gossip.peers.most_kept_up_for(since_stuck + _STEADY_TICKS)
+
     def _open_or_close(self) -> None:
         """Having closed, it stays so until it has kept up for a while, unless it is needed."""
         others_keep_up = self._gossip.peers.most_keep_up
-        self._recorder.in_order = not others_keep_up
-        if self._recorder.ticks_behind > SLOW_TICKS or self._recorder.is_held_back:
-            self._lagged = self._ticks
         if self._should_refuse(others_keep_up):
             if self._ports.are_open:
                 self._node.log.error("refusing feeders", reason=self._problem())
@@ -315,14 +329,15 @@ class _Ingest:
 
     async def _report(self, reports: Inbox) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
-        if not self._node.spec.ports:  # it is idle, and so would always vote that nodes keep up
+        if not self._node.spec.ports:  # no feeder can be sent to it, however well it keeps up
             return
         prompt, slow = self._is_prompt, self._node.store.bus.slow
         if slow:
             self._rested = self._ticks + RESTING_TICKS
         is_well = self._ports.are_open and prompt and not slow
         has_room = is_well and self._ticks >= self._rested
-        health = Health(prompt, is_well, has_room, slow and not prompt)
+        steady_ticks = self._ticks - max(self._lagged, self._woke)
+        health = Health(prompt, is_well, has_room, slow and not prompt, steady_ticks)
         report = self._gossip.exchange(heard, self._node.now(), health)
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 

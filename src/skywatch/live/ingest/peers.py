@@ -44,6 +44,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     attached: Array | None = None  # like `connected`, but with those that are idle
     machine: str = ""
     is_well: bool = False  # it takes feeders and keeps up, though it may not want a share yet
+    steady_ticks: int = 2**31  # it has run and kept up for this long; an older node does not say
 
 
 def encode_report(report: Report) -> bytes:
@@ -89,7 +90,11 @@ class Peers:
     @property
     def most_keep_up(self) -> bool:
         """Of those that are heard. Otherwise moving feeders would only spread the trouble."""
-        return 2 * sum(report.prompt for _, report in self._heard.values()) > len(self._heard)
+        return self.most_kept_up_for(0)
+
+    def most_kept_up_for(self, ticks: int) -> bool:
+        steady = [each.prompt and each.steady_ticks >= ticks for _, each in self._heard.values()]
+        return 2 * sum(steady) > len(steady)
 
     @property
     def any_keeps_up(self) -> bool:

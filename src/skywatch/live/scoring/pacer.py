@@ -3,11 +3,14 @@
 A time is due when every log has reached it, or `GRACE_S` after half of them have. A log that has
 fallen behind is not waited for, and its entries are taken as they come. No entry is ever skipped,
 and the engine has a place for input of any age, so a wrong guess here only makes a verdict late.
+
+After an outage, a log that holds nothing of it is at once up to date, and the others go through it
+in order. So a shard that resumes passes over no log that is gaining on the clock.
 """
 
 import math
 from collections import deque
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -21,6 +24,10 @@ shard that is catching up waits this long for every log, since they are read at 
 BEHIND_S: Final = 2.0
 """A shard this far behind the clock is catching up. A log this far behind its shard has a backlog.
 One that is passed over, and is this far behind the clock, makes verdicts partial."""
+PATIENCE_S: Final = 3.0
+"""The most that other input waits for a log to move after an outage, before the long grace."""
+LEAST_SPEED: Final = 2.0
+"""A log that goes through an outage at a lower multiple of the clock's speed uses up patience."""
 STRIDE_S: Final = 1.0
 """The most input that one tick advances over."""
 READ_AHEAD_S: Final = 8.0
@@ -30,6 +37,8 @@ PROMPT_S: Final = 0.9
 """A shard whose last tick is further behind the clock takes a backlog only every `BEHIND_S`."""
 
 _MOST_WAITING: Final = 200  # entries of one log
+_PATIENCE_SHARE: Final = 0.05  # of the outage, so that a failover costs no more than the long grace
+_IDLE_SPENDING: Final = 0.2  # of patience, while the other logs are ahead but have no entries
 _ROUNDING_S: Final = 1e-3
 
 
@@ -56,6 +65,8 @@ class _Log:
     backlog: bool = False  # as the last entry taken said
     waiting: deque[Slice] = field(default_factory=deque)
     reached: float = 0.0
+    idle: bool = False  # its node last said that it had nothing to record
+    patience_s: float = 0.0  # it is not passed over while it has any
     arrivals: deque[tuple[float, float]] = field(default_factory=deque)  # (uptime, `reached`)
 
     @property
@@ -73,6 +84,9 @@ class _Log:
 
     def reach(self, through: float, uptime_s: float) -> None:
         if through > self.reached:
+            if self.patience_s > 0:
+                earned_s = (through - self.reached) / LEAST_SPEED
+                self.patience_s = min(self.patience_s + earned_s, PATIENCE_S)
             self.reached = through
             self.arrivals.append((uptime_s, through))
 
@@ -95,7 +109,9 @@ class Pacer:
     def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         self.now = now
         self.machines: Mapping[int, str] = {}  # by ingest node; one left out is on its own
-        self.portless: Container[int] = ()  # ingest nodes that take no feeders
+        self._busy_at = -math.inf  # the uptime of the last step at which any log was ahead
+        self._holding_up: list[_Log] = []  # the logs for which that step waited
+        self._spending = 1.0  # of their patience, each second
         self._backlog_at = -math.inf  # the uptime at which a tick last took any
         self._logs = {each: _Log(read, reached=read.through) for each, read in consumed.items()}
 
@@ -129,23 +145,31 @@ class Pacer:
 
     def offer(self, ingest: int, entry: Slice, uptime_s: float) -> None:
         self._logs[ingest].waiting.append(entry)
+        self._logs[ingest].idle = False
         self._logs[ingest].reach(entry.through, uptime_s)
 
     def offer_watermark(self, ingest: int, last: int, through: float, uptime_s: float) -> None:
         """A node says that it has had nothing to record since entry `last`."""
         if (log := self._logs.get(ingest)) and last == log.taken.number + len(log.waiting):
+            log.idle = True
             log.reach(through, uptime_s)
 
     def step(self, clock: float, uptime_s: float) -> TickInput | None:
         """Take the next tick's input, unless none is due."""
+        self._count_patience(clock, uptime_s)
         now = self._next_time(clock, uptime_s)
         # A tick may leave the time as it is, to make room for a log whose queue is full of old
         # entries. Otherwise that log could never catch up while the others are stopped.
         if now == self.now and not any(map(self._is_blocked, self._logs)):
+            if self.is_waiting:
+                logs = self._logs.values()
+                self._holding_up = [log for log in logs if log.reached <= now + _ROUNDING_S]
+                self._spending = 1.0 if any(log.waiting for log in logs) else _IDLE_SPENDING
             return None
         slices, budget = [], self._budget(clock, uptime_s, now)
         # If most logs have a backlog, there is no live input left to put first.
-        few = 2 * sum(log.has_backlog for log in self._fed) <= len(self._fed)
+        fed = [log for log in self._logs.values() if not log.idle]
+        few = 2 * sum(log.has_backlog for log in fed) <= len(fed)
         for _, log in sorted(self._logs.items()):
             while log.waiting and (entry := log.waiting[0]).begins <= now:
                 if (entry.backlog and few) or entry.through < self.now - BEHIND_S:
@@ -158,11 +182,20 @@ class Pacer:
         behind = (i for i, log in self._logs.items() if log.backlog or log.is_behind(expected))
         return TickInput(now, self.consumed, slices, len({self.machines.get(i, i) for i in behind}))
 
-    @property
-    def _fed(self) -> list[_Log]:
-        """The logs that can outvote a slow one. The others have nothing to be slow with."""
-        fed = [log for ingest, log in self._logs.items() if ingest not in self.portless]
-        return fed or list(self._logs.values())
+    def _count_patience(self, clock: float, uptime_s: float) -> None:
+        """It is given as the shard resumes, spent while it waits, and ends once on time."""
+        away_s, lag_s = uptime_s - self._busy_at, clock - self.now
+        for log in self._holding_up:
+            log.patience_s -= away_s * self._spending
+        self._holding_up = []
+        for log in self._logs.values():
+            if lag_s <= BEHIND_S and log.reached > clock - PROMPT_S:
+                log.patience_s = 0.0
+            elif min(away_s, lag_s) > BEHIND_S and not log.is_behind(self.now - READ_AHEAD_S):
+                given_s = min(_PATIENCE_SHARE * min(away_s, lag_s), PATIENCE_S)
+                log.patience_s = max(log.patience_s, given_s)
+        if self.is_waiting:
+            self._busy_at = uptime_s
 
     def _budget(self, clock: float, uptime_s: float, now: float) -> int:
         gives_way = now > self.now and clock - self.now > PROMPT_S
@@ -188,9 +221,9 @@ class Pacer:
         return not self.has_room(ingest) and self._logs[ingest].waiting[0].begins <= self.now
 
     def _next_time(self, clock: float, uptime_s: float) -> float:
-        logs, fed = list(self._logs.values()), self._fed
+        logs = list(self._logs.values())
         awaited = [log for log in logs if not log.is_behind(self.now)] or logs
-        overdue = max((log.reached_by(uptime_s - LONG_GRACE_S) for log in fed), default=0.0)
+        overdue = max((log.reached_by(uptime_s - LONG_GRACE_S) for log in logs), default=0.0)
         if clock - self.now > BEHIND_S:
             awaited = logs
         else:
@@ -199,6 +232,7 @@ class Pacer:
         if due > clock + GRACE_S:  # a node whose clock is ahead must not drag the shard with it
             believable = math.floor((clock - GRACE_S) / TICK_S) * TICK_S
             due = max(believable, min(log.reached for log in logs))
+        due = min([due, *(log.reached for log in logs if log.patience_s > 0)])
         # A stretch with no input, such as an outage, is crossed in one tick.
         resumes = min((log.waiting[0].begins for log in logs if log.waiting), default=due)
         now = min(due, max(self.now, resumes) + STRIDE_S)

@@ -140,7 +140,6 @@ class Scorer:
             while True:
                 ingests = node.newest_layout.with_role(Role.INGEST)
                 inputs.pacer.machines = {each.index: each.machine for each in ingests}
-                inputs.pacer.portless = {each.index for each in ingests if not each.ports}
                 inputs.include(inputs.pacer.machines)
                 due = await inputs.step(node.now)
                 await self._routing.prepare(replica.number, replica.progress)
