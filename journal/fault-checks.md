@@ -545,3 +545,22 @@ one old disk. They moved no lane, and ran no real server.
 | 77104 | two; all | a machine cut, another killed, one paused, two cut | 2 [against both orders](bug-first-repeat-takes-verdict.md), before any fault. 483 receptions lost to the kill, 21 s after the cut, with both connections still on one node. With two machines cut, 26,601 found no node, and verdicts waited up to 18 s. |
 | 77105 | one; 50% | ingest paused and stuttering, a machine paused, one killed; clock jumps | 1 verdict mixed two sendings. 2 aircraft were `lost` under a second early, after a last message that had no verdict of its own. |
 | 77107 | two; 50% | for 130 s: ingest, two storage servers and a machine paused | Of 60,000 messages: 12 `lost` events came too soon, over four clients. Verdicts waited up to 16 s with no majority. |
+
+## An independent check of 7c5f50b
+
+The first four are `tests/finds/record/load.py --machines`, with 47,000 to 93,000 messages. The rest are `tests.faults local`. Up to four clusters shared five cores, which were at times full.
+
+| seed | connections; feeders | faults | broken | on 56a4659 |
+| --- | --- | --- | --- | --- |
+| 88201 | two; 30% with no counter | twice, a cut and then another machine killed 20 s after it healed | nothing | |
+| 88207 | two; no counters | the same once, a machine paused, a cut | nothing | |
+| 88205 | one; no counters | a machine paused, one cut, one killed | nothing | |
+| 88208 | one; clock jumps | a machine killed, two servers paused, ingest stopped, one link cut | nothing | |
+| 88202 | two; mixed | `rolling-restart` | none of 33 | |
+| 88204 | two; mixed | `remove-machine` | 1,957 of 2.9 million receptions lost. All were of receivers that fed [only the killed machine](bug-two-connections-lose.md), 15 s after they were given new addresses. `status` had passed, and its alarm counted 48. | 1,284 lost, and three other promises broke |
+| 88209 | two; prompt | `remove-machine` | One verdict too many, from a feed that was [one interval late](bug-choked-feed-adds-a-repeat.md) with a repeat. | Not seen. `partial` lasted 36 s. |
+| 88210 | one; mixed | `remove-machine` | Waits of up to 12 s, by the rig's mistake: its clients get no new addresses, and knew only the removed gateway and the killed one. | not run |
+
+Feeders with one connection were also sent through [a link that was cut twice](bug-flap-drops-feeders-backlog.md): 18 s down, 3 s up, 41 s down. In two runs, all nine real readsb
+feeders of 1.1 to 4.4 kB/s lost everything from the first cut, 1,265 to 3,504 receptions each, and so did one of 650 B/s, which hung up by itself. On 56a4659 four of those nine did. It seems to depend on whether
+a resend falls just after the second cut. Of four feeders with buffers of 2 MB, two lost it, and none on 56a4659. With only the first cut, just what overflowed a buffer was lost.
