@@ -13,7 +13,7 @@ Between the cuts the node sent its feeders away, and they hung up. Their kernels
 
 We reason that such a feeder fills Linux's usual send buffer within those 100 s, and then hangs up by itself, so that leaving early costs it nothing more.
 
-An independent check then ran the two cuts with busy feeders. Seven of seven real readsb lost the whole first cut, 1,079 to 3,504 receptions each, where four of eight did before
-the farewell. Two of two with a buffer of 2 MB lost it, and neither before. We keep the farewell, since one cut is commoner than two. A second connection, or `skywatch feed`, does not depend on it.
+An independent check then ran the two cuts with busy feeders. Nine of nine real readsb lost the whole first cut, 1,265 to 3,504 receptions each, where four did before
+the farewell. Two of four with a buffer of 2 MB lost it, and none before. We keep the farewell, since one cut is commoner than two. A second connection, or `skywatch feed`, does not depend on it.
 
 Test: `test_a_feeder_whose_buffer_will_not_fill_is_left_to_deliver` in tests/live/ingest/test_farewells.py, whose busy case is expected to fail.
