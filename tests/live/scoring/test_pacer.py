@@ -104,6 +104,12 @@ def test_a_restarted_log_does_not_either_though_the_other_resumes_later(third):
     assert is_in_order(ticks) and longest_lag_s(ticks, since_s=116) < 0.02
 
 
+@pytest.mark.xfail(reason="machines-outage-hides-spoof", strict=True)
+def test_a_log_that_resumes_ten_seconds_after_a_restarted_one_is_still_taken_in_order():
+    in_order = log(lambda at: at if at <= 5 else max(at, 110 + at / 10), 130)
+    assert is_in_order(run(in_order, RESTARTED, RESTARTED, until_s=130))
+
+
 @pytest.mark.parametrize("arrival", [lambda _: 1000, lambda at: 95 + 2 * at], ids=["dead", "slow"])
 def test_a_log_that_does_not_gain_on_the_clock_after_an_outage_is_passed_over(arrival):
     behind = log(lambda at: at if at <= 5 else arrival(at), 130)
