@@ -48,6 +48,16 @@ class Log:
         with contextlib.suppress(asyncio.CancelledError):
             await tasks
 
+    @contextlib.asynccontextmanager
+    async def after_outage(self, folder, seconds):
+        """A recorder that goes in order, with a reception waiting from each second."""
+        self.working.set()
+        async with self.recorder(folder) as recorder:
+            recorder.in_order = True
+            for second in range(1, seconds + 1):
+                recorder.add(batch_of([second], time=second), second, False)
+            yield recorder
+
     async def tick(self, recorder, batch, time):
         recorder.add(batch, time, False)
         await until(lambda: not recorder.ticks_behind)
@@ -176,11 +186,7 @@ async def test_ticks_that_share_an_entry_are_not_behind_until_it_is_due(tmp_path
 
 async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(tmp_path):
     log = Log()
-    log.working.set()
-    async with log.recorder(tmp_path) as recorder:
-        recorder.in_order = True
-        for second in range(1, 6):
-            recorder.add(batch_of([second], time=second), second, False)
+    async with log.after_outage(tmp_path, 5) as recorder:
         for second in (6, 7, 8, 9, 10):
             await log.tick(recorder, batch_of([second], time=second), second)
     assert log.serials() == [[1, 2], [3, 4], [5, 6], [7, 8], [9, 10]]
@@ -194,11 +200,7 @@ async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(t
 
 async def test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast(tmp_path):
     log = Log()
-    log.working.set()
-    async with log.recorder(tmp_path) as recorder:
-        recorder.in_order = True
-        for second in range(1, 301):
-            recorder.add(batch_of([second], time=second), second, False)
+    async with log.after_outage(tmp_path, 300):
         await until(lambda: len(log.entries) >= 2)
     assert log.serials() == [[1, 2], [3, 4]]
 
@@ -209,11 +211,7 @@ async def test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast(t
 )
 async def test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end(tmp_path, outage_s):
     log = Log()
-    log.working.set()
-    async with log.recorder(tmp_path) as recorder:
-        recorder.in_order = True
-        for second in range(1, outage_s + 1):
-            recorder.add(batch_of([second], time=second), second, False)
+    async with log.after_outage(tmp_path, outage_s) as recorder:
         for tick in range(1, 101):
             await log.tick(recorder, empty_batch(), outage_s + tick / 5)
     assert recorder.is_empty and not recorder.is_held_back
@@ -221,10 +219,7 @@ async def test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end(tmp_path,
 
 async def test_after_an_outage_of_over_ten_minutes_live_traffic_goes_first(tmp_path):
     log = Log()
-    log.working.set()
-    async with log.recorder(tmp_path) as recorder:
-        recorder.in_order = True
-        recorder.add(batch_of([1], time=1), 1, False)
+    async with log.after_outage(tmp_path, 1) as recorder:
         await log.tick(recorder, batch_of([2], time=610), 610)
     assert log.entries[0][0].through == 610 and 2 in log.serials()[0]
 
