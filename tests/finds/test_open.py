@@ -22,6 +22,7 @@ near-images-convict
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
+uneven-connections-double
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600

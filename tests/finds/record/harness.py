@@ -63,6 +63,7 @@ class Line:
     since: float = 0.0
     until: float = 1e9
     stalls: Sequence[tuple[float, float]] = ()  # the path holds its bytes, and delivers them after
+    slower_s: float = 0.0  # its path always takes this much longer
 
 
 @dataclass
@@ -395,24 +396,25 @@ def _feed(
     sky: Sky, streams: list[_Stream], rows: range, feed: list[str], start: float, folder: Path
 ) -> None:
     addresses = [(each.rpartition(":")[0], int(each.rpartition(":")[2])) for each in feed]
-    feeders = {
-        row: [_Feeder(row, line, streams[row], addresses) for line in sky.receivers[row].lines]
+    feeders = [
+        _Feeder(row, line, streams[row], addresses)
         for row in rows
-    }
+        for line in sky.receivers[row].lines
+    ]
     flushes = []
-    for row in rows:
-        due, first, count = np.unique(streams[row].due, return_index=True, return_counts=True)
-        flushes.append(np.stack([due, np.full(len(due), row), first, first + count], 1))
+    for index, feeder in enumerate(feeders):
+        due, first, count = np.unique(feeder.stream.due, return_index=True, return_counts=True)
+        due += feeder.line.slower_s
+        flushes.append(np.stack([due, np.full(len(due), index), first, first + count], 1))
     plan, behind_s = np.vstack(flushes), 0.0
-    for due, row, first, end in map(Array.tolist, plan[np.argsort(plan[:, 0])]):
+    for due, index, first, end in map(Array.tolist, plan[np.argsort(plan[:, 0], kind="stable")]):
         if (now := time.time() - start) < due:
             time.sleep(due - now + 0.002)
             now = time.time() - start
         behind_s = max(behind_s, now - due)
-        for feeder in feeders[int(row)]:
-            feeder.flush(int(first), int(end), now)
+        feeders[int(index)].flush(int(first), int(end), now)
     sessions = []
-    for feeder in (feeder for lines in feeders.values() for feeder in lines):
+    for feeder in feeders:
         feeder.close(time.time() - start)
         sessions += [each | {"behind_s": behind_s} for each in feeder.sessions]
     pq.write_table(pa.Table.from_pylist(sessions), folder / f"sessions-{rows.start}.parquet")
