@@ -18,10 +18,13 @@ clockless-false-clean
 closing-changes-largest-offset
 early-spoof-unseats-sites
 few-near-images-convict
+import-from-pipe-drops-frames
+import-warps-mixed-clocks
 near-images-convict
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
+stray-timestamp-misdates-capture
 uneven-connections-double
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
