@@ -10,8 +10,8 @@ Found by an independent test of the administrator's commands.
 **Fix.** An heir beside another ingest node has no ports, and asks for no share of the feeders. `delayed` now takes absent logs on two machines, which also cures clusters that are planned with several ingest nodes a machine.
 `restore` had the same fault when there were more logs than machines. It now gives a machine no more addresses than any had before.
 
-At first such heirs [outvoted the nodes with feeders](bug-portless-nodes-end-order.md) after an outage.
+At first such heirs [outvoted the nodes with feeders](bug-portless-nodes-end-order.md) after an outage, and large clusters [lost feed addresses](bug-exchange-halves-feeds.md).
 
 Ending the log instead needs a seal that scorers, archivers and `export` all understand, so each exchange still costs one idle process. A cluster in which an earlier release removed a machine keeps its addresses.
 
-**Tests.** `test_feed_addresses_stay_on_different_machines_as_machines_are_exchanged` in tests/cluster/test_plan.py, and `test_logs_that_stop_count_once_for_each_machine` in tests/live/scoring/test_pacer.py.
+**Tests.** `test_every_machine_has_as_many_feed_addresses_as_machines_are_exchanged` in tests/cluster/test_plan.py, and `test_logs_that_stop_count_once_for_each_machine` in tests/live/scoring/test_pacer.py.

@@ -153,14 +153,15 @@ def test_a_removed_machines_name_gets_another_storage_server_and_a_replaced_one_
     assert server_name(with_replacement(layouts[-1], Machine("m4", "10.0.0.9", 7400))) == third
 
 
-@pytest.mark.parametrize("receivers", [10, 4000])
-def test_feed_addresses_stay_on_different_machines_as_machines_are_exchanged(receivers):
+@pytest.mark.parametrize(("receivers", "each"), [(10, 1), (4000, 1), (20_000, 2), (40_000, 3)])
+def test_every_machine_has_as_many_feed_addresses_as_machines_are_exchanged(receivers, each):
     layout = plan(machines(3), receivers)
     for n in range(4):
         grown = with_machine(layout, Machine(f"new{n}", f"10.1.0.{n}", 7400))
         layout = without_machine(grown, grown.machines[0].name)
         hosts = [feed.partition(":")[0] for feed in layout.addresses(Role.INGEST, "feed")]
-        assert sorted(hosts) == sorted(machine.host for machine in layout.machines)
+        assert sorted(hosts) == sorted(each * [machine.host for machine in layout.machines])
         assert len(layout.with_role(Role.INGEST)) == len(grown.with_role(Role.INGEST))
     restored = plan_successor(layout, machines(3))
-    assert len(restored.addresses(Role.INGEST, "feed")) == 3 < len(restored.with_role(Role.INGEST))
+    feeds = restored.addresses(Role.INGEST, "feed")
+    assert len(feeds) == 3 * each < len(restored.with_role(Role.INGEST))

@@ -132,8 +132,9 @@ def relieved(layout: Layout, name: str) -> Layout:
     """Leave a machine with only its storage, and give each of its other nodes to another."""
     layout, leaving = with_leaver(layout, name), layout.workers(name)
     placer = _Placer(_staying(layout), [node for node in layout.nodes if node not in leaving])
+    feeds = max(sum("feed" in node.ports for node in leaving), 1)
     for node in leaving:
-        placer.add_heir(node)
+        placer.add_heir(node, feeds)
     placed = {node.name: node for node in placer.nodes}
     nodes = [placed[node.name] for node in layout.nodes if node.name in placed]  # ranks stay
     return replace(layout, version=layout.version + 1, nodes=nodes)
@@ -233,17 +234,17 @@ class _Placer:
                 name = next(name for name in names if all(n.name != name for n in archivers))
                 self._add(name, Role.ARCHIVER, 0, machine)
 
-    def add_heir(self, node: NodeSpec) -> None:
+    def add_heir(self, node: NodeSpec, most_feeds: int) -> None:
         """Apart from the rest of its group. No machine needs a second gateway or archiver.
 
-        Nor a second feed address, which would pass for another machine's. But every reception log
-        needs a writer, so that heir has no ports.
+        Nor more feed addresses than the leaver had, since one would pass for another machine's.
+        But every reception log needs a writer, so that heir has no ports.
         """
         alike = [other for other in self.nodes if other.role is node.role]
         taken = {n.machine for n in alike if n.index == node.index or n.role is Role.GATEWAY}
         if free := [name for name in self._machines if name not in taken]:
             emptiest = min(free, key=lambda name: self._load(node.role, name))
-            listens = all(other.machine != emptiest for other in alike)
+            listens = sum(n.machine == emptiest and "feed" in n.ports for n in alike) < most_feeds
             self._add(node.name, node.role, node.index, emptiest, listens)
 
     def _add(self, name: str, role: Role, index: int, machine: str, listens: bool = True) -> None:
