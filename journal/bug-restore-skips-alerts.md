@@ -20,7 +20,13 @@ At first a token that was newer than the restore, and any ack, were believed onc
 tokens. But a program whose token was issued after the backup needs a new one, and has an old `seq`. And a program that retries its last ack moved the shared cursor past
 new alerts. Now each token must have read across for itself.
 
-**What remains.** A program that sends no `Skywatch-Stream` can still skip, if another such program with the same token has already read across the restore. That
+**A second program that keeps trying.** It was refused while its number was beyond the cluster's last, and then let through in silence once the cluster got there. A token that has read
+across cannot itself hold such a number, so that try proves a second program. The gateways now save the highest such number for each token, and go on refusing it.
+
+Saving every refused number would also catch a second program that tried before the first had read across. But a lone program is refused at that point too, and would be refused again
+if it later reconnected at the same number. That would break a sound resume in the documented use, so we left it.
+
+**What remains.** A program that sends no `Skywatch-Stream` can still skip, if another such program with the same token has already read across the restore, and the cluster reaches its number before its next try. That
 request is the same bytes as a sound resume, so no server can tell them apart. Spelling the ids `07` after a restore would tell only clients that echo them from
 those that do not, and a bare `7` would be as unclear as before.
 
@@ -29,6 +35,6 @@ after the old cluster's 3. The gateway gets the same requests in both cases. It 
 two programs may share a host, and one may move. We serve the first case, which the interface promises and which comes up at every reconnection.
 
 **The cost.** On a restored cluster `Client.alerts(after=N)` needs a cursor file beside it, for an N beyond the backup. A token's first
-stream there makes a write, and its first resume at each gateway another. A program that sends no header and changes its token must open one stream with no `Last-Event-ID` first.
+stream there makes a write, and each resume with no header from beyond the backup another. A program that sends no header and changes its token must open one stream with no `Last-Event-ID` first.
 
 Tests: those about a restore in `tests/live/gateway/test_resuming.py`. The one with a shared token is expected to fail.

@@ -158,6 +158,21 @@ async def test_a_seq_that_may_be_from_before_a_restore_is_refused(rig, patient):
     assert await status_of(gateway, "alerts", 3, "other") == 400
 
 
+async def test_an_old_seq_that_is_tried_too_soon_stays_refused_once_it_is_reached(rig, patient):
+    gateway = await restored_after_two_of_four_alerts(rig)
+    assert await status_of(gateway, "alerts", 5, "other") == 400
+    for token in ("west", "other"):
+        assert await status_of(gateway, "alerts", 2, token) == 200
+    assert await status_of(gateway, "alerts", 5) == 400  # a second program with that token
+    await open_incidents(rig, 3)
+    elsewhere = await rig.gateway("b")
+    await until(lambda: elsewhere.app[GATEWAY].alerts.last_seq("west") == 6)
+    assert [await status_of(elsewhere, "alerts", seq) for seq in (4, 5, 6)] == [200, 400, 200]
+    assert await status_of(elsewhere, "alerts", 5, Skywatch_Stream="cafe0123/west") == 200
+    assert await status_of(elsewhere, "alerts", 5, "other") == 200
+    assert (await elsewhere.post("/v1/alerts/ack", json={"seq": 5})).status == 200
+
+
 @pytest.mark.xfail(reason="restore-skips-alerts", strict=True)
 async def test_an_old_seq_is_refused_though_another_program_has_the_same_token(rig, patient):
     gateway = await restored_after_two_of_four_alerts(rig)
