@@ -1,17 +1,20 @@
 """A verdict reads the same wherever and whenever it is shown, and evidence is not cut short."""
 
+import asyncio
 import json
 import time
 
 import pytest
+from aiohttp import web
 from msgspec.structs import replace
 
 from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.tick import Terms
-from skywatch.live.gateway import picture, replays
+from skywatch.live.gateway import incidents, picture, replays
 from skywatch.live.gateway.evidence import AFTER_S
-from tests.live.delivery.outcomes import WEST, change, outcome, verdict
-from tests.live.gateway.rig import Stream, make_tick
+from skywatch.live.gateway.gateway import GATEWAY
+from tests.live.delivery.outcomes import EAST, WEST, change, outcome, verdict
+from tests.live.gateway.rig import Stream, make_tick, until
 from tests.live.gateway.test_queries import Api
 
 EVIDENCE = "/v1/incidents/{incident}/evidence"
@@ -103,3 +106,31 @@ async def test_evidence_shows_a_spoof_that_was_judged_long_after_it(rig, api, la
     found = await api.ask("get", EVIDENCE, incident=opened.incident)
     samples = [(each["time"], each["verdict"]) for each in found["samples"]]
     assert samples == [(sent - 1, "clean"), (sent, "suspect")]
+
+
+async def test_a_crowd_of_queries_take_turns_and_hold_up_no_other_operator(rig, api, monkeypatch):
+    reading, done = [], asyncio.Event()
+
+    async def read_evidence(_gateway, operator, *_):
+        reading.append(operator)
+        if operator == "west":
+            await done.wait()
+        return {"samples": [], "complete": True, "partial": False}
+
+    monkeypatch.setattr(incidents, "read_evidence", read_evidence)
+    west, east = change(1, "opened", WEST), change(2, "opened", EAST)
+    await commit(rig, outcome([], [west, east], issued=time.time()))
+    await (await Stream.open(api.gateway, "alerts", 0)).next("alert")
+    crowd = asyncio.gather(*(api.ask("get", EVIDENCE, incident=west.incident) for _ in range(20)))
+    await until(lambda: reading)
+    assert (await api.ask("get", EVIDENCE, "east", east.incident))["complete"]
+    assert reading == ["west", "east"]
+    done.set()
+    assert all(each["complete"] for each in await crowd)
+
+
+async def test_a_gateway_that_only_runs_out_of_time_does_not_say_it_is_cut_off(api):
+    with pytest.raises(web.HTTPServiceUnavailable) as refusal:
+        async with api.gateway.app[GATEWAY].patience(0.01):
+            await asyncio.Future()
+    assert "is busy" in refusal.value.text

@@ -15,6 +15,7 @@ from skywatch.live.gateway import (
     volunteers,
 )
 from skywatch.live.gateway.gateway import GATEWAY, Gateway
+from skywatch.live.gateway.queue import Queue
 
 MAX_BODY_BYTES = 256 << 10
 
@@ -43,7 +44,8 @@ def make_app(gateway: Gateway) -> web.Application:
     app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_preflight])
     app[GATEWAY] = gateway
     app[volunteers.CALIBRATED] = volunteers.Calibration(gateway.node.store)
-    app[replays.QUEUE] = replays.Queue()
+    app[replays.QUEUE] = Queue(replays.AT_ONCE)
+    app[incidents.EVIDENCE_QUEUE] = Queue(incidents.EVIDENCE_AT_ONCE)
     app[picture.REGIONS] = picture.RegionTexts()
     app.cleanup_ctx.append(index.keep)
     for module in (streams, picture, incidents, replays, area_events, volunteers):

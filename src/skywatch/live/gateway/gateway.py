@@ -82,7 +82,9 @@ class Gateway:
             async with asyncio.timeout(seconds) as limit:
                 yield
         except TimeoutError:
-            reason = "this gateway cannot reach storage now; try another"
+            is_linked = self.node.store.bus.connected
+            cause = "is busy, or storage is slow" if is_linked else "cannot reach storage now"
+            reason = f"this gateway {cause}; try another"
             raise web.HTTPServiceUnavailable(text=reason, headers={"Retry-After": "1"}) from None
         finally:
             watching.cancel()

@@ -22,11 +22,14 @@ from skywatch.live.gateway.gateway import (
 from skywatch.live.gateway.history import AlertTables, Search
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Marking
+from skywatch.live.gateway.queue import Queue
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"
+EVIDENCE_AT_ONCE = 4
 
 routes = web.RouteTableDef()
+EVIDENCE_QUEUE = web.AppKey("evidence", Queue)
 
 
 @routes.get("/v1/incidents" + GEOJSON)
@@ -59,7 +62,7 @@ async def incident(request: web.Request) -> web.Response:
 async def evidence(request: web.Request) -> web.Response:
     gateway, operator, story, _ = await find(request)
     opened, began = story.opened, _began(story.opened.incident)
-    async with reading_the_past(gateway):
+    async with reading_the_past(gateway), request.app[EVIDENCE_QUEUE].turn(operator):
         return json_response(await read_evidence(gateway, operator, opened, began))
 
 

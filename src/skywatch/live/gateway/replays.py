@@ -1,10 +1,7 @@
 """`POST /v1/incidents/ID/replay`. Each runs in a process of its own, to spare the streams."""
 
 import asyncio
-import contextlib
 import sys
-from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
 from typing import Any
 
 import msgspec
@@ -16,6 +13,7 @@ from skywatch.history.replay.choosing import find_all
 from skywatch.live.gateway.gateway import Gateway, json_response, read_body
 from skywatch.live.gateway.incidents import INCIDENT, find, reading_the_past
 from skywatch.live.gateway.limits import limit_rows
+from skywatch.live.gateway.queue import Queue
 
 REPLAY_S = 120.0
 AT_ONCE = 2
@@ -23,29 +21,6 @@ MAX_WAITING = 8
 """For each operator."""
 
 routes = web.RouteTableDef()
-
-
-class Queue:
-    """Operators take turns, and none runs two at once, so one alone never fills every place."""
-
-    def __init__(self) -> None:
-        self._places = asyncio.Semaphore(AT_ONCE)
-        self._own: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._waiting: Counter[str] = Counter()
-
-    @contextlib.asynccontextmanager
-    async def turn(self, operator: str) -> AsyncIterator[None]:
-        if self._waiting[operator] >= MAX_WAITING:
-            reason = f"this operator already has {MAX_WAITING} replays waiting"
-            raise web.HTTPTooManyRequests(text=reason, headers={"Retry-After": "5"})
-        self._waiting[operator] += 1
-        try:
-            async with self._own[operator], self._places:
-                yield
-        finally:
-            self._waiting[operator] -= 1
-
-
 QUEUE = web.AppKey("replays", Queue)
 
 
@@ -59,7 +34,10 @@ async def replay(request: web.Request) -> web.Response:
     verdict_id = (await read_body(request, _Replay)).verdict_id
     if verdict_id not in {alert.verdict_id for alert in alerts}:
         raise web.HTTPNotFound(text="none of this incident's alerts names that verdict")
-    async with gateway.patience(REPLAY_S), request.app[QUEUE].turn(operator):
+    if (queue := request.app[QUEUE]).waiting[operator] >= MAX_WAITING:
+        reason = f"this operator already has {MAX_WAITING} replays waiting"
+        raise web.HTTPTooManyRequests(text=reason, headers={"Retry-After": "5"})
+    async with gateway.patience(REPLAY_S), queue.turn(operator):
         identical, output = await run_replay(str(gateway.node.config.folder), verdict_id)
     if not output:
         reason = "the replay could not run; the gateway's log says why"
