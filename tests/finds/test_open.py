@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 OPEN = """
+circling-wrong-after-seq
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
