@@ -12,4 +12,12 @@ group just before it, so a paused connection's A1 A2 A3 matched one of the other
 Both connections carry one stream, so an overlap begins where one of them begins and runs until one ends. Times decide where both rows
 have one. With no time and a level that never changes, a receiver that moved to a paused node can still have unnamed rows merged with earlier ones.
 
-Tests: tests/history/archive/test_recording.py.
+**It came back** in one of five reruns on two busy cores, for one reception. Export keeps every id that a verdict names, and two verdicts had named the two connections' copies.
+A model of that run with no cluster, in which nodes also stutter for up to 1.2 s, showed it in 32 of 450 runs. The engine had two causes:
+
+- A thawing node's undated copy came first, and was a new sending. Its twin was dated after the end of that second, and so became another. With no counter, 2.3 s is now allowed.
+- One connection's copy came a second late, and joined the next sending. It is now left out if the receiver's other connection brought that level for a sending which this one has yet to bring.
+
+None of the 450 runs now has a reception twice, or a verdict too many. At a level that never changes, a receiver that moves to another node may be no witness of a frozen aircraft for 2.3 s.
+
+Tests: tests/history/archive/test_recording.py, and `test_a_repeat_that_a_thawing_node_brings_first_is_judged_and_exported_once` and the next in tests/core/engine/test_repeats.py.

@@ -192,6 +192,38 @@ def test_a_backlog_that_fills_the_other_connections_gap_has_each_reception_expor
     assert sorted(exported["signal"]) == sorted(heard) and sorted(named) == sorted(exported["id"])
 
 
+def exported_levels(stage):
+    verdicts = without_counters(stage).run()
+    rows = np.concatenate([batch.receptions for _, batch in stage.batches()])
+    named = np.array([id_ for v in verdicts for id_ in v["receptions"]])
+    assert judged(verdicts).total() == len(set(rows["signal"]))
+    return sorted(once(rows, named)["signal"])
+
+
+@pytest.mark.parametrize("late_s", [0.2, 0.6, 1.5])
+def test_a_repeat_that_a_thawing_node_brings_first_is_judged_and_exported_once(late_s):
+    stage = Stage()
+    for level, t in enumerate(np.arange(0.9, 20)):
+        how = {"odd": 0, "signal": level, "clocked": False}
+        stage.send(t, still(t), cruise(t), [0], flags=BACKLOG * (level == 10), **how)
+        stage.send(t, still(t), cruise(t), [0], connection=1, late_s=0.05, **how)
+        if 10 <= level < 10 + late_s:
+            stage.hold_back(1, 10.9 + late_s + 0.001 * level)
+    assert exported_levels(stage) == [*range(20)]
+
+
+def test_a_copy_that_one_of_two_connections_delays_is_not_named_with_the_next_sending():
+    stage = Stage()
+    for level, t in enumerate(range(20)):
+        how = {"odd": 0, "signal": level, "clocked": False}
+        stage.send(t, still(t), cruise(t), [1], **how)
+        stage.send(t, still(t), cruise(t), [0], late_s=0.05 + 0.1 * (t == 11), **how)
+        stage.send(
+            t, still(t), cruise(t), [0], connection=1, late_s=1.05 if t == 10 else 0.2, **how
+        )
+    assert exported_levels(stage) == sorted(2 * [*range(20)])
+
+
 @pytest.mark.parametrize(
     ("hearers", "flags"),
     [([0, 5], YOUNG), ([5, 6], 0)],

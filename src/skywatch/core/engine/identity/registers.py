@@ -144,6 +144,11 @@ def line(register: Register, source: int, first: int) -> int:
 
 
 @inner
+def has_brought(register: Register, source: int, moment: int) -> bool:
+    return moment != NONE and _word(register, source, moment) >> moment % _WORD & 1 == 1
+
+
+@inner
 def draw(register: Register, source: int, moment: int) -> None:
     key, bits = _word_key(register, source, moment), _word(register, source, moment)
     marks.write(register.table, register.spare, key, bits | 1 << moment % _WORD, register.now)

@@ -89,9 +89,9 @@ def assign(
                 and abs(moment / MOMENTS_PER_S - sent) < SAME_S
             ):
                 registers.note_fitted(register, source)
-            doubled = source == NONE or _has_twin(aircraft, sky, reception)  # or it is an echo
-            return SURPLUS if doubled else index, NONE
-        if heard <= known and _dates_an_undated(register, source, sent, doubt_s):
+            doubled = source == NONE or _has_twin(register, source, aircraft, sky, reception)
+            return SURPLUS if doubled else index, NONE  # one with no source is an echo
+        if heard <= known and _dates_an_undated(register, source, arrival, doubt_s):
             return SURPLUS, NONE
         again = heard > 1 or reception.flags >= TURN
         trust += again and (reception.clock != 0 or known >= MOST_TURNS)
@@ -176,8 +176,13 @@ def _has_sending_at(register: Register, aircraft: Record, sky: Sky, arrival: Arr
 
 
 @inner
-def _has_twin(aircraft: Record, sky: Sky, reception: Record) -> bool:
-    """With no counter, whether another connection's copy of it has just joined a message."""
+def _has_twin(
+    register: Register, source: int, aircraft: Record, sky: Sky, reception: Record
+) -> bool:
+    """With no counter, whether another connection's copy of it has just joined a message.
+
+    Both carry one stream, so an earlier copy is its twin too, if this one has yet to bring that.
+    """
     index, heard = (
         NONE if reception.clock else aircraft.newest,
         reception.server_time - reception.lag_s,
@@ -189,16 +194,20 @@ def _has_twin(aircraft: Record, sky: Sky, reception: Record) -> bool:
             for copy in sky.copies[message.copies : message.copies + message.count * equal]:
                 alike = (copy.receiver, copy.signal) == (reception.receiver, reception.signal)
                 other = copy.connection != reception.connection and not copy.flags & UNNAMED
-                if alike and other and abs(copy.heard - heard) < SAME_S:
-                    return True
+                if alike and other and -SAME_S < heard - copy.heard < SETTLE_S:
+                    owed = not registers.has_brought(register, source, message.moment)
+                    if owed or heard - copy.heard < SAME_S:
+                        return True
             index = message.older
     return False
 
 
 @inner
-def _dates_an_undated(register: Register, source: int, sent: float, spread_s: float) -> bool:
-    undated = registers.get(register, registers.UNDATED)
-    if not undated or sent > registers.get(register, registers.LATEST_UNDATED):
+def _dates_an_undated(register: Register, source: int, arrival: Arrival, spread_s: float) -> bool:
+    """With no counter, it may seem to have been sent after the undated copy had come."""
+    undated, sent = registers.get(register, registers.UNDATED), arrival.sent
+    unseen_s = 0.0 if arrival.reception.clock else SETTLE_S
+    if not undated or sent - unseen_s > registers.get(register, registers.LATEST_UNDATED):
         return False
     registers.put(register, registers.UNDATED, undated - 1)
     _bring(register, source, registers.place(register, sent, spread_s))
