@@ -43,3 +43,17 @@ def test_a_lone_aircrafts_repeats_in_a_burst_are_no_echoes():
     odd = 1 << 34
     sent = [(step / 2, 1, 7 + odd * (step % 2)) for step in range(6)]
     assert turns(sent, START + 30, counted=False) == [1, 1, 2, 2, 3, 3]
+
+
+def busy(again_after):
+    """Forty aircraft for 20 s. One's messages come again, so many positions later."""
+    sent = [(step / 40, 1 + step % 40, step // 40) for step in range(800)]
+    return sorted(sent + [(t + (again_after + 0.5) / 40, *rest) for t, *rest in sent[200::80]])
+
+
+@pytest.mark.parametrize("server_time", [None, START + 30], ids=["live", "in a burst"])
+@pytest.mark.parametrize(("again_after", "repeats"), [(2, 0), (7, 0), (18, 8)])
+def test_with_no_counter_a_second_radios_copy_is_known_by_its_place_in_the_stream(
+    again_after, repeats, server_time
+):
+    assert turns(busy(again_after), server_time, counted=False).count(2) == repeats

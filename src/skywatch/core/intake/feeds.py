@@ -24,6 +24,8 @@ FEED = np.dtype(
         ("connections", "u2"),
         ("last_body", "i8"),  # of its last position
         ("doubling", "f4"),  # see repeats.py
+        ("positions", "u4"),
+        ("spacing", "f4"),  # few aircraft's next of one parity comes within this many positions
         ("live", "f8"),  # the time of its last frame that was not a backlog
         ("likeness", LIKENESS),
     ],

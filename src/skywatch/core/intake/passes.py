@@ -151,10 +151,10 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
 def _count(frame: Record, feed: Record, sighting: Record, reading_s: float) -> int:
     if is_marker(frame.clock):
         return 0
-    last, body = sighting.last[frame.data[6] >> 2 & 1], big_endian(frame.data, 4, 11)
+    body = big_endian(frame.data, 4, 11)
     believed_s = math.nan if feed.rate.wrong or feed.drift.wrong else reading_s
     is_next = feed.seen.address == sighting.key & 0xFFFFFF
-    return repeats.count(last, feed, body, frame.server_time, believed_s, is_next)
+    return repeats.count(sighting.last, feed, body, frame.server_time, believed_s, is_next)
 
 
 @kernel

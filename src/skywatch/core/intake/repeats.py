@@ -8,15 +8,18 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Record, inner
+from skywatch.base.jit import Array, Record, inner
 from skywatch.core.intake.records import HEARSAY, MOST_TURNS, TURN
 
 SAME_S: Final = 0.2
 """Half the least interval between two messages."""
 
-_LATER_SWEEP_S = 0.15
+_PARITY_BIT = 34
+_LATER_SWEEP_S, _NEXT_SWEEP_S = 0.15, 0.3
 _LONGEST_BURST_S = 30.0  # a counter that gains more than this on the server's clock has jumped
 _ECHOING, _ECHO_MEMORY = 0.15, 256.0
+_NEAR = 0.25  # of a feed's `spacing`
+_SPACING_UP, _SPACING_DOWN = 1.01, 0.91  # so it follows the tenth percentile
 
 LAST_SENT = np.dtype(
     [
@@ -25,6 +28,7 @@ LAST_SENT = np.dtype(
         ("reading_s", "f8"),  # NaN with no counter
         ("turn", "u1"),
         ("connection", "u2"),
+        ("place", "u4"),  # among its feed's positions; 0 if there has been none
     ],
     align=True,
 )
@@ -32,12 +36,18 @@ LAST_SENT = np.dtype(
 
 
 @inner
-def count(last: Record, feed: Record, body: int, time: float, reading_s: float, next_: bool) -> int:
-    """Take in a position. `next_` if the feed's last had its address too.
+def count(lasts: Array, feed: Record, body: int, time: float, reading_s: float, next_: bool) -> int:
+    """Take in a position. `lasts` has both parities. `next_` if the feed's last had its address.
 
     Returns the flags for its turn, and HEARSAY if it only echoes the last.
     """
     next_, feed.last_body = next_ and body == feed.last_body, body
+    last, other = lasts[body >> _PARITY_BIT & 1], lasts[~body >> _PARITY_BIT & 1]
+    feed.positions += 1
+    since = feed.positions - last.place
+    spacing = feed.spacing if feed.spacing else float(feed.positions)
+    # Another radio's copy comes far sooner in the stream than any aircraft's next message does.
+    near = 0 < since <= _NEAR * spacing and other.place < last.place
     turn, doubled, echo = 1, False, False
     if body == last.body:
         waited_s, step_s = time - last.time, reading_s - last.reading_s
@@ -48,14 +58,17 @@ def count(last: Record, feed: Record, body: int, time: float, reading_s: float, 
             echo = abs(step_s) < SAME_S
             turn = last.turn + (not echo)
         elif waited_s >= _LATER_SWEEP_S:
-            turn = last.turn + 1
+            echo = near and waited_s < _NEXT_SWEEP_S
+            turn = last.turn + (not echo)
         else:
             # A burst holds true repeats now and then. A decoder's echo comes straight after its
             # original, and merged radios double much of what they hear.
             doubled = not next_ and last.turn == 1
-            echo = next_ or feed.doubling >= _ECHOING
+            echo = next_ or near or feed.doubling >= _ECHOING
             turn = last.turn + (not echo)
     feed.doubling += (doubled - feed.doubling) / _ECHO_MEMORY
-    last.body, last.time, last.reading_s = body, time, reading_s
+    if last.place and not echo and turn != 2:  # a second turn may be an echo all the same
+        feed.spacing = spacing * (_SPACING_UP if since > spacing else _SPACING_DOWN)
+    last.body, last.time, last.reading_s, last.place = body, time, reading_s, feed.positions
     last.turn, last.connection = min(turn, MOST_TURNS), feed.connections
     return int(TURN * (last.turn - 1) + HEARSAY * echo)
