@@ -1,11 +1,14 @@
-# With one of three disks full, `export` fails between `machines add` and the new machine's start
+# With one of three disks full, `export` failed between `machines add` and the new machine's start
 
-Open. Found by following a lead of [an earlier fix](bug-full-disk-reshard-stops-verdicts.md), in one run.
+Found by following a lead of [an earlier fix](bug-full-disk-reshard-stops-verdicts.md), in one run.
 
-**How it showed.** `export verdicts` exited 1 after 30 s, wrongly saying that no majority answered. `backup` worked, and so did `export` once the new machine ran. With one machine dead instead, it worked throughout.
+**How it showed.** `export verdicts` exited 1 after 30 s, wrongly saying that no majority answered. `backup` worked, and so did `export` once the new machine ran.
+A second try with a full disk did not show it: the log was made. It showed again with one machine dead and the others started by `--trust-disk`, for both `export verdicts` and `export receptions`.
 
-**Cause.** `export` opens the reception log of every ingest node in the layout, which creates a new one, and JetStream places no replica on a full disk.
+**Cause.** `export` opened the reception log of every ingest node in the layout, which creates a new one, and JetStream places no replica on a server that it knows to be unfit.
 
-**Not yet tried.** Leaving out logs that the servers do not list, as `backup` does. A wrong list would make an export silently short, so that needs a test of its own under elections.
+**Fix.** `export` leaves out a log that does not exist. A wrong "no" would make an export silently short, so it takes three witnesses: the archive's catalogue
+has no entry of it, no server in reach serves a replica, and the servers' leader does not list it. With no leader, it waits. Checking that list found [another bug](bug-lanes-beyond-1024-unlisted.md).
 
-**Test.** `test_export_needs_no_new_log_for_an_ingest_node_that_has_never_run` in tests/history/archive/test_archive.py. It is expected to fail.
+**Tests.** `test_export_needs_no_new_log_for_an_ingest_node_that_has_never_run` in tests/history/archive/test_archive.py. In tests/storage/log/test_store.py,
+real servers are asked for a log a hundred times a second while one and then all of them restart, and never deny it.

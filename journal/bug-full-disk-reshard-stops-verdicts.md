@@ -11,7 +11,7 @@ already stopped.
 **Fix.** `reshard` makes those logs first, and changes the layout only then. If one takes 30 s, it refuses and says why. The script's case then kept
 its verdicts. That script took a refusal for a failed set-up, though its note allowed one, so we ran it with that one exit code unchecked.
 
-`machines add` needs a new log too, but is left as it is, since it is a cure for a full disk. It works on one, but [`export` fails until the machine runs](bug-export-waits-for-added-machine.md).
+`machines add` needs a new log too, but is left as it is, since it is a cure for a full disk. It works on one, but [`export` used to fail until the machine ran](bug-export-waits-for-added-machine.md).
 A reshard that was killed after making 9 of its 24 lanes harmed no restart, later reshard, backup or restore, in one run.
 
 **Test.** `test_nothing_changes_until_the_new_shards_logs_can_be_made` in tests/cluster/test_resharding.py. It fails with the fix undone.

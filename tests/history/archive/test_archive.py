@@ -132,7 +132,6 @@ def test_a_period_has_the_ticks_that_were_issued_while_a_segment_was_planned(run
     run(story)
 
 
-@pytest.mark.xfail(reason="export-waits-for-added-machine", strict=True)
 def test_export_needs_no_new_log_for_an_ingest_node_that_has_never_run(run, monkeypatch):
     async def story(rig):
         await asyncio.sleep(10)

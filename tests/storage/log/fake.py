@@ -341,6 +341,9 @@ class FakeStore:
     async def ledger(self, name):
         return self._opened(Ledger, name, ["ledger"])
 
+    async def has_log(self, name):
+        return (name, "a") in self.world.streams
+
     async def names(self):
         lanes = sorted(self.world.streams)
         return tuple([name for name, lane in lanes if lane == kind] for kind in ("a", "ledger"))

@@ -12,6 +12,7 @@ from skywatch.storage.log import Fenced, Server, Store, Trimmed
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.bus import _is_in_reach
 from skywatch.storage.log.jetstream.connection import connection
+from skywatch.storage.log.jetstream.lanes import call, succeeded
 from skywatch.storage.log.jetstream.system import lanes_held, raft_states
 from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.server.gate import pass_gate
@@ -37,6 +38,39 @@ async def test_large_entries_fencing_and_trimming(servers):
             await flow.log.get(3)
         assert await (await other.ledger("notes")).append(b"one", after=0) == 1
         assert await flow.store.names() == (["x"], ["notes"])
+
+
+@pytest.mark.cluster
+async def test_a_log_is_never_denied_while_servers_start_and_asking_creates_none(servers):
+    async with traffic(servers) as flow:
+        await flow.write(3)
+        store = flow.store
+
+        async def ask():
+            while True:
+                assert await store.has_log("x")
+                await asyncio.sleep(0.01)
+
+        async with background(ask()):
+            for machines in ("a", "abc"):
+                servers.kill(*machines)
+                servers.start(*machines)
+                await servers.healthy()
+        servers.kill("c")
+        assert not await store.has_log("y")
+        assert await store.names() == (["x"], [])
+
+
+@pytest.mark.cluster
+async def test_every_log_is_named_though_the_servers_list_1024_lanes_at_a_time(servers):
+    names = [f"log-{number:04}" for number in range(1030)]
+    await servers.healthy()
+    async with asyncio.timeout(300), Store.connect(servers.access, "a") as store:
+        for lane in (f"{name}_a" for name in names):
+            cheap = {"name": lane, "storage": "memory"}
+            while not succeeded(await call(store.links, f"STREAM.CREATE.{lane}", cheap)):
+                await asyncio.sleep(0.1)
+        assert await store.names() == (names, [])
 
 
 @pytest.mark.cluster

@@ -38,7 +38,10 @@ async def extent_of(store: Store, layout: Layout) -> Extent:
         for shard in shards_of(layout, generation):
             shards[shard.log] = await (await store.log(shard.log)).last()
     for ingest in layout.with_role(Role.INGEST):
-        if latest := await (await store.log(name := logs.reception_log(ingest.index))).latest():
+        name = logs.reception_log(ingest.index)
+        if name not in archived.ends and not await store.has_log(name):
+            continue  # its node has never run, and there may be no room to create it
+        if latest := await (await store.log(name)).latest():
             header, heard[name] = decode_header(latest.data), latest.number
             count += header.first_id + header.count - first_id_of(ingest.index)
     return Extent(archived, shards, heard, count)

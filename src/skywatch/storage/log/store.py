@@ -58,6 +58,11 @@ class Store:
             self._ledgers.setdefault(name, Ledger(name, await self._lanes(name, "ledger")))
         return self._ledgers[name]
 
+    async def has_log(self, name: str) -> bool:
+        """If not, it has no entry, since a writer needs both lanes. Asking creates nothing."""
+        lanes = (NatsLane(self.links, f"{name}_{suffix}") for suffix in "ab")
+        return all(await asyncio.gather(*(lane.exists() for lane in lanes)))
+
     async def names(self) -> tuple[list[str], list[str]]:
         """Of all logs, and of all ledgers."""
         while (lanes := await lane_names(self.links)) is None:

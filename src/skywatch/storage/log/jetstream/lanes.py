@@ -56,9 +56,13 @@ def succeeded(answer: dict[str, Any] | None) -> bool:
 
 
 async def lane_names(links: Links) -> list[str] | None:
-    """None while the servers have no leader."""
-    listing = await call(links, "STREAM.NAMES", {})
-    return (listing["streams"] or []) if listing and succeeded(listing) else None
+    """None while the servers have no leader. It gives them in order, a page at a time."""
+    names: list[str] = []
+    while (page := await call(links, "STREAM.NAMES", {"offset": len(names)})) and succeeded(page):
+        names += page["streams"] or []
+        if len(names) >= page["total"]:
+            return list(dict.fromkeys(names))  # a new lane pushes one on to the next page
+    return None
 
 
 class NatsLane(Lane):
@@ -81,23 +85,31 @@ class NatsLane(Lane):
         Creating needs the cluster's own leader, and goes unanswered for seconds without one. A node
         that restarts must not wait for that.
         """
-        if not await self._exists():
+        if not await self._is_served():
             ways = partial(self._make, home), self._appear
             await first_answer((way() for way in ways), stagger_s=0)
+
+    async def exists(self) -> bool:
+        """Never creates it. It is denied only by the servers' leader and every replica in reach."""
+        while not await self._is_served():
+            if (names := await lane_names(self._links)) is not None:
+                return self.name in names
+            await asyncio.sleep(_LOOK_S)
+        return True
 
     async def free_from_home(self) -> None:
         """Let its replicas be moved to any machine."""
         while not succeeded(await call(self._links, f"STREAM.UPDATE.{self.name}", self._config)):
             await asyncio.sleep(_LOOK_S)
 
-    async def _exists(self) -> bool:
+    async def _is_served(self) -> bool:
         for replica in self.replicas():
             if await self.fetch(replica, _BEYOND_ALL, 1) is not None:
                 return True
         return False
 
     async def _appear(self) -> bool:
-        while not await self._exists():
+        while not await self._is_served():
             await asyncio.sleep(_LOOK_S)
         return True
 
