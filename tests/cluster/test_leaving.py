@@ -11,6 +11,7 @@ from skywatch.base.errors import InputError
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.planning import plan
 from skywatch.cluster.supervision import layouts
+from skywatch.cluster.supervision.survey import Survey
 from tests.cluster.test_plan import machines
 from tests.live.ingest.rig import until
 
@@ -29,6 +30,21 @@ def test_a_second_removal_is_refused_and_the_first_can_be_run_again(stage, count
         plan.without_machine(layout, "m2")
     after = plan.without_machine(layout, "m1")
     assert len(after.machines) == count - 1 and after.leaving is None
+
+
+@pytest.mark.parametrize("stage", STAGES.values(), ids=STAGES)
+async def test_status_fails_until_the_removal_has_ended_and_blames_no_other_machine(stage):
+    layout = stage(plan.plan(machines(4), 10), "m1")
+
+    async def problems(machine):
+        config = Config(folder=Path(), layout=layout, password="", machine=machine)
+        supervisor = mock.Mock(config=config, layout_version=layout.version)
+        survey = Survey(supervisor, *[mock.MagicMock()] * 3, registry=mock.Mock(layout=layout))
+        survey.node = mock.AsyncMock()
+        return (await survey.machine()).problems
+
+    assert await problems("m1") == ["it is being removed: see that `machines remove m1` ends"]
+    assert not await problems("m2")
 
 
 def test_the_machine_is_given_no_more_nodes():

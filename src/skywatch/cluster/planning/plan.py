@@ -109,7 +109,7 @@ def with_replacement(layout: Layout, machine: Machine) -> Layout:
 def with_leaver(layout: Layout, name: str) -> Layout:
     """Begin a removal. The machine's ingest nodes drain, and it is given no more nodes."""
     layout.machine(name)
-    if _leaver_of(layout) != name:
+    if leaver_of(layout) != name:
         require_no_leaver(layout)
     if len(layout.machines) <= REPLICAS:
         raise InputError(f"a cluster needs at least {REPLICAS} machines: add one first")
@@ -118,11 +118,11 @@ def with_leaver(layout: Layout, name: str) -> Layout:
 
 def require_no_leaver(layout: Layout) -> None:
     """Replicas that are moved meanwhile could go to the machine that is about to be dropped."""
-    if leaving := _leaver_of(layout):
+    if leaving := leaver_of(layout):
         raise InputError(f"{leaving} is being removed: let `machines remove {leaving}` end first")
 
 
-def _leaver_of(layout: Layout) -> str | None:
+def leaver_of(layout: Layout) -> str | None:
     """A removal that an earlier release began shows only in a machine with nothing but storage."""
     bare = (machine.name for machine in layout.machines if not layout.workers(machine.name))
     return layout.leaving or next(bare, None)
@@ -180,7 +180,7 @@ def _within_limit(shards: int, machines: int) -> int:
 
 
 def _staying(layout: Layout) -> list[Machine]:
-    leaving = _leaver_of(layout)
+    leaving = leaver_of(layout)
     return [machine for machine in layout.machines if machine.name != leaving]
 
 

@@ -19,6 +19,7 @@ from skywatch.cluster.health import (
     node_status,
     problems_of,
 )
+from skywatch.cluster.planning.plan import leaver_of
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.disk import ALARM_DAYS, DiskWatch
 from skywatch.cluster.supervision.peers import Supervisors, ask_node
@@ -98,6 +99,9 @@ class Survey:
             return ["starting"]
         if self.registry.layout and self.registry.layout.version > self.supervisor.layout_version:
             return ["moving to a new layout"]
+        config = self.supervisor.config
+        if config.machine and config.machine == leaver_of(config.layout):
+            return [f"it is being removed: see that `machines remove {config.machine}` ends"]
         return []
 
     async def _other(self, machine: Machine) -> MachineStatus:
