@@ -19,7 +19,7 @@ Two runs that added outages of 20 s each broke one promise, once. Neither was ru
 - "Lost follows a backlog", after two frozen replicas. A log returned 3 s after its shard and had been passed over, and a verdict stood for 0.2 s with no `lost`.
   Patience is therefore spent more slowly while no other log has entries waiting. In the second run, made with that, this promise held.
 - "Lost is told", after two crashed machines, in the second run. The aircraft was heard again 0.3 s before any status said that all was on time, so no `lost` was due.
-  That message got a late verdict, and the check ends a silence only at a numbered one. The check is unchanged.
+  That message got a late verdict, and the check ended a silence only at a numbered one. It has [since been replaced](bug-lost-check-ignores-late-messages.md).
 
 **Rejected,** by reasoning alone:
 

@@ -41,12 +41,22 @@ create table overdue as from waits where wait_s > 5;
 
 -- Verdicts that stood when their aircraft had been unheard for 12 s, and when a `lost` fell due. None does
 -- if the aircraft is heard again, or the verdict replaced, before any client is told that all is on time.
+-- A message with a late verdict ends a silence when it comes, but the next counts from when it was sent.
 create table stale as
-with silences as (
-    select aircraft, server_time as since,
-        lead(server_time, 1, (select ended from run)) over (partition by aircraft order by server_time) as until
+with hearings as (
+    select aircraft, server_time as seen, server_time as heard
     from exported join (select distinct aircraft, bytes from numbered) using (bytes)
-    qualify until > since + 12
+    union all
+    select aircraft, first_seen, least(first_seen, dated)
+    from judged join (select id, dated from verdicts) using (id) where late and not outvoted
+),
+silences as (
+    select aircraft, since, max(until) as until
+    from (
+        select aircraft, max(heard) over in_turn as since, lead(seen, 1, (select ended from run)) over in_turn as until
+        from hearings window in_turn as (partition by aircraft order by seen)
+    )
+    group by all having max(until) > since + 12
 ),
 standing as (
     select id, aircraft, issued, lead(issued, 1, 'inf') over (partition by aircraft order by seq) as replaced
