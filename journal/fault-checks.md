@@ -559,7 +559,7 @@ The first four are `tests/finds/record/load.py --machines`, with 47,000 to 93,00
 | 88202 | two; mixed | `rolling-restart` | none of 33 | |
 | 88204 | two; mixed | `remove-machine` | 1,957 of 2.9 million receptions lost. All were of receivers that fed [only the killed machine](bug-two-connections-lose.md), 15 s after they were given new addresses. `status` had passed, and its alarm counted 48. | 1,284 lost, and three other promises broke |
 | 88209 | two; prompt | `remove-machine` | One verdict too many, from a feed that was [one interval late](bug-choked-feed-adds-a-repeat.md) with a repeat. | Not seen. `partial` lasted 36 s. |
-| 88210 | one; mixed | `remove-machine` | Waits of up to 12 s, by the rig's mistake: its clients get no new addresses, and knew only the removed gateway and the killed one. | not run |
+| 88210 | one; mixed | `remove-machine` | Waits of up to 12 s, by the rig's mistake: its clients got no new addresses, and knew only the removed gateway and the killed one. They get them now. | not run |
 
 Feeders with one connection were also sent through [a link that was cut twice](bug-flap-drops-feeders-backlog.md): 18 s down, 3 s up, 41 s down. In two runs, all nine real readsb
 feeders of 1.1 to 4.4 kB/s lost everything from the first cut, 1,265 to 3,504 receptions each, and so did one of 650 B/s, which hung up by itself. On 56a4659 four of those nine did. It seems to depend on whether

@@ -53,8 +53,9 @@ class Nemesis:
         self._ailing.clear()
 
     def publish_addresses(self):
-        (draft := self.folder / f"{MOVED}.part").write_text("\n".join(self.status["feed"]))
-        draft.rename(self.folder / MOVED)
+        for kind, name in MOVED.items():
+            (draft := self.folder / f"{name}.part").write_text("\n".join(self.status[kind]))
+            draft.rename(self.folder / name)
 
     def note_harm(self, names):
         self._ailing |= {self.nodes[name]["machine"] for name in names}

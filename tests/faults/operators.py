@@ -13,7 +13,7 @@ from typing import NamedTuple
 import aiohttp
 import zstandard
 
-from tests.faults.record import append
+from tests.faults.record import MOVED, append
 
 SILENCE_S = 1.5
 """A client leaves a gateway that is silent for this long, as docs/api.md tells it to."""
@@ -132,7 +132,13 @@ class _Client:
             await asyncio.sleep(0.2)
 
     def _gateways(self):
-        return itertools.cycle(self._rng.sample(self._urls, len(self._urls)))
+        """Each in turn, for ever."""
+        moved, known = self._folder / MOVED["api"], None
+        while True:
+            urls = moved.read_text().split() if moved.exists() else self._urls
+            if urls != known:
+                known, turns = urls, itertools.cycle(self._rng.sample(urls, len(urls)))
+            yield next(turns)
 
     async def _events(self, url, resume):
         """Those of one connection. A restless client hangs up after any event."""

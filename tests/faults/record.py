@@ -32,8 +32,8 @@ import msgspec
 FLOOD = "flood"
 """The fault, and its receiver, that overload the cluster. Nothing is promised about its frames."""
 FLOOD_ADDRESSES = range(0xFFFF00, 0x1000000)
-MOVED = "addresses.txt"
-"""Where feeders find the feed addresses, once machines have changed."""
+MOVED = {"feed": "feed-addresses.txt", "api": "api-addresses.txt"}
+"""Where feeders and clients find the addresses that `status` lists, once machines have changed."""
 
 
 class Fault(msgspec.Struct):
