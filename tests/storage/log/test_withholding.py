@@ -2,17 +2,22 @@
 
 import asyncio
 import shutil
+from contextlib import asynccontextmanager
 
 import pytest
 
 from skywatch.storage.log import Store
-from skywatch.storage.log.server.disk import Disk
-from tests.storage.log.traffic import background, lead, supervise, until
+from skywatch.storage.log.jetstream.lanes import NatsLane
+from skywatch.storage.log.server.disk import META, Disk
+from skywatch.storage.log.server.reports import survey
+from tests.storage.log.traffic import background, held, lead, supervise, until
 
 pytestmark = pytest.mark.cluster
 
 
-async def test_each_server_joins_every_lane_in_the_end_and_follows_either_peer(servers):
+@asynccontextmanager
+async def each_ahead_in_one(servers):
+    """Gives a store and each machine's ledger, as the servers start."""
     old = servers.folder / "old"
     async with asyncio.timeout(300), Store.connect(servers.access, "a") as store:
         ledgers = {machine: await store.ledger(machine) for machine in "abc"}
@@ -37,6 +42,11 @@ async def test_each_server_joins_every_lane_in_the_end_and_follows_either_peer(s
                         (old / machine / "jetstream" / part).rename(folder / "jetstream" / part)
 
         servers.start(*"abc")
+        yield store, ledgers
+
+
+async def test_each_server_joins_every_lane_in_the_end_and_follows_either_peer(servers):
+    async with each_ahead_in_one(servers) as (store, ledgers):
         async with background(*(supervise(servers, machine) for machine in "abc")):
             await until(lambda: sum(servers.said(m, "Reloaded server") for m in "abc") >= 2)
         await servers.healthy()
@@ -46,3 +56,28 @@ async def test_each_server_joins_every_lane_in_the_end_and_follows_either_peer(s
                 await lead(store.links, f"{name}_ledger", machine)
                 await ledger.append(b"more")
                 await servers.healthy()
+
+
+async def test_the_administrators_word_frees_a_server_whose_peer_died_before_its_turn(servers):
+    async with each_ahead_in_one(servers) as (store, ledgers):
+        while not all(each and each.running for each in (await survey(servers.access)).values()):
+            await asyncio.sleep(0.1)
+        reports = await survey(servers.access)
+        waiting = next(machine for machine in "abc" if reports[machine].withheld)
+        dead = next(machine for machine in "abc" if machine != waiting)
+        for ledger in ledgers.values():
+            await ledger.append(b"third")
+        for group, name in Disk(servers.data_dir(dead)).lanes().items() - {(META, META)}:
+            end = (await (lane := NatsLane(store.links, name)).mark()).position
+            for machine in (each for each in "abc" if reports[each].is_in(group)):
+                await held(lane, machine, end)  # or the dead one would have the only whole copy
+        servers.kill(dead)
+        async with background(*map(servers.rejoin, servers.processes)):
+            await asyncio.sleep(2)
+            assert (await survey(servers.access))[waiting].withheld
+            servers.trust(*servers.processes)
+            for ledger in ledgers.values():
+                assert await ledger.append(b"fourth") == 4
+                assert (await ledger.get(2)).data == b"second"
+        servers.start(dead)
+        await servers.healthy()
