@@ -22,7 +22,10 @@ few-near-images-convict
 import-from-pipe-drops-frames
 import-warps-mixed-clocks
 near-images-convict
+proxy-404-stops-console-reload
+rebooted-decoder-goes-unread
 shaded-antennas-convict
+six-tabs-starve-console
 spoofs-missed
 stalled-laps-unjudged
 stray-timestamp-misdates-capture

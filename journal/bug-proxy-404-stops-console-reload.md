@@ -1,0 +1,16 @@
+# A console that is reloaded behind a proxy's 404 never opens
+
+Open. An independent test of the console in Chromium found it.
+
+**Promise.** The console moves to another gateway, and can be reloaded while its own is down.
+
+**Trigger.** It was opened through a proxy, which now answers 404 for a gateway that it has lost. The page is reloaded.
+
+**Got.** "Still trying…" 20 s later, though it knows two gateways that are alive.
+
+**Cause.** `Api.request` takes every 4xx as final, and does not put that address last. A running console is moved by its verdict stream, but `connect` in main.js
+has none yet. The Python client [had the same mistake](bug-proxy-404-ends-watch.md).
+
+**Control.** If the proxy answers 502, the console opens.
+
+`tests/finds/field/proxy-404-stops-console-reload.py` shows it.
