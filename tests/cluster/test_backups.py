@@ -1,13 +1,19 @@
+import contextlib
+import shutil
+
 import pytest
 from msgspec.structs import fields
 
 from skywatch.base.errors import FormatError, InputError
+from skywatch.base.packing import pack
 from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
-from skywatch.cluster.backups.restore import WAITING, _whole
-from skywatch.cluster.config import Layout
+from skywatch.cluster.backups.restore import WAITING, _whole, load_if_waiting
+from skywatch.cluster.config import Config, Layout
 from skywatch.cluster.logs import upstream_rank
+from skywatch.cluster.ownership import claim_data, confirm_data
 from skywatch.cluster.planning.folders import local_folder
 from skywatch.cluster.registry import (
+    FORMAT,
     Change,
     Hub,
     Operator,
@@ -18,6 +24,7 @@ from skywatch.cluster.registry import (
     Token,
     pack_region,
 )
+from tests.storage.log.fake import simulate
 
 
 @pytest.fixture
@@ -87,3 +94,47 @@ def test_up_refuses_the_folder_of_a_restore_that_did_not_finish(tmp_path):
     (tmp_path / WAITING).mkdir()
     with pytest.raises(InputError, match="did not finish"):
         local_folder(tmp_path, 10)
+
+
+def config_of(cluster_id, folder):
+    return Config(folder=folder, layout=Layout(cluster_id, 1, [1], [], []), password="")
+
+
+def test_a_disk_is_refused_to_another_cluster_until_it_is_emptied(tmp_path):
+    old, new = config_of("old", tmp_path), config_of("new", tmp_path)
+    claim_data(old)
+    (tmp_path / "data/storage-0/jetstream").mkdir(parents=True)
+    claim_data(old)
+    with pytest.raises(InputError, match="another cluster"):
+        claim_data(new)
+    shutil.rmtree(tmp_path / "data/storage-0")
+    claim_data(new)
+    (tmp_path / "data/storage-0/jetstream").mkdir(parents=True)
+    claim_data(new)
+
+
+def test_the_disk_of_an_earlier_release_goes_to_the_cluster_that_its_registry_names(tmp_path):
+    (tmp_path / "data/storage-0/jetstream").mkdir(parents=True)
+    old, new, registry = config_of("old", tmp_path), config_of("new", tmp_path), Registry()
+    registry.apply(Change(layout=old.layout))
+    claim_data(new)
+    with pytest.raises(InputError, match="another cluster"):
+        confirm_data(new, registry)
+    claim_data(old)
+    confirm_data(old, registry)
+    with pytest.raises(InputError, match="another cluster"):
+        claim_data(new)
+
+
+@pytest.mark.parametrize("stored", ["old", "new"])
+def test_a_waiting_backup_is_deleted_only_once_its_own_cluster_is_in_storage(tmp_path, stored):
+    (tmp_path / WAITING).mkdir()
+
+    async def scenario(world):
+        store, change = world.store("a"), Change(layout=config_of(stored, tmp_path).layout)
+        await (await store.ledger("registry")).append(pack(FORMAT, change))
+        await load_if_waiting(config_of("new", tmp_path), store)
+
+    with pytest.raises(InputError) if stored == "old" else contextlib.nullcontext():
+        simulate(scenario, 0)
+    assert (tmp_path / WAITING).exists() == (stored == "old")

@@ -9,6 +9,7 @@ from skywatch.base.log_format import configure_logging
 from skywatch.cli._cluster import config_option, restart_option
 from skywatch.cli._paths import FOLDER
 from skywatch.cluster.config import Config
+from skywatch.cluster.ownership import claim_data, holds_files
 from skywatch.cluster.planning.certificates import backdate
 from skywatch.cluster.planning.folders import first_registry
 from skywatch.cluster.supervision.host import claim, run_host
@@ -46,13 +47,10 @@ def command(
             proxy_protocol=config.proxy_protocol if proxy_protocol is None else proxy_protocol,
         )
         old_data, new_data = (each.folder / each.data for each in (config, chosen))
-        if _holds_files(old_data) and not _holds_files(new_data):
+        if holds_files(old_data) and not holds_files(new_data):
             raise InputError(f"this machine's data is in {old_data}: move it to {new_data} first")
+        claim_data(chosen)
         if chosen != config:
             chosen.save()
         backdate(config.tls)
         run_host(chosen, functools.partial(first_registry, chosen), restart=restart)
-
-
-def _holds_files(folder: Path) -> bool:
-    return any(folder.glob("*/*"))

@@ -9,6 +9,7 @@ from skywatch.cli._cluster import folder_option, model_option, restart_option
 from skywatch.cli._inputs import receivers_in
 from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
+from skywatch.cluster.ownership import claim_data
 from skywatch.cluster.planning import folders
 from skywatch.cluster.registry import Change, Registry
 from skywatch.cluster.supervision.host import claim, run_host
@@ -37,6 +38,7 @@ def command(
             Model.load(model)
             folders.copy_model(model, folder)
         config = folders.local_folder(folder, len(receivers))
+        claim_data(config)
 
         def proposal(registry: Registry) -> Change:
             change = edits.from_files(registry, receivers, operators)

@@ -94,6 +94,30 @@ def test_a_damaged_entry_is_copied_again(run, backup):
     run(story)
 
 
+@pytest.mark.parametrize(
+    ("log", "place"), [("registry", 0), ("alerts", -1), ("archive", -1), ("alerts", None)]
+)
+def test_the_backup_of_an_abandoned_history_is_not_added_to(run, backup, log, place):
+    """With no place, the backup goes further than the cluster."""
+
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        await (await rig.store.ledger("registry")).append(pack(FORMAT, Change()))
+        await back_up(rig, backup)
+        with SavedLogs.writing(backup, "test") as saved:
+            span = saved.span(log)
+            number = span.stop + 1000 if place is None else span[place]
+            saved.add(log, number, saved.get(log, span[place or 0]) + b" ")
+        await asyncio.sleep(100)
+        before = segments_in(backup), (backup / LOGS_FILE).read_bytes()
+        with pytest.raises(SkywatchError, match="another history"):
+            await back_up(rig, backup)
+        assert (segments_in(backup), (backup / LOGS_FILE).read_bytes()) == before
+
+    run(story)
+
+
 def test_a_damaged_segment_is_not_replaced_by_a_thinned_one(run, backup):
     async def story(rig):
         await asyncio.sleep(100)

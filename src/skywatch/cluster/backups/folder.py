@@ -89,6 +89,12 @@ class SavedLogs:
         """The first entry from there on that is missing or damaged."""
         return next(number for number in count(first) if self._sound(log, number) is None)
 
+    def sound_entries(self, log: str) -> Iterator[tuple[int, bytes]]:
+        """With their numbers, from the last backwards."""
+        for number in reversed(self.span(log)):
+            if (data := self._sound(log, number)) is not None:
+                yield number, data
+
     def registry(self) -> Registry:
         registry = Registry()
         for number in self.span(REGISTRY):

@@ -16,8 +16,10 @@ import structlog
 from skywatch.base.packing import pack
 from skywatch.base.private import copy_folder
 from skywatch.cluster import edits, logs
+from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.cluster.config import Config, Layout, Machine, Role
+from skywatch.cluster.ownership import confirm_data
 from skywatch.cluster.planning.plan import plan_successor
 from skywatch.cluster.registry import FORMAT, Change, Registry
 from skywatch.storage.log import Store
@@ -44,7 +46,11 @@ async def load_if_waiting(config: Config, store: Store) -> None:
     if not folder.exists():
         return
     ledger = await store.ledger(logs.REGISTRY)
-    if not await ledger.last():
+    if last := await ledger.last():
+        stored = StoredRegistry(ledger)
+        await stored.read_through(last)
+        confirm_data(config, stored)
+    else:
         _log.info("restoring a backup")
         await asyncio.to_thread(_place_archive, config, folder / ARCHIVE_FOLDER)
         with SavedLogs.reading(folder) as saved:

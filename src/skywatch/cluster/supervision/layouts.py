@@ -10,6 +10,7 @@ from skywatch.cluster.backups.restore import load_if_waiting
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Layout, Machine, Role
 from skywatch.cluster.health import MachineStatus
+from skywatch.cluster.ownership import confirm_data
 from skywatch.cluster.registry import Change, Proposal
 from skywatch.cluster.supervision.survey import Survey
 from skywatch.storage.log import Store
@@ -37,6 +38,8 @@ async def follow_layouts(survey: Survey, proposal: Proposal) -> NoReturn:
         async with Store.connect(access_of(config), config.machine) as survey.store:
             await load_if_waiting(config, survey.store)
             registry = await StoredRegistry.open(survey.store)
+            await registry.refresh()
+            confirm_data(config, registry)
             await registry.edit(proposal)
             proposal = lambda _registry: Change()  # noqa: E731
             await _run_layout(survey, registry)

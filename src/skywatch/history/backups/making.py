@@ -62,6 +62,8 @@ async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> dict[str
         }
         if await store.names() != names:
             return None
+    for log in reversed(every):
+        await _require_one_history(saved, log, spans[log.name])
     for log in reversed(every):  # upstream logs are trimmed soonest
         span = spans[log.name]
         saved.add_log(log.name, log.name in ledgers)
@@ -69,6 +71,23 @@ async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> dict[str
             async for entry in log.read(start, span[-1]):
                 saved.add(log.name, entry.number, entry.data)
     return spans
+
+
+async def _require_one_history(saved: SavedLogs, log: Log | Ledger, span: range) -> None:
+    """A cluster that was put back to an earlier state gives old numbers to new entries.
+
+    The last entry shows that, except in the registry, where one edit can well be made twice.
+    """
+    for number, data in saved.sound_entries(log.name):
+        if number < span.start:
+            return
+        if number not in span or (await log.get(number)).data != data:
+            raise SkywatchError(
+                f"the backup is of another history: its entry {number} of {log.name} is not the "
+                "cluster's, whose disks may have been put back. Back up to a new folder"
+            )
+        if log.name != logs.REGISTRY:
+            return
 
 
 async def _copy_segment(
