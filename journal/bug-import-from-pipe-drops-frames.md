@@ -1,6 +1,6 @@
 # `import beast` drops the start of a capture that comes through a pipe
 
-Open. An independent test of the importers found it.
+Fixed. An independent test of the importers found it.
 
 **Trigger.** A compressed capture is refused with "decompress it first", so it is given as `<(zcat capture.gz)` or `/dev/stdin`.
 
@@ -11,4 +11,6 @@ Two captures given that way are refused as holding "no Beast binary frames", whi
 
 **Control.** The same capture as a plain file loses nothing.
 
-`tests/finds/field/import-from-pipe-drops-frames.py` shows it.
+**Fix.** The file is opened once. A pipe that is to be merged is refused, with that cause.
+
+**Test.** `test_a_pipe_is_read_whole_but_not_merged` in tests/offline/importers/test_import.py.

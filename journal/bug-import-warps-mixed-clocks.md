@@ -1,6 +1,6 @@
 # `import beast` warps time when GPS clocks and counters are mixed
 
-Open. An independent test of the importers found it.
+Fixed. An independent test of the importers found it.
 
 **Promise.** Captures that share ten messages are merged.
 
@@ -14,4 +14,9 @@ about 85 times too slowly. That shrinks every disagreement to under the 0.5 s th
 
 **Control.** Four captures with counters merge into 60 s.
 
-`tests/finds/field/import-warps-mixed-clocks.py` shows it.
+**Fix.** Each capture's first megabyte decides its kind of clock. It is a counter if over 1% of its timestamps are impossible as GPS times, as 7% of a counter's are.
+It is GPS time if 200 or more are possible and their upper bits turn over three times, which takes a counter three minutes. Only otherwise does `--gps-clock` count.
+
+**Limit.** So with that option, a counter that shows under 84 s in its first megabyte can still be taken for GPS time. The option is no longer needed to mix the two.
+
+**Test.** `test_each_capture_shows_its_own_kind_of_clock` in tests/offline/importers/test_import.py.

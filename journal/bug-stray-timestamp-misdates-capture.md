@@ -1,6 +1,6 @@
 # One wrong timestamp misdates minutes of a merged capture
 
-Open. An independent test of the importers found it.
+Fixed. An independent test of the importers found it.
 
 **Trigger.** `import beast` merges eight captures. In one, a single frame's counter has a flipped bit, and is 179 s ahead.
 
@@ -12,4 +12,7 @@ stays 179 s ahead, and `_shifted` in importers/merging.py lets no later frame be
 
 **Control.** With no flipped bit, no frame is over 2 s out and no verdict is late. A lasting step of 20 or 100 s is also laid correctly.
 
-`tests/finds/field/stray-timestamp-misdates-capture.py` shows it.
+**Fix.** A timestamp that does not lie between its two neighbours, while they agree, counts as none. That also cures one that is behind, after which a capture by itself gained that much time.
+Two strays in a row are still taken for a step. In the same eight captures no frame is now over 2 s out, and no verdict is late.
+
+**Test.** `test_no_time_passes_for_one_stray_timestamp` in tests/offline/importers/test_import.py.

@@ -19,8 +19,6 @@ clockless-false-clean
 closing-changes-largest-offset
 early-spoof-unseats-sites
 few-near-images-convict
-import-from-pipe-drops-frames
-import-warps-mixed-clocks
 near-images-convict
 proxy-404-stops-console-reload
 rebooted-decoder-goes-unread
@@ -28,7 +26,6 @@ shaded-antennas-convict
 six-tabs-starve-console
 spoofs-missed
 stalled-laps-unjudged
-stray-timestamp-misdates-capture
 uneven-connections-double
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}

@@ -46,7 +46,9 @@ def command() -> None:
 @click.option(
     "--receiver", "ids", multiple=True, help="Its id, likewise. The default is the file's name."
 )
-@click.option("--gps-clock", is_flag=True, help="The timestamps are a Radarcape's GPS times.")
+@click.option(
+    "--gps-clock", is_flag=True, help="Timestamps that could be either are a Radarcape's GPS times."
+)
 @_start_option
 @_out_option
 def beast(

@@ -1,7 +1,9 @@
 import csv
 import gzip
 import json
+import os
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -12,6 +14,7 @@ from click.testing import CliRunner
 from skywatch.base.errors import InputError
 from skywatch.cli import main
 from skywatch.core.intake.records import FRAME
+from skywatch.offline.importers import captures
 from skywatch.offline.importers.captures import read_capture
 from skywatch.offline.importers.merging import merge_captures
 from skywatch.testbed.simulator.beast import encode
@@ -47,6 +50,49 @@ def test_no_time_passes_over_a_restart_or_a_frame_with_no_clock(tmp_path, gps, s
     (read,) = read_capture(tmp_path / "capture", 100.0, gps)
 
     assert read["server_time"].tolist() == [100, 102, 102, 103, 103, 106]
+
+
+def capture_of(clocks):
+    frames = np.zeros(len(clocks), FRAME)
+    frames["length"], frames["clock"] = 7, clocks
+    return encode(frames)[0].tobytes()
+
+
+def times_in(path, gps=False):
+    return np.concatenate(list(read_capture(path, 0.0, gps)))["server_time"]
+
+
+@pytest.mark.parametrize("read_bytes", [40, 1 << 20])
+@pytest.mark.parametrize("out_s", [179, -179, 5000])
+def test_no_time_passes_for_one_stray_timestamp(tmp_path, monkeypatch, out_s, read_bytes):
+    monkeypatch.setattr(captures, "_READ_BYTES", read_bytes)
+    for stray in range(1, 9):
+        seconds = 500 + np.arange(10) + out_s * (np.arange(10) == stray)
+        (tmp_path / "capture").write_bytes(capture_of(seconds * 12_000_000))
+
+        assert times_in(tmp_path / "capture").tolist() == [n - (n == stray) for n in range(10)]
+
+
+@pytest.mark.parametrize("option", [False, True])
+def test_each_capture_shows_its_own_kind_of_clock(tmp_path, option):
+    sent_s = np.arange(2000) / 20
+    gps = (40_000 + sent_s.astype(int)) << 30 | (sent_s % 1 * 1e9).astype(int)
+    for clocks in gps, (500 + sent_s) * 12e6:
+        (tmp_path / "capture").write_bytes(capture_of(clocks))
+
+        assert times_in(tmp_path / "capture", option) == pytest.approx(sent_s, abs=1e-3)
+
+
+def test_a_pipe_is_read_whole_but_not_merged():
+    reading, writing = os.pipe()
+    os.write(writing, capture_of(np.arange(1, 401) * 12_000))
+    os.close(writing)
+    pipe = Path(f"/dev/fd/{reading}")
+
+    assert len(times_in(pipe)) == 400
+    with pytest.raises(InputError, match="read twice"):
+        next(merge_captures([pipe, pipe], times_in))
+    os.close(reading)
 
 
 def test_a_text_capture_is_refused_and_leaves_no_recording(tmp_path):

@@ -1,18 +1,22 @@
 """A file of one receiver's Beast output. It holds no server times, so its clock stands in."""
 
 from collections.abc import Iterator
+from itertools import chain, pairwise
 from pathlib import Path
 
 import numpy as np
 
 from skywatch.base.errors import InputError
-from skywatch.base.jit import Array, kernel
+from skywatch.base.jit import Array, inner, jit, kernel
 from skywatch.core.intake import beast
-from skywatch.core.intake.clock import COUNTS_PER_S, gps_seconds, is_time
+from skywatch.core.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds, is_time
+from skywatch.core.intake.records import FRAME
 
 _READ_BYTES = 1 << 20
 _STEP_BACK_S, _STEP_ON_S = -1.0, 600.0  # beyond these the clock jumped, and no time passed
 _MOST_BYTES_A_FRAME = 500  # a frame takes about 20, and noise holds one by chance in 22,000
+_MOST_STRAY = 0.01  # of GPS times; 7% of a counter's are impossible as such
+_TELLING_CLOCKS, _TELLING_TURNS = 200, 3
 _COMPRESSORS = {
     b"\x28\xb5\x2f\xfd": "zstd",
     b"\x1f\x8b\x08": "gzip",
@@ -26,45 +30,91 @@ def read_capture(path: Path, start: float, gps_clock: bool) -> Iterator[Array]:
     """FRAME arrays of receiver 0, the first of them seen at `start`.
 
     Each `id` counts the jumps of the clock so far, and so names an unbroken *stretch* of it.
+    `gps_clock` counts only where the timestamps do not show their kind.
     """
-    _refuse_compressed(path)
-    tail, reached, count, size = b"", start, 0, 0
-    reading_s, elapsed_s, jumps = np.nan, 0.0, 0
+    reached, reading_s, elapsed_s, jumps = start, np.nan, 0.0, 0
+    for frames, following in pairwise(chain(_chunks(path), [np.zeros(0, FRAME)])):
+        clocks = _clocks(frames)
+        if np.isnan(reading_s):
+            gps_clock = _is_gps(clocks, gps_clock)
+        ahead = np.append(clocks, _clocks(following)[:1])
+        reading_s, elapsed_s, jumps = _time_by_clock(
+            frames, ahead, gps_clock, reading_s, elapsed_s, jumps
+        )
+        times = np.maximum.accumulate(np.append(reached, start + frames["server_time"]))
+        frames["server_time"], reached = times[1:], times[-1]
+        yield frames
+
+
+def _chunks(path: Path) -> Iterator[Array]:
+    """It opens the file once, as it may be a pipe."""
+    tail, count, size, timed = b"", 0, 0, False
     with path.open("rb") as file:
         while data := file.read(_READ_BYTES):
+            for magic, name in _COMPRESSORS.items():
+                if not size and data.startswith(magic):
+                    raise InputError(f"{path} is compressed with {name}; decompress it first")
             frames, tail = beast.parse(tail + data)
             count, size = count + len(frames), size + len(data)
-            reading_s, elapsed_s, jumps = _time_by_clock(
-                frames, gps_clock, reading_s, elapsed_s, jumps
-            )
-            times = np.maximum.accumulate(np.append(reached, start + frames["server_time"]))
-            frames["server_time"], reached = times[1:], times[-1]
+            timed = timed or bool(len(_clocks(frames)))
             yield frames
-    if np.isnan(reading_s):
+    if not timed:
         raise InputError(f"{path} holds no Beast binary frames with timestamps")
     if size > _MOST_BYTES_A_FRAME * count:
         raise InputError(f"{path} is not Beast binary: only {count:,} frames in {size:,} bytes")
 
 
-def _refuse_compressed(path: Path) -> None:
-    with path.open("rb") as file:
-        beginning = file.read(8)
-    for magic, name in _COMPRESSORS.items():
-        if beginning.startswith(magic):
-            raise InputError(f"{path} is compressed with {name}; decompress it first")
+@jit
+def _clocks(frames: Array) -> Array:
+    """Those that are times."""
+    clocks, count = np.zeros(len(frames), np.int64), 0
+    for frame in frames:
+        clocks[count] = frame.clock
+        count += is_time(frame.clock)
+    return clocks[:count]
+
+
+@kernel
+def _is_gps(clocks: Array, in_doubt: bool) -> bool:
+    """A counter cannot pass for GPS time as its upper bits turn over, which takes it 89 s."""
+    impossible = turns = 0
+    for place, clock in enumerate(clocks):
+        impossible += not could_be_gps(clock)
+        turns += place > 0 and clock >> 30 == (clocks[place - 1] >> 30) + 1
+    if impossible > _MOST_STRAY * len(clocks) + 1:
+        return False
+    return in_doubt or (len(clocks) >= _TELLING_CLOCKS and turns >= _TELLING_TURNS)
 
 
 @kernel
 def _time_by_clock(
-    frames: Array, gps_clock: bool, reading_s: float, elapsed_s: float, jumps: int
+    frames: Array, clocks: Array, gps_clock: bool, reading_s: float, elapsed_s: float, jumps: int
 ) -> tuple[float, float, int]:
+    """`clocks` has the frames' own times, and then the next one if there is any."""
+    place = 0
     for frame in frames:
         if is_time(frame.clock):
-            before_s = reading_s
-            reading_s = gps_seconds(frame.clock) if gps_clock else frame.clock / COUNTS_PER_S
-            if _STEP_BACK_S < reading_s - before_s < _STEP_ON_S:
-                elapsed_s += reading_s - before_s
-            elif not np.isnan(before_s):
-                jumps += 1
+            now_s = _seconds(clocks[place], gps_clock)
+            place += 1
+            next_s = _seconds(clocks[place], gps_clock) if place < len(clocks) else np.nan
+            stray = _follows(reading_s, next_s) and not (
+                _follows(reading_s, now_s) and _follows(now_s, next_s)
+            )
+            if not stray:
+                if _follows(reading_s, now_s):
+                    elapsed_s += now_s - reading_s
+                elif not np.isnan(reading_s):
+                    jumps += 1
+                reading_s = now_s
         frame.server_time, frame.id = elapsed_s, jumps
     return reading_s, elapsed_s, jumps
+
+
+@inner
+def _seconds(clock: int, gps_clock: bool) -> float:
+    return gps_seconds(clock) if gps_clock else clock / COUNTS_PER_S
+
+
+@inner
+def _follows(before_s: float, after_s: float) -> bool:
+    return _STEP_BACK_S < after_s - before_s < _STEP_ON_S

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
+from skywatch.base.errors import InputError
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import FRAME
 from skywatch.offline.importers.aligning import align, positions
@@ -14,6 +15,8 @@ def merge_captures(
     paths: Sequence[Path], read: Callable[[Path], Iterable[Array]]
 ) -> Iterator[Array]:
     """FRAME arrays in the order of time. The first capture begins when it says."""
+    if len(paths) > 1 and (pipes := [path for path in paths if not path.is_file()]):
+        raise InputError(f"{pipes[0]} must be a plain file, as captures to merge are read twice")
     shifts = align(paths, map(read, paths))
     streams = [_shifted(read(path), row, *shifts[row]) for row, path in enumerate(paths)]
     held, reached = np.zeros(0, FRAME), np.full(len(paths), -np.inf)
