@@ -1,6 +1,6 @@
 # A spoof that is under way at the start gets sound sites set aside
 
-Open 2 to 4 degrees from Greenwich, and where latitude and longitude are alike. Found by an independent test of the [fix for one-sided traffic](bug-spoof-unseats-sound-sites.md), which needs some honest flying first.
+Fixed where clocks can tell, and open in part. Found by an independent test of the [fix for one-sided traffic](bug-spoof-unseats-sound-sites.md), which needs some honest flying first.
 
 **How it showed.** Sixteen sound receivers stand around 51 N, 1 E, and their traffic is to the west. Five of 40 aircraft claim to be 400 km further west from the start, and 27 more
 jump there within a minute. All 16 were set aside, and in three worlds 14, 13 and 11 of the 32 spoofs had an incident. On 4e097ac, which did not look for a
@@ -8,7 +8,7 @@ jump there within a minute. All 16 were set aside, and in three worlds 14, 13 an
 
 **Cause.** Three claims that only a site's image could hear set it aside, unless it is settled. Close to its image, a site hears few aircraft that speak for it.
 
-**Fix.** If the mirror image is within 280 km, a claim counts only if half of its hearers are listed well within reach of it. One wrong site has such neighbours, and a spoof has none.
+**First fix, since removed.** If the mirror image was within 280 km, a claim counted only if half of its hearers were listed well within reach of it. One wrong site has such neighbours, and a spoof has none.
 The price is paid by a list in which every site is wrong. False incidents are among 70 honest aircraft, on three seeds, with all of 20 sites around 52 N, 3 W lacking their sign.
 
 | the other hearers must bear out | spoofs alerted, of 32 | false incidents |
@@ -21,9 +21,39 @@ The price is paid by a list in which every site is wrong. False incidents are am
 | **a mirror image within 280 km** | 32, on four seeds | 19, 1, 9 |
 
 With 6 of the 20 wrong, six worlds had no false incident. An independent test then showed that [a few wrong neighbours](bug-few-near-images-convict.md) do convict, about as often as on 4e097ac.
-We kept the fix because a right list must work, and a spoofer could otherwise blind it.
 
-**Open.** That test also moved the sky past the limit. At 51 N and 2.6 or 3 E, and around Paris, no spoof of 32 was alerted, where 4e097ac alerts all at 2.6 E. At 2 and 4 E all were, but 8 and 14
-sites were set aside. From 5 E on, all was well. A limit in kilometres only moves the trade: by reach alone, a list that is wholly wrong looks just like this spoof. Arrival times could tell them apart, by fitting the clocks to both lists. That is untried.
+That test also moved the sky past the limit. At 51 N and 2.6 or 3 E, and around Paris, no spoof of 32 was alerted, where 4e097ac alerts all at 2.6 E. At 2 and 4 E all were, but 8 and 14
+sites were set aside. From 5 E on, all was well. A limit in kilometres only moves the trade: by reach alone, a list that is wholly wrong looks just like this spoof.
 
-Test: `test_a_spoof_that_is_under_way_at_the_start_unseats_no_site` in tests/core/learning/radios/test_identity.py, whose swapped case is expected to fail.
+**Fix.** Arrival times decide, in `radios/trials.py`. Two counters differ by a line plus the difference of the ranges, so most aircraft agree on the line only from the right
+sites. Each site is tried at both places against six neighbours, and each aircraft counts once. Reach no longer speaks for a mirror image within 1,500 km. It still
+sets other sites aside at once, and a trial can overrule it. After a restart the trials run again, and a site that was saved as trusted is settled against reach.
+
+Forty aircraft and 16 sites, for 100 s. Each figure is the spoofs alerted in one world. The last column is on other seeds, which set no threshold but the bar for mirrors.
+
+| sites; spoof | spoofed | 4e097ac | before | now |
+| --- | --- | --- | --- | --- |
+| 51 N, 2.6 E; 400 km west | 32 | 32, 32 | 0, 32 | 32, 32, 32 |
+| the same, without clocks | 32 | 32, 32 | 0, 29 | 32, 32, 32 |
+| the same, all from the start | 40 | 40, 40 | 0, 0 | 40, 40, 40 |
+| 51 N, 10 E; 1,400 km west from the start | 36 | 36, 36 | 0, 0 | 36, 36, 36 |
+| 2 N, 30 E; 450 km south | 32 | 32, 32 | 0, 32 | 32, 32, 32 |
+| 33 N, 35 E; towards the swapped sites | 32 | 0, 0 | 0, 0 | 32, 32, 32 |
+
+**Wrong guesses.** Asking only that the image fit better than the listed site set up to 8 of 16 sound sites aside. For a pair that stands north and south, a mirror is just a shift.
+So the image must also beat a spoof by that shift. Judging a clock by two messages of each aircraft let 5 µs of noise clear a swapped list, and all 70 honest aircraft were convicted. It now
+takes three. Calling the claims false at once did much the same when a third were spoofed, so that waits 6 s.
+
+**Open.** Reach decides where arrival times cannot.
+
+| sites; spoof | spoofed | now | 4e097ac |
+| --- | --- | --- | --- |
+| towards the swapped sites, without clocks | 32 | 0, 0, 0 | 0, 0 |
+| the same with clocks, from the start, and all sites within 30 km | 36 | 0, 36, 36 | not run |
+| the same, with four sites and six aircraft | 5 | 5, 0, 0 | not run |
+| all aircraft, by just the shift that a swap makes | 40 | 16, 40, 40 | not run |
+| 51 N, 15 E, all within 30 km; all aircraft 2,100 km west from the start | 40 | 40, 5, 40 | 40, 40, 40 |
+
+So it does for a mirror image over 1,500 km away without clocks. Those two cases are worse than on 4e097ac, which convicted every aircraft if the sign really was missing.
+
+Tests: tests/core/learning/radios/test_trials.py. The swapped case of `test_nor_does_it_without_clocks` is expected to fail.

@@ -1,6 +1,6 @@
 # A few neighbours without their minus sign convict honest aircraft near Greenwich
 
-Open. Found by an independent test of the [fix for an early spoof](bug-early-spoof-unseats-sites.md), 916db6d, which brought it back.
+Fixed where there are clocks. Found by an independent test of the [fix for an early spoof](bug-early-spoof-unseats-sites.md), 916db6d, which brought it back.
 
 **Promise.** Wrong sites open no incident, and are named.
 
@@ -18,4 +18,7 @@ Open. Found by an independent test of the [fix for an early spoof](bug-early-spo
 
 **Control.** With the right sites there is none, in three worlds.
 
-Script: tests/finds/verdicts/few-near-images-convict.py.
+**Fix.** [Arrival times decide](bug-early-spoof-unseats-sites.md). With three or six wrong sites, six worlds had no false incident, and just the wrong ones were set aside.
+Before, four worlds had 13. What is left without clocks is in [near images](bug-near-images-convict.md).
+
+Test: `test_a_few_near_images_are_named_and_their_sound_neighbours_are_not` in tests/core/learning/radios/test_trials.py.

@@ -1,6 +1,6 @@
 # A list of sites that are all a few hundred kilometres out convicts honest aircraft
 
-Open. Found by an independent test of the [fix for near swapped sites](bug-near-swapped-sites-convict.md).
+Fixed where there are clocks, and open without. Found by an independent test of the [fix for near swapped sites](bug-near-swapped-sites-convict.md).
 
 **Promise.** Wrong or swapped sites open no incident, and are named.
 
@@ -21,4 +21,18 @@ Similar worlds without clocks gave about the same. With 6 of the 20 sites wrong,
 
 **Control.** With the right sites there is none.
 
-Script: tests/finds/verdicts/near-images-convict.py.
+**Fix.** [Arrival times decide](bug-early-spoof-unseats-sites.md). These are false incidents among 70 aircraft in 120 s, a figure to a world.
+
+| 20 wrong sites | 4e097ac | before | now, on other seeds |
+| --- | --- | --- | --- |
+| no sign, 1.3 W | 5, 2 | 22, 23 | 0, 0, 0 |
+| no sign, 3 W | 62, 51 | 0, 0 | 0, 0, 0 |
+| swapped, around 30 N, 31.6 E | 4, 2 | 4, 4 | 0, 0, 0 |
+| no sign, 4 W, **without clocks** | 68, 56 | 0, 0 | **52, 65, 64** |
+| swapped, around 48 N, 10 E, and 45 aircraft spoofed from the start | 0, 0 | 0, 0 | **25, 25, 25** |
+
+**Open.** The last two rows are the price. Without clocks the wrong list cannot be told from a spoof towards the image, and we chose to alert. In the last row no site fits most
+claims, so the sites stay in use: all 45 spoofs are now alerted, where none was, and so is every honest aircraft. With 25 spoofed, all sites are set aside. Three sites that share only
+four aircraft were named too late in one world of three. Signal levels might show a mirror without clocks, which is untried.
+
+Tests: tests/core/learning/radios/test_trials.py. `test_so_is_one_without_clocks` is expected to fail.

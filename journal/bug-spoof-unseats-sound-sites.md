@@ -17,4 +17,4 @@ Before that fix, all 40 have one in each world. Eight worlds with traffic on all
 **Fix.** Such an aircraft now counts a quarter for the listed site. It still settles only a site that nothing is against. All three worlds have 40 incidents, and 14 worlds of swapped sites have no false one.
 A spoof that comes before a site has heard about 48 such aircraft, each counted every 20 s, can still unseat it.
 
-Test: the last in tests/core/learning/radios/test_identity.py.
+Test: the last in tests/core/learning/radios/test_identity.py. [Arrival times](bug-early-spoof-unseats-sites.md) now overrule reach.

@@ -17,9 +17,6 @@ circling-wrong-after-seq
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
-early-spoof-unseats-sites
-few-near-images-convict
-near-images-convict
 proxy-404-stops-console-reload
 rebooted-decoder-goes-unread
 shaded-antennas-convict

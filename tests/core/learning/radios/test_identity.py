@@ -119,29 +119,3 @@ def test_a_spoof_towards_their_images_does_not_unseat_sites_whose_traffic_is_on_
         flight.claim = h.shifted(flight.course, h.step(-400, 0, sky.random.uniform(100, 140)))
     result = h.score(sky)
     assert len(result.opened()) == 40 and "set aside" not in result.output
-
-
-@pytest.mark.parametrize(
-    ("centre", "offset_km"),
-    [
-        ((51.0, 1.0), (-400, 0)),
-        pytest.param(
-            (33.0, 35.0),
-            (-300, 350),
-            marks=pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True),
-        ),
-    ],
-    ids=["mirrored", "swapped"],
-)
-def test_a_spoof_that_is_under_way_at_the_start_unseats_no_site(centre, offset_km):
-    sky = h.Sky(1, 100, *centre)
-    sky.add_receivers(16, 40)
-    middle = 0.4 * np.array(offset_km)
-    for _ in range(40):
-        east, north = sky.random.uniform(middle - 80, middle + 80)
-        sky.add_flight(h.straight(east, north, sky.random.uniform(0, 360), 230, 50))
-    for number, flight in enumerate(sky.flights[8:]):
-        start_s = sky.random.uniform(0, 60) if number >= 5 else -1.0
-        flight.claim = h.shifted(flight.course, h.step(*offset_km, start_s))
-    result = h.score(sky)
-    assert len(result.opened()) == 32 and "set aside" not in result.output

@@ -94,15 +94,15 @@ def new_tracks(places: Array, first: int) -> Array:
     tracks = np.zeros(len(places), TRACK)
     for name in ("x", "y", "z", "alt_m"):
         tracks[name] = places[name]
-    tracks["site_m2"] = _rounding_m2(places, 0.01)
-    tracks["likely_m"] = np.sqrt(_rounding_m2(places, 0.1) / 2.0).clip(min=_BLURRED_M)
+    tracks["site_m2"] = rounding_m2(places, 0.01)
+    tracks["likely_m"] = np.sqrt(rounding_m2(places, 0.1) / 2.0).clip(min=_BLURRED_M)
     tracks["link"] = tracks["beside"] = first + np.arange(len(places))
     tracks["share"], tracks["wander_m2_s3"] = first_share(first + len(places)), WANDER_M2_S3
     tracks["since"] = tracks["heard"] = tracks["vouched"] = tracks["due"] = -np.inf
     return tracks
 
 
-def _rounding_m2(places: Array, degrees: float) -> Array:
+def rounding_m2(places: Array, degrees: float) -> Array:
     """The variance of each site that seems rounded to this step, as volunteers do for privacy."""
     steps = np.stack([places["lat"], places["lon"]]) / degrees
     rounded = (np.abs(steps - steps.round()) < 1e-5).all(axis=0)

@@ -7,7 +7,7 @@ from skywatch.base.records import join
 from skywatch.core.engine.fingerprint.crowd import crowd_of
 from skywatch.core.engine.fingerprint.tally import TALLY
 from skywatch.core.engine.samples import OUTVOTED, STALE, Training
-from skywatch.core.learning.radios import behind, delays, gains, health, identity, steps
+from skywatch.core.learning.radios import behind, delays, gains, health, identity, steps, trials
 from skywatch.core.learning.rounding import round_radios
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model.cells import PLATEAUS
@@ -25,6 +25,7 @@ class RadioCalibrator:
         self._gains = gains.start(radios)
         self._health = health.start(radios)
         self._identity = identity.start(sites.places[: len(radios)], radios)
+        self._seats = trials.new_seats()
         self._steps = np.zeros(len(radios), steps.STEP)
         self._listening_since = np.zeros(len(radios))
         self._tallies: list[Array] = []
@@ -50,6 +51,7 @@ class RadioCalibrator:
         behind.note_caught_up(self._behind, training.settled, self._radios)
         steps.note(self._steps, *training.prompt)
         identity.note(self._identity, *training.prompt, model.zones)
+        trials.note(self._identity["trial"], self._seats, *training.prompt)
         self._tallies.append(training.tallies)
         self._outvoted.append(training.outvoted)
         self._stale.append(training.stale)
@@ -78,6 +80,7 @@ class RadioCalibrator:
         radios["state"][measuring & (radios["state"] <= RadioState.TRUSTED)] = (
             RadioState.GAIN_CHANGED
         )
+        trials.end_round(self._identity["trial"], self._seats, now)
         identity.end_round(self._identity, radios)
         published = radios.copy()
         round_radios(published, self._published)

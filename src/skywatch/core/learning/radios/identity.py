@@ -1,7 +1,8 @@
 """Whether a feed is what its entry says: a radio of its own, at the listed site.
 
 These tests read every sampled copy, hearsay too, so a receiver that they set aside returns by
-itself once it is mended.
+itself once it is mended. What it hears can suggest that its site was written with a slip, and
+arrival times have the last word on that, in `trials`.
 """
 
 import itertools
@@ -12,6 +13,8 @@ import numpy as np
 
 from skywatch.base.geo import EQUATOR_RADIUS_M, Point, distance_m, dot
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.learning.clocks.tracks import rounding_m2
+from skywatch.core.learning.radios.trials import CASE, Finding
 from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
 from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
@@ -21,21 +24,19 @@ _EXCHANGED: Final = 3  # the first of them in which it is
 _SLIP_SURE, _SLIP_MOST = 3.0, 12.0
 _NEARER_SLIP: Final = 0.25  # still for the listed site, whose traffic may all be on one side
 _FAR_APART_M: Final = 1500e3  # then one aircraft near the other site is no coincidence
-_CLOSE_M: Final = 280e3  # then few aircraft are in reach of the listed site alone
-_WELL_WITHIN: Final = 0.75
+_SAME_M: Final = 5e3  # such a slip is left to the clocks' fit of the site
 _RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
 _MOST_COMPARED: Final = 16  # copies of one message, each with every other
 _TWIN_SURE, _TWIN_MOST = 12.0, 20.0
 
 IDENTITY: Final = np.dtype(
     [
-        ("listed", "f8", 3),
-        ("meant", "f8", (_SLIPS, 3)),  # the sites that a slip of the pen would turn into that
+        ("trial", CASE),
+        ("meant", "f8", (_SLIPS, 3)),  # the sites that a slip of the pen would turn into its own
         ("reach_m", "f8"),  # what the site's height adds to the horizon
         ("counted", "i8"),  # a bit for each aircraft that has lately spoken to the site
         ("counted_at", "f8"),
         ("slip_case", "f4"),
-        ("slip_state", "i4"),  # the `RadioState` that the case is for
         ("plausible", "f4"),  # aircraft that were in reach of both the listed site and a slip
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
@@ -52,13 +53,22 @@ def start(places: Array, radios: Array) -> Array:
     lat, lon = places["lat"], places["lon"]
     pairs = np.array([lat, lon]), np.where(np.abs(lon) <= 90, (lon, lat), (lat, lon))
     writings = itertools.product(pairs, (1, -1), (1, -1))
-    rows["listed"], *meant = (
+    listed, *meant = (
         _points(north * pair[0], east * pair[1], places["alt_m"]) for pair, north, east in writings
     )
     rows["meant"] = np.stack(meant, axis=1)
     rows["reach_m"] = 4120 * np.sqrt(np.maximum(places["alt_m"], 0.0)) + 50e3
+    apart_m = np.linalg.norm(rows["meant"] - listed[:, None], axis=2)
+    apart_m[apart_m < _SAME_M] = np.inf
+    nearest, trial = apart_m.argmin(axis=1), rows["trial"]
+    trial["sites"] = np.stack([listed, rows["meant"][np.arange(len(rows)), nearest]], axis=1)
+    trial["rounding_m"] = np.sqrt(rounding_m2(places, 0.1))
+    trial["due"] = np.where(apart_m.min(axis=1) < _FAR_APART_M, 0.0, np.inf)
     slipped = np.isin(radios["state"], (RadioState.SWAPPED, RadioState.MIRRORED))
-    rows["slip_case"], rows["slip_state"] = _SLIP_SURE * slipped, radios["state"] * slipped
+    trusted = radios["state"] == RadioState.TRUSTED
+    rows["slip_case"] = _SLIP_SURE * slipped - _SLIP_MOST * trusted
+    kind = np.where(nearest < _EXCHANGED, RadioState.MIRRORED, RadioState.SWAPPED)
+    trial["kind"] = np.where(slipped, radios["state"], kind)
     return rows
 
 
@@ -81,16 +91,16 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
                 row.counted, row.counted_at = 0, message.time
             if not row.counted >> (message.aircraft % 61) & 1:
                 row.counted |= 1 << (message.aircraft % 61)
-                _compare_sites(row, message, zones, rows, own)
+                _compare_sites(row, message, zones)
 
 
 @inner
-def _compare_sites(row: Record, message: Record, zones: Array, rows: Array, copies: Array) -> None:
+def _compare_sites(row: Record, message: Record, zones: Array) -> None:
     """An aircraft speaks for another site only if it is out of reach of the listed one.
 
     Those in reach of both settle it for the listed one, unless something is against that. So later
-    spoofing cannot unseat a site that stands close to its mirror image. Until then, a close
-    mirror image needs a claim that the other hearers bear out.
+    spoofing cannot unseat a site that stands close to its image. A mirror image that is near is
+    left to arrival times, since much of the world's traffic has one within a spoof's throw.
     """
     claim = float(message.x), float(message.y), float(message.z)
     listed = _listed(row)
@@ -99,8 +109,11 @@ def _compare_sites(row: Record, message: Record, zones: Array, rows: Array, copi
         if distance_m(claim, _meant(row, other)) < distance_m(claim, _meant(row, slip)):
             slip = other
     meant = _meant(row, slip)
-    reach_m = _reach_m(row, claim)
+    reach_m = row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
     listed_m, meant_m = distance_m(claim, listed), distance_m(claim, meant)
+    apart_m = distance_m(listed, meant)
+    if meant_m < reach_m and apart_m > _SAME_M:
+        _call_trial(row, slip)
     if max(listed_m, meant_m) < reach_m:
         row.plausible += 1.0 if listed_m <= meant_m else _NEARER_SLIP
         if row.plausible >= _SLIP_MOST and row.slip_case <= 0.0:
@@ -109,37 +122,25 @@ def _compare_sites(row: Record, message: Record, zones: Array, rows: Array, copi
     lean = int(meant_m < reach_m) - 2 * int(listed_m < reach_m)
     if lean > 0 and zone_at(zones, ZoneKind.SPOT.value, claim, message.time) != NO_ZONE:
         return
-    apart_m = distance_m(listed, meant)
-    close_mirror = slip < _EXCHANGED and apart_m < _CLOSE_M
-    if lean > 0 and close_mirror and not _borne_out(claim, rows, copies):
+    if lean > 0 and slip < _EXCHANGED and apart_m < _FAR_APART_M:
         return
     weight = _SLIP_SURE if apart_m > _FAR_APART_M else 1.0
     case = row.slip_case + weight * lean
     row.slip_case = min(max(case, -_SLIP_MOST), _SLIP_MOST)
-    if lean > 0:
-        row.slip_state = (
-            RadioState.MIRRORED.value if slip < _EXCHANGED else RadioState.SWAPPED.value
-        )
 
 
 @inner
-def _reach_m(row: Record, claim: Point) -> float:
-    return float(row.reach_m) + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
-
-
-@inner
-def _borne_out(claim: Point, rows: Array, copies: Array) -> bool:
-    """Whether at least half of its hearers are listed well within reach of it."""
-    in_reach = 0
-    for copy in copies:
-        row = rows[copy.receiver]
-        in_reach += distance_m(claim, _listed(row)) < _WELL_WITHIN * _reach_m(row, claim)
-    return 2 * in_reach >= len(copies)
+def _call_trial(row: Record, slip: int) -> None:
+    trial = row.trial
+    trial.sites[1, 0], trial.sites[1, 1], trial.sites[1, 2] = _meant(row, slip)
+    trial.kind = RadioState.MIRRORED.value if slip < _EXCHANGED else RadioState.SWAPPED.value
+    if trial.due == np.inf and trial.finding == Finding.NONE.value:
+        trial.due = 0.0
 
 
 @inner
 def _listed(row: Record) -> Point:
-    return row.listed[0], row.listed[1], row.listed[2]
+    return row.trial.sites[0, 0], row.trial.sites[0, 1], row.trial.sites[0, 2]
 
 
 @inner
@@ -179,8 +180,10 @@ def end_round(rows: Array, radios: Array) -> None:
         row, state = rows[receiver], 0
         if row.twin_case >= _TWIN_SURE * _bar(row, RadioState.DUPLICATE.value):
             state = RadioState.DUPLICATE.value
-        if row.slip_case >= _SLIP_SURE * _bar(row, row.slip_state):
-            state = row.slip_state
+        by_reach = row.slip_case >= _SLIP_SURE * _bar(row, row.trial.kind)
+        finding = row.trial.finding
+        if finding == Finding.IMAGE.value or (by_reach and finding == Finding.NONE.value):
+            state = row.trial.kind
         row.state = state
         radios[receiver].state = state or radios[receiver].state
 

@@ -1,0 +1,117 @@
+"""Sites that were written with a slip, and spoofs that make sound sites look so."""
+
+import numpy as np
+import pytest
+
+from tests.finds.verdicts import harness as h
+
+
+def early_spoof(centre, offset_km, honest=8, early=5):
+    """Forty aircraft fly on one side. Those that are not `early` are spoofed within a minute."""
+    sky = h.Sky(1, 80, *centre)
+    sky.add_receivers(16, 40)
+    middle = 165 * np.array(offset_km) / np.hypot(*offset_km)
+    for _ in range(40):
+        east, north = sky.random.uniform(middle - 100, middle + 100)
+        sky.add_flight(h.straight(east, north, sky.random.uniform(0, 360), 230, 50))
+    for number, flight in enumerate(sky.flights[honest:]):
+        start_s = sky.random.uniform(0, 60) if number >= early else -1.0
+        flight.claim = h.shifted(flight.course, h.step(*offset_km, start_s))
+    return sky
+
+
+def assert_all_alerted(sky):
+    result = h.score(sky)
+    spoofed = {flight.name for flight in sky.flights if flight.claim}
+    assert {alert["aircraft"] for alert in result.opened()} == spoofed
+    assert "set aside" not in result.output
+
+
+@pytest.mark.parametrize(
+    "world",
+    [
+        ((51.0, 1.0), (-400, 0)),
+        ((51.0, 2.6), (-400, 0)),
+        ((51.0, 2.6), (-400, 0), 0, 40),
+        ((51.0, 10.0), (-1400, 0), 4, 40),
+        ((2.0, 30.0), (0, -450)),
+        ((33.0, 35.0), (-300, 350)),
+    ],
+    ids=["close", "mirrored", "all", "far", "equator", "swapped"],
+)
+def test_a_spoof_that_is_under_way_at_the_start_unseats_no_site(world):
+    assert_all_alerted(early_spoof(*world))
+
+
+@pytest.mark.parametrize(
+    "world",
+    [
+        ((51.0, 2.6), (-400, 0)),
+        pytest.param(
+            ((33.0, 35.0), (-300, 350)),
+            marks=pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True),
+        ),
+    ],
+    ids=["mirrored", "swapped"],
+)
+def test_nor_does_it_without_clocks(world):
+    sky = early_spoof(*world)
+    sky.remove_clocks()
+    assert_all_alerted(sky)
+
+
+def slipped(centre, count, half_km):
+    """Sites west of Greenwich lack their sign, and the others are swapped."""
+    sky = h.Sky(1, 60, *centre)
+    for rx in sky.add_receivers(count, half_km):
+        rx.listed = (rx.lat, abs(rx.lon)) if centre[1] < 0 else (rx.lon, rx.lat)
+    sky.add_traffic(70, 250)
+    return sky
+
+
+def assert_named(sky, cause):
+    result, wrong = h.score(sky), sum(bool(rx.listed) for rx in sky.receivers)
+    output = " ".join(result.output.split())
+    assert not result.opened()
+    assert f"{wrong} of {len(sky.receivers)} receivers set aside (rx0," in output
+    assert cause in output
+
+
+@pytest.mark.parametrize(
+    ("centre", "cause"), [((52.0, -1.3), "wrong sign"), ((30.0, 31.6), "swapped")]
+)
+def test_a_list_of_near_images_is_named_and_accuses_nobody(centre, cause):
+    assert_named(slipped(centre, 20, 60), cause)
+
+
+@pytest.mark.xfail(reason="near-images-convict", strict=True)
+def test_so_is_one_without_clocks():
+    sky = slipped((52.0, -4.0), 20, 60)
+    sky.remove_clocks()
+    assert_named(sky, "wrong sign")
+
+
+@pytest.mark.parametrize("count", [3, 6])
+def test_a_few_near_images_are_named_and_their_sound_neighbours_are_not(count):
+    sky = slipped((52.0, -1.7), count, 25)
+    for east, north in sky.random.uniform(-60, 60, (10, 2)):
+        sky.add_receiver(east + 200, north)
+    assert_named(sky, "wrong sign")
+
+
+@pytest.mark.parametrize("fault", ["noise", "rate"])
+def test_clocks_that_fit_no_site_do_not_clear_a_swapped_list(fault):
+    sky = slipped((48.0, 10.0), 20, 60)
+    for rx in sky.receivers:
+        if fault == "noise":
+            rx.noise_ns = 5000
+        else:
+            rx.clock_fault = lambda t: t * 2 / 3  # 20 MHz
+    assert_named(sky, "swapped")
+
+
+def test_nor_does_a_spoof_of_a_third_of_the_aircraft():
+    sky = slipped((48.0, 10.0), 20, 60)
+    for flight in sky.flights[:25]:
+        flight.claim = h.shifted(flight.course, h.step(30, 30))
+    assert_named(sky, "swapped")
