@@ -19,11 +19,13 @@ clockless-false-clean
 closing-changes-largest-offset
 proxy-404-stops-console-reload
 rebooted-decoder-goes-unread
+redial-merges-steady-levels
 shaded-antennas-convict
 six-tabs-starve-console
 spoofs-missed
 stalled-laps-unjudged
 uneven-connections-double
+wobbling-repeats-unjudged
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
 LONGEST_S = 600

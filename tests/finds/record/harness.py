@@ -75,6 +75,7 @@ class Receiver:
     flush_s: float = 0.05
     delay_s: float = 0.01
     jumps: Sequence[tuple[float, float]] = ()  # when its counter jumps, and by how many seconds
+    steady_dbfs: float | None = None  # all levels, to 0.5 dB; they then tell no equal frames apart
 
 
 @dataclass
@@ -278,8 +279,10 @@ class Sky:
     ) -> tuple["_Stream", pa.Table]:
         receiver, rng = self.receivers[row], np.random.default_rng([self.seed, row])
         dbfs = -10 - 10.6 * np.log10(range_m / 20e3) + rng.normal(0, 2.5, len(sent))
+        if steady := receiver.steady_dbfs is not None:
+            dbfs = receiver.steady_dbfs + rng.normal(0, 0.5, len(sent))
         level, data = np.clip(255 * 10 ** (dbfs / 20), 2, 200).astype(np.uint8), frames[message]
-        if not receiver.clocked:  # levels tell its equal frames apart, for the checker
+        if not (receiver.clocked or steady):  # levels tell its equal frames apart, for the checker
             seen: dict[bytes, list[int]] = {}
             for index, frame in enumerate(map(bytes, data)):
                 base, count = seen.setdefault(frame, [int(level[index]), 0])
