@@ -564,3 +564,33 @@ The first four are `tests/finds/record/load.py --machines`, with 47,000 to 93,00
 Feeders with one connection were also sent through [a link that was cut twice](bug-flap-drops-feeders-backlog.md): 18 s down, 3 s up, 41 s down. In two runs, all nine real readsb
 feeders of 1.1 to 4.4 kB/s lost everything from the first cut, 1,265 to 3,504 receptions each, and so did one of 650 B/s, which hung up by itself. On 56a4659 four of those nine did. It seems to depend on whether
 a resend falls just after the second cut. Of four feeders with buffers of 2 MB, two lost it, and none on 56a4659. With only the first cut, just what overflowed a buffer was lost.
+
+## An independent check of 4c47b90
+
+The harness and queries of `tests/finds/record`, with empty and old disks added. Its skies also had aircraft that hover, flicker in altitude, lose their fix, or are thinly heard.
+
+At peak: 4,000 receivers with one connection, a tenth with no counter, and 18,000 aircraft, of which 7% freeze or have slow fixes. Cluster and load shared six cores, and one client listened.
+The second run shared them with up to five small clusters too, and was behind from its seventh second. Its errors were not traced.
+
+| | 99101: a machine paused for 15 s, later one killed and emptied | 99102, overloaded: one paused for 18 s, and another killed meanwhile |
+| --- | --- | --- |
+| messages; receptions | 5.3 million; 31 million | 4.6 million; 27 million |
+| lost that were owed; exported twice | 0; 0 | 0; 0 |
+| short of a verdict; one too many | 0; 1 | 0; 119 |
+| against both orders; wrong `after_seq` | 0; 0 | 70; 32 |
+| verdicts that name copies of two sendings | 0 | 449 |
+| p99 and longest wait | 2.0 and 25 s | 33 and 76 s |
+
+Seventeen smaller runs had 33,000 to 310,000 messages each. No run of either size had a false clean, a gap in `seq`, or an alert lost or repeated.
+
+| seeds | trial | broken |
+| --- | --- | --- |
+| 99401, 99402, 99313, 99501 | pauses, stops, cuts both ways and one way, overlapping kills, an old majority, an empty machine | nothing |
+| 99301, 99307 | no fault; a cut with an old disk, and an empty disk with a pause | 1 and 2 verdicts named copies of two sendings |
+| 99304, 99305 | with counters: a second connection up to 1.5 s slower; stalled lines, restarts and a pause | only waits for the stalled lines |
+| 99303, 99306, 99308, 99312 | two connections, one slower, stalled or briefly paused | [receptions doubled](bug-uneven-connections-double.md), 11 to 602 a run |
+| 99310, 99311 | wobbling bytes, with no counters; with counters and a pause | 12 and 1 [short of a verdict](bug-wobbling-repeats-unjudged.md) |
+| 99302, 99309 | each feed steadily up to 1.8 or 1.3 s late; the second with all machines killed | In the first 15 s, each had a second `seq` and 2 or 3 wrong `after_seq`. The three examined followed two messages numbered in order of arrival. 0.57% of the first were late. |
+| 99201 | 760 s, with ten-minute silences and loops, a reshard and an old disk | [receptions merged](bug-redial-merges-steady-levels.md) by `export` |
+
+Reading the code led to [late verdicts on the wrong lap](bug-circling-wrong-after-seq.md).
