@@ -17,6 +17,7 @@ circling-wrong-after-seq
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset
+console-keeps-old-gateways
 proxy-404-stops-console-reload
 rebooted-decoder-goes-unread
 redial-merges-steady-levels
@@ -24,6 +25,7 @@ shaded-antennas-convict
 six-tabs-starve-console
 spoofs-missed
 stalled-laps-unjudged
+two-streams-say-live
 uneven-connections-double
 wobbling-repeats-unjudged
 """
