@@ -13,3 +13,4 @@ Open. An independent test of the console in Chromium, over HTTPS, found it.
 **Control.** If the page is reloaded before the kill, it moves.
 
 `tests/finds/field/console-keeps-old-gateways.py` shows it.
+It has shown once. A second run, on three cores, was stopped after 280 s, before it reached the kill; why it was slow is not known.
