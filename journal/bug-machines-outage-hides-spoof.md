@@ -1,6 +1,6 @@
 # A spoof that came and went while two machines were down was never alerted
 
-Open for a log that resumes late. Found by an independent test of the fix for [storage outages](bug-outage-hides-spoof.md). Two machines were down for 95 s, and the third held all that the receivers sent.
+Open for a node that is paused or cut off as the outage ends. Found by an independent test of the fix for [storage outages](bug-outage-hides-spoof.md). Two machines were down for 95 s, and the third held all that the receivers sent.
 Six aircraft were spoofed for 30 s, each heard by 14 calibrated receivers. In both of two runs, those 5, 10, 30 and 60 km out were never alerted, and 2,373 or 3,746 messages were late.
 
 **Cause.** A node that holds nothing of an outage is up to date as soon as it is over, whether it restarted, [was idle](bug-idle-node-ends-order.md) or [has no ports](bug-portless-nodes-end-order.md).
@@ -21,14 +21,19 @@ Two runs that added outages of 20 s each broke one promise, once. Neither was ru
 - "Lost is told", after two crashed machines, in the second run. The aircraft was heard again 0.3 s before any status said that all was on time, so no `lost` was due.
   That message got a late verdict, and the check ended a silence only at a numbered one. It has [since been replaced](bug-lost-check-ignores-late-messages.md).
 
+**Second fix.** In six outages of 25 s, two logs resumed 0.1 to 4 s apart, and four times by over 2 s, where the patience was 1.25 s. So a node that is stalled and in order now tells shards so on each tick.
+While it is heard, they spend its patience at a fifth of the rate, and it stays in order for as long: a quarter of the outage, up to 15 s.
+A longer patience for every log was set aside untried, since a machine that stays dead would then hold verdicts past 20 s. The gain is shown only by the pacer's and the node's tests: no real run was made to have a log that late.
+
 **Rejected,** by reasoning alone:
 
 - Staying in order whenever commits are prompt. A node that had been cut off alone would keep its live traffic behind a backlog that shards had already passed.
 - A fixed patience. An idle shard's standby has a tick up to 30 s old, so a plain failover would look like an outage, and wait for the dead machine's log.
 
 **Cost.** After an outage of a minute or more, a log that does not return holds shards up for 4.5 s in the pacer's test, where the grace is 1.5 s. If no other log has entries, it may be five times the patience, 15 s.
-A log that returns after its patience is spent is still passed over, so a restarted node that records over 3 s before the survivor can still make the outage's verdicts late.
+A node that is heard but never records holds them up for 15 s, and they are on time within 19 s.
+A log that returns after its patience is spent is still passed over, so a survivor that is not heard for 3 s can still make the outage's verdicts late.
 The slowest log that goes at twice the clock's speed or more now sets the pace of recovery. Reports have one more field, and a node that does not send it counts as before.
 
 Tests: `test_a_backlog_is_recorded_in_order_unless_another_node_kept_up_meanwhile` in tests/live/ingest/test_node.py, and
-`test_a_restarted_log_does_not_either_though_the_other_resumes_later` in tests/live/scoring/test_pacer.py, where the late log is an expected failure.
+`test_a_restarted_log_does_not_either_though_the_other_resumes_later` in tests/live/scoring/test_pacer.py, where the late log of a paused node is an expected failure.

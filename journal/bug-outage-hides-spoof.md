@@ -5,13 +5,18 @@ were never alerted, though 14 calibrated receivers heard each. With an outage of
 
 **Cause.** After a minute, ingest nodes put live traffic first, so nearly all of the outage got late verdicts. Those are tested only for jumps of 80 km, since the clocks have moved on.
 
-**Fix**, in `recorder.py`. Logs go through up to ten minutes in order, and take two entries a tick while over a minute behind. All six spoofs of that run are now alerted.
+**Fix**, in `recorder.py`. Logs go through up to ten minutes in order, and at first took two entries a tick while over a minute behind. All six spoofs of that run are now alerted.
 After an outage of 300 s, so were eight of eight from 2 to 30 km, with no late verdict and no false incident.
 
 **Cost.** Live traffic waits behind the outage, under `delayed`. After those 300 s, verdicts resumed 11 s after the repair, and were on time 28 s after it, against a promise of 20 s.
-That was with 14 receivers. A cluster with little processor time to spare will take longer, which was not measured.
+That was with 14 receivers.
+
+**Second fix.** A log now takes entries until a tick has had 30,000 receptions, which is about what scorers can follow. In one run of 300 s with 14 receivers, verdicts resumed 10 s after the repair began,
+and were on time at 13 s. Four of four spoofs were alerted, and none of 18,197 verdicts was late. A log with over 15,000 receptions a second is back to one entry a tick.
+
+**Open.** Scorers must judge the whole outage first, so a cluster with little processor time to spare takes longer than 20 s. That was not measured.
 
 The limit stays, because after an hour's outage old spoofs matter less than those under way.
 
-Test: `test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast` in tests/live/ingest/test_recorder.py.
-The cost has one too: `test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end` is expected to fail after an outage of 590 s. It passed before the fix.
+Tests: `test_an_outage_of_minutes_is_gone_through_in_order_so_many_a_tick` and `test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end` in tests/live/ingest/test_recorder.py.
+The second is expected to fail for a busy log.

@@ -20,6 +20,7 @@ from skywatch.live.ingest import door, peers, ports, recorder, sweep
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.enquiry import HubState, ask_nodes, receivers_in
+from skywatch.live.ingest.slices import decode_watermark, subscribe_to_watermarks
 from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
 from skywatch.testbed.simulator.beast import HEARTBEAT
 from tests.core.intake.streams import beast, hello, position, real_capture
@@ -468,6 +469,21 @@ async def test_a_backlog_is_recorded_in_order_unless_another_node_kept_up_meanwh
         await until(lambda: len(rig.serials(0)) == 30)
         writer.close()
     assert (rig.headers()[1].count < 20) == (other != "well")
+
+
+async def test_a_stalled_node_tells_shards_and_stays_in_order_for_as_long_as_they_wait(monkeypatch):
+    monkeypatch.setattr(ingest, "patience_after", lambda _outage_s: 600.0)
+    recovered = stall_commits(monkeypatch)
+    async with Rig(nodes=2) as rig, subscribe_to_watermarks(rig.world.store().bus) as inbox:
+        _, writer = await rig.connect("r0")
+        for serial in range(50):
+            writer.write(messages([serial]))
+            async with asyncio.timeout(60):
+                while (mark := decode_watermark((await anext(inbox)).data)).through is not None:
+                    pass
+            assert mark.ingest == 0
+        recovered.set()
+        writer.close()
 
 
 async def test_a_crowded_node_sends_its_spare_feeders_on_and_loses_nothing(monkeypatch):

@@ -184,7 +184,10 @@ async def test_ticks_that_share_an_entry_are_not_behind_until_it_is_due(tmp_path
     assert behind == [0, 0, 1, 2, 3]
 
 
-async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(tmp_path):
+async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(recording, "HURRIED_RECEPTIONS", 1)
     log = Log()
     async with log.after_outage(tmp_path, 5) as recorder:
         for second in (6, 7, 8, 9, 10):
@@ -198,18 +201,27 @@ async def test_after_an_outage_of_all_the_log_goes_through_what_waits_in_order(t
     )
 
 
-async def test_an_outage_of_minutes_is_gone_through_in_order_and_twice_as_fast(tmp_path):
+async def test_an_outage_of_minutes_is_gone_through_in_order_so_many_a_tick(tmp_path, monkeypatch):
+    monkeypatch.setattr(recording, "HURRIED_RECEPTIONS", 5)
     log = Log()
-    async with log.after_outage(tmp_path, 300):
-        await until(lambda: len(log.entries) >= 2)
-    assert log.serials() == [[1, 2], [3, 4]]
+    async with log.after_outage(tmp_path, 300) as recorder:
+        await until(lambda: not recorder.ticks_behind)
+    assert log.serials() == [[1, 2], [3, 4], [5, 6]]
 
 
 @pytest.mark.parametrize(
-    "outage_s",
-    [70, pytest.param(590, marks=pytest.mark.xfail(reason="outage-hides-spoof", strict=True))],
+    ("outage_s", "busy"),
+    [
+        (70, True),
+        (590, False),
+        pytest.param(590, True, marks=pytest.mark.xfail(reason="outage-hides-spoof", strict=True)),
+    ],
 )
-async def test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end(tmp_path, outage_s):
+async def test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end(
+    tmp_path, monkeypatch, outage_s, busy
+):
+    if busy:
+        monkeypatch.setattr(recording, "HURRIED_RECEPTIONS", 1)
     log = Log()
     async with log.after_outage(tmp_path, outage_s) as recorder:
         for tick in range(1, 101):
@@ -224,7 +236,10 @@ async def test_after_an_outage_of_over_ten_minutes_live_traffic_goes_first(tmp_p
     assert log.entries[0][0].through == 610 and 2 in log.serials()[0]
 
 
-async def test_a_node_whose_feeders_left_in_an_outage_is_not_held_back_for_good(tmp_path):
+async def test_a_node_whose_feeders_left_in_an_outage_is_not_held_back_for_good(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(recording, "HURRIED_RECEPTIONS", 1)
     log = Log()
     async with log.recorder(tmp_path) as recorder:
         recorder.in_order = True

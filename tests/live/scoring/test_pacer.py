@@ -16,8 +16,11 @@ from skywatch.live.scoring.pacer import (
 )
 
 
-def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines=""):
-    """Each log is a list of (arrival, through). Returns (clock, input) for every tick."""
+def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines="", told=()):
+    """Each log is a list of (arrival, through). Returns (clock, input) for every tick.
+
+    The first one's node says that it is stalled from the first time of `told` to the second.
+    """
     pacer = Pacer(0.0, dict.fromkeys(range(len(logs)), Consumed()))
     pacer.machines = dict(enumerate(machines))
     batch = empty_batch()._replace(receptions=np.zeros(receptions, RECEPTION))
@@ -25,6 +28,8 @@ def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines=
     for clock in (step / 100 for step in range(round(until_s * 100))):
         if paused(clock):
             continue
+        if told and told[0] <= clock < told[1]:
+            pacer.note_stalled(0, clock)
         for ingest, log in enumerate(logs):
             while offered[ingest] < len(log) and pacer.has_room(ingest):
                 arrival, through = log[offered[ingest]]
@@ -104,10 +109,29 @@ def test_a_restarted_log_does_not_either_though_the_other_resumes_later(third):
     assert is_in_order(ticks) and longest_lag_s(ticks, since_s=116) < 0.02
 
 
-@pytest.mark.xfail(reason="machines-outage-hides-spoof", strict=True)
-def test_a_log_that_resumes_ten_seconds_after_a_restarted_one_is_still_taken_in_order():
+@pytest.mark.parametrize(
+    "told",
+    [
+        (100, 110),
+        pytest.param(
+            (), marks=pytest.mark.xfail(reason="machines-outage-hides-spoof", strict=True)
+        ),
+    ],
+    ids=["its node is heard", "its node is paused"],
+)
+def test_a_log_that_resumes_ten_seconds_after_a_restarted_one_is_still_taken_in_order(told):
     in_order = log(lambda at: at if at <= 5 else max(at, 110 + at / 10), 130)
-    assert is_in_order(run(in_order, RESTARTED, RESTARTED, until_s=130))
+    assert is_in_order(run(in_order, RESTARTED, RESTARTED, until_s=130, told=told))
+
+
+@pytest.mark.parametrize(("told_until", "passed_by"), [(101, 107), (130, 119)])
+def test_a_node_that_says_it_is_stalled_is_not_awaited_for_good(told_until, passed_by):
+    ticks = run(log(last_s=5), RESTARTED, RESTARTED, until_s=130, told=(100, told_until))
+    assert longest_lag_s(ticks, since_s=passed_by) < GRACE_S + 0.02
+
+
+def test_a_node_that_says_it_is_stalled_while_the_shard_goes_on_costs_one_grace():
+    assert longest_lag_s(run(log(last_s=5), log(), until_s=20, told=(5, 20))) < GRACE_S + 0.02
 
 
 @pytest.mark.parametrize("arrival", [lambda _: 1000, lambda at: 95 + 2 * at], ids=["dead", "slow"])

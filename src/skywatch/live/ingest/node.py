@@ -36,6 +36,7 @@ from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.farewells import Farewells
 from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.patience import SLOW_SPENDING, patience_after
 from skywatch.live.ingest.ports import Ports
 from skywatch.live.ingest.recorder import LostError, Outlet, Recorder
 from skywatch.live.ingest.resends import Resends
@@ -108,7 +109,10 @@ class _Ingest:
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = self._cut_off = False
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
-        self._woke = self._stuck = 0  # the ticks of its last start or thaw, and of its last stall
+        self._woke = 0  # the tick of its last start or thaw
+        self._passed_from = (
+            -_STEADY_TICKS
+        )  # if others have kept up since, its last stall was passed
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
         FEEDERS.set_function(lambda: len(self._feeders))
@@ -176,6 +180,8 @@ class _Ingest:
             self._record(sweep, ended, through, awaited=awaited)
             sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
             self._note_pace()
+            if self._recorder.in_order and self._recorder.ticks_behind > SLOW_TICKS:
+                await self._slices.publish_watermark(None)
             self._open_or_close()
             self._farewells.send(uptime(), refusing=not self._ports.are_open)
             if self._recorder.is_empty:
@@ -228,16 +234,17 @@ class _Ingest:
     def _note_pace(self) -> None:
         """It goes in order unless most others kept up while it was stuck, so that shards went on.
 
-        One that holds nothing of an outage keeps up as soon as that is over, but no sooner.
+        One that holds nothing of an outage keeps up as soon as that is over, but no sooner. Shards
+        then wait for this one, and the longer the outage was the longer they do.
         """
         recorder = self._recorder
         no_majority = not self._node.store.bus.connected  # an idle node has no other sign of it
         if recorder.ticks_behind > SLOW_TICKS or recorder.is_held_back or no_majority:
             self._lagged = self._ticks
         if recorder.ticks_behind > STALLED_TICKS:
-            self._stuck = self._ticks
-        since_stuck = self._ticks - self._stuck
-        recorder.in_order = not self._gossip.peers.most_kept_up_for(since_stuck + _STEADY_TICKS)
+            awaited_s = patience_after(recorder.ticks_behind * TICK_S) / SLOW_SPENDING
+            self._passed_from = self._ticks - max(round(awaited_s / TICK_S), _STEADY_TICKS)
+        recorder.in_order = not self._gossip.peers.most_kept_up_for(self._ticks - self._passed_from)
 
     def _open_or_close(self) -> None:
         """Having closed, it stays so until it has kept up for a while, unless it is needed."""

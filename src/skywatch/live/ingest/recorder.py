@@ -27,8 +27,8 @@ FRESH_S: Final = 2.0
 IN_ORDER_S: Final = 600.0
 """Going in order through a longer outage would hold live traffic up for too long after it. What is
 passed over gets late verdicts, which show only gross spoofs."""
-HURRIED_S: Final = 60.0
-"""While it is held back further than this, the log gets two entries a tick."""
+HURRIED_RECEPTIONS: Final = 30_000
+"""A log that is held back gets entries until a tick has had this many, which scorers can follow."""
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry. Scorers spend ten times as long on them as on live ones."""
 HOLD_AFTER_S: Final = 0.3
@@ -175,9 +175,11 @@ class Recorder:
             self._ticked.clear()
             ticks = self.ticks_behind
             if self._waiting or self._more_to_come or self._last.backlog:
-                await self._commit()
-                if self.is_held_back and self._last.through < self.through - HURRIED_S:
-                    await self._commit()
+                count = await self._commit()
+                while (
+                    self.is_held_back and count < HURRIED_RECEPTIONS and not self._ticked.is_set()
+                ):
+                    count += await self._commit()
             else:
                 self.is_held_back = False
                 await self._outlet.quiet(self.through)
@@ -233,7 +235,8 @@ class Recorder:
     def _period_of(self, through: float) -> float:
         return (through + 0.01) // self.every_s
 
-    async def _commit(self) -> None:
+    async def _commit(self) -> int:
+        """Returns how many receptions the entry has."""
         waiting, next_number, through = dict(self._waiting), self._next, self._next_through()
         self.is_held_back = through < self.through
         due = {number: parcel for number, parcel in waiting.items() if parcel.is_due(through)}
@@ -249,6 +252,7 @@ class Recorder:
         for number in taken:
             del self._waiting[number]
         RECORDED.inc(count)
+        return count
 
     def _next_through(self) -> float:
         """In order, an entry goes no further than keeps all of its parcels fresh."""

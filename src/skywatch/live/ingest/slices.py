@@ -37,7 +37,7 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
 
     ingest: int
     last: int
-    through: float
+    through: float | None  # None if it has, and waits for its log to take that in order
 
 
 class _Request(msgspec.Struct, frozen=True, array_like=True):
@@ -73,8 +73,8 @@ class SliceServer:
             self._grown.set()
             self._grown.clear()
 
-    async def publish_watermark(self, through: float) -> None:
-        """In place of an empty entry. All that came before must be committed."""
+    async def publish_watermark(self, through: float | None) -> None:
+        """In place of an empty entry. With a time, all that came before must be committed."""
         watermark = Watermark(self._ingest, self._last, through)
         await self._store.bus.publish(_WATERMARKS, msgspec.msgpack.encode(watermark))
 

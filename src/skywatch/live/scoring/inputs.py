@@ -41,11 +41,14 @@ class Inputs:
             follower.cancel()
 
     async def hear_watermarks(self) -> None:
-        """Only the writer needs those of idle logs. Runs until it is cancelled."""
+        """Only the writer needs those of idle or stalled logs. Runs until it is cancelled."""
         async with subscribe_to_watermarks(self._store.bus) as inbox:
             async for message in inbox:
-                mark = decode_watermark(message.data)
-                self.pacer.offer_watermark(mark.ingest, mark.last, mark.through, self._uptime_s())
+                mark, now = decode_watermark(message.data), self._uptime_s()
+                if mark.through is None:
+                    self.pacer.note_stalled(mark.ingest, now)
+                else:
+                    self.pacer.offer_watermark(mark.ingest, mark.last, mark.through, now)
                 self._arrived.set()
 
     async def step(self, clock: Callable[[], float]) -> TickInput:

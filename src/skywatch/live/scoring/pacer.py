@@ -5,7 +5,8 @@ fallen behind is not waited for, and its entries are taken as they come. No entr
 and the engine has a place for input of any age, so a wrong guess here only makes a verdict late.
 
 After an outage, a log that holds nothing of it is at once up to date, and the others go through it
-in order. So a shard that resumes passes over no log that is gaining on the clock.
+in order. So a shard that resumes passes over no log that is gaining on the clock, and waits longer
+for one whose node says that it is still trying.
 """
 
 import math
@@ -16,6 +17,7 @@ from typing import Final, NamedTuple
 
 from skywatch.core.intake.records import TICK_S, Batch
 from skywatch.formats.tick import Consumed
+from skywatch.live.ingest.patience import MOST_PATIENCE_S, SLOW_SPENDING, patience_after
 
 GRACE_S: Final = 0.3
 LONG_GRACE_S: Final = 1.5
@@ -24,8 +26,6 @@ shard that is catching up waits this long for every log, since they are read at 
 BEHIND_S: Final = 2.0
 """A shard this far behind the clock is catching up. A log this far behind its shard has a backlog.
 One that is passed over, and is this far behind the clock, makes verdicts partial."""
-PATIENCE_S: Final = 3.0
-"""The most that other input waits for a log to move after an outage, before the long grace."""
 LEAST_SPEED: Final = 2.0
 """A log that goes through an outage at a lower multiple of the clock's speed uses up patience."""
 STRIDE_S: Final = 1.0
@@ -37,8 +37,7 @@ PROMPT_S: Final = 0.9
 """A shard whose last tick is further behind the clock takes a backlog only every `BEHIND_S`."""
 
 _MOST_WAITING: Final = 200  # entries of one log
-_PATIENCE_SHARE: Final = 0.05  # of the outage, so that a failover costs no more than the long grace
-_IDLE_SPENDING: Final = 0.2  # of patience, while the other logs are ahead but have no entries
+_HEARD_S: Final = 1.0
 _ROUNDING_S: Final = 1e-3
 
 
@@ -67,6 +66,7 @@ class _Log:
     reached: float = 0.0
     idle: bool = False  # its node last said that it had nothing to record
     patience_s: float = 0.0  # it is not passed over while it has any
+    stalled_at: float = -math.inf  # the uptime at which its node last said that it was
     arrivals: deque[tuple[float, float]] = field(default_factory=deque)  # (uptime, `reached`)
 
     @property
@@ -86,7 +86,7 @@ class _Log:
         if through > self.reached:
             if self.patience_s > 0:
                 earned_s = (through - self.reached) / LEAST_SPEED
-                self.patience_s = min(self.patience_s + earned_s, PATIENCE_S)
+                self.patience_s = min(self.patience_s + earned_s, MOST_PATIENCE_S)
             self.reached = through
             self.arrivals.append((uptime_s, through))
 
@@ -154,6 +154,11 @@ class Pacer:
             log.idle = True
             log.reach(through, uptime_s)
 
+    def note_stalled(self, ingest: int, uptime_s: float) -> None:
+        """A node says that it holds input, and will record it in order as soon as it can."""
+        if log := self._logs.get(ingest):
+            log.stalled_at = uptime_s
+
     def step(self, clock: float, uptime_s: float) -> TickInput | None:
         """Take the next tick's input, unless none is due."""
         self._count_patience(clock, uptime_s)
@@ -164,7 +169,7 @@ class Pacer:
             if self.is_waiting:
                 logs = self._logs.values()
                 self._holding_up = [log for log in logs if log.reached <= now + _ROUNDING_S]
-                self._spending = 1.0 if any(log.waiting for log in logs) else _IDLE_SPENDING
+                self._spending = 1.0 if any(log.waiting for log in logs) else SLOW_SPENDING
             return None
         slices, budget = [], self._budget(clock, uptime_s, now)
         # If most logs have a backlog, there is no live input left to put first.
@@ -186,14 +191,14 @@ class Pacer:
         """It is given as the shard resumes, spent while it waits, and ends once on time."""
         away_s, lag_s = uptime_s - self._busy_at, clock - self.now
         for log in self._holding_up:
-            log.patience_s -= away_s * self._spending
+            heard = uptime_s < log.stalled_at + _HEARD_S
+            log.patience_s -= away_s * (SLOW_SPENDING if heard else self._spending)
         self._holding_up = []
         for log in self._logs.values():
             if lag_s <= BEHIND_S and log.reached > clock - PROMPT_S:
                 log.patience_s = 0.0
             elif min(away_s, lag_s) > BEHIND_S and not log.is_behind(self.now - READ_AHEAD_S):
-                given_s = min(_PATIENCE_SHARE * min(away_s, lag_s), PATIENCE_S)
-                log.patience_s = max(log.patience_s, given_s)
+                log.patience_s = max(log.patience_s, patience_after(min(away_s, lag_s)))
         if self.is_waiting:
             self._busy_at = uptime_s
 
