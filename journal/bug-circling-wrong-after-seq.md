@@ -1,12 +1,17 @@
-# With no counters, a circling aircraft's late verdicts are placed on the lap before
+# With no counters, a circling aircraft's late verdicts were placed on the lap before
 
-Open. Found by an independent test of the core, on 4c47b90. It breaks the promise that `after_seq` is right or null, and gives a wrong `time`.
+Found by an independent test of the core, on 4c47b90. It breaks the promise that `after_seq` is right or null, and gives a wrong `time`.
 
 Twenty honest aircraft fly circles of 63 s. Each of 14 receivers with no counter hears a tenth of their messages, and half of those feed a node that is paused for 20 s.
 In each of two runs, 33 of about 190 late verdicts had an `after_seq` from the lap before, such as 27 for 117. In the run that was examined, that was 33 of the 45 that were not null,
 and 33 had a `time` over 40 s early. One of those was `clean`, to 98 km. None was wrong when the aircraft flew straight, or when the receivers had counters.
 
-**Cause,** from reading the code. Nothing dates the backlog, so `find_gap` in `history/hindsight.py` goes by place. `_by_place` looks only around the one nearest entry of the last ten minutes.
+**Cause.** Nothing dates the backlog, so `find_gap` in `history/hindsight.py` goes by place. `_by_place` looked only around the one nearest entry of the last ten minutes.
 The message was missed on its own lap, so the nearest is often on another, and a gap there seems to be the only one.
 
-`tests/finds/record/circling-wrong-after-seq.py` shows it.
+**Fix.** A place is not believed if the path, within 5 km of it, leads away and then comes back to under half of that distance. In a rerun, none of 190 late verdicts had a wrong `after_seq`.
+Searching every lap for a gap was set aside untried, since the true place may lie after the last numbered message, where there is no gap to find.
+
+**Cost.** An undated late message of an aircraft that has circled or turned back nearby has a null `after_seq`, and is not `clean`.
+
+Test: `test_an_undated_message_is_not_placed_on_another_lap` in tests/core/engine/test_late.py.

@@ -13,7 +13,6 @@ from pathlib import Path
 import pytest
 
 OPEN = """
-circling-wrong-after-seq
 clockless-coast-seldom-clean
 clockless-false-clean
 closing-changes-largest-offset

@@ -313,3 +313,20 @@ def test_a_whole_turn_that_only_a_backlog_shows_opens_no_incident(lap_s):
     stage = Stage().fly(0, 10).fly(10 + lap_s, 50 + lap_s, on, on)
     hold(stage, 10, 10 + lap_s, 30 + lap_s, turning, turning, range(8)).run()
     assert not stage.incidents
+
+
+def circling(t):
+    """Once in 60 s, at 52 m/s."""
+    return near(0.5 * np.sin(t * np.pi / 30), 0.5 * np.cos(t * np.pi / 30))
+
+
+@pytest.mark.parametrize("heard_until_s", [100, 89], ids=["since", "not since"])
+def test_an_undated_message_is_not_placed_on_another_lap(heard_until_s):
+    stage = Stage()
+    for t in (*np.arange(0, 28, 0.5), 29, 31, *np.arange(32, 85, 0.5), *np.arange(95, 100, 0.5)):
+        if t < heard_until_s:
+            stage.send(t, circling(t), circling(t), range(3), clocked=False)
+    stage.send(90, circling(90), circling(90), [5], flags=BACKLOG, clocked=False)
+    stage.hold_back(1, 105)
+    (verdict,) = late(stage.run())
+    assert verdict["after_seq"] in (164, None) and verdict["time"] - T0 > 89

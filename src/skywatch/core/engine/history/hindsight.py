@@ -16,6 +16,7 @@ _LEAST_APART_S = 0.25  # of two messages, with room for the rounding of stored t
 _ROOM_S = 0.75  # between two messages, for another
 _NEIGHBOURS = 8  # entries either side of the nearest one of the same parity
 _WIDTH_M, _SLIP_M, _OVERSHOOT_M = 200.0, 400.0, 15.0
+_AROUND_STEPS, _WOBBLE_STEPS = 1000, 20  # of about 5 m
 _TURN_M_S2, _FASTEST_M_S = 5.0, 450.0
 _STANDING_LASTS_S = 10.0
 _REACHABLE_S = 120.0
@@ -183,6 +184,8 @@ def _by_place(entries: Array, body: int) -> tuple[int, float]:
         key = entries[index].key
         if cpr.is_odd(key) == cpr.is_odd(body) and cpr_steps(key, body) < least:
             nearest, least = index, cpr_steps(key, body)
+    if _comes_back(entries[nearest:], body) or _comes_back(entries[nearest::-1], body):
+        return NONE, 0.0
     found, found_share = NONE, 0.0
     for after in range(max(nearest - _NEIGHBOURS, 1), min(nearest + _NEIGHBOURS, len(entries))):
         earlier, later = entries[after - 1], entries[after]
@@ -193,6 +196,19 @@ def _by_place(entries: Array, body: int) -> tuple[int, float]:
                     return NONE, 0.0
                 found, found_share = after, share
     return found, found_share
+
+
+@inner
+def _comes_back(entries: Array, body: int) -> bool:
+    """Whether a path that leads away from this position turns towards it again, as on a circle."""
+    furthest = 0
+    for entry in entries:
+        steps = cpr_steps(entry.key, body)
+        if cpr.is_odd(entry.key) == cpr.is_odd(body) and steps < _AROUND_STEPS:
+            if 2 * steps + _WOBBLE_STEPS < furthest:
+                return True
+            furthest = max(furthest, steps)
+    return False
 
 
 @inner
