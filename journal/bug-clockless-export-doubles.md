@@ -18,6 +18,6 @@ A model of that run with no cluster, in which nodes also stutter for up to 1.2 s
 - A thawing node's undated copy came first, and was a new sending. Its twin was dated after the end of that second, and so became another. With no counter, 2.3 s is now allowed.
 - One connection's copy came a second late, and joined the next sending. It is now left out if the receiver's other connection brought that level for a sending which this one has yet to bring.
 
-None of the 450 runs now has a reception twice, or a verdict too many. At a level that never changes, a receiver that moves to another node may be no witness of a frozen aircraft for 2.3 s.
+None of the 450 runs now has a reception twice, or a verdict too many. The second rule was then [made stricter](bug-uneven-connections-double.md).
 
 Tests: tests/history/archive/test_recording.py, and `test_a_repeat_that_a_thawing_node_brings_first_is_judged_and_exported_once` and the next in tests/core/engine/test_repeats.py.

@@ -1,6 +1,6 @@
-# With no counter, a slower second connection doubles the receptions of repeated bytes
+# With no counter, a slower second connection doubled the receptions of repeated bytes
 
-Open. Found by an independent test of the core, on 4c47b90, with no node failing. It breaks the promises that a reception is exported once,
+Found by an independent test of the core, on 4c47b90, with no node failing. It breaks the promises that a reception is exported once,
 however many connections carried it, and that a further copy never takes a second `seq`. The brief allows copies on different nodes to be 2 s apart.
 
 Four of 14 receivers have no counter, and the second of their two connections is 1 s slower. Half of the aircraft are frozen, or have one fix a second.
@@ -8,8 +8,22 @@ Of 44,203 receptions, 493 were exported twice, each named by the verdicts of two
 A world with lags of up to 1.5 s had 602 exported twice, and 3% too many verdicts for hovering aircraft. With counters it had none.
 With counters and lags of up to 8 s, one run had 16 exported twice, of aircraft whose bytes came back with others in between. That has no script.
 
-**Cause,** from reading the code. A feed's delay is learned for each receiver, not each connection. So the slower connection's copy is dated a second late, and joins the next sending
-of those bytes if the receiver did not hear that one. If no such sending is known, it opens a message. `_has_twin` in `identity/repeats.py` looks only 0.2 s around.
+**Cause.** A feed's delay is learned for each receiver, not each connection. So the slower connection's copy is dated a second late, and joins the next sending
+of those bytes if the receiver did not hear that one. If no such sending is known, it opens a message. The engine looked for its twin only 0.2 s around.
 Both rows are then named by verdicts, and so `twins.once` keeps both.
 
-`tests/finds/record/uneven-connections-double.py` shows it.
+**Fix.** A register keeps which sendings each receiver, and each of its connections, has brought at each signal level. A copy is a twin if the receiver has one in the last 4 s that this connection has not.
+
+| receptions exported twice | the run above | a model of it with no cluster, 1 s slower, on two seeds | 2 s slower |
+| --- | --- | --- | --- |
+| before | 493 | 443, 479 | 425, 445 |
+| twins sought among the open messages | 194 | | |
+| by level for the receiver, and by sending for the connection | 5 | | |
+| by level for both | REAL | 0, 0 | 1, 3 |
+
+In the third, one wrong guess put a connection a sending ahead for as long as the receiver heard each. The few that are left at 2 s were not traced.
+
+**Cost.** A copy that is dropped no longer gets a second chance on the other connection. With equally fast connections, the model's verdicts named 1 to 2% fewer receptions, and were about as many.
+A reception of repeated bytes with no counter makes two more marks. At a level that never changes, a receiver that moves to another node can be no witness of a frozen aircraft for 4 s.
+
+Test: `test_a_second_connection_that_is_steadily_slower_adds_no_verdict_and_no_name` in tests/core/engine/test_repeats.py.

@@ -224,6 +224,29 @@ def test_a_copy_that_one_of_two_connections_delays_is_not_named_with_the_next_se
     assert exported_levels(stage) == sorted(2 * [*range(20)])
 
 
+def test_a_second_connection_that_is_steadily_slower_adds_no_verdict_and_no_name():
+    stage, heard = Stage(), np.random.default_rng(0).random(40) < 0.6
+    for level, t in enumerate(range(40)):
+        how = {"odd": 0, "signal": level, "clocked": False}
+        stage.send(t, still(t), cruise(t), [1, 0] if heard[level] else [1], **how)
+        if heard[level]:
+            stage.send(t, still(t), cruise(t), [0], connection=1, late_s=1.1, **how)
+    assert exported_levels(stage) == sorted([*np.flatnonzero(heard), *range(40)])
+
+
+def test_a_backlogs_twin_of_a_closed_messages_copy_is_not_named_with_its_repeat():
+    stage = Stage().fly(0, 10)
+    for t, by in (10, [1]), (10.5, [0, 1]):
+        stage.send(t, cruise(10), cruise(t), by, odd=0, late_s=22 - t, flags=BACKLOG, connection=1)
+    twin = stage._rows[-2]
+    stage._rows.append((0, twin[1] - 2, *twin[2:6], twin[6] - 2, *twin[7:9], 0))
+    stage._rows[-3] = (0, twin[1] + 0.001, *twin[2:])
+    verdicts = stage.run()
+    rows = np.concatenate([batch.receptions for _, batch in stage.batches()])
+    named = np.array([id_ for v in verdicts for id_ in v["receptions"]])
+    assert judged(verdicts)[stage.frames[20]] == 2 and len(once(rows, named)) == len(rows) - 1
+
+
 @pytest.mark.parametrize(
     ("hearers", "flags"),
     [([0, 5], YOUNG), ([5, 6], 0)],

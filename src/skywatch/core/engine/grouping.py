@@ -8,6 +8,8 @@ import math
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine import dating, pools, silence
 from skywatch.core.engine.context import BLOCK, Tick, Work
+from skywatch.core.engine.copies import UNNAMED
+from skywatch.core.engine.identity.attribution import may_be_twin
 from skywatch.core.engine.identity.matching import match, own_copy, receiver_of
 from skywatch.core.engine.identity.repeats import SURPLUS
 from skywatch.core.engine.ordering import GATHERING_S
@@ -60,7 +62,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             held = held or _is_same_radio(message, sky, reception)
         telling = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < MAX_COPIES:
-            _join(message, sky, reception, flags)
+            _join(message, sky, reception, flags | UNNAMED * may_be_twin(message, reception))
             message.receiver_bits |= bit_of(receiver_of(reception.receiver, feeds))
             message.share = max(message.share, share)
         if message.wanted:

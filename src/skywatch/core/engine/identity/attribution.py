@@ -22,6 +22,7 @@ from skywatch.core.engine.copies import UNNAMED
 from skywatch.core.engine.identity import timings
 from skywatch.core.engine.position import cpr, pairs
 from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S, Sky
+from skywatch.core.intake.records import BACKLOG, TURN
 from skywatch.core.intake.repeats import SAME_S
 
 _REPEATS, _MOVED_ON, _UNKNOWN = range(3)
@@ -58,6 +59,16 @@ def vet(aircraft: Record, message: Record, sky: Sky, tick: Tick) -> None:
             usual_s = max(jitter_s, 1.5 * SAME_S) if learned else timings.NEXT_SENDING_S
             doubtful = conduct == _UNKNOWN and not undated and apart_s > usual_s
         copy.flags |= UNNAMED * doubtful
+
+
+@inner
+def may_be_twin(message: Record, reception: Record) -> bool:
+    """Of a copy that a closed message with these bytes named. History does not keep its hearers.
+
+    Only a backlog comes so late, and a second turn would have shown the repeat before that closed.
+    """
+    first_turn = reception.flags < TURN
+    return bool(message.repeat and message.count and first_turn and reception.flags & BACKLOG)
 
 
 @inner

@@ -16,7 +16,7 @@ KEPT_S: Final = 610
 MARK = np.dtype([("key", "i8"), ("value", "u4"), ("until", "u4")], align=True)
 """`until` is a whole second of the engine's time, and 0 in a row that was never used."""
 
-MOST_AT_ONCE: Final = 4096
+MOST_AT_ONCE: Final = 6144
 """That one reception may write."""
 
 _HASH_BITS: Final = 40

@@ -23,7 +23,7 @@ from skywatch.core.intake.clock import COUNTS_PER_S, clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
-_MOST_RECALLED = marks.MOST_AT_ONCE // 2
+_MOST_RECALLED = marks.MOST_AT_ONCE // 3
 
 
 @inner

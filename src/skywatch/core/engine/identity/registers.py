@@ -77,6 +77,12 @@ def counted_source(copy: Record) -> int:
 
 
 @inner
+def at_level(source: int, copy: Record) -> int:
+    """As a source, those of its copies with no counter that have this one's signal level."""
+    return int(np.int64(copy.signal)) + 1 << 48 | source
+
+
+@inner
 def count(register: Register, source: int, flags: int) -> tuple[int, int]:
     """Count a copy. Returns how many sendings its source has heard, and has not brought here.
 
@@ -141,11 +147,6 @@ def view_around(moment: int) -> int:
 def line(register: Register, source: int, first: int) -> int:
     """A bit for each moment of a view, set where the source has brought a sending."""
     return _word(register, source, first) | _word(register, source, first + _WORD) << _WORD
-
-
-@inner
-def has_brought(register: Register, source: int, moment: int) -> bool:
-    return moment != NONE and _word(register, source, moment) >> moment % _WORD & 1 == 1
 
 
 @inner

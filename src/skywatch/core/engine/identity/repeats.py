@@ -1,6 +1,7 @@
 """Which sending a copy is of, where its bytes have a register.
 
-1. A known receiver and counter is the same reception, on another connection.
+1. A known receiver and counter is the same reception, on another connection. With no counter, so
+   is a known receiver and level, at a nearby sending that this connection has not brought.
 2. A source that has heard more sendings than are known has brought a new one.
 3. Otherwise the copy is of the nearest sending that its source has not brought. It becomes a
    witness only if that message is open and their times fit.
@@ -32,6 +33,9 @@ _NEWEST: Final = 8
 _SIGMAS: Final = 5.0
 _UNSEEN_STEP_S: Final = 0.7  # intake notices a larger one
 _REACH: Final = int(SETTLE_S * MOMENTS_PER_S)
+_TWIN_REACH: Final = (
+    4 * MOMENTS_PER_S
+)  # the first may itself have been taken for an earlier sending
 
 
 @inner
@@ -44,10 +48,10 @@ def begin_with_open(register: Register, message: Record, copies: Array) -> None:
             counted = registers.counted_source(copy)  # its receiver's next copy may have a counter
             if source != NONE:
                 registers.count(register, source, 0)
-                _bring(register, source, message.moment)
+                _bring(register, source, copy, message.moment)
             if source != NONE and source != counted:
                 registers.count(register, counted, 0)
-                _bring(register, counted, message.moment)
+                _bring(register, counted, copy, message.moment)
 
 
 @inner
@@ -79,18 +83,22 @@ def assign(
     doubt_s = _doubt_s(spread_s, reception.clock)
     if spread_s >= UNKNOWN_AGE_S and known and heard <= known:
         return SURPLUS, NONE
+    if source != NONE and not reception.clock and heard <= known:
+        twin = _twin(register, source, arrival)
+        if twin != NONE and not _is_doubted(aircraft, sky, reception, twin):
+            _bring(register, source, reception, twin)
+            return SURPLUS, NONE
     if spread_s < UNKNOWN_AGE_S and known and heard - unseen <= known:
         index, moment, trust = _nearest(register, source, aircraft, sky, arrival, tick)
         if index != SURPLUS or (heard <= known and moment != NONE):
-            _bring(register, source, moment)
+            _bring(register, source, reception, moment)
             if (
                 reception.flags & BACKLOG
                 and source != NONE
                 and abs(moment / MOMENTS_PER_S - sent) < SAME_S
             ):
                 registers.note_fitted(register, source)
-            doubled = source == NONE or _has_twin(register, source, aircraft, sky, reception)
-            return SURPLUS if doubled else index, NONE  # one with no source is an echo
+            return SURPLUS if source == NONE else index, NONE  # one with no source is an echo
         if heard <= known and _dates_an_undated(register, source, arrival, doubt_s):
             return SURPLUS, NONE
         again = heard > 1 or reception.flags >= TURN
@@ -102,11 +110,13 @@ def assign(
             trust += registers.is_seconded(register, reception.receiver, sent)
         behind = step == returning.BEHIND and known < MOST_TURNS  # a frozen aircraft may go on
         if heard <= known and (trust <= 0 or behind):
+            if not reception.clock:  # or its twin would be taken for the next sending's
+                _bring(register, source, reception, registers.moment_of(sent))
             return SURPLUS, NONE
     if reception.flags & CLOCKED and _has_sending_at(register, aircraft, sky, arrival):
         doubt_s = UNKNOWN_AGE_S  # so the one that it shows is an earlier copy's
     moment = registers.add(register, sent, doubt_s, reception.server_time)
-    _bring(register, source, moment)
+    _bring(register, source, reception, moment)
     return NONE, moment
 
 
@@ -176,30 +186,33 @@ def _has_sending_at(register: Register, aircraft: Record, sky: Sky, arrival: Arr
 
 
 @inner
-def _has_twin(
-    register: Register, source: int, aircraft: Record, sky: Sky, reception: Record
-) -> bool:
-    """With no counter, whether another connection's copy of it has just joined a message.
+def _twin(register: Register, source: int, arrival: Arrival) -> int:
+    """With no counter, the moment at which another connection has brought this copy, or NONE.
 
-    Both carry one stream, so an earlier copy is its twin too, if this one has yet to bring that.
+    Both carry one stream, so it is the first of this level that this connection has yet to bring.
     """
-    index, heard = (
-        NONE if reception.clock else aircraft.newest,
-        reception.server_time - reception.lag_s,
-    )
-    for _ in range(_NEWEST):
-        if index != NONE:
-            message = sky.messages[index]
-            equal = message.body == np.int64(reception.body)
-            for copy in sky.copies[message.copies : message.copies + message.count * equal]:
-                alike = (copy.receiver, copy.signal) == (reception.receiver, reception.signal)
-                other = copy.connection != reception.connection and not copy.flags & UNNAMED
-                if alike and other and -SAME_S < heard - copy.heard < SETTLE_S:
-                    owed = not registers.has_brought(register, source, message.moment)
-                    if owed or heard - copy.heard < SAME_S:
-                        return True
-            index = message.older
-    return False
+    moment = registers.moment_of(arrival.sent)
+    first = registers.view_around(moment)
+    receiver, copy = registers.counted_source(arrival.reception), arrival.reception
+    owed = registers.line(register, registers.at_level(receiver, copy), first)
+    owed &= ~registers.line(register, registers.at_level(source, copy), first)
+    for twin in range(moment - _TWIN_REACH, moment + _REACH + 1):
+        if owed >> twin - first & 1:
+            return twin
+    return NONE
+
+
+@inner
+def _is_doubted(aircraft: Record, sky: Sky, reception: Record, moment: int) -> bool:
+    """Whether the message of this moment has left its twin unnamed, as of another sending."""
+    index, doubted = aircraft.newest, False
+    for _ in range(min(aircraft.open, _NEWEST)):
+        message = sky.messages[index]
+        equal = message.body == np.int64(reception.body) and message.moment == moment
+        for copy in sky.copies[message.copies : message.copies + message.count * equal]:
+            doubted |= copy.receiver == reception.receiver and copy.flags & UNNAMED != 0
+        index = message.older
+    return doubted
 
 
 @inner
@@ -210,7 +223,7 @@ def _dates_an_undated(register: Register, source: int, arrival: Arrival, spread_
     if not undated or sent - unseen_s > registers.get(register, registers.LATEST_UNDATED):
         return False
     registers.put(register, registers.UNDATED, undated - 1)
-    _bring(register, source, registers.place(register, sent, spread_s))
+    _bring(register, source, arrival.reception, registers.place(register, sent, spread_s))
     return True
 
 
@@ -221,6 +234,10 @@ def _doubt_s(spread_s: float, clock: int) -> float:
 
 
 @inner
-def _bring(register: Register, source: int, moment: int) -> None:
+def _bring(register: Register, source: int, copy: Record, moment: int) -> None:
     if source != NONE and moment != NONE:
         registers.draw(register, source, moment)
+        receiver = registers.counted_source(copy)
+        if source != receiver:
+            registers.draw(register, registers.at_level(source, copy), moment)
+            registers.draw(register, registers.at_level(receiver, copy), moment)
