@@ -1,20 +1,14 @@
-# Closing an incident changes its largest offset
+# Closing an incident changed its largest offset
 
-Open. An independent test of the API found it.
-
-**Promise.** Closing an incident changes none of `why`, `worst` and `largest_offset_km`.
-
-**Trigger.** An aircraft is dragged 8 km off in 25 s, and then tells the truth.
-
-**Got.** `/v1/incidents` gave 1.5 km until the incident closed, half a minute after the spoof had ended, and then 7.2 km.
+An independent test of the API found it. An aircraft was dragged 8 km off in 25 s, and then told the truth. `/v1/incidents` gave 1.5 km until the incident closed, and then 7.2 km.
 In a longer run, 79 of 174 `closed` alerts had a larger value than the alert before.
 
-**Cause.** The engine keeps the largest offset of all verdicts, but an alert carries it only once a minute. The `closed` alert is the
-first with what grew after the last `updated`, and `Story.told` takes it from there. The later value is the truer, so the open incident understates it.
+**Cause.** The engine kept the largest offset of all verdicts, but an alert carried it only once a minute.
 
-**Why it is still open.** A gateway could keep the earlier value, but the incident would then say less than its own `closed` alert, and less than is known. The cure is an `updated` alert as a spoof
-ends, if its offset has grown since the last. That changes when the engine alerts, and has not been tried. Meanwhile the console says "or more".
+**Fix.** An offset that is a quarter and 1 km above the largest told gives an `updated` at once, and the largest is that of the alerts. So `closed` adds nothing.
 
-**Control.** A jump that keeps its offset gives 8.0 km before and after.
+**Rejected,** by reasoning alone: one alert as the spoof ends. It would be exact, but needs the last suspect verdict kept, and another path for an aircraft that goes unheard. Operators would also learn nothing while the offset grew.
 
-`tests/finds/field/closing-changes-largest-offset.py` shows it.
+**Cost.** A drag-off has up to one more alert for each kilometre of its first five, and ten for each tenfold after that. The value can be a fifth, or 1 km, under the largest that any verdict measured. The console says "or more".
+
+**Test.** `test_a_drag_off_is_told_as_it_grows_and_closing_adds_nothing` in tests/core/engine/test_detection.py.

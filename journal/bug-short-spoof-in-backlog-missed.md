@@ -1,11 +1,27 @@
-# A spoof of under 80 km that only backlogs show is seldom alerted
+# A spoof of under 80 km that only backlogs show can be missed
 
 Open in part. Seen once by an independent test of the core under faults. A machine was paused for 40 s, with all the plain feeders on its node, and spoofs of 7 and 42 km had no incident.
 
 - **Promise:** every well-heard gross spoof has an incident.
-- **Trigger:** the spoof begins and ends while its hearers' one connection is stalled, and other feeders then number the aircraft's later messages first.
-- **Cause:** the clocks have moved on by then, so a late message is tested only by who heard it, which takes a jump of 80 km. [An outage of all nodes](bug-outage-hides-spoof.md) no longer leads here.
-- **Fix, in part:** a short jump counts too, if it is further to one side than three times what a turn of half a g explains, and two counters date its messages. Scripted spoofs 5 and 20 km aside are now alerted.
-- **It gains little:** in 16 simulated runs with five receivers in six stalled for a minute, 584 of 686 spoofed aircraft were alerted, against 582. Neither had a false incident.
-- **Untried:** testing the seam between two late messages as a live jump is tested, or judging a backlog by the clocks of its own time.
-- **Test:** `test_a_short_spoof_that_only_a_backlog_shows_opens_an_incident` in tests/core/engine/test_late.py, where a spoof along the path is expected to fail.
+- **Trigger:** the spoof begins and ends while its hearers' one connection is stalled. The clocks have moved on by the time that it is judged.
+
+## Three causes
+
+- **A backlog that took its `seq`s was left out of the test of a jump,** since undated frames can decode a zone away. It now counts where two counters agree on a message's time. This was the largest cause.
+- **A late message was compared only with the line between two clean ones.** In a gap of a minute that allows 9 km to either side, and anything along it. It is now also compared with the late messages
+  just before it, as a live one is with its track. A bad fix and a declared error are excused as they are live.
+- **Backlogs that come one after another.** This is left. The first gives each message its verdict with one witness, and the message closes before the others come.
+
+We ran the `stalls` case with jumps of 5 to 50 km that last 25 s, and counted those with 20 messages that three receivers heard. One stall in four holds back every feed.
+
+| feeds come back | seeds | spoofs | alerted: before | with late messages compared | and numbered backlogs tested |
+| --- | --- | --- | --- | --- | --- |
+| within 0.1 s, at 100 times their rate | 500 to 511 | 1,077 | 949 | 986 | **1,058** |
+| over 6 s, at 20 times their rate | 500 to 507 | 720 | 569 | 570 | **629** |
+
+No aircraft that was never spoofed had an incident, though each had six mishaps an hour and 2% shared an address. Nor had any in 521 flight-hours of `stalls` with useless clocks.
+The benchmark's own grading does not show the gain, since it counts an alert after the spoof's end as a miss, or as false.
+
+**Not built:** keeping every thinly heard message of a backlog open for the others. That is hundreds for each aircraft, just when a shard must catch up. Trusting the first backlog alone would let one feeder frame an aircraft.
+
+**Tests:** in tests/core/engine/test_late.py, from `test_a_short_spoof_that_only_a_backlog_shows_opens_an_incident` on. The one whose spools come 3 s apart is expected to fail.

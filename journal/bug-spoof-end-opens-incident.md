@@ -12,4 +12,7 @@ clocks.
 Two things have no fix. The honest messages after such an end are `suspect` for 30 s. And an incident under 50 km is
 never cleared without clocks, since no verdict is fine enough to see its offset.
 
+The fault rig saw the same with clocks, on an aircraft that only one or two receivers heard. It was frozen for 44 s with no alert, and the leap of 2 km back opened an incident 15 s after the spoof's end.
+Excusing a leap from a claim that stood still would hide the spoofing of a hovering helicopter, and would leave this real spoof with no alert at all. So it was not built.
+
 Tests: tests/core/engine/test_broken_tracks.py, where the first of those two is expected to fail.

@@ -15,7 +15,6 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
-closing-changes-largest-offset
 console-keeps-old-gateways
 proxy-404-stops-console-reload
 rebooted-decoder-goes-unread

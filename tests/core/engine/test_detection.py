@@ -333,6 +333,14 @@ def test_alerts_say_when_and_by_how_much_and_how_it_ended():
     assert closed.spoofed_until == pytest.approx(T0 + 29.5, abs=0.1)
 
 
+def test_a_drag_off_is_told_as_it_grows_and_closing_adds_nothing():
+    stage = Stage().fly(0, 20).fly(20, 45, lambda t: cruise(t, north_km=0.32 * (t - 20)))
+    stage.fly(45, 95).run()
+    *told, closed = stage.incidents
+    assert closed.state == "closed" and len(told) < 10
+    assert 6 < told[-1].largest_offset_km == closed.largest_offset_km < 8
+
+
 def test_a_shard_that_lags_does_not_time_messages_by_clocks_from_a_minute_later():
     stage, engine = Stage().fly(0, 20, truth=partial(cruise, north_km=2)), Engine()
     stage.model.clocks["vouched"] = T0 + 80

@@ -285,20 +285,76 @@ def test_a_verdict_on_what_a_node_held_for_over_ten_seconds_is_followed_by_lost_
 
 @pytest.mark.parametrize(
     "claim",
-    [
-        ASIDE,
-        partial(cruise, north_km=5),
-        pytest.param(
-            partial(cruise, east_km=20),
-            marks=pytest.mark.xfail(reason="short-spoof-in-backlog-missed", strict=True),
-        ),
-    ],
+    [ASIDE, partial(cruise, north_km=5), partial(cruise, east_km=20)],
     ids=["20 km aside", "5 km aside", "20 km ahead"],
 )
 def test_a_short_spoof_that_only_a_backlog_shows_opens_an_incident(claim):
     stage = hold(Stage().fly(0, 10), 10, 30, 40, claim, by=range(8)).fly(30, 70)
     stage.run()
     assert stage.incidents
+
+
+def test_a_short_spoof_in_a_backlog_that_takes_its_seqs_opens_an_incident():
+    stage = Stage().fly(0, 10)
+    stage.model.clocks["vouched"] = T0 + 10
+    for start_s, end_s, claim in (10, 60, cruise), (60, 80, ASIDE), (80, 130, cruise):
+        hold(stage, start_s, end_s, 130, claim, by=range(8))
+    verdicts = stage.run()
+    assert not late(verdicts)
+    assert kinds(verdicts, 63, 80) == {"suspect"}
+    assert [change.state for change in stage.incidents].count("opened") == 1
+
+
+def test_late_suspects_from_before_the_clean_verdicts_do_not_put_off_the_closing():
+    stage = Stage().fly(0, 10).fly(10, 15, FAR).fly(30, 90)
+    hold(stage, 15, 30, 50, FAR, by=range(8))
+    verdicts = stage.run()
+    assert "suspect" in {v["verdict"] for v in late(verdicts)}
+    cleared = min(v["time"] for v in first(verdicts, 30) if v["verdict"] == "clean") + 30
+    assert stage.incidents[-1].time == pytest.approx(cleared, abs=1)
+
+
+def held_for_two_minutes(*spans):
+    """Each span of the backlog has its end, its claim and any other options."""
+    stage, start_s = Stage().fly(0, 10).fly(130, 180), 10
+    for end_s, claim, how in (*spans, (130, cruise, {})):
+        hold(stage, start_s, end_s, 140, claim, by=range(8), **how)
+        start_s = end_s
+    return stage
+
+
+@pytest.mark.parametrize("km", [(0, 5), (5, 0), (-5, 0), (-20, 0), (14, 14)], ids=str)
+def test_a_leap_in_the_middle_of_a_long_backlog_opens_one_incident(km):
+    stage = held_for_two_minutes((60, cruise, {}), (80, lambda t: cruise(t, *km), {}))
+    suspects = [v["time"] - T0 for v in stage.run() if v["verdict"] == "suspect"]
+    (opened,) = (change for change in stage.incidents if change.state == "opened")
+    assert min(suspects) > 61 and max(suspects) < 80
+    assert 2 < opened.offset_km < np.hypot(*km)
+    assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(opened.time - T0), abs=0.01)
+
+
+@pytest.mark.xfail(reason="short-spoof-in-backlog-missed", strict=True)
+def test_a_short_spoof_in_spools_that_come_one_after_another_opens_an_incident():
+    stage = Stage().fly(0, 10).fly(130, 180)
+    for receiver, t in product(range(8), np.arange(10, 130, 0.5)):
+        how = {"late_s": 140 + 3 * receiver - t, "flags": BACKLOG}
+        stage.send(t, cruise(t, north_km=5 * (60 <= t < 80)), cruise(t), [receiver], **how)
+    stage.run()
+    assert stage.incidents
+
+
+@pytest.mark.parametrize(
+    "spans",
+    [
+        [(60, cruise, {}), (61, ASIDE, {}), (63, cruise, {}), (64, ASIDE, {})],
+        [(60, cruise, {}), (80, partial(cruise, north_km=8), {"type_code": 18})],
+    ],
+    ids=["two bad fixes", "a declared error"],
+)
+def test_what_an_honest_aircraft_may_do_in_a_backlog_opens_no_incident(spans):
+    stage = held_for_two_minutes(*spans)
+    assert len(late(stage.run())) == 240
+    assert not stage.incidents
 
 
 @pytest.mark.parametrize("lap_s", [60, 120, 240])

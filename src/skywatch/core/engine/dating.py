@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine.context import UNKNOWN_SPREAD_S
-from skywatch.core.engine.state import UNKNOWN_AGE_S
+from skywatch.core.engine.state import SURE_S, UNKNOWN_AGE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 
@@ -31,6 +31,16 @@ def sent_at(reception: Record, feeds: Array) -> tuple[float, float]:
 @inner
 def copy_sent_at(copy: Record, feeds: Array) -> tuple[float, float]:
     return _sent_at(copy, copy.heard, feeds)
+
+
+@inner
+def is_well_dated(message: Record, copies: Array, feeds: Array) -> bool:
+    """Whether two counters agree on its time."""
+    agreeing = 0
+    for copy in copies[message.copies : message.copies + message.count]:
+        if copy.flags & (CLOCKED | HEARSAY) == CLOCKED and not feeds[copy.receiver].behind_s:
+            agreeing += abs(copy_sent_at(copy, feeds)[0] - message.claim.time) < SURE_S
+    return bool(agreeing > 1 and message.spread_s < SURE_S)
 
 
 @inner

@@ -5,6 +5,7 @@
 | none   | a suspect verdict                                       | opened  |
 | open   | the claim decodes, or the truth is 3 times sharper      | updated |
 | open   | the spoof resumes, or triples: it is `renewed`          | updated |
+| open   | the offset is well above the largest that was told      | updated |
 | open   | a minute since the last alert                           | updated |
 | open   | 30 s of clean verdicts, with no other claim among them  | closed  |
 | open   | 30 minutes unheard                                      | closed  |
@@ -29,6 +30,7 @@ _RETELL_S = 60.0
 _UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident, if never clean
 _PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
+_LARGER, _LARGER_KM = 1.25, 1.0
 _NO_CHANGE = -1
 
 
@@ -47,6 +49,8 @@ def follow(
     elif verdict.verdict == Verdict.CLEAN.value and current:
         if incident.clean_at:
             incident.clean_s += min(verdict.time - incident.clean_at, _LONGEST_STEP_S)
+        else:
+            incident.clean_from = verdict.time
         incident.clean_at, incident.paused = verdict.time, True
         if incident.clean_s >= _CLEARING_S:
             change = Change.CLOSED.value
@@ -78,14 +82,18 @@ def _suspect(
     else:
         sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
         renewed = _renew(incident, time, offset_km, issued)
-        due = renewed or sharper or time > incident.told + _RETELL_S
+        told_km = incident.largest_offset_km
+        larger = offset_km > max(_LARGER * told_km, told_km + _LARGER_KM)
+        due = renewed or sharper or larger or time > incident.told + _RETELL_S
         change = Change.UPDATED.value if due else _NO_CHANGE
     if change != _NO_CHANGE:
         incident.told, incident.told_radius_km, incident.told_claim = time, radius_km, decoded
-    incident.offset_km, incident.reason, incident.paused = offset_km, reason, False
-    incident.largest_offset_km = max(incident.largest_offset_km, offset_km)
+        incident.largest_offset_km = max(incident.largest_offset_km, offset_km)
+    incident.offset_km, incident.reason = offset_km, reason
     incident.spoofed_until = max(incident.spoofed_until, time)
-    interrupt(incident)
+    if change == Change.OPENED.value or time >= incident.clean_from or not incident.clean_at:
+        incident.paused = False
+        interrupt(incident)
     return int(change)
 
 
@@ -157,7 +165,9 @@ def _announce(
     entry.change, entry.verdict_issued, entry.offset_km = change, verdict_issued, incident.offset_km
     entry.spoofed_from, entry.spoofed_until = incident.spoofed_from, incident.spoofed_until
     entry.renewed = incident.renewed
-    entry.largest_offset_km = max(incident.largest_offset_km, incident.offset_km)
+    entry.largest_offset_km = (
+        incident.largest_offset_km or incident.offset_km
+    )  # if none was recalled
     if change >= Change.CLOSED.value:
         incident.began, incident.closed = 0, time
     return entry

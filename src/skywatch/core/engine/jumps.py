@@ -15,6 +15,7 @@ from skywatch.base.geo import Point, distance_m, moved
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.engine import kinematics, standing
 from skywatch.core.engine.context import Reason, Tick, Work
+from skywatch.core.engine.dating import is_well_dated
 from skywatch.core.engine.fingerprint.jump import compare
 from skywatch.core.engine.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.grouping import gather
@@ -99,8 +100,7 @@ def test(
         loaded = rg.load(work.ranges, work.heard, witnesses, tick.clocks, time, tick.issued)
         chi2 = rivals.prefers_old(work.ranges, loaded, old, message, here, work.debts)
         timed, total_chi2 = timed + (chi2 > _MESSAGE_CHI2), total_chi2 + chi2
-        # Frames from a backlog can pair with others sent long after, and decode a zone away.
-        if comparable and witnesses >= 2 and not sky.copies[message.copies].flags & BACKLOG:
+        if comparable and witnesses >= 2 and _is_dated(message, sky.copies, tick.feeds):
             heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
             height_km = 1e-3 * max(near.alt_m, old.alt_m)  # a lower one may be false too
             total_llr += compare(heard, here, there, height_km, tick.crowd, tick.scratch)
@@ -154,6 +154,12 @@ def _has_lasted(
     old_is_overdue = strays >= 2 and latest - old.motion.time > 3.0 * LEAST_INTERVAL_S
     there = motion.predict(old.motion, latest)
     return old_is_overdue and zone_at(zones, ZoneKind.AREA.value, there, latest) != NO_ZONE
+
+
+@inner
+def _is_dated(message: Record, copies: Array, feeds: Array) -> bool:
+    """An undated backlog's frames can pair with others sent long after, and decode a zone away."""
+    return not copies[message.copies].flags & BACKLOG or is_well_dated(message, copies, feeds)
 
 
 @inner

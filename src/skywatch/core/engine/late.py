@@ -26,12 +26,13 @@ def issue_late(
     chain, found = chains.DOUBTFUL, late_jumps.NOT_CONVICTED
     if gap.on_path and not outvoted:
         kind, resolution_km = hindsight.verdict_then(gap, message)
-        chain, claim.time = chains.LATE, gap.time
-    elif message.corroborated and not outvoted:
+    if (gap.on_path or message.corroborated) and not outvoted:
         chain = chains.LATE
     after_seq = UNTOLD if misdated else hindsight.after_seq(gap)
     if kind == Verdict.INSUFFICIENT_COVERAGE.value and not (outvoted and message.prompt):
         found = late_jumps.weigh(sky, aircraft, message, tick, work)
+    if gap.on_path and not outvoted:
+        claim.time = gap.time
     convicted = not math.isnan(found[0])
     outvoted &= not convicted
     kind = Verdict.SUSPECT.value if convicted else kind

@@ -3,9 +3,9 @@
 The clean messages before and after say where it was meanwhile. Messages that claim somewhere it
 could not have gone are tested against that place, as a live jump is against its old track. The
 clocks have moved on by then, so the hearers must decide, which takes a long jump. Of a short
-one it is enough that they are not against it, if it is further aside than any turn could go. Along
-the path it cannot be told from a misdated backlog. Anyone can make a jump up, so each message needs
-three hearers.
+one it is enough that they are not against it, if it leaps from the late messages before it, or is
+further from the path than any turn could go. Anyone can make a jump up, so each message needs three
+hearers.
 
 Their backlogs may come one after another. So such a message has its verdict, and stays open.
 """
@@ -15,9 +15,9 @@ from typing import Final
 
 from skywatch.base.geo import Point, distance_m, dot, minus, to_point
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine import kinematics
+from skywatch.core.engine import kinematics, late_run
 from skywatch.core.engine.context import Tick, Work
-from skywatch.core.engine.dating import copy_sent_at
+from skywatch.core.engine.dating import is_well_dated
 from skywatch.core.engine.fingerprint.jump import compare
 from skywatch.core.engine.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.grouping import gather
@@ -26,7 +26,6 @@ from skywatch.core.engine.jumps import CONVINCING, FAVOURED, GLITCH_S, NOT_AGAIN
 from skywatch.core.engine.position import cpr
 from skywatch.core.engine.state import NONE, SETTLE_S, SURE_S, Sky
 from skywatch.core.engine.timing import honest
-from skywatch.core.intake.records import CLOCKED, HEARSAY
 
 NOT_CONVICTED: Final = (math.nan, math.nan, math.nan, math.nan)
 
@@ -58,10 +57,19 @@ def weigh(
     here, there = to_point(claim.lat, claim.lon, alt_m), to_point(lat, lon, alt_m)
     offset_m = distance_m(here, there) - radius_m
     short = offset_m < 1e3 * LONG_JUMP_KM
-    if short and not _is_aside(aircraft, message, entries, here, there, radius_m):
+    if short and not _is_backlog(aircraft, message):
         return NOT_CONVICTED
+    if short and not _is_off_path(message, entries, seq, here, there, radius_m):
+        offset_m = late_run.leap_m(case.run, claim.time, here, message.body)
+        if not offset_m:
+            if message.corroborated and is_well_dated(message, sky.copies, tick.feeds):
+                _fly_on(case, seq, message, here)
+            return NOT_CONVICTED
+        there = case.run.x, case.run.y, case.run.z
     message.wanted, message.kept_until = True, message.arrived + _WANTED_S
-    well_heard = message.third != NONE and (not short or _is_well_dated(message, sky, tick))
+    well_heard = message.third != NONE and (
+        not short or is_well_dated(message, sky.copies, tick.feeds)
+    )
     if well_heard and (case.seq == seq or not message.count_weighed):
         if _is_clean_at(entries, claim.time):  # so this is another aircraft
             case.shared_at = claim.time
@@ -81,31 +89,45 @@ def weigh(
 
 
 @inner
-def _is_aside(
-    aircraft: Record, message: Record, entries: Array, here: Point, there: Point, radius_m: float
-) -> bool:
-    """Whether a backlog's message is far to one side of the path between two clean messages."""
+def _is_backlog(aircraft: Record, message: Record) -> bool:
+    """Whether it was held back, and is the only aircraft's that uses its address."""
     time = message.claim.time
-    if message.judged or message.arrived < time + SETTLE_S or kinematics.is_shared(aircraft, time):
-        return False
-    alt_m = cpr.altitude_m(message.body)
+    held = not message.judged and message.arrived >= time + SETTLE_S
+    return bool(held and not kinematics.is_shared(aircraft, time))
+
+
+@inner
+def _is_off_path(
+    message: Record, entries: Array, seq: int, here: Point, there: Point, radius_m: float
+) -> bool:
+    """Whether it is far to one side of the path between two clean messages, or far ahead on it.
+
+    Its time may be wrong, so only what could not have been flown before it arrived is ahead.
+    """
+    time, alt_m = message.claim.time, cpr.altitude_m(message.body)
     _, lat, lon, _ = hindsight.clean_path_at(entries, time - _SAME_MOMENT_S, alt_m)
     if math.isnan(lat):
         return False
     way, step = minus(there, to_point(lat, lon, alt_m)), minus(here, there)
-    aside_m2 = dot(step, step) - dot(step, way) ** 2 / dot(way, way)  # NaN if it has no direction
+    along_m = dot(step, way) / math.sqrt(dot(way, way))  # NaN if it has no direction
+    ahead_m = 0.0
+    for entry in entries:
+        if entry.seq == seq:
+            ahead_m = max(along_m - late_run.FASTEST_M_S * (message.first_seen - entry.time), 0.0)
     least_m = _RADII * radius_m + honest.least_error_m(cpr.declared_error_m(message.body))
-    return bool(aside_m2 > least_m * least_m)
+    return bool(dot(step, step) - along_m * along_m + ahead_m * ahead_m > least_m * least_m)
 
 
 @inner
-def _is_well_dated(message: Record, sky: Sky, tick: Tick) -> bool:
-    """Whether two counters agree on its time."""
-    agreeing = 0
-    for copy in sky.copies[message.copies : message.copies + message.count]:
-        if copy.flags & (CLOCKED | HEARSAY) == CLOCKED and not tick.feeds[copy.receiver].behind_s:
-            agreeing += abs(copy_sent_at(copy, tick.feeds)[0] - message.claim.time) < SURE_S
-    return agreeing > 1
+def _fly_on(case: Record, seq: int, message: Record, here: Point) -> None:
+    """A message continues the run, so what left it briefly was a bad fix."""
+    time = message.claim.time
+    if case.seq == seq and time > case.since:
+        if _has_lasted(case):
+            return
+        case.seq = 0
+    if abs(time - case.run.time) > _SAME_MOMENT_S:
+        late_run.follow(case.run, time, here, message.body)
 
 
 @inner
@@ -120,8 +142,12 @@ def _is_clean_at(entries: Array, time: float) -> bool:
 @inner
 def _convicts(case: Record, time: float, well_heard: bool) -> bool:
     """A message with few hearers shares the finding of those that were sent around it."""
-    lasted = case.messages >= OUTLAST_GLITCH and case.until - case.since > GLITCH_S
     least = CONVINCING if case.messages < _MANY else FAVOURED
     covered = well_heard or case.since < time < case.until
     alone = abs(time - case.shared_at) >= _SHARED_S
-    return bool(lasted and covered and alone and case.total_llr > least * case.messages)
+    return bool(_has_lasted(case) and covered and alone and case.total_llr > least * case.messages)
+
+
+@inner
+def _has_lasted(case: Record) -> bool:
+    return bool(case.messages >= OUTLAST_GLITCH and case.until - case.since > GLITCH_S)

@@ -52,12 +52,19 @@ VOTE = np.dtype([("callsign", "i8"), ("time", "f8"), ("receiver", "i4")], align=
 KEPT_UP = np.dtype([("feed", "i8"), ("time", "f8")], align=True)
 """The last numbered message that a connection brought."""
 
+LATE_RUN = np.dtype(
+    [*((name, "f8") for name in ("time", "x", "y", "z")), ("alt_m", "f4"), ("messages", "u4")],
+    align=True,
+)
+"""See `late_run`."""
+
 LATE_CASE = np.dtype(
     [
         *((name, "f8") for name in ("since", "until", "shared_at")),
         ("total_llr", "f4"),
         ("messages", "u4"),
         ("seq", "u4"),  # of the last clean message before them
+        ("run", LATE_RUN),
     ],
     align=True,
 )

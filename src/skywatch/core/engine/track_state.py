@@ -117,6 +117,7 @@ INCIDENT = np.dtype(
         ("told_radius_km", "f4"),
         ("told", "f8"),
         ("told_claim", "?"),
+        ("clean_from", "f8"),  # the first and the last of the clean verdicts that `clean_s` counts
         ("clean_at", "f8"),
         ("clean_generation", "u4"),  # of the track that was clean then
         ("largest_offset_km", "f4"),
