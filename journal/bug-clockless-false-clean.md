@@ -1,6 +1,6 @@
 # Without clocks, a few messages 100 km out are clean
 
-Open. Known from a second simulator. It is rare where fading passes, and about 1 in 200 messages just over 100 km out where it lasts.
+Open, though a tenth as likely as it was. Known from a second simulator. About 1 in 10,000 messages just over 100 km out are clean.
 
 ## Earlier changes
 
@@ -95,5 +95,45 @@ Where no receiver reports a level, the clean share fell from 68 to 57% in our wo
 
 Most of those left on a strip claim their own mirror image, up to 285 km away. A lasting loss can make a false claim fit better than the truth, and no bar on such evidence is certain.
 
-Script: tests/finds/verdicts/clockless-false-clean.py. Its first two scenes now have none of 146,457 clean, and the third has the lasting loss. Two tests fail without the mirror image. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
-tests/core/learning/cells/test_company.py.
+## Measuring how much lasts
+
+The bar assumed that errors average out along a track. Whether they do can be measured: it is the correlation of a link's error in level with itself two minutes later.
+That is 0.13 to 0.28 where fading passes, in both simulators, about 0.5 with a lasting loss of 2 dB, and about 0.75 with 4 dB. Learning now measures it for the network,
+and both leads rise with it. It is taken to be 0.5 at first, since young cells' errors last too: in the first minute, mirror images up to 380 km out had been clean with no lasting loss at all.
+
+We replayed rules on the tallies of 188 worlds.
+
+| rule | aircraft ever clean 100 km out | honest clean: ours, 50 receivers; our coast; a strip; high sites with 4 dB |
+| --- | --- | --- |
+| as it was | 39 | 95; 48; 65; 40% |
+| 1 nat a minute more, everywhere | 4 | 89; 28; 42; 21% |
+| more where levels scatter more | 13 | 91; 43; 65; 14% |
+| 1 nat a minute more over the mirror image | 21 | 94; 36; 43; 39% |
+| by the share that lasts, from 0.3 | 17 | 95; 48; 65; 22% |
+| **the same, from 0.5** | 3 | 93; 47; 60; 17% |
+
+Then both engines ran on other seeds, from no model, for 300 to 900 s. A third or more of the aircraft were 101 to 112 km out, mirrored, or dragged off at 300 m/s.
+
+| worlds | messages clean 100 km out: before; after | aircraft | of | honest clean after 60 s: before; after | after 200 s |
+| --- | --- | --- | --- | --- | --- |
+| ours, 50 receivers | 0; 0 | | 47,000 | 90; 90% | 90; 91% |
+| ours, a coast | 0; 0 | | 27,000 | 44; 43% | 48; 49% |
+| 30 in a square | 0; 0 | | 44,000 | 99; 98% | 100; 100% |
+| the same, with 4 dB | 169; 45 | 2; 1 | 44,000 | 77; 55% | 83; 55% |
+| high sites | 0; 0 | | 88,000 | 88; 84% | 91; 91% |
+| the same, with 2 dB | 0; 0 | | 88,000 | 74; 62% | 78; 67% |
+| the same, with 4 dB | 123; 0 | 1; 0 | 88,000 | 45; 21% | 52; 20% |
+| a strip | 0; 0 | | 81,000 | 59; 55% | 61; 62% |
+| the same, with 2 dB | 0; 0 | | 81,000 | 45; 33% | 48; 36% |
+| the same, with 4 dB | 646; 0 | 5; 0 | 81,000 | 28; 16% | 31; 15% |
+| drag-offs among 14 | 0; 2 | 0; 1 | 56,000 | 85; 80% | 90; 90% |
+| the same, with 2 dB | 68; 41 | 1; 1 | 55,000 | 54; 42% | 59; 46% |
+| the same, with 4 dB | 104; 0 | 1; 0 | 55,000 | 21; 8% | 22; 5% |
+
+So where fading passes, it costs up to five points of a cold start and nothing later. Where a loss lasts it costs 11 to 25 points. Alerts hardly moved: 699 spoofed aircraft had one, against 703.
+The saved model has one more number, which an earlier release's model is read without.
+
+What is left is the tail of the same odds, and drag-offs, which keep a lead from before they began. In the replays a lead of 2.6 in the last 45 s stopped those, for 5 to 24 points in most worlds. We did not take it.
+
+Script: tests/finds/verdicts/clockless-false-clean.py. Two tests fail without the mirror image. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
+tests/core/learning/cells/test_company.py and test_lasting.py.

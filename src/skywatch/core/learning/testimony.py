@@ -25,6 +25,7 @@ _BELOW_HORIZON_ONE_IN: Final = 8
 
 TESTIMONY: Final = np.dtype(
     [
+        ("time", "f8"),
         ("receiver", "i4"),
         ("aircraft", "u4"),
         ("weight", "f4"),  # in independent tallies
@@ -83,7 +84,7 @@ def _testify(tallies: Array, crowd: Crowd, spans: Array, scratch: Scratch, rows:
             if not dull or below % _BELOW_HORIZON_ONE_IN == 0:
                 _describe(rows[count], witness, place, shift, crowd)
                 rows[count].weight = tally.weight * (_BELOW_HORIZON_ONE_IN if dull else 1)
-                rows[count].aircraft = tally.aircraft
+                rows[count].aircraft, rows[count].time = tally.aircraft, tally.end
                 count += 1
         _count_others(rows[first:count])
     return count

@@ -40,6 +40,8 @@ TABLE_SHAPE: Final = (len(PLATEAUS) + 1, len(SIGHTS), len(SHARES), OUTCOMES)
 
 FIRST_MARGIN: Final = 4.0
 """The log-odds that clean takes until the network has shown what it can spare."""
+FIRST_LASTING: Final = np.array([0.5], np.float32)
+"""The share of a level's error that is taken to last, until it has been measured."""
 
 COVERAGE = np.dtype(
     [
@@ -74,6 +76,7 @@ class Cells(NamedTuple):
     margin: Array  # one number: the log-odds over being 100 km out that clean takes
     experience: Array  # EXPERIENCE for each receiver, in bytes, so that learning can carry on
     outcomes: Array  # the counts behind `log_odds`
+    lasting: Array = FIRST_LASTING  # one number. Earlier releases saved none.
 
 
 def blank_cells(count: int) -> Cells:
@@ -81,8 +84,8 @@ def blank_cells(count: int) -> Cells:
     outcomes = np.zeros(TABLE_SHAPE, np.float32)
     experience = np.zeros((count, EXPERIENCE.itemsize // 4), np.int8)
     curve_db, margin = np.zeros(RINGS, np.float32), np.array([FIRST_MARGIN], np.float32)
-    coverage = _blank_coverage(count)
-    return Cells(coverage, log_odds_of(outcomes), curve_db, margin, experience, outcomes)
+    coverage, lasting = _blank_coverage(count), FIRST_LASTING.copy()
+    return Cells(coverage, log_odds_of(outcomes), curve_db, margin, experience, outcomes, lasting)
 
 
 def remap(cells: Cells, old_rows: Array) -> Cells:

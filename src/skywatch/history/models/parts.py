@@ -13,7 +13,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
-from skywatch.core.model.cells import Cells, blank_cells
+from skywatch.core.model.cells import FIRST_LASTING, Cells, blank_cells
 from skywatch.core.model.clocks import CLOCK, UNTRIED_SITE_M, ClockState, unknown_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, as_stored
@@ -74,7 +74,7 @@ def cell_arrays(sites: Sites, cells: Cells) -> dict[str, Array]:
 
 
 def read_cells(version: Version) -> tuple[Sites, Cells]:
-    arrays = dict(version.arrays)
+    arrays = {"lasting": FIRST_LASTING, **version.arrays}
     sites = Sites(arrays.pop("ids").tolist(), arrays.pop("places"))
     if _layout(arrays) != _layout(blank_cells(1)._asdict()):
         return sites, blank_cells(len(sites.ids))

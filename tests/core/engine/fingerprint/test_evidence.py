@@ -32,6 +32,7 @@ class Crowd(Stage):
         radios = self.model.radios
         radios["delay_spread_s"], radios["gain_db"], radios["state"] = 0.02, -15, state
         self.model.cells.margin[0] = margin  # the default is the least that is ever learned
+        self.model.cells.lasting[0] = 0.0  # as would be learned, since these levels have no error
         self.reach_km = reach_km
         self.off = set()  # they send nothing, and so are not known to be listening
         self.liars = {}  # receiver: the place that it pretends to hear every message from
@@ -98,6 +99,14 @@ def test_a_network_that_can_spare_more_asks_for_more_before_it_says_clean():
     poor, good = (Taught(margin=margin).fly(0, 240).run() for margin in (1.5, 11.0))
     cleans = [sum(v["verdict"] == "clean" for v in verdicts) for verdicts in (poor, good)]
     assert cleans[0] > cleans[1] > 0
+
+
+def test_where_errors_last_a_modest_lead_is_not_clean():
+    sites = [near(east, north) for east in range(-500, 501, 90) for north in range(-500, 501, 90)]
+    passing, lasting = Crowd(sites), Crowd(sites)
+    lasting.model.cells.lasting[0] = 0.75
+    assert kinds(passing.fly(0, 240).run(), 200) == {"clean"}
+    assert kinds(lasting.fly(0, 240).run(), 200) == {"insufficient_coverage"}
 
 
 @SELDOM_CLEAN
@@ -447,19 +456,20 @@ def test_a_fast_drag_off_among_few_receivers_is_not_clean_100_km_out():
     assert len(clean) > 5000 and all(row["sent"].error_km < 100 for row in clean)
 
 
-def test_levels_clear_most_flights_along_a_coast_whose_cells_are_young():
+@pytest.mark.parametrize("share", [0.66, pytest.param(0.68, marks=SELDOM_CLEAN)])
+def test_levels_clear_most_flights_along_a_coast_whose_cells_are_young(share):
     sky = h.Sky(1, 200)
     for _ in range(20):
         sky.add_receiver(*sky.random.uniform((-30, -300), (30, 300)))
     sky.remove_clocks()
     sky.add_traffic(80, 200)
     rows = [row for row in h.score(sky).verdicts if row["t"] > 60 and row["sent"].hearers >= 5]
-    print(len(h.clean(rows)) / len(rows))
-    assert len(h.clean(rows)) > 0.68 * len(rows)
+    assert len(h.clean(rows)) > share * len(rows)
 
 
-def test_claims_106_km_out_are_not_clean_though_their_shadows_last():
-    sky = h.Sky(505, 300)
+@pytest.mark.parametrize("seed", [505, 706])
+def test_claims_106_km_out_are_not_clean_though_their_shadows_last(seed):
+    sky = h.Sky(seed, 300)
     for receiver in sky.add_receivers(25, 400):
         receiver.range_km, receiver.alt_m = sky.random.uniform((300, 20), (700, 3000))
     sky.remove_clocks()
@@ -468,7 +478,7 @@ def test_claims_106_km_out_are_not_clean_though_their_shadows_last():
         turn = sky.random.uniform(0, math.tau)
         victim.claim = h.shifted(victim.course, h.step(106 * math.cos(turn), 106 * math.sin(turn)))
     result = h.score(sky)
-    h.require_working(result, honest, share=0.2)
+    h.require_working(result, honest, share=0.1)
     assert not h.clean([row for row in result.of(*victims) if row["sent"].error_km >= 100])
 
 

@@ -44,6 +44,7 @@ class Crowd(NamedTuple):
     log_odds: Array
     curve_db: Array
     margin: float
+    lasting: float
 
 
 class ModelParts(Protocol):
@@ -68,6 +69,7 @@ def crowd_of(model: ModelParts) -> Crowd:
         cells.log_odds,
         cells.curve_db,
         float(cells.margin[0]),
+        float(cells.lasting[0]),
     )
 
 

@@ -188,7 +188,7 @@ def _weigh(state: Record, unlocated: bool, crowd: Crowd, spans: Array, scratch: 
         needed = crowd.margin + _MARGIN_PER_COPY * lacking
         needed += _MARGIN_IF_UNEXPLAINED * state.rivals.unexplained
         if hearers >= 3 and not state.untaught and tally.margin > needed:
-            finding.resolution_km = rivals.ruled_out_km(state.rivals)
+            finding.resolution_km = rivals.ruled_out_km(state.rivals, crowd.lasting)
 
 
 @inner

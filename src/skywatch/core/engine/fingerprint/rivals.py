@@ -58,6 +58,8 @@ _LEAD, _LEAD_PER_WEIGHT, _LEAD_OF_ONE_TALLY = 0.45, 1.4, 1.15
 
 The model's own errors last too, so a slight lead does not become a large one by lasting.
 """
+_USUALLY_LASTING, _LEAD_PER_LASTING, _RECENT_PER_LASTING = 0.3, 3.5, 2.1
+"""Where more of the error in a level lasts than that, less of it averages out."""
 _RECENT_LEAD, _RECENT_DRAGGED, _RECENT_INNER = 1.4, 0.8, 2.2
 _LUCKIEST_TALLY: Final = 6.0
 _RECENT_INNER_REFUTES: Final = -0.7
@@ -255,7 +257,7 @@ def _margin_over(ratios: Array, ring: int) -> float:
 
 
 @inner
-def ruled_out_km(rivals: Record) -> float:
+def ruled_out_km(rivals: Record, lasting: float) -> float:
     """The error that a claim with margin enough rules out, or infinity.
 
     No single hearer can make it clean: the rest must favour it too.
@@ -264,8 +266,11 @@ def ruled_out_km(rivals: Record) -> float:
         return math.inf
     inner, lately = _margin_over(rivals.ratio, _INNER), _margin_over(rivals.recent, _INNER)
     refuted = lately < _RECENT_INNER_REFUTES
-    bar = _LEAD + _LEAD_PER_WEIGHT * rivals.weight + _LEAD_OF_ONE_TALLY * (rivals.tallies == 1)
-    if refuted or _least_lead(rivals.firm) < bar or _least_lead(rivals.recent) < _RECENT_LEAD:
+    unusual = max(lasting - _USUALLY_LASTING, 0.0)
+    bar = _LEAD + (_LEAD_PER_WEIGHT + _LEAD_PER_LASTING * unusual) * rivals.weight
+    bar += _LEAD_OF_ONE_TALLY * (rivals.tallies == 1)
+    recent_bar = _RECENT_LEAD + _RECENT_PER_LASTING * unusual
+    if refuted or _least_lead(rivals.firm) < bar or _least_lead(rivals.recent) < recent_bar:
         return math.inf
     finer = inner > _INNER_MARGIN and not _jump_km(rivals)
     if not finer or lately < _RECENT_DRAGGED:
