@@ -28,7 +28,7 @@ def run_feeders(part, folder, scenario, crowd, addresses, together, start, stop)
     together.wait()
     together.wait()
     with contextlib.ExitStack() as stack:
-        links = partial(HabitualLinks, feeding, folder / MOVED["feed"])
+        links = partial(HabitualLinks, feeding, folder / MOVED["feed"], addresses)
         stack.enter_context(mock.patch.object(live, "Links", links))
         sent = stack.enter_context(_table_file(folder / f"sent-{part[0]}.parquet"))
         messages = stack.enter_context(_table_file(folder / "messages.parquet"))

@@ -27,14 +27,20 @@ class Crowd(NamedTuple):
 
 
 class HabitualLinks(Links):
-    def __init__(self, feeding, moved, uuids, addresses):
-        """`moved` is a file that lists other addresses, once machines have changed."""
+    def __init__(self, feeding, moved, listed, uuids, addresses):
+        """`moved` is a file that lists other addresses, once machines have changed.
+
+        They are tried from the same place on as these were, among those first `listed`.
+        """
         super().__init__(uuids, addresses)
         self._feeding, self._moved, self._rng = feeding, moved, random.Random(0)
+        self._first = listed.index(addresses[0])
 
     def _dial(self, link):
         if self._moved.exists():
-            self._addresses = [(each, *_resolve(each)) for each in self._moved.read_text().split()]
+            moved = self._moved.read_text().split()
+            moved = moved[self._first :] + moved[: self._first]
+            self._addresses = [(each, *_resolve(each)) for each in moved]
         if self._feeding.of(link.receiver) is Feeding.LOYAL:
             link.turn = 0
         super()._dial(link)

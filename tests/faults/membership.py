@@ -4,10 +4,11 @@ import subprocess
 import time
 
 from tests.faults.catalogue import bounce, crash, empty_disks, machine, one
-from tests.support.cluster import SKYWATCH
+from tests.support.cluster import SKYWATCH, wait_until
 
 _PATIENCE_S = 300
-_PARTING_S = 15  # for a receiver's two connections to find different nodes
+_PARTED_S = 15  # with no alarm, which lapses while a feeder dials
+_PARTING_S = 90
 
 
 def add_machine(n):
@@ -51,9 +52,22 @@ def _remove(n, leaving):
         assert removing.wait() == 0, removing.stderr.read()
     n.settle()
     n.publish_addresses()
-    time.sleep(_PARTING_S)
+    _wait_until_parted(n)
     n.settle()
     empty_disks(machine, n)
+
+
+def _wait_until_parted(n):
+    """A receiver that feeds one machine twice is promised no more than one with one connection."""
+    alarmed = time.monotonic()
+
+    def parted():
+        nonlocal alarmed
+        if any("both their connections" in each for each in n.cluster.status()["alarms"]):
+            alarmed = time.monotonic()
+        return time.monotonic() - alarmed > _PARTED_S
+
+    wait_until(parted, _PARTING_S, lambda: "some receivers' two connections never parted")
 
 
 def _begin(n, *arguments):
