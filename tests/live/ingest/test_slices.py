@@ -101,3 +101,14 @@ def test_every_slice_comes_once_and_in_order_under_faults(seed):
         await reading
 
     simulate(scenario, seed)
+
+
+def test_a_writer_that_started_after_a_machine_was_removed_answers_older_scorers_at_once():
+    async def scenario(world):
+        world.spawn("a", ingest)
+        await asyncio.sleep(1)
+        world.has_every_log = False
+        counts = await read_all(world)
+        return counts["requests"]
+
+    assert simulate(scenario, 0) > 0.8 * ENTRIES  # so hardly any entry waited for the next

@@ -66,12 +66,15 @@ class SliceServer:
         self._reading = asyncio.Lock()
 
     def add(self, number: int, payload: bytes) -> None:
-        """Call it once the entry is committed."""
+        """Call it once the entry is committed.
+
+        Even where every log is local, a scorer that started before a machine was removed asks.
+        """
         self._last = number
         if not self._store.has_every_log:
             self._keep(number, payload)
-            self._grown.set()
-            self._grown.clear()
+        self._grown.set()
+        self._grown.clear()
 
     async def publish_watermark(self, through: float | None) -> None:
         """In place of an empty entry. With a time, all that came before must be committed."""
