@@ -1,6 +1,6 @@
 # `skywatch feed` ignores a decoder for 150 s after its power cut
 
-Open. An independent test of the feeder found it.
+An independent test of the feeder found it.
 
 **Trigger.** `--from` names another machine, such as a Radarcape. That loses power, so no reset is sent, and is back in 5 s.
 
@@ -10,4 +10,7 @@ Open. An independent test of the feeder found it.
 
 **Control.** If the reset gets out, it is back at once.
 
-`tests/finds/field/rebooted-decoder-goes-unread.py` shows it.
+**Fix.** The feeder's kernel probes a quiet decoder every 2 s, and a restarted machine answers with a reset. The same run dialled again 1.0 s after the decoder was back.
+Unanswered probes end the connection no sooner than silence did, so what a decoder resends after a cut is still read.
+
+**Test.** tests/feed/test_decoder.py.

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+import socket
 from collections.abc import Callable
 from typing import Final
 
@@ -13,6 +14,7 @@ PIECE_S: Final = 0.23
 """Not a node's 0.2 s between reads, or the wait for one would creep, as if the counter drifted."""
 
 _SILENCE_S = 150.0  # idle decoders send a heartbeat every minute
+_PROBE_S = 2
 _BYTE = rb"(?:[^\x1a]|\x1a\x1a)"
 _FRAME = re.compile(rb"\x1a\x1a|(\x1a(?:\x32%b{14}|\x33%b{21}))" % (_BYTE, _BYTE))
 _LONGEST_FRAME_BYTES = 2 + 2 * 21
@@ -31,7 +33,8 @@ async def listen(decoder: Address, keep: Callable[[bytes], None]) -> None:
     told = None  # a decoder may be off for days, and volunteers log to SD cards
     while True:
         try:
-            async with connection(decoder, None) as (reader, _):
+            async with connection(decoder, None) as (reader, writer):
+                _probe(writer.get_extra_info("socket"))
                 _log.info("reading the decoder at %s", decoder)
                 told = None
                 await _read(reader, keep)
@@ -40,6 +43,14 @@ async def listen(decoder: Address, keep: Callable[[bytes], None]) -> None:
                 _log.warning("no decoder at %s: %s", decoder, cause)
             told = cause
         await asyncio.sleep(1.0)
+
+
+def _probe(link: socket.socket) -> None:
+    """We send a decoder nothing, so only a probe learns that its machine has restarted."""
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        link.setsockopt(socket.IPPROTO_TCP, option, _PROBE_S)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, int(_SILENCE_S / _PROBE_S))
 
 
 async def _read(reader: asyncio.StreamReader, keep: Callable[[bytes], None]) -> None:
