@@ -1,6 +1,6 @@
 # A console that is reloaded behind a proxy's 404 never opens
 
-Open. An independent test of the console in Chromium found it.
+An independent test of the console in Chromium found it.
 
 **Promise.** The console moves to another gateway, and can be reloaded while its own is down.
 
@@ -13,4 +13,6 @@ has none yet. The Python client [had the same mistake](bug-proxy-404-ends-watch.
 
 **Control.** If the proxy answers 502, the console opens.
 
-`tests/finds/field/proxy-404-stops-console-reload.py` shows it.
+**Fix.** Only 400, 401 and 409 are final. Any other answer is put to the next gateway, so a true 404 is shown once all have been asked.
+
+**Test.** `test_a_reload_passes_over_a_proxy_that_has_lost_its_gateway` in tests/live/console/test_browser.py.

@@ -16,11 +16,8 @@ OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
 console-keeps-old-gateways
-proxy-404-stops-console-reload
-rebooted-decoder-goes-unread
 redial-merges-steady-levels
 shaded-antennas-convict
-six-tabs-starve-console
 spoofs-missed
 stalled-laps-unjudged
 two-streams-say-live

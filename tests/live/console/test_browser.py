@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
+from skywatch.live.gateway.addresses import Addresses
 from tests.live.console.browser import NOW, fly, lone, say
 from tests.live.delivery.outcomes import WEST, change, lost, verdict
 from tests.live.delivery.test_area_events import AIRPORT, ring
@@ -202,3 +203,33 @@ async def test_a_volunteer_checks_a_receiver_without_the_uuid_entering_the_addre
     await expect(page.locator("#status")).to_contain_text("It is not connected")
     await expect(page.locator("#status h2")).to_have_text("roof is not being used")
     assert "secret" not in page.url
+
+
+async def test_more_tabs_than_a_browser_has_connections_all_stay_live(opened, monkeypatch):
+    rig, page = opened
+    address = str(rig.gateways[0].make_url("/"))
+    monkeypatch.setattr(Addresses, "urls", lambda _: (address,))
+    window = await page.context.browser.new_context(viewport={"width": 700, "height": 400})
+    first, *others = [await window.new_page() for _ in range(7)]
+    for tab in (first, *others):
+        await tab.goto(f"{address}#token=west")
+        await expect(tab.locator("#operator")).to_have_text("west")
+    stranger = await window.new_page()
+    await stranger.goto(f"{address}#token=east")
+    await first.close()  # which had the stream
+    fly(rig, lambda seq: [verdict(1, WEST, seq=seq)])
+    await say(rig, lone())
+    for tab in others:
+        await expect(tab).to_have_title("(1) Skywatch")
+        await expect(tab.locator("#count-clean")).to_have_text("1")
+        await expect(tab.locator("#link")).to_contain_text("Live")
+    await expect(stranger.get_by_role("alert")).to_contain_text("No aircraft is being heard")
+
+
+async def test_a_reload_passes_over_a_proxy_that_has_lost_its_gateway(opened):
+    rig, page = opened
+    await page.goto("/#token=west")
+    await expect(page.locator("#operator")).to_have_text("west")
+    await page.route(f"{rig.gateways[0].make_url('/v1')}/**", lambda r: r.fulfill(status=404))
+    await page.reload()
+    await expect(page.locator("#operator")).to_have_text("west")

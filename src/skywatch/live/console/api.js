@@ -1,8 +1,11 @@
 // The operator API, through whichever gateway is answering.
 
+import { Tabs } from "./tabs.js";
+
 const SILENCE_MS = 2000;
 const REQUEST_MS = 5000;
 const RETRY_MS = 300;
+const FINAL_STATUSES = [400, 401, 409]; // any other may be a proxy's, which has lost its gateway
 const LATE_S = 2;
 const DRIFT = 0.002; // of the cluster's clock from this computer's, at most
 
@@ -39,7 +42,7 @@ export class Api {
         for await (const piece of this.#pieces(gateway, path, timeoutMs, options)) text += piece;
         return JSON.parse(text);
       } catch (error) {
-        if (error.status < 500) throw error;
+        if (FINAL_STATUSES.includes(error.status)) throw error;
         if (error.status) failure = error;
         this.#demote(gateway);
       }
@@ -49,16 +52,30 @@ export class Api {
 
   /** Calls `onEvent(kind, data)` until the token is refused. */
   async followVerdicts(onEvent) {
-    for (;;) {
+    let dated; // again, since this tab may have been frozen while another passed statuses on
+    const tabs = new Tabs(this.#token, (kind, data) => {
+      if (kind === "ended") dated = dating();
+      onEvent(kind, kind === "status" ? dated(data) : data);
+    });
+    const share = (kind, data) => {
+      if (tabs.following) return false;
+      tabs.tell(kind, data);
+      onEvent(kind, data);
+      return true;
+    };
+    for (; ; await new Promise((resolve) => setTimeout(resolve, RETRY_MS))) {
+      tabs.begin();
+      if (tabs.following) continue;
+      onEvent("ended"); // any stream that it followed
       const [gateway] = this.#gateways;
       try {
-        await this.#read(gateway, onEvent);
+        await this.#read(gateway, share);
       } catch (error) {
         if (error.status === 401) throw error;
       }
+      if (tabs.following) continue;
       onEvent("ended");
       this.#demote(gateway);
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
   }
 
@@ -67,6 +84,7 @@ export class Api {
   }
 
   // Each connection starts from now: a map needs the present, not what it missed.
+  // It ends once `onEvent` wants no more.
   async #read(gateway, onEvent) {
     let [rest, stalls] = ["", 0];
     const dated = dating();
@@ -78,7 +96,7 @@ export class Api {
         if (!kind) continue;
         const data = JSON.parse(text);
         if (kind === "status") stalls = data.stalled ? stalls + 1 : 0;
-        onEvent(kind, kind === "status" ? dated(data) : data);
+        if (!onEvent(kind, kind === "status" ? dated(data) : data)) return;
       }
       if (stalls >= 8) return;
     }
