@@ -13,5 +13,14 @@ something for each one, and with its archiver gone that is its log. It also take
 promised for ever, at about 240 MB of index for 100,000 incidents. Whether one archiver keeps up on 24
 machines was not measured again.
 
-**Test.** `test_the_logs_stay_bounded_with_one_archiver_left` in tests/history/archive/test_faults.py. It is
-expected to fail.
+| option, none of them built | why not |
+| --- | --- |
+| Trim behind one copy, always or once a disk is nearly full | One lost disk then loses recorded receptions. Stopping intake loses only what was never recorded. |
+| Put the lone archiver's files in a replicated log, and trim behind that | It still grows without bound. A reception takes about 10 bytes in its log and 8 in a segment, so only verdicts and checkpoints would shrink. |
+| Have another process of the second machine keep the copy | That is an archiver, which the supervisor already restarts. If its disk is full or gone, neither can write. |
+
+With no retention, which is the default, a healthy cluster fills its disks too, and the same alarm gives seven days' notice of both.
+
+**Tests.** `test_the_logs_stay_bounded_with_one_archiver_left` in tests/history/archive/test_faults.py is
+expected to fail. `test_it_carries_on_with_one_archiver_dead_and_trims_nothing_with_two` shows what it buys:
+trimming resumes within 40 s of a second archiver's return, and the lone one's disk can then be lost with nothing missing.

@@ -1,8 +1,8 @@
 # `status` passed halfway through an interrupted `machines remove`
 
-Seen in an independent test of the runbook.
+Found by following a lead from an independent test.
 
-**How it showed.** The command was killed after the machine's nodes had gone to the others. `status` then exited 0, though the machine still held replicas and a vote.
+**How it showed.** `status` exited 0 halfway through a removal that had been interrupted. Once the machine's nodes have gone to the others nothing reports it, though the machine still holds replicas and a vote.
 An administrator who took that for the end, and switched it off, would have left a cluster that could take no failure.
 
 **Cause.** Only the machine's ingest node said that it was being removed, and that node is among the first things to move.

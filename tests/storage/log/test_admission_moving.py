@@ -121,6 +121,11 @@ def test_nothing_is_lost_to_an_old_disk():
         crash_and_restart(seed, is_rough=True)
 
 
+@pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
+def test_every_server_gets_in_however_often_a_move_was_interrupted():
+    assert all(crash_and_restart(seed, is_rough=True) for seed in SEEDS)
+
+
 def test_counting_replicas_alone_would_lose_writes():
     with pytest.raises(AssertionError, match="voted away"):
         for seed in SEEDS:
