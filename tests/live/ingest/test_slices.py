@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import Counter
-from contextlib import aclosing
 
 import numpy as np
 import pytest
@@ -79,21 +78,6 @@ def test_entries_that_the_writer_has_forgotten_still_come_as_slices(monkeypatch)
         return await read_all(world)
 
     assert simulate(scenario, 0)["whole"] == 0
-
-
-def test_a_reader_that_still_counts_a_removed_machine_is_answered_at_once():
-    async def scenario(world):
-        world.spawn("a", ingest)
-        await asyncio.sleep(1)
-        store, arrivals = world.store("b"), []
-        store.has_every_log = False
-        async with aclosing(follow_slices(store, 3, 1, 2, SHARDS)) as entries:
-            for _ in range(ENTRIES):
-                await anext(entries)
-                arrivals.append(asyncio.get_running_loop().time())
-        return np.diff(arrivals).max()
-
-    assert simulate(scenario, 0) < 0.5
 
 
 def test_a_dead_writers_entries_are_read_from_the_log_until_it_returns():

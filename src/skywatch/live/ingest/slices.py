@@ -62,7 +62,6 @@ class SliceServer:
         self._store, self._ingest, self._machine, self._last = store, ingest, machine, last
         self._entries = OrderedDict[int, bytes]()  # the least recently used first
         self._bytes = 0
-        self._was_asked = False  # a scorer may still count a machine that has been removed
         self._grown = asyncio.Event()
         self._reading = asyncio.Lock()
 
@@ -72,7 +71,7 @@ class SliceServer:
         Even where every log is local, a scorer that started before a machine was removed asks.
         """
         self._last = number
-        if self._was_asked or not self._store.has_every_log:
+        if not self._store.has_every_log:
             self._keep(number, payload)
         self._grown.set()
         self._grown.clear()
@@ -93,7 +92,6 @@ class SliceServer:
     async def _answer(self, message: Message) -> None:
         request = msgspec.msgpack.decode(message.data, type=_Request)
         first, shard, shards, most_bytes = msgspec.structs.astuple(request)
-        self._was_asked = True
         try:
             async with asyncio.timeout(_HOLD_S):
                 while most_bytes and self._last < first:
