@@ -158,7 +158,7 @@ def test_sites_with_a_wrong_sign_are_named_and_accuse_nobody():
     assert "6 of 21 receivers set aside (rx15," in output and "wrong sign" in output
 
 
-def test_a_group_that_taught_the_clocks_its_offset_is_not_confirmed_by_them():
+def test_a_group_that_could_teach_the_clocks_its_offset_is_not_confirmed_by_them():
     sky = h.Sky(1, 100)
     sky.add_receivers(20, 200)
     for number in range(8):
@@ -166,7 +166,8 @@ def test_a_group_that_taught_the_clocks_its_offset_is_not_confirmed_by_them():
         sky.add_flight(course, claim=h.shifted(course, h.step(0, 150)), alt_m=9000 + 300 * number)
     newcomer = sky.add_flight(h.straight(0, 100, 0, 220, at=60), start=60)
     result = h.score(sky)
-    assert all(row["resolution_km"] >= 50 for row in h.clean(result.verdicts))
+    group = sky.flights[:8]
+    assert not h.clean(result.of(*group)) and len(result.alerts_of(*group, state="opened")) == 8
     assert result.of(newcomer) and not result.alerts_of(newcomer)
 
 
@@ -292,3 +293,29 @@ def test_clocks_that_warm_air_has_bent_convict_no_distant_aircraft():
     for change in opened:
         episodes = [e for e in simulation.episodes if e.aircraft == int(change.aircraft, 16)]
         assert any(e.onset < change.time < e.end + 30 for e in episodes), change
+
+
+def far_traffic(seed, half_km):
+    """Sixteen sites close together, and forty aircraft on one side of them."""
+    sky = h.Sky(seed, 60)
+    sky.add_receivers(16, half_km)
+    for _ in range(40):
+        east, north, heading = sky.random.uniform((65, -100, 0), (265, 100, 360))
+        sky.add_flight(h.straight(east, north, heading, 230, 50))
+    return sky
+
+
+@pytest.mark.parametrize("km", [100, 200])
+def test_an_offset_that_throws_every_claim_far_from_the_receivers_is_found(km):
+    sky = far_traffic(1, 40)
+    for flight in sky.flights:
+        flight.claim = h.shifted(flight.course, h.step(km, 0))
+    assert len(h.score(sky).opened()) == 40
+
+
+@pytest.mark.parametrize("seed", [4, 5])
+def test_a_town_whose_sites_are_scrambled_is_not_taken_for_such_an_offset(seed):
+    sky = far_traffic(seed, 5)
+    blur(sky, 5.0)
+    result = h.score(sky)
+    assert result.verdicts and not result.opened()

@@ -58,7 +58,7 @@ def is_misscaled(traffic: Traffic) -> bool:
     """
     found = traffic.differences
     busiest = np.argsort(-np.bincount(found.receivers.ravel()))[:2]
-    found = found.only(np.isin(found.receivers, busiest).sum(axis=1) == 0)
+    found = found.only(~np.isin(found.receivers, busiest).any(axis=1) & (twice(found.range_m) != 0))
     miss_m, range_m = found.miss_m, twice(found.range_m)
     if len(miss_m) < _FEWEST_DIFFERENCES // 2:
         return False
