@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from unittest import mock
 
 import pytest
 
@@ -114,6 +115,22 @@ def test_the_backup_of_an_abandoned_history_is_not_added_to(run, backup, log, pl
         with pytest.raises(SkywatchError, match="another history"):
             await back_up(rig, backup)
         assert (segments_in(backup), (backup / LOGS_FILE).read_bytes()) == before
+
+    run(story)
+
+
+def test_a_long_registry_is_compared_in_one_read(run, backup, monkeypatch):
+    """Or the logs would be trimmed meanwhile, in every round."""
+
+    async def story(rig):
+        await back_up(rig, backup)
+        registry = await rig.store.ledger("registry")
+        for _ in range(50):
+            await registry.append(pack(FORMAT, Change()))
+        await back_up(rig, backup)
+        monkeypatch.setattr(registry, "read", mock.Mock(wraps=registry.read))
+        await back_up(rig, backup)
+        registry.read.assert_called_once_with(1, 51)
 
     run(story)
 

@@ -81,19 +81,18 @@ class SavedLogs:
         return {log: self.span(log) for log in self.logs()}
 
     def get(self, log: str, number: int) -> bytes:
-        if (data := self._sound(log, number)) is None:
+        if (data := self.sound(log, number)) is None:
             raise FormatError(f"{self._path}: entry {number} of {log} is missing or damaged")
         return data
 
+    def sound(self, log: str, number: int) -> bytes | None:
+        query = "SELECT crc, CAST(data AS BLOB) FROM entries WHERE log = ? AND number = ?"
+        row = self._database.execute(query, (log, number)).fetchone()
+        return bytes(row[1]) if row and row[0] == zlib.crc32(row[1] or b"") else None
+
     def first_unsound(self, log: str, first: int) -> int:
         """The first entry from there on that is missing or damaged."""
-        return next(number for number in count(first) if self._sound(log, number) is None)
-
-    def sound_entries(self, log: str) -> Iterator[tuple[int, bytes]]:
-        """With their numbers, from the last backwards."""
-        for number in reversed(self.span(log)):
-            if (data := self._sound(log, number)) is not None:
-                yield number, data
+        return next(number for number in count(first) if self.sound(log, number) is None)
 
     def registry(self) -> Registry:
         registry = Registry()
@@ -122,11 +121,6 @@ class SavedLogs:
     def add(self, log: str, number: int, data: bytes) -> None:
         row = log, number, zlib.crc32(data), data
         self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", row)
-
-    def _sound(self, log: str, number: int) -> bytes | None:
-        query = "SELECT crc, CAST(data AS BLOB) FROM entries WHERE log = ? AND number = ?"
-        row = self._database.execute(query, (log, number)).fetchone()
-        return bytes(row[1]) if row and row[0] == zlib.crc32(row[1] or b"") else None
 
     def _check_structure(self) -> None:
         (finding,) = self._database.execute("PRAGMA integrity_check(1)").fetchone()

@@ -63,7 +63,11 @@ async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> dict[str
         if await store.names() != names:
             return None
     for log in reversed(every):
-        await _require_one_history(saved, log, spans[log.name])
+        if not await _is_one_history(saved, log, spans[log.name]):
+            raise SkywatchError(
+                f"the backup is of another history: its {log.name} log is not the cluster's, "
+                "whose disks may have been put back. Back up to a new folder"
+            )
     for log in reversed(every):  # upstream logs are trimmed soonest
         span = spans[log.name]
         saved.add_log(log.name, log.name in ledgers)
@@ -73,21 +77,16 @@ async def _copy_logs(config: Config, store: Store, saved: SavedLogs) -> dict[str
     return spans
 
 
-async def _require_one_history(saved: SavedLogs, log: Log | Ledger, span: range) -> None:
+async def _is_one_history(saved: SavedLogs, log: Log | Ledger, span: range) -> bool:
     """A cluster that was put back to an earlier state gives old numbers to new entries.
 
     The last entry shows that, except in the registry, where one edit can well be made twice.
     """
-    for number, data in saved.sound_entries(log.name):
-        if number < span.start:
-            return
-        if number not in span or (await log.get(number)).data != data:
-            raise SkywatchError(
-                f"the backup is of another history: its entry {number} of {log.name} is not the "
-                "cluster's, whose disks may have been put back. Back up to a new folder"
-            )
-        if log.name != logs.REGISTRY:
-            return
+    last = saved.span(log.name).stop - 1
+    if last not in span:
+        return last < span.start
+    entries = log.read(span.start if log.name == logs.REGISTRY else last, last)
+    return all([saved.sound(log.name, each.number) in (None, each.data) async for each in entries])
 
 
 async def _copy_segment(
