@@ -13,7 +13,7 @@ from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, joined
 from skywatch.history.archive.twins import once
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import SCENARIOS
-from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, first, late
+from tests.core.engine.stage import HEAD, T0, Stage, bodies, cruise, first, late, near
 from tests.core.engine.worlds import World
 
 UNDATED = {"flags": BACKLOG, "clocked": False}
@@ -232,6 +232,15 @@ def test_a_second_connection_that_is_steadily_slower_adds_no_verdict_and_no_name
         if heard[level]:
             stage.send(t, still(t), cruise(t), [0], connection=1, late_s=1.1, **how)
     assert exported_levels(stage) == sorted([*np.flatnonzero(heard), *range(40)])
+
+
+def test_bytes_that_come_back_with_others_between_get_their_third_verdict(monkeypatch):
+    monkeypatch.setattr("tests.core.engine.stage._count_turns", lambda _rows: None)
+    stage = Stage()
+    for t in np.arange(0, 10, 0.5):
+        claim = near(0, 0) if t in (0, 5, 7) else near(0.01 + 0.005 * t, 0)
+        stage.send(t, claim, claim, [0], clocked=False)
+    assert judged(without_counters(stage).run()) == Counter(stage.frames)
 
 
 def test_a_backlogs_twin_of_a_closed_messages_copy_is_not_named_with_its_repeat():

@@ -102,7 +102,8 @@ def assign(
         if heard <= known and _dates_an_undated(register, source, arrival, doubt_s):
             return SURPLUS, NONE
         again = heard > 1 or reception.flags >= TURN
-        trust += again and (reception.clock != 0 or known >= MOST_TURNS)
+        wobbling = heard > 1 and reception.flags < TURN  # its connection had other bytes between
+        trust += again and (reception.clock != 0 or known >= MOST_TURNS or wobbling)
         latest = float(registers.get(register, registers.LATEST))
         step = returning.weigh(aircraft, sky, arrival, latest, tick, work)
         trust += step == returning.AGAIN
