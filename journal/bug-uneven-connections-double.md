@@ -19,7 +19,7 @@ Both rows are then named by verdicts, and so `twins.once` keeps both.
 | before | 493 | 443, 479 | 425, 445 |
 | twins sought among the open messages | 194 | | |
 | by level for the receiver, and by sending for the connection | 5 | | |
-| by level for both | REAL | 0, 0 | 1, 3 |
+| by level for both | 0 | 0, 0 | 1, 3 |
 
 In the third, one wrong guess put a connection a sending ahead for as long as the receiver heard each. The few that are left at 2 s were not traced.
 

@@ -1,11 +1,16 @@
 # With no counters, bytes that come back with others in between are short of a verdict
 
-Open. Found by an independent test of the core, on 4c47b90, with no fault. It breaks the promise that equal bytes get as many verdicts as one connection shows sendings.
+Open in part. Found by an independent test of the core, on 4c47b90, with no fault. It breaks the promise that equal bytes get as many verdicts as one connection shows sendings.
 
 Forty aircraft hover, and their fixes wobble by 6 m. Each of 14 receivers with no counter hears half of the messages. Of 9,159 messages, two runs were 8 and 7 verdicts short.
 None was when the fixes stood still, or when the receivers had counters. Frozen or hovering aircraft whose altitude flickers by one step were 12 short in a world of 32,580 messages.
 
 **Likely cause,** from the sendings and the code. Each one missed came within about 3 s of the second or a later sending. History does not keep who heard the first, as with [stalled laps](bug-stalled-laps-unjudged.md),
-so each source's count is one too low. Other bytes came between, so the copy has no turn. And `repeats.assign` trusts a source with no counter only once four sendings are known.
+so each source's count is one too low. Other bytes came between, so the copy has no turn. And `repeats.assign` trusted a source with no counter only once four sendings are known.
 
-`tests/finds/record/wobbling-repeats-unjudged.py` shows it.
+**Fix, in part.** A connection that brings bytes a second time with others in between is now believed. Six worlds like that run were scored with no cluster, with wobbles of 3 to 15 m.
+They were 17 verdicts short of what one receiver showed, where they had been 40, and 303 short of what was sent, from 467. None had a verdict too many, even with feeds that stall for up to 1.5 s.
+
+Letting an aircraft count as hovering up to 35 m/s, once it had, changed nothing. The rest were not traced. They may be bytes first sent in a track's first five messages, which get no register.
+
+Tests: `test_bytes_that_come_back_with_others_between_get_their_third_verdict` in tests/core/engine/test_repeats.py. `tests/finds/record/wobbling-repeats-unjudged.py` shows the rest.
