@@ -1,6 +1,6 @@
 # A client that follows both streams says "live" while its alerts are stalled
 
-Open. An independent test of the Python client found it.
+An independent test of the Python client found it.
 
 **Promise.** `on_trouble` is told why when a stream stops being live, and None when it becomes live.
 
@@ -12,4 +12,6 @@ Open. An independent test of the Python client found it.
 
 **Control.** With only the alert stream it is told once, and never None.
 
-`tests/finds/field/two-streams-say-live.py` shows it.
+**Fix.** The client keeps the set of its streams that are in trouble, and tells None only when that is empty. A stream that is closed leaves the set.
+
+**Test.** `test_one_live_stream_does_not_end_the_trouble_of_another` in tests/client/test_client.py.

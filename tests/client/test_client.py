@@ -19,7 +19,7 @@ from skywatch.cli.watch import describe
 from skywatch.client import Client, RefusedError, statuses
 from skywatch.client.events import Event
 from skywatch.formats.alerts import Alert, Delivery
-from skywatch.live.gateway.gateway import GATEWAY
+from skywatch.live.gateway.gateway import GATEWAY, Gateway
 from tests.live.delivery.outcomes import WEST, change, late, verdict
 from tests.live.gateway.rig import WAIT_S, Rig, until
 from tests.storage.log.servers import free_ports
@@ -284,3 +284,19 @@ async def test_asterix_says_when_nothing_listens(rig):
     finally:
         sender.kill()
         await sender.wait()
+
+
+async def test_one_live_stream_does_not_end_the_trouble_of_another(rig, monkeypatch):
+    troubles = []
+    client = Client([url(await rig.gateway())], "west", on_trouble=troubles.append)
+    monkeypatch.setattr(Gateway, "alerts_stalled", lambda _: True)
+    waiting = asyncio.ensure_future(anext(client.alerts()))
+    await until(lambda: troubles)
+    async with aclosing(client.verdicts()) as events:
+        while (await until_kind(events, "status")).data["delayed"]:
+            pass
+        await until_kind(events, "status")
+        assert None not in troubles
+        waiting.cancel()  # which closes that stream
+        while None not in troubles:
+            await until_kind(events, "status")

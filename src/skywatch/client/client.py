@@ -62,12 +62,13 @@ class Client:
     ) -> None:
         """`ca` is a PEM file of authorities to trust in place of the system's.
 
-        `on_trouble` is told why when a stream stops being live, and None when it becomes live.
+        `on_trouble` is told why when a stream stops being live, and None when all are live.
         """
         if not urls:
             raise ValueError("a client needs at least one gateway")
         self._on_trouble = on_trouble
         self._live: bool | None = None
+        self._troubled: set[int] = set()  # streams, by the ids of their cursors
         self._urls = [url.rstrip("/") for url in urls]
         self._headers = {"Authorization": f"Bearer {token}"}
         self._tls = ssl.create_default_context(cafile=ca) if ca else True
@@ -133,7 +134,8 @@ class Client:
         """It gives up on the addresses only if all of them refuse, and none has ever served it."""
         timeout, stalls = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S), Stalls()
         refusing, served, reached = set(), False, monotonic()
-        async with self._session(timeout) as http:
+        async with self._session(timeout) as http, contextlib.AsyncExitStack() as ending:
+            ending.callback(self._troubled.discard, id(cursor))
             for attempt in itertools.count(1):
                 url, opened = self._urls[0], monotonic()
                 if opened - reached > within_s:
@@ -158,7 +160,7 @@ class Client:
                         self._demote(url)
                         continue
                 self._demote(url)
-                self._note(reason)
+                self._note(cursor, reason)
                 yield Event("disconnected", cursor.last, msgspec.json.encode(reason))
                 if attempt % len(self._urls) == 0:
                     await asyncio.sleep(RETRY_S)
@@ -189,15 +191,16 @@ class Client:
             yield event
             if event.kind not in ("comment", "status"):
                 continue
-            self._note("the cluster or this gateway is behind" if delayed else None)
+            self._note(cursor, "the cluster or this gateway is behind" if delayed else None)
             if stalls.should_leave(stalled):
                 return
 
     def _demote(self, url: str) -> None:
         self._urls = sorted(self._urls, key=lambda each: each == url)
 
-    def _note(self, trouble: str | None) -> None:
-        if self._live != (trouble is None):
+    def _note(self, cursor: _Cursor, trouble: str | None) -> None:
+        (self._troubled.add if trouble else self._troubled.discard)(id(cursor))
+        if self._live != (trouble is None) and (trouble or not self._troubled):
             self._live = trouble is None
             self._on_trouble(trouble)
 
