@@ -1,6 +1,6 @@
 # An open console never learns of new gateways
 
-Open. An independent test of the console in Chromium, over HTTPS, found it.
+An independent test of the console in Chromium, over HTTPS, found it.
 
 **Promise.** The console moves to another gateway if its own fails.
 
@@ -12,5 +12,7 @@ Open. An independent test of the console in Chromium, over HTTPS, found it.
 
 **Control.** If the page is reloaded before the kill, it moves.
 
-`tests/finds/field/console-keeps-old-gateways.py` shows it.
-It has shown once. A second run, on three cores, was stopped after 280 s, before it reached the kill; why it was slow is not known.
+**Fix.** `/v1/incidents`, which the console asks for every second, now lists the gateways too. Asking `/v1/operator` again would fetch the region, which can be megabytes.
+So a changed region's outline is still drawn only after a reload. Its aircraft and incidents follow at once.
+
+**Test.** `test_an_open_console_moves_to_a_gateway_that_was_added_since` in tests/live/console/test_browser.py.

@@ -15,12 +15,10 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
-console-keeps-old-gateways
 redial-merges-steady-levels
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
-two-streams-say-live
 uneven-connections-double
 wobbling-repeats-unjudged
 """

@@ -233,3 +233,17 @@ async def test_a_reload_passes_over_a_proxy_that_has_lost_its_gateway(opened):
     await page.route(f"{rig.gateways[0].make_url('/v1')}/**", lambda r: r.fulfill(status=404))
     await page.reload()
     await expect(page.locator("#operator")).to_have_text("west")
+
+
+async def test_an_open_console_moves_to_a_gateway_that_was_added_since(opened, monkeypatch):
+    rig, page = opened
+    first, added = (str(each.make_url("/")) for each in rig.gateways)
+    monkeypatch.setattr(Addresses, "urls", lambda _: (first,))
+    await page.goto("/#token=west")
+    await expect(page.locator("#operator")).to_have_text("west")
+    monkeypatch.setattr(Addresses, "urls", lambda _: (first, added))
+    await say(rig, lone(1))
+    await expect(page).to_have_title("(1) Skywatch")
+    await page.route(f"{first}v1/**", lambda route: route.abort())
+    await say(rig, lone(2))
+    await expect(page).to_have_title("(2) Skywatch")

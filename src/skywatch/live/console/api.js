@@ -22,10 +22,16 @@ export class Api {
 
   constructor(token, gateways = []) {
     this.#token = token;
-    this.addGateways(gateways);
+    this.#add(gateways);
   }
 
-  addGateways(urls) {
+  /** The tab keeps them through a reload. */
+  learnGateways(urls) {
+    sessionStorage.gateways = JSON.stringify(urls);
+    this.#add(urls);
+  }
+
+  #add(urls) {
     this.#gateways = [...new Set([...this.#gateways, ...urls.map((url) => new URL(url).href)])];
   }
 

@@ -97,12 +97,13 @@ export class App {
 
   async #load() {
     const [poll, asked] = [++this.#polls.sent, performance.now()];
-    const [{ incidents, delayed }, { area_events }] = await Promise.all(
+    const [{ incidents, delayed, gateways }, { area_events }] = await Promise.all(
       ["incidents", "area-events"].map((path) => this.api.request(path, { timeoutMs: DOUBT_MS })),
     );
     if (poll < this.#polls.shown) return; // it may be from before a mark
     this.#polls.shown = poll;
     if (!delayed) this.#heard.incidents = Math.min(performance.now(), asked + DOUBT_MS);
+    if (gateways) this.api.learnGateways(gateways);
     this.#told = incidents;
     this.events = new Map(area_events.map((each) => [each.area_event, each]));
     this.#frame(); // a hidden tab's timers are slowed, but its title must not be

@@ -68,8 +68,7 @@ async function main() {
   const api = new Api(sessionStorage.token, JSON.parse(sessionStorage.gateways ?? "[]"));
   try {
     const operator = await connect(api);
-    api.addGateways(operator.gateways);
-    sessionStorage.gateways = JSON.stringify(operator.gateways);
+    api.learnGateways(operator.gateways);
     keepCopy().catch(() => {}); // browsers allow it only over HTTPS and on loopback
     await new App(api, operator).run();
   } catch (error) {

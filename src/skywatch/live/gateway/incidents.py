@@ -47,7 +47,7 @@ async def incidents(request: web.Request) -> web.Response:
     summaries = [summary(gateway, operator, story) for story in stories]
     if request.match_info["geojson"]:
         return geojson.response(head, summaries)
-    return json_response(head | {"incidents": summaries})
+    return json_response(head | {"incidents": summaries, "gateways": gateway.addresses.urls()})
 
 
 @routes.get(INCIDENT)

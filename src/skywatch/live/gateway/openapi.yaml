@@ -100,6 +100,7 @@ paths:
                 required: [incidents]
                 properties:
                   incidents: { type: array, items: { $ref: "#/components/schemas/Incident" } }
+                  gateways: { type: array, items: { type: string }, description: As in /v1/operator. }
                   next: { $ref: "#/components/schemas/Next" }
         default: { $ref: "#/components/responses/Error" }
   /v1/incidents.geojson:
