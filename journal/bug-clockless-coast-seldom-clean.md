@@ -10,7 +10,7 @@ Open. Rank 3, since they read `insufficient_coverage`. Found by an independent t
   both in the long sum and lately. That was done against [false cleans](bug-clockless-false-clean.md). The price stays, since the looser bars called false claims clean in just such networks, and the figures now show it.
 - **Won back:** 80% on seed 3, once [levels counted for more than young cells](bug-clockless-false-clean.md#fading-that-lasts-and-cells-that-one-aircraft-taught). Our own coasts, of 8 to 22 receivers along 1,200 km, stay at 46%.
   On the strip nearly all of the loss is the mirror image. Without that rival 84% were clean and not 52%, but so were 43 false claims and not 2.
-- **Lost again, in part:** a cold start now [assumes that errors last](bug-clockless-false-clean.md#measuring-how-much-lasts) until it has measured them. On six strips that took the share from 59 to 55%, and changed nothing after 200 s.
+- **Lost again, in part:** a cold start now [assumes that errors last](bug-clockless-false-clean.md#measuring-how-much-lasts) until it has measured them. On six strips that took the share from 59 to 55%, and changed nothing after 200 s. The script gives 73%.
   Two more tests of a cold start miss their shares, with 53% for 55%, 66% for 70% and 67.8% for 68%. They are expected to fail, beside ones that ask for 50, 63 and 66%.
 - **Control:** the same number in a square of 400 km gives 98%.
 - **Script:** `tests/finds/verdicts/clockless-coast-seldom-clean.py`

@@ -135,5 +135,6 @@ The saved model has one more number, which an earlier release's model is read wi
 
 What is left is the tail of the same odds, and drag-offs, which keep a lead from before they began. In the replays a lead of 2.6 in the last 45 s stopped those, for 5 to 24 points in most worlds. We did not take it.
 
-Script: tests/finds/verdicts/clockless-false-clean.py. Two tests fail without the mirror image. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
+Script: tests/finds/verdicts/clockless-false-clean.py. Its earlier 18 worlds went from 251 to 29 of 236,000, but some now have too little clean to pass its check of the set-up. So it runs the square with 4 dB.
+Two tests fail without the mirror image. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
 tests/core/learning/cells/test_company.py and test_lasting.py.
