@@ -15,7 +15,6 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
-redial-merges-steady-levels
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged

@@ -148,6 +148,38 @@ def test_what_a_receiver_hears_after_it_reconnects_is_not_merged_with_what_it_he
     assert rows["signal"].tolist() == levels[1:20] + levels[23:]
 
 
+@pytest.mark.parametrize("levels", [[90] * 60, [88, 90, 89, 91] * 15], ids=["constant", "cyclic"])
+@pytest.mark.parametrize(("old", "new"), [(1, 2), (2, 1)])
+@pytest.mark.parametrize(
+    ("silent_s", "paused"), [(0, None), (6, None), (0, "old"), (0, "new")], ids=str
+)
+def test_a_connection_has_no_twins_on_one_that_ended_before_it_began(
+    levels, old, new, silent_s, paused
+):
+    streams = (
+        stream(old, range(1, 10), levels),
+        stream(old, range(10, 20), levels, 40.5 * (paused == "old")),
+        stream(new, range(20 + silent_s, 60), levels, 40.5 * (paused == "new")),
+    )
+    assert len(exported(*streams)) == 59 - silent_s
+
+
+@pytest.mark.parametrize("levels", LEVELS.values(), ids=LEVELS)
+@pytest.mark.parametrize("again", [1, 3, 12])
+def test_what_both_connections_carried_at_a_handover_is_exported_once(levels, again):
+    rows = exported(stream(1, range(1, 20), levels), stream(2, range(20 - again, 40), levels))
+    assert rows["signal"].tolist() == levels[1:]
+
+
+def test_other_messages_show_that_a_paused_connection_existed():
+    levels = LEVELS["wavering"]
+    others = stream(1, [1, 30], levels), stream(2, [1], levels)
+    for each in others:
+        each["body"] = 1
+    repeats = stream(1, range(10, 16), levels), stream(2, range(10, 13), levels, 20.5)
+    assert exported(*others, *repeats)["connection"].tolist() == [1] * 8
+
+
 def test_equal_bytes_at_another_level_are_another_reception():
     assert len(exported(stream(1, [1], [0, 90]), stream(2, [1], [0, 91], held_until=100))) == 2
 

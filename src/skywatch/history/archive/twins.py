@@ -2,7 +2,8 @@
 
 A counter settles it. With none, a receiver's rows of the same bytes are lined up, one connection
 against another. Both carry the same stream, so where they overlap their signal levels are the same
-series, and it runs on until one of them ends.
+series, and it runs on until one of them ends. Steady levels also agree by chance, so an overlap can
+only begin while both connections exist. In doubt, both rows stay.
 """
 
 from typing import Final
@@ -16,6 +17,7 @@ from skywatch.base.records import join
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION
 from skywatch.core.intake.repeats import SAME_S
+from skywatch.history.archive.tables.contents import sent
 
 SAME_WITHIN_S: Final = 600.0
 
@@ -26,6 +28,8 @@ _NONE: Final = -1
 _ROW: Final = np.dtype(
     [
         *((name, RECEPTION[name]) for name in RECEPTION.names or ()),
+        ("opened", "f8"),  # when its connection is known to have existed
+        ("closed", "f8"),
         ("root", "i4"),  # the row that stands for its reception. The others are for that one.
         ("joined_by", "i4"),  # the first row of the last connection that had a twin of it
         ("earliest", "i4"),
@@ -49,8 +53,10 @@ def once(rows: Array, named: Array) -> Array:
         return rows
     alike = rows.compress(suspected)
     streams = alike["id"], alike["server_time"], alike["connection"], keys[suspected]
-    alike, found = alike.take(np.lexsort(streams)), np.zeros(len(alike), _ROW)
+    order = np.lexsort(streams)
+    alike, found = alike.take(order), np.zeros(len(alike), _ROW)
     found[list(RECEPTION.names or ())] = alike
+    found["opened"], found["closed"] = (each[suspected][order] for each in _lives(rows))
     found["named"] = pc.is_in(alike["id"].copy(), pa.array(named.copy()))
     _merge(found)
     roots = np.flatnonzero(found["root"] == np.arange(len(found)))
@@ -60,6 +66,21 @@ def once(rows: Array, named: Array) -> Array:
     for name in ("server_time", "lag_s"):
         alike[name][chosen] = found[name][earliest]
     return join([rows.compress(~suspected), alike.compress(kept)])
+
+
+def _lives(rows: Array) -> tuple[Array, Array]:
+    """The first time of each row's connection, and its last. An undated backlog may be read long
+    after its feeder has left, so it prolongs none."""
+    feeds = pa.array(rows["receiver"].astype("i8") << 16 | rows["connection"]).dictionary_encode()
+    feed, times, opened = (
+        feeds.indices.to_numpy(),
+        sent(rows),
+        np.full(len(feeds.dictionary), np.inf),
+    )
+    np.minimum.at(opened, feed, times)
+    closed, dated = opened.copy(), (rows["flags"] & BACKLOG == 0) | (rows["lag_s"] != 0)
+    np.maximum.at(closed, feed[dated], times[dated])
+    return opened[feed], closed[feed]
 
 
 @kernel
@@ -142,6 +163,9 @@ def _overlap(
     for twin in range(other[0], other[1]):
         if _sent(rows[twin]) > _sent(row) + SAME_WITHIN_S:
             break
+        whole = place == own[0] and twin == other[0] and own[1] - place == other[1] - twin
+        if not (whole or _have_met(row, rows[twin])):
+            continue
         most, length, changes = min(own[1] - place, other[1] - twin, _COMPARED), 0, 0
         unnamed = most  # how far they agree before two rows that are both named
         while length < most and _may_be_twins(rows, place + length, twin + length, own[0]):
@@ -204,6 +228,16 @@ def _may_be_twins(rows: Array, place: int, twin: int, stream: int) -> bool:
         if _sent(dated) > _sent(undated) + LIVE_S:
             return False
     return bool(abs(later_s) <= SAME_WITHIN_S or row.clock)
+
+
+@inner
+def _have_met(row: Record, other: Record) -> bool:
+    """Whether either can have come while both connections existed."""
+    since, until = max(row.opened, other.opened), min(row.closed, other.closed)
+    if _is_undated(row) or _is_undated(other):
+        return bool(since <= until)
+    at_once = abs(_sent(row) - _sent(other)) < SAME_S
+    return bool(at_once or since <= _sent(row) <= until or since <= _sent(other) <= until)
 
 
 @inner
