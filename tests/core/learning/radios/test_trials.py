@@ -101,7 +101,7 @@ def test_a_few_near_images_are_named_and_their_sound_neighbours_are_not(count):
 
 @pytest.mark.parametrize("fault", ["noise", "rate"])
 def test_clocks_that_fit_no_site_do_not_clear_a_swapped_list(fault):
-    sky = slipped((48.0, 10.0), 20, 60)
+    sky = slipped((30.0, 36.0), 20, 60)
     for rx in sky.receivers:
         if fault == "noise":
             rx.noise_ns = 5000
@@ -111,7 +111,29 @@ def test_clocks_that_fit_no_site_do_not_clear_a_swapped_list(fault):
 
 
 def test_nor_does_a_spoof_of_a_third_of_the_aircraft():
-    sky = slipped((48.0, 10.0), 20, 60)
+    sky = slipped((30.0, 36.0), 20, 60)
     for flight in sky.flights[:25]:
         flight.claim = h.shifted(flight.course, h.step(30, 30))
     assert_named(sky, "swapped")
+
+
+@pytest.mark.parametrize(
+    ("centre", "blur_km", "cause"),
+    [((51.5, 0.1), 0, "swapped"), ((48.0, 10.0), 3, "swapped"), ((40.0, -85.0), 3, "wrong sign")],
+    ids=["two-images", "swapped", "mirrored"],
+)
+def test_a_far_image_is_named_though_arrival_times_do_not_fit_it(centre, blur_km, cause):
+    sky = slipped(centre, 20, 60)
+    for rx in sky.receivers:
+        rx.listed = tuple(rx.listed + sky.random.normal(0, blur_km / h.KM_PER_DEGREE, 2))
+    assert_named(sky, cause)
+
+
+@pytest.mark.parametrize(
+    ("centre", "cause"), [((30.0, 36.0), "swapped"), ((52.0, -6.0), "wrong sign")]
+)
+def test_a_near_image_that_is_misplaced_too_is_named_with_its_neighbours(centre, cause):
+    sky = slipped(centre, 20, 60)
+    for rx in sky.receivers[:3]:
+        rx.listed = rx.listed[0] + 0.1, rx.listed[1] + 0.1
+    assert_named(sky, cause)

@@ -37,6 +37,7 @@ IDENTITY: Final = np.dtype(
         ("counted", "i8"),  # a bit for each aircraft that has lately spoken to the site
         ("counted_at", "f8"),
         ("slip_case", "f4"),
+        ("slip_state", "i4"),  # the `RadioState` that the case is for
         ("plausible", "f4"),  # aircraft that were in reach of both the listed site and a slip
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
@@ -68,7 +69,7 @@ def start(places: Array, radios: Array) -> Array:
     trusted = radios["state"] == RadioState.TRUSTED
     rows["slip_case"] = _SLIP_SURE * slipped - _SLIP_MOST * trusted
     kind = np.where(nearest < _EXCHANGED, RadioState.MIRRORED, RadioState.SWAPPED)
-    trial["kind"] = np.where(slipped, radios["state"], kind)
+    rows["slip_state"] = np.where(slipped, radios["state"], kind)
     return rows
 
 
@@ -133,7 +134,7 @@ def _compare_sites(row: Record, message: Record, zones: Array) -> None:
 def _call_trial(row: Record, slip: int) -> None:
     trial = row.trial
     trial.sites[1, 0], trial.sites[1, 1], trial.sites[1, 2] = _meant(row, slip)
-    trial.kind = RadioState.MIRRORED.value if slip < _EXCHANGED else RadioState.SWAPPED.value
+    row.slip_state = RadioState.MIRRORED.value if slip < _EXCHANGED else RadioState.SWAPPED.value
     if trial.due == np.inf and trial.finding == Finding.NONE.value:
         trial.due = 0.0
 
@@ -180,12 +181,20 @@ def end_round(rows: Array, radios: Array) -> None:
         row, state = rows[receiver], 0
         if row.twin_case >= _TWIN_SURE * _bar(row, RadioState.DUPLICATE.value):
             state = RadioState.DUPLICATE.value
-        by_reach = row.slip_case >= _SLIP_SURE * _bar(row, row.trial.kind)
-        finding = row.trial.finding
-        if finding == Finding.IMAGE.value or (by_reach and finding == Finding.NONE.value):
-            state = row.trial.kind
+        if _has_slipped(row):
+            state = row.slip_state
         row.state = state
         radios[receiver].state = state or radios[receiver].state
+
+
+@inner
+def _has_slipped(row: Record) -> bool:
+    """Arrival times clear only a near image. At a far one, a second mistake beats a spoof."""
+    finding, image = row.trial.finding, row.trial.sites[1]
+    near = distance_m(_listed(row), (image[0], image[1], image[2])) < _FAR_APART_M
+    if finding == Finding.IMAGE.value or (near and finding != Finding.NONE.value):
+        return bool(finding == Finding.IMAGE.value)
+    return bool(row.slip_case >= _SLIP_SURE * _bar(row, row.slip_state))
 
 
 @inner

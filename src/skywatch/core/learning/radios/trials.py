@@ -13,7 +13,6 @@ import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S, Point, distance_m, dot, east_north_up, minus, moved
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.model.radios import RadioState
 
 _SEATS: Final = 1024  # receivers that are tried at once
 _PEERS, _AIRCRAFT = 6, 24  # of a receiver, and of each pair
@@ -22,8 +21,7 @@ _PROOF: Final = 4  # aircraft that fit, over all pairs, less one for each pair's
 _PATIENCE_S, _LONGEST_S, _REST_S = 6.0, 30.0, 10.0
 _CONFIRMED: Final = 2  # repeats
 _SHORTEST_RUN_S: Final = 0.8
-_FIT_M: Final = 1000.0
-_SWAP_MISFIT_M: Final = 3000.0  # a swapped list may be blurred too, and few spoofs end near one
+_FIT_M, _MISFIT_M = 1000.0, 3000.0
 _BETTER: Final = 4.0  # times
 _NOISE_M: Final = 300.0
 
@@ -32,7 +30,7 @@ class Finding(IntEnum):
     NONE = 0
     LISTED = 1
     IMAGE = 2
-    NEITHER = 3  # the claims are false, so their reach says nothing either
+    NEITHER = 3  # the claims are false, or the image is not quite right either
 
 
 CASE: Final = np.dtype(
@@ -40,7 +38,6 @@ CASE: Final = np.dtype(
         ("sites", "f8", (2, 3)),  # the listed one, and the image in question
         ("rounding_m", "f8"),  # one sigma, of both
         ("due", "f8"),  # its next trial; infinite while none is called for
-        ("kind", "i4"),  # the `RadioState` that the image stands for
         ("finding", "i4"),
         ("repeats", "i4"),  # of that finding
     ],
@@ -143,9 +140,9 @@ def _record(case: Record, finding: int) -> None:
 
 @inner
 def _find(seat: Record, cases: Array, lasted_s: float, work: Array) -> int:
-    """Each pair votes, with the peer at whichever of its own two sites fits better."""
+    """Each pair votes. A peer that stands at its image has shown the claims to be true, so that
+    a misfit is this site's own, and the image need only be much the better."""
     case = cases[seat.receiver]
-    misfit_m = _SWAP_MISFIT_M if case.kind == RadioState.SWAPPED.value else _FIT_M
     listed = image = misfit = steady = total = 0
     for pair in seat.pairs[: seat.count]:
         peer, runs = cases[pair.peer], pair.runs[: pair.count]
@@ -153,9 +150,11 @@ def _find(seat: Record, cases: Array, lasted_s: float, work: Array) -> int:
         shifted_m = _spread_m(runs, _point(case.sites[1]), _shifted(case, peer), work)
         weight, slack_m = _most(len(runs)) - 1, math.hypot(case.rounding_m, peer.rounding_m)
         listed += weight * _beats(listed_m, image_m, slack_m)
+        if peer.finding == Finding.IMAGE.value:
+            slack_m, shifted_m = np.inf, np.inf
         image += weight * _beats(image_m, min(listed_m, shifted_m), slack_m)
         if _is_steady(runs):
-            misfit += weight * (image_m > misfit_m + 2.0 * slack_m)
+            misfit += weight * (image_m > _MISFIT_M + 2.0 * slack_m)
             steady += weight
         total += weight
     if image >= max(_PROOF, total / 3, 2 * max(listed, misfit)):
@@ -210,11 +209,12 @@ def _most(count: int) -> int:
 
 @inner
 def _best_m(runs: Array, case: Record, site: int, peer: Record, work: Array) -> float:
+    """With the peer at whichever of its own two sites fits better, unless that is its image."""
     here = _point(case.sites[site])
-    return min(
-        _spread_m(runs, here, _point(peer.sites[0]), work),
-        _spread_m(runs, here, _point(peer.sites[1]), work),
-    )
+    spread_m = _spread_m(runs, here, _point(peer.sites[1]), work)
+    if peer.finding == Finding.IMAGE.value:
+        return spread_m
+    return min(spread_m, _spread_m(runs, here, _point(peer.sites[0]), work))
 
 
 @inner
