@@ -141,6 +141,12 @@ def test_a_loop_is_judged_though_its_hearers_are_behind_by_less_than_a_lap():
     assert bodies(without_counters(stage).run()) == stage.frames
 
 
+def test_a_lap_that_only_new_hearers_bring_is_judged_if_they_are_behind_by_less_than_a_lap():
+    stage = Stage().fly(0, 30, circling, circling, [0, 1]).fly(30, 50, circling, circling, [2, 3])
+    stage.model.radios["behind_s"] = 10
+    assert bodies(stage.run()) == stage.frames
+
+
 def test_a_third_lap_in_a_backlog_is_judged_if_its_one_receiver_heard_the_second():
     stage = Stage().fly(0, 60, circling, circling, by=[0, 5]).fly(70, 75, circling, circling, [0])
     stage._rows = [(*row[:-1], int(row[1] - T0) // 30) for row in stage._rows]
