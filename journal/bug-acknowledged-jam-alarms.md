@@ -10,6 +10,14 @@ or triples. The card still names it, and the API's marks are unchanged.
 [hiding one](bug-event-swallows-spoof.md) is worse than an alarm. So these still alarm. Recording by which sign each joined, as we had planned, would not tell them apart either.
 
 The console knows a newcomer's place, time, offset and bearing. In the test each aircraft is dragged its own way, so an unrelated spoof can have all four the same, and no rule can quiet one and not the other.
-Where a whole jam is dragged one way, the bearing could tell them apart. We have not tried that: an offset that has only just been noticed gives a rough bearing, and each member alarms again at 10 km in any case.
+Where a whole jam is dragged one way, the bearing could tell them apart. We tried that on the alerts of three simulated worlds (seeds 9101 to 9103), in which 150 aircraft are dragged at 20 m/s
+among 90 unrelated small spoofs a minute. The rule was given the mean bearing of the jam's true members, which a console would have to estimate.
+
+| quiet within | of 347 jammed newcomers | of 233 unrelated ones that joined |
+| --- | --- | --- |
+| 0.15 radians | 329 | 10 |
+| 0.3 | 344 | 17 |
+
+It would hide the alarm of one unrelated spoof in 23, and each member alarms again at 10 km in any case. So we left it out.
 
 Test: `test_an_acknowledged_jam_is_quiet_as_more_aircraft_join` in tests/live/console/test_truth.py. Its drag-off is expected to fail.

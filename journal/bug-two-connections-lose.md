@@ -35,6 +35,11 @@ with three nodes, a crash leaves some receivers on one machine for 4 s, where it
 
 **Two nodes of one machine.** They counted as two places, so such connections were never parted, and `status` passed. We found that by reading. Reports now name their machine.
 
+**After a removal.** `local --world small --feeders mixed --route twice --seed 88204 remove-machine` lost 1,957 receptions, and 238 when we ran it again. The feeders had known only the removed machine and one other,
+so both connections were on that one, and `status` had its alarm. The test gave them new addresses and killed that machine 15 s later. A node asks every 10 s, and eight slow or deaf feeders had come straight back to it on their one try.
+Asking sooner gives more tries but no certainty, so the test was wrong to count them as feeding two machines. It now waits for the alarm to end, and fails if that takes 90 s. Two runs then lost nothing, and the first
+found [another bug](bug-removal-slows-slices.md).
+
 **What is left.** `status` can pass while both connections are on one machine: for the first 10 s of a pair that comes there over 75 s after any change of nodes, and for a pair that will not part.
 A server can only close a connection. The feeder chooses where it dials, so one that comes back every time feeds one machine, which is outside the promise. `status` passes with an alarm that counts them. Failing for as
 long as it lasts was rejected, since one volunteer who gives the same address twice would then fail `status` for good.

@@ -152,17 +152,22 @@ async def test_revoking_a_uuid_closes_its_connection_and_no_other(digest):
         await until(lambda: rig.serials(1) == [5])
 
 
-async def test_a_paused_node_takes_nothing_from_a_receiver_that_was_revoked_meanwhile():
+KEPT_IF_EARLIER = pytest.mark.xfail(reason="revocation-drops-unread", strict=True)
+
+
+@pytest.mark.parametrize("before", [[], pytest.param([0], marks=KEPT_IF_EARLIER)])
+async def test_a_paused_node_takes_nothing_from_a_receiver_that_was_revoked_meanwhile(before):
     async with Rig() as rig:
         links = [(await rig.connect(name))[1] for name in ("r0", "r1")]
         await until(lambda: rig.nodes[0].facts.get("feeders") == 2)
+        links[0].write(messages(before) if before else b"")
         rig.registry.unread.append(edits.revoke_receivers(rig.registry, ["r0"]))
         for link in links:
             link.write(messages([1]))
         time.sleep(3)
         await until(lambda: rig.serials(1) == [1])
         links[1].close()
-    assert rig.serials(0) == []
+    assert rig.serials(0) == before
 
 
 async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
