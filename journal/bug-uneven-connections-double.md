@@ -21,7 +21,7 @@ Both rows are then named by verdicts, and so `twins.once` keeps both.
 | by level for the receiver, and by sending for the connection | 5 | | |
 | by level for both | 0 | 0, 0 | 1, 3 |
 
-In the third, one wrong guess put a connection a sending ahead for as long as the receiver heard each. The few that are left at 2 s were not traced.
+In the third, one wrong guess put a connection a sending ahead for as long as the receiver heard each. The few that the model has left at 2 s were not traced. A real run at 2 s had none, where it had 458 before.
 
 **Cost.** A copy that is dropped no longer gets a second chance on the other connection. With equally fast connections, the model's verdicts named 1 to 2% fewer receptions, and were about as many.
 A reception of repeated bytes with no counter makes two more marks. At a level that never changes, a receiver that moves to another node can be no witness of a frozen aircraft for 4 s.

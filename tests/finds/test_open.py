@@ -18,7 +18,6 @@ clockless-false-clean
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
-uneven-connections-double
 wobbling-repeats-unjudged
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
