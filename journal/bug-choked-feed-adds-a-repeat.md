@@ -10,4 +10,7 @@ after a stall: 16 that one counter showed, against 2. Sparing backlogs, and time
 
 A feed that is late by just one interval has its first copy taken for the second sending, and its second for a third. That is also what three real sendings would give.
 
+The fault check has since seen it 4 s after a paused machine thawed. Once in 433,403 messages, 16 s after two machines restarted, bytes that were sent twice got three `seq`s,
+with the second sending's hearers split between two. That was not traced, and may have another cause.
+
 Test: `test_a_feed_that_brings_both_sendings_late_shows_no_third` in tests/core/engine/test_repeats.py, expected to fail.

@@ -6,7 +6,7 @@ Found by our own fault check, with two connections for each receiver and every p
 History does not keep who heard a closed message, so its counter was not known. Both ids were named, and export keeps every id that is.
 
 **Fix.** A backlog's copy that joins a repeat is a witness, but is not named unless its connection has counted a repeat too. One that has would have made a register before the first message closed.
-The fault run was not repeated.
+One later run with that pause, and two other faults, kept all 36 promises that it tried.
 
 **Cost.** Verdicts on repeated bytes in a backlog name fewer of their witnesses.
 
