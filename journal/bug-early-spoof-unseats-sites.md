@@ -27,9 +27,9 @@ sites were set aside. From 5 E on, all was well. A limit in kilometres only move
 
 **Fix.** Arrival times decide, in `radios/trials.py`. Two counters differ by a line plus the difference of the ranges, so most aircraft agree on the line only from the right
 sites. Each site is tried at both places against six neighbours, and each aircraft counts once. Reach no longer speaks for a mirror image within 1,500 km. It still
-sets other sites aside at once, and a trial can overrule it. After a restart the trials run again, and a site that was saved as trusted is settled against reach.
+sets other sites aside at once, and a trial can overrule it if the image is within 1,500 km. After a restart the trials run again, and a site that was saved as trusted is settled against reach.
 
-Forty aircraft and 16 sites, for 100 s. Each figure is the spoofs alerted in one world. The last column is on other seeds, which set no threshold but the bar for mirrors.
+Forty aircraft and 16 sites, for 100 s. Each figure is the spoofs alerted in one world. The last column is on other seeds.
 
 | sites; spoof | spoofed | 4e097ac | before | now |
 | --- | --- | --- | --- | --- |
@@ -49,11 +49,14 @@ takes three. Calling the claims false at once did much the same when a third wer
 | sites; spoof | spoofed | now | 4e097ac |
 | --- | --- | --- | --- |
 | towards the swapped sites, without clocks | 32 | 0, 0, 0 | 0, 0 |
-| the same with clocks, from the start, and all sites within 30 km | 36 | 0, 36, 36 | not run |
+| the same with clocks, from the start, and all sites within 30 km | 36 | 0, 19, 26 | not run |
 | the same, with four sites and six aircraft | 5 | 5, 0, 0 | not run |
-| all aircraft, by just the shift that a swap makes | 40 | 16, 40, 40 | not run |
-| 51 N, 15 E, all within 30 km; all aircraft 2,100 km west from the start | 40 | 40, 5, 40 | 40, 40, 40 |
+| all aircraft, by just the shift that a swap makes | 40 | 39, 40, 38 | not run |
+| 51 N, 15 E; all aircraft 2,100 km west from the start | 40 | 0, 0, 0 | 40, 40, 40 |
+| the same, but ten are honest | 30 | 30, 30, 30 | 30, 30, 30 |
 
-So it does for a mirror image over 1,500 km away without clocks. Those two cases are worse than on 4e097ac, which convicted every aircraft if the sign really was missing.
+The spoof of 2,100 km is worse than on 4e097ac, which convicted every aircraft if the sign really was missing. Trials first cleared far images too, and alerted it. But an independent test showed
+that this also cleared sites that were both slipped and a little misplaced, and a swapped list near Greenwich, which has two images. They convicted every aircraft, and the `swapped` benchmark had
+158 false incidents. Those lists are far likelier than that spoof, so a far image now stands, and the benchmark has none.
 
 Tests: tests/core/learning/radios/test_trials.py. The swapped case of `test_nor_does_it_without_clocks` is expected to fail.

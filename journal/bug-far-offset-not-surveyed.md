@@ -8,7 +8,8 @@ Five worlds of six had no incident in 100 s, and nearly every verdict was `insuf
 **Cause.** The survey for a shared offset kept only the differences that a small offset would show in, as judged from the claims. Far claims all lie one way, so it kept
 none, though they missed by up to 30 km. No clock was ever learned.
 
-**Fix.** If under a quarter are kept, and most miss by over 700 m, those are kept too.
+**Fix.** If under a quarter are kept, and most miss by over 700 m, those are kept too. Claims over 480 km away are left out, since the horizon convicts them. With them,
+an offset of 460 km led to false incidents in 2 worlds of 16.
 
 | sites within; offset | spoofed | alerted before | now |
 | --- | --- | --- | --- |

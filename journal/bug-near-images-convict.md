@@ -29,10 +29,11 @@ Similar worlds without clocks gave about the same. With 6 of the 20 sites wrong,
 | no sign, 3 W | 62, 51 | 0, 0 | 0, 0, 0 |
 | swapped, around 30 N, 31.6 E | 4, 2 | 4, 4 | 0, 0, 0 |
 | no sign, 4 W, **without clocks** | 68, 56 | 0, 0 | **52, 65, 64** |
-| swapped, around 48 N, 10 E, and 45 aircraft spoofed from the start | 0, 0 | 0, 0 | **25, 25, 25** |
+| swapped, around 30 N, 36 E, and every site also 3 km out | 0, 0, 0 | not run | **70, 70, 70** |
+| the same place, and 45 aircraft spoofed from the start | 0, 0, 0 | not run | **25, 25, 25** |
 
-**Open.** The last two rows are the price. Without clocks the wrong list cannot be told from a spoof towards the image, and we chose to alert. In the last row no site fits most
-claims, so the sites stay in use: all 45 spoofs are now alerted, where none was, and so is every honest aircraft. With 25 spoofed, all sites are set aside. Three sites that share only
+**Open.** The last three rows are the price. Without clocks the wrong list cannot be told from a spoof towards the image, and we chose to alert. In the last two no site fits most
+claims, so the sites stay in use. With every site 1 km out, or a fifth of them 20 km, all are named. In the last row all 45 spoofs are now alerted, where none was, and so is every honest aircraft. With 25 spoofed, all sites are set aside. Three sites that share only
 four aircraft were named too late in one world of three. Signal levels might show a mirror without clocks, which is untried.
 
 Tests: tests/core/learning/radios/test_trials.py. `test_so_is_one_without_clocks` is expected to fail.

@@ -137,3 +137,10 @@ def test_a_near_image_that_is_misplaced_too_is_named_with_its_neighbours(centre,
     for rx in sky.receivers[:3]:
         rx.listed = rx.listed[0] + 0.1, rx.listed[1] + 0.1
     assert_named(sky, cause)
+
+
+def test_so_are_those_without_clocks():
+    sky = slipped((53.0, -6.0), 20, 60)
+    for rx in sky.receivers[:8]:
+        rx.has_clock = False
+    assert_named(sky, "wrong sign")

@@ -92,16 +92,16 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
                 row.counted, row.counted_at = 0, message.time
             if not row.counted >> (message.aircraft % 61) & 1:
                 row.counted |= 1 << (message.aircraft % 61)
-                _compare_sites(row, message, zones)
+                _compare_sites(row, message, zones, rows, own)
 
 
 @inner
-def _compare_sites(row: Record, message: Record, zones: Array) -> None:
+def _compare_sites(row: Record, message: Record, zones: Array, rows: Array, copies: Array) -> None:
     """An aircraft speaks for another site only if it is out of reach of the listed one.
 
     Those in reach of both settle it for the listed one, unless something is against that. So later
     spoofing cannot unseat a site that stands close to its image. A mirror image that is near is
-    left to arrival times, since much of the world's traffic has one within a spoof's throw.
+    left to arrival times, its own or its fellow hearers', since a spoof can easily reach it.
     """
     claim = float(message.x), float(message.y), float(message.z)
     listed = _listed(row)
@@ -123,11 +123,25 @@ def _compare_sites(row: Record, message: Record, zones: Array) -> None:
     lean = int(meant_m < reach_m) - 2 * int(listed_m < reach_m)
     if lean > 0 and zone_at(zones, ZoneKind.SPOT.value, claim, message.time) != NO_ZONE:
         return
-    if lean > 0 and slip < _EXCHANGED and apart_m < _FAR_APART_M:
+    if (
+        lean > 0
+        and slip < _EXCHANGED
+        and apart_m < _FAR_APART_M
+        and not _among_images(rows, copies)
+    ):
+        row.counted &= ~(1 << (message.aircraft % 61))
         return
     weight = _SLIP_SURE if apart_m > _FAR_APART_M else 1.0
     case = row.slip_case + weight * lean
     row.slip_case = min(max(case, -_SLIP_MOST), _SLIP_MOST)
+
+
+@inner
+def _among_images(rows: Array, copies: Array) -> bool:
+    images = 0
+    for copy in copies:
+        images += rows[copy.receiver].trial.finding == Finding.IMAGE.value
+    return 3 * images >= len(copies)
 
 
 @inner

@@ -28,6 +28,7 @@ _OLDEST_S: Final = 1.8  # an honest position
 _SITE_SIGMAS: Final = 2.0
 _TELLING: Final = 0.25  # metres of difference for each metre of offset
 _GROSS_M: Final = 700.0
+_HORIZON_M: Final = 480e3  # claims beyond it need no clock to convict them
 
 _PAIR = np.dtype(
     [
@@ -97,7 +98,7 @@ def observed(window: Window, tracks: Array, members: Array, now: float) -> Traff
         miss_m, excess_m, leverage, suspect, range_m, east_m, north_m, aircraft[rows], receivers
     )
     telling = np.hypot(*(twice(part / range_m) for part in (east_m, north_m))) > _TELLING
-    gross = np.abs(miss_m) > _GROSS_M
+    gross = (np.abs(miss_m) > _GROSS_M) & (range_m.max(axis=(1, 2), initial=0) < _HORIZON_M)
     if 4 * telling.sum() < len(miss_m) < 2 * gross.sum():
         telling |= gross  # claims that are thrown far all lie one way, though the aircraft do not
     return Traffic(found.only(telling), addresses, pairs["claim"][first])
