@@ -11,6 +11,8 @@ Found by an independent test of the administrator's tools, on 4c47b90.
 So the supervisor also stops if the registry in storage names another cluster, and it marks a used folder only once the registry has named its own.
 Marking it at once would have locked the old cluster out of its own disk, after one mistaken start.
 
-**Limit.** One disk that only an earlier release has used, among empty ones, is not recognised until storage answers.
+**Still open, for disks that only an earlier release has used.** Those have no mark, so nodes start before anything is checked. An independent test found that with one such disk the cluster stays at `starting`
+and names no cause. With two, the empty disk takes the old data, and one supervisor can wait while the others exit. The backup is kept: empty every disk, and start again.
+Refusing an unmarked disk beside a waiting backup was left out. Only one machine has that backup, and `export` of a restored folder that has never run also leaves unmarked files.
 
-**Tests.** The last three in tests/cluster/test_backups.py.
+**Tests.** The last four in tests/cluster/test_backups.py, of which the last is expected to fail.

@@ -594,3 +594,27 @@ Seventeen smaller runs had 33,000 to 310,000 messages each. No run of either siz
 | 99201 | 760 s, with ten-minute silences and loops, a reshard and an old disk | [receptions merged](bug-redial-merges-steady-levels.md) by `export` |
 
 Reading the code led to [late verdicts on the wrong lap](bug-circling-wrong-after-seq.md).
+
+## Part of `make faults` on engine 3
+
+`python -m tests.faults local` on the medium world, one cluster at a time on three cores that other tests often shared. Six faults took 380 to 636 s, and a membership fault or upgrade 200 to 387 s.
+One planted bug and its control took 221 s. At that pace the 72 faults, 3 membership faults and 43 bugs take about four hours, and they were not all run.
+
+| seed, commit | connections | faults | broken |
+| --- | --- | --- | --- |
+| 101, 4c47b90 | one | `crash-two-machines`, `old-majority`, `empty-majority`, `crash-in-an-outage`, `crash-everything`, `old-machine` | nothing |
+| 102, 8d49cd9 | two | `two-damaged-replicas`, `empty-machine`, `one-after-another`, `freeze-two-replicas`, `overlap`, `freeze-everything` | 7 receptions [exported twice](bug-frozen-cluster-doubles.md) |
+| 103, 8d49cd9 | one | `flipped-machine`, `truncated-machine`, `crash-scorer-in-a-stall`, `crash-every-scorer`, `stutter-dispatcher`, `stutter-machine` | an incident [closed 2 s late](bug-late-suspects-put-off-closing.md) |
+| 104, f3e37bc | two; mixed | `freeze-then-crash-machine`, `long-freeze-machine`, `crash-two-replicas`, `crash-supervisor`, `rolling-restart`, `crash-every-dispatcher` | After the long freeze: an incident [as a small spoof ended](bug-spoof-end-opens-incident.md), a verdict too many from a feed 0.4 s late, and `partial` for 29 s. |
+| 105, df3bbf7 | one | `crash-writing-archiver`, `empty-archive`, `old-replica`, `empty-replica`, `crash-every-ingest`, `crash-every-gateway` | nothing |
+| 106, b7784b4 | two | `remove-machine` | [lasting `partial`](bug-removal-slows-slices.md), and [waits of 5.5 s](bug-removal-restarts-gateways.md) |
+| 106, b46641a | two | the same, after the first was fixed | the waits of 5.5 s |
+| 107, 5fda239 | one | `upgrade-machines` | "on time": verdicts were late until 26 s after the new start, on busy cores |
+| 108, bd6298f | two | `freeze-everything`, `crash-everything`, `crash-two-machines`, `crash-machine`, `freeze-ingest-machine`, `crash-every-archiver` | A verdict too many in 433,403: 16 s after two machines had started again, the second of two equal sendings was split between its hearers. |
+| 109, c86530b | one | `remove-dead-machine` | nothing |
+| 111, c86530b | one | `add-machine` | waits of up to 8.7 s, as its `reshard` began |
+
+No run lost a reception that was owed, or had a false clean, a gap in `seq`, or an alert lost or repeated. The planted bug "resuming forgets lost aircraft" is still caught by the [new check of `lost`](bug-lost-check-ignores-late-messages.md).
+
+A spreadsheet's row of totals was also tried, under 60 receivers. Sums and empty cells are refused by row. Counts or means that could be a position make a receiver that hears nothing:
+no verdict of 18,463 changed, and 41 resolutions moved by at most 0.04 km. An id is any text, so that was left as it is.

@@ -138,3 +138,11 @@ def test_a_waiting_backup_is_deleted_only_once_its_own_cluster_is_in_storage(tmp
     with pytest.raises(InputError) if stored == "old" else contextlib.nullcontext():
         simulate(scenario, 0)
     assert (tmp_path / WAITING).exists() == (stored == "old")
+
+
+@pytest.mark.xfail(reason="restore-ignored-on-used-disks", strict=True)
+def test_an_earlier_releases_disk_is_refused_to_a_restore_before_any_node_starts(tmp_path):
+    (tmp_path / "data/storage-0/jetstream").mkdir(parents=True)
+    (tmp_path / WAITING).mkdir()
+    with pytest.raises(InputError):
+        claim_data(config_of("new", tmp_path))

@@ -8,9 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
-from skywatch.cluster.config import Config, Machine
+from skywatch.cluster.config import Config, Machine, Role
 from skywatch.cluster.planning import plan
 from skywatch.cluster.supervision import layouts
+from skywatch.cluster.supervision.supervisor import _outdated
 from skywatch.cluster.supervision.survey import Survey
 from tests.cluster.test_plan import machines
 from tests.live.ingest.rig import until
@@ -69,3 +70,10 @@ async def test_an_heir_waits_for_the_leaving_machine_and_for_no_other(monkeypatc
     await until(lambda: supervisor.start_role.called, 10)
     assert not supervisor.outdated.called
     task.cancel()
+
+
+@pytest.mark.xfail(reason="removal-restarts-gateways", strict=True)
+def test_no_gateway_that_stays_restarts_as_the_leaving_one_stops():
+    layout = plan.plan(machines(4), 10)
+    leaving = layout.with_role(Role.GATEWAY)[0].machine
+    assert not _outdated(Role.GATEWAY, layout, plan.relieved(layout, leaving))
