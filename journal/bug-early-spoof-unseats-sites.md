@@ -57,6 +57,6 @@ takes three. Calling the claims false at once did much the same when a third wer
 
 The spoof of 2,100 km is worse than on 4e097ac, which convicted every aircraft if the sign really was missing. Trials first cleared far images too, and alerted it. But an independent test showed
 that this also cleared sites that were both slipped and a little misplaced, and a swapped list near Greenwich, which has two images. They convicted every aircraft, and the `swapped` benchmark had
-158 false incidents. Those lists are far likelier than that spoof, so a far image now stands, and the benchmark has none.
+158 false incidents. Those lists are far likelier than that spoof, so a far image now stands, and the benchmark has none. So does one of two near images, as around 5.6 N, 0.2 W.
 
 Tests: tests/core/learning/radios/test_trials.py. The swapped case of `test_nor_does_it_without_clocks` is expected to fail.

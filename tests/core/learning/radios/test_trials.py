@@ -129,6 +129,13 @@ def test_a_far_image_is_named_though_arrival_times_do_not_fit_it(centre, blur_km
     assert_named(sky, cause)
 
 
+def test_a_swapped_list_with_two_near_images_is_named():
+    sky = slipped((5.6, -0.2), 20, 100)
+    for rx in sky.receivers:
+        rx.listed = rx.lon, rx.lat
+    assert_named(sky, "swapped")
+
+
 @pytest.mark.parametrize(
     ("centre", "cause"), [((30.0, 36.0), "swapped"), ((52.0, -6.0), "wrong sign")]
 )

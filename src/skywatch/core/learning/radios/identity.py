@@ -38,6 +38,7 @@ IDENTITY: Final = np.dtype(
         ("counted_at", "f8"),
         ("slip_case", "f4"),
         ("slip_state", "i4"),  # the `RadioState` that the case is for
+        ("changes", "i4"),  # of the image on trial. After two, a misfit may be at the wrong one.
         ("plausible", "f4"),  # aircraft that were in reach of both the listed site and a slip
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
@@ -147,6 +148,7 @@ def _among_images(rows: Array, copies: Array) -> bool:
 @inner
 def _call_trial(row: Record, slip: int) -> None:
     trial = row.trial
+    row.changes = min(row.changes + (distance_m(_image(row), _meant(row, slip)) > _SAME_M), 2)
     trial.sites[1, 0], trial.sites[1, 1], trial.sites[1, 2] = _meant(row, slip)
     row.slip_state = RadioState.MIRRORED.value if slip < _EXCHANGED else RadioState.SWAPPED.value
     if trial.due == np.inf and trial.finding == Finding.NONE.value:
@@ -156,6 +158,11 @@ def _call_trial(row: Record, slip: int) -> None:
 @inner
 def _listed(row: Record) -> Point:
     return row.trial.sites[0, 0], row.trial.sites[0, 1], row.trial.sites[0, 2]
+
+
+@inner
+def _image(row: Record) -> Point:
+    return row.trial.sites[1, 0], row.trial.sites[1, 1], row.trial.sites[1, 2]
 
 
 @inner
@@ -203,9 +210,9 @@ def end_round(rows: Array, radios: Array) -> None:
 
 @inner
 def _has_slipped(row: Record) -> bool:
-    """Arrival times clear only a near image. At a far one, a second mistake beats a spoof."""
-    finding, image = row.trial.finding, row.trial.sites[1]
-    near = distance_m(_listed(row), (image[0], image[1], image[2])) < _FAR_APART_M
+    """Arrival times clear only a lone, near image. At a far one, a second mistake beats a spoof."""
+    finding = row.trial.finding
+    near = distance_m(_listed(row), _image(row)) < _FAR_APART_M and row.changes < 2
     if finding == Finding.IMAGE.value or (near and finding != Finding.NONE.value):
         return bool(finding == Finding.IMAGE.value)
     return bool(row.slip_case >= _SLIP_SURE * _bar(row, row.slip_state))
