@@ -130,9 +130,10 @@ def test_a_far_image_is_named_though_arrival_times_do_not_fit_it(centre, blur_km
 
 
 def test_a_swapped_list_with_two_near_images_is_named():
-    sky = slipped((5.6, -0.2), 20, 100)
-    for rx in sky.receivers:
+    sky = h.Sky(1, 60, 5.6, -0.2)
+    for rx in sky.add_receivers(20, 100):
         rx.listed = rx.lon, rx.lat
+    sky.add_traffic(50, 220)
     assert_named(sky, "swapped")
 
 
