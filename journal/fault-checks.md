@@ -612,6 +612,7 @@ One planted bug and its control took 221 s. At that pace the 72 faults, 3 member
 | 107, 5fda239 | one | `upgrade-machines` | "on time": verdicts were late until 26 s after the new start, on busy cores |
 | 108, bd6298f | two | `freeze-everything`, `crash-everything`, `crash-two-machines`, `crash-machine`, `freeze-ingest-machine`, `crash-every-archiver` | A verdict too many in 433,403: 16 s after two machines had started again, the second of two equal sendings was split between its hearers. |
 | 109, c86530b | one | `remove-dead-machine` | nothing |
+| 110, f8d594c | one | `flipped-replica`, `truncated-replica`, `stutter-scorer`, `stutter-ingest`, `bounce-machine`, `crash-while-spreading` | nothing |
 | 111, c86530b | one | `add-machine` | waits of up to 8.7 s, as its `reshard` began |
 
 No run lost a reception that was owed, or had a false clean, a gap in `seq`, or an alert lost or repeated. The planted bug "resuming forgets lost aircraft" is still caught by the [new check of `lost`](bug-lost-check-ignores-late-messages.md).
