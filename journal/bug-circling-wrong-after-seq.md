@@ -12,6 +12,10 @@ The message was missed on its own lap, so the nearest is often on another, and a
 **Fix.** A place is not believed if the path, within 5 km of it, leads away and then comes back to under half of that distance. In a rerun, none of 190 late verdicts had a wrong `after_seq`.
 Searching every lap for a gap was set aside untried, since the true place may lie after the last numbered message, where there is no gap to find.
 
-**Cost.** An undated late message of an aircraft that has circled or turned back nearby has a null `after_seq`, and is not `clean`.
+**A lap that goes unheard** showed no such return. A scripted engine had circles of 300 to 700 m radius, and 10 to 45 s that were heard mostly or only in a backlog: 328 of 4,949 late verdicts were still wrong.
+So a place is not believed either if the position lies in another gap of 5 s or more, or within a turn of that gap's middle. That leaves 8, all where 45 s were heard sparsely.
+Straight flights at 50 and 200 m/s had 2,642 of 3,362 told, and none wrong, before and after this.
 
-Test: `test_an_undated_message_is_not_placed_on_another_lap` in tests/core/engine/test_late.py.
+**Cost.** An undated late message of an aircraft that has circled or turned back nearby has a null `after_seq`, and is not `clean`. It has no `lat` or `lon`, so it is routed by its aircraft's last claim.
+
+Test: `test_an_undated_message_is_not_placed_on_another_lap` and the next in tests/core/engine/test_late.py.

@@ -386,3 +386,14 @@ def test_an_undated_message_is_not_placed_on_another_lap(heard_until_s):
     stage.hold_back(1, 105)
     (verdict,) = late(stage.run())
     assert verdict["after_seq"] in (164, None) and verdict["time"] - T0 > 89
+
+
+@pytest.mark.parametrize("back_s", [82, 108])
+def test_an_undated_message_is_not_placed_on_another_lap_if_its_own_went_unheard(back_s):
+    stage = Stage()
+    for t in (*np.arange(0, 9.5, 0.5), *np.arange(11, 58, 0.5), back_s, back_s + 0.5):
+        stage.send(t, circling(t), circling(t), range(3), clocked=False)
+    stage.send(70, circling(70), circling(70), [5], flags=BACKLOG, clocked=False)
+    stage.hold_back(1, back_s + 13)
+    (verdict,) = late(stage.run())
+    assert verdict["after_seq"] in (113, None) and verdict["time"] - T0 > 69

@@ -14,6 +14,7 @@ from skywatch.core.engine.state import NONE, SETTLE_S, UNKNOWN_AGE_S
 
 _LEAST_APART_S = 0.25  # of two messages, with room for the rounding of stored times
 _ROOM_S = 0.75  # between two messages, for another
+_LONG_GAP_S = 5.0  # enough to hide a return to a position
 _NEIGHBOURS = 8  # entries either side of the nearest one of the same parity
 _WIDTH_M, _SLIP_M, _OVERSHOOT_M = 200.0, 400.0, 15.0
 _AROUND_STEPS, _WOBBLE_STEPS = 1000, 20  # of about 5 m
@@ -195,7 +196,23 @@ def _by_place(entries: Array, body: int) -> tuple[int, float]:
                 if found != NONE:
                     return NONE, 0.0
                 found, found_share = after, share
+    for after in range(1, len(entries) if found != NONE else 0):
+        if after != found and _may_hide(entries[after - 1], entries[after], body):
+            return NONE, 0.0
     return found, found_share
+
+
+@inner
+def _may_hide(earlier: Record, later: Record, body: int) -> bool:
+    """Whether the aircraft may have passed this position unheard, in a long gap."""
+    apart_s = later.time - earlier.time
+    if apart_s < _LONG_GAP_S:
+        return False
+    share, length_m = _along(earlier, later, body)
+    start = _point(earlier, earlier.key)
+    middle = moved(start, minus(_point(later, later.key), start), 0.5)
+    within_turn = distance_m(middle, _point(earlier, body)) < _bend_m(0.5, apart_s)
+    return _is_between(share, length_m, False) or within_turn
 
 
 @inner
