@@ -15,4 +15,7 @@ has none yet. The Python client [had the same mistake](bug-proxy-404-ends-watch.
 
 **Fix.** Only 400, 401 and 409 are final. Any other answer is put to the next gateway, so a true 404 is shown once all have been asked.
 
-**Test.** `test_a_reload_passes_over_a_proxy_that_has_lost_its_gateway` in tests/live/console/test_browser.py.
+That first put the address last, too. An independent test of the fix opened a link to an unknown incident while the other gateway hung, and the console said "Not live"
+five times in 25 s. So a 404 leaves the order as it is, and the verdict stream alone moves a console off such a proxy.
+
+**Tests.** `test_a_reload_passes_over_a_proxy_that_has_lost_its_gateway` and the next one, in tests/live/console/test_browser.py.

@@ -235,6 +235,23 @@ async def test_a_reload_passes_over_a_proxy_that_has_lost_its_gateway(opened):
     await expect(page.locator("#operator")).to_have_text("west")
 
 
+async def test_a_gateway_that_knows_no_such_incident_is_still_asked_first(opened):
+    rig, page = opened
+    own, other = (str(each.make_url("/")) for each in rig.gateways)
+    await page.goto("/")
+    await page.route(f"{other}v1/**", lambda _route: None)  # it hangs
+    script = """async other => {
+        const api = new (await import("/console/api.js")).Api("west", [other]);
+        window.ask = path => void api.request(path, { timeoutMs: 600_000 });
+    }"""
+    await page.evaluate(script, other)
+    async with page.expect_request(f"{other}v1/incidents/abcdef-1"):
+        await page.evaluate("ask('incidents/abcdef-1')")
+    async with page.expect_request("**/v1/operator") as asked:
+        await page.evaluate("ask('operator')")
+    assert (await asked.value).url == f"{own}v1/operator"
+
+
 async def test_an_open_console_moves_to_a_gateway_that_was_added_since(opened, monkeypatch):
     rig, page = opened
     first, added = (str(each.make_url("/")) for each in rig.gateways)

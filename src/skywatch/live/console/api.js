@@ -50,7 +50,7 @@ export class Api {
       } catch (error) {
         if (FINAL_STATUSES.includes(error.status)) throw error;
         if (error.status) failure = error;
-        this.#demote(gateway);
+        if (error.status !== 404) this.#demote(gateway); // a sound gateway can say that too
       }
     }
     throw failure;
