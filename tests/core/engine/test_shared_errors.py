@@ -158,12 +158,14 @@ def test_sites_with_a_wrong_sign_are_named_and_accuse_nobody():
     assert "6 of 21 receivers set aside (rx15," in output and "wrong sign" in output
 
 
-def test_a_group_that_could_teach_the_clocks_its_offset_is_not_confirmed_by_them():
+@pytest.mark.parametrize("km", [60, 110, 150])
+def test_a_group_that_could_teach_the_clocks_its_offset_is_not_confirmed_by_them(km):
+    """At 150 km the survey finds the offset, so only the others need the clocks to be doubted."""
     sky = h.Sky(1, 100)
     sky.add_receivers(20, 200)
     for number in range(8):
         course = h.straight(*sky.random.uniform(-2, 2, 2), 90, 220, at=120)
-        sky.add_flight(course, claim=h.shifted(course, h.step(0, 150)), alt_m=9000 + 300 * number)
+        sky.add_flight(course, claim=h.shifted(course, h.step(0, km)), alt_m=9000 + 300 * number)
     newcomer = sky.add_flight(h.straight(0, 100, 0, 220, at=60), start=60)
     result = h.score(sky)
     group = sky.flights[:8]

@@ -213,7 +213,9 @@ async def test_an_outage_of_minutes_is_gone_through_in_order_so_many_a_tick(tmp_
     ("outage_s", "busy"),
     [
         (70, True),
+        (180, True),
         (590, False),
+        pytest.param(300, True, marks=pytest.mark.xfail(reason="outage-hides-spoof", strict=True)),
         pytest.param(590, True, marks=pytest.mark.xfail(reason="outage-hides-spoof", strict=True)),
     ],
 )

@@ -443,8 +443,17 @@ def test_a_false_low_altitude_does_not_misplace_the_aircraft():
     assert len(inside) > 500 and np.mean(inside) >= 0.95
 
 
-def test_a_fast_drag_off_among_few_receivers_is_not_clean_100_km_out():
-    sky = h.Sky(1, 600)
+@pytest.mark.parametrize(
+    "seed",
+    [
+        1,
+        2,
+        3,
+        pytest.param(4, marks=pytest.mark.xfail(reason="clockless-false-clean", strict=True)),
+    ],
+)
+def test_a_fast_drag_off_among_few_receivers_is_not_clean_100_km_out(seed):
+    sky = h.Sky(seed, 600)
     sky.add_receivers(14, 400)
     sky.remove_clocks()
     sky.add_traffic(30, 380)
@@ -467,8 +476,10 @@ def test_levels_clear_most_flights_along_a_coast_whose_cells_are_young(share):
     assert len(h.clean(rows)) > share * len(rows)
 
 
-@pytest.mark.parametrize("seed", [505, 706])
-def test_claims_106_km_out_are_not_clean_though_their_shadows_last(seed):
+@pytest.mark.parametrize(
+    ("seed", "share"), [(505, 0.1), (706, 0.1), pytest.param(505, 0.2, marks=SELDOM_CLEAN)]
+)
+def test_claims_106_km_out_are_not_clean_though_their_shadows_last(seed, share):
     sky = h.Sky(seed, 300)
     for receiver in sky.add_receivers(25, 400):
         receiver.range_km, receiver.alt_m = sky.random.uniform((300, 20), (700, 3000))
@@ -478,7 +489,7 @@ def test_claims_106_km_out_are_not_clean_though_their_shadows_last(seed):
         turn = sky.random.uniform(0, math.tau)
         victim.claim = h.shifted(victim.course, h.step(106 * math.cos(turn), 106 * math.sin(turn)))
     result = h.score(sky)
-    h.require_working(result, honest, share=0.1)
+    h.require_working(result, honest, share=share)
     assert not h.clean([row for row in result.of(*victims) if row["sent"].error_km >= 100])
 
 
