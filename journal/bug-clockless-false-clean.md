@@ -138,3 +138,6 @@ What is left is the tail of the same odds, and drag-offs, which keep a lead from
 Script: tests/finds/verdicts/clockless-false-clean.py. Its earlier 18 worlds went from 251 to 29 of 236,000, but some now have too little clean to pass its check of the set-up. So it runs the square with 4 dB.
 Two tests fail without the mirror image. Tests of what was mended: tests/core/engine/fingerprint/test_evidence.py, tests/core/engine/test_far_places.py,
 tests/core/learning/cells/test_company.py and test_lasting.py.
+
+**Independent check.** The new script shows 45 of 14,395, and its control none. But it had dropped the drag-offs, of which seed 4 still has those 29, so that seed is now an expected failure in test_evidence.py.
+The lowered floors on honest `clean` are a real loss. Each old floor is kept as an expected failure, now including the 20% under lasting shadows, which has become 17%.

@@ -29,3 +29,6 @@ Eight aircraft that fly together 150 km out are now alerted as well. Their test 
 an honest newcomer rightly is.
 
 Test: `test_an_offset_that_throws_every_claim_far_from_the_receivers_is_found` in tests/core/engine/test_shared_errors.py.
+
+**Independent check.** That change had loosened the test: with `allow_for_clocks` made to return 0, the group at 150 km was still alerted and never `clean`. At 60 and 110 km it then has 1,174 and 856 `clean` verdicts,
+so the test now runs those too.

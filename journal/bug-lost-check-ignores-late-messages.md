@@ -14,3 +14,6 @@ counting from its arrival would have been looser than before. One that another t
 **Tests.** tests/faults/test_silences.py has seven stories, of which the old check gets three wrong. tests/faults/test_faults.py still deletes and delays each `lost` in a real record.
 On a record of six faults with 9,904 late verdicts, the old and the new check both flag nothing, 237 rows with every `lost` deleted, and 181 with each 3 s late.
 The record that failed was not at hand, so the new check has not been run on it.
+
+**Independent check.** It excuses only an aircraft that was heard, and is otherwise as strict. On that record and on one with 9,429 late verdicts, "lost is told" and "lost follows a backlog" together flag the same number of rows under both checks:
+none, 251 and 253 with every `lost` deleted, and 191 and 206 with each 3 s late. The check takes a late verdict's `time` on trust. The true time gives the same counts, but so does the arrival, so only the seven stories tell these rules apart.

@@ -46,3 +46,5 @@ long as it lasts was rejected, since one volunteer who gives the same address tw
 
 Tests: those about waiting in tests/live/ingest/test_peers.py, and about parting, deaf feeders and a killed node in tests/live/ingest/test_node.py. For what is left,
 `test_no_node_is_ready_while_a_receiver_has_both_its_connections_there` is expected to fail.
+
+**Independent check.** The removal faults' longer wait was read, not run. It brings about the state that the promise is for, changes no limit, and fails if connections stay together. No run now kills a machine while that alarm stands.
