@@ -16,7 +16,7 @@ The alert comes after 3 to 4 s, where another jump takes 1.7 s.
 
 **One frame cannot be helped.** If the first frame after the jump has the parity that the jump leaves unchanged, its
 bytes are those that the honest aircraft would have sent. It is `clean` at the true position. The finder's script counts
-it, and so failed on two of six seeds with that one verdict. To catch it every verdict would have to wait for the next
+it, and so failed on five of eleven seeds with that one verdict. To catch it every verdict would have to wait for the next
 frame, which may never be heard. Nor would a revision help, since the check is of first verdicts. The test is as strict from the first frame that differs.
 
 Tests: tests/core/engine/test_broken_tracks.py.

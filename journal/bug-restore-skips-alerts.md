@@ -23,6 +23,9 @@ new alerts. Now each token must have read across for itself.
 **A second program that keeps trying.** It was refused while its number was beyond the cluster's last, and then let through in silence once the cluster got there. A token that has read
 across cannot itself hold such a number, so that try proves a second program. The gateways now save the highest such number for each token, and go on refusing it.
 
+An independent test showed the price. If the other program is later sent that very number, and reconnects with it, it is refused too. It is told to go back to the backup's end, so it gets
+alerts twice and skips none. We kept that, as the safer of the two mistakes.
+
 Saving every refused number would also catch a second program that tried before the first had read across. But a lone program is refused at that point too, and would be refused again
 if it later reconnected at the same number. That would break a sound resume in the documented use, so we left it.
 

@@ -619,3 +619,8 @@ No run lost a reception that was owed, or had a false clean, a gap in `seq`, or 
 
 A spreadsheet's row of totals was also tried, under 60 receivers. Sums and empty cells are refused by row. Counts or means that could be a position make a receiver that hears nothing:
 no verdict of 18,463 changed, and 41 resolutions moved by at most 0.04 km. An id is any text, so that was left as it is.
+
+## The detection scripts on other seeds
+
+The 28 scripts with which independent tests had shown detection bugs on 4e097ac ran on ab4bf47, each with seeds 4101 to 4105. Of 140 runs, 137 held.
+The other three had the [one frame after a jump of a CPR zone](bug-one-cpr-zone-shift.md) whose bytes are those of the honest aircraft.
