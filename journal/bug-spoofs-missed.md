@@ -10,4 +10,9 @@ A [shorter memory with a lower bar](bug-clockless-rare-false-incidents.md) took 
 spoofs just over 100 km out in 30 s in that simulator, but doubled the worst case against [an honest aircraft](bug-shaded-antennas-convict.md). Lower bars for the fingerprint were [tried before](fingerprint-thresholds.md), and convict
 honest aircraft.
 
+Asking [more of a clockless clean](bug-clockless-false-clean.md#measuring-how-much-lasts) left the script at 82.
+
+Drag-offs in a jam are alerted later than in 4e097ac: on seed 1000 of `jamming-drag`, 67% in 5 s and 86% in 30 s, against 78 and 88%. An [earlier study](cost-of-the-fixes.md) traced nearly all
+of that to [the margin at 680 m](bug-error-under-680-m.md), without which honest errors of 650 m are convicted. It stays.
+
 Script: tests/finds/verdicts/spoofs-missed.py.
