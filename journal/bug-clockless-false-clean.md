@@ -131,6 +131,7 @@ Then both engines ran on other seeds, from no model, for 300 to 900 s. A third o
 | the same, with 4 dB | 104; 0 | 1; 0 | 55,000 | 21; 8% | 22; 5% |
 
 So where fading passes, it costs up to five points of a cold start and nothing later. Where a loss lasts it costs 11 to 25 points. Alerts hardly moved: 699 spoofed aircraft had one, against 703.
+In `stalls` with useless clocks, which starts cold and lasts 240 s, the share that is clean went from 57 to 51%.
 The saved model has one more number, which an earlier release's model is read without.
 
 What is left is the tail of the same odds, and drag-offs, which keep a lead from before they began. In the replays a lead of 2.6 in the last 45 s stopped those, for 5 to 24 points in most worlds. We did not take it.
