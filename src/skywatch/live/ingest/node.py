@@ -110,9 +110,7 @@ class _Ingest:
         self._stopping = self._catching_up = self._cut_off = False
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
         self._woke = 0  # the tick of its last start or thaw
-        self._passed_from = (
-            -_STEADY_TICKS
-        )  # if others have kept up since, its last stall was passed
+        self._passed_from = -_STEADY_TICKS  # its last stall was passed, if others kept up since
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
         FEEDERS.set_function(lambda: len(self._feeders))
