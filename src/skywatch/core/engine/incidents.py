@@ -165,9 +165,8 @@ def _announce(
     entry.change, entry.verdict_issued, entry.offset_km = change, verdict_issued, incident.offset_km
     entry.spoofed_from, entry.spoofed_until = incident.spoofed_from, incident.spoofed_until
     entry.renewed = incident.renewed
-    entry.largest_offset_km = (
-        incident.largest_offset_km or incident.offset_km
-    )  # if none was recalled
+    # It is 0 if none was recalled.
+    entry.largest_offset_km = incident.largest_offset_km or incident.offset_km
     if change >= Change.CLOSED.value:
         incident.began, incident.closed = 0, time
     return entry

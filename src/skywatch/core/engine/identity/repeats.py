@@ -33,9 +33,7 @@ _NEWEST: Final = 8
 _SIGMAS: Final = 5.0
 _UNSEEN_STEP_S: Final = 0.7  # intake notices a larger one
 _REACH: Final = int(SETTLE_S * MOMENTS_PER_S)
-_TWIN_REACH: Final = (
-    4 * MOMENTS_PER_S
-)  # the first may itself have been taken for an earlier sending
+_TWIN_REACH: Final = 4 * MOMENTS_PER_S  # the first may have been taken for an earlier sending
 
 
 @inner
