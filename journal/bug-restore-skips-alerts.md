@@ -24,7 +24,7 @@ new alerts. Now each token must have read across for itself.
 across cannot itself hold such a number, so that try proves a second program. The gateways now save the highest such number for each token, and go on refusing it.
 
 An independent test showed the price. If the other program is later sent that very number, and reconnects with it, it is refused too. It is told to go back to the backup's end, so it gets
-alerts twice and skips none. We kept that, as the safer of the two mistakes.
+alerts twice and skips none. We kept that, as the safer of the two mistakes. With three programs, the lower of two such numbers is still let through.
 
 Saving every refused number would also catch a second program that tried before the first had read across. But a lone program is refused at that point too, and would be refused again
 if it later reconnected at the same number. That would break a sound resume in the documented use, so we left it.
