@@ -1,6 +1,6 @@
 # With no counters, a circling aircraft's late verdicts were placed on the lap before
 
-Found by an independent test of the core, on 4c47b90. It breaks the promise that `after_seq` is right or null, and gives a wrong `time`.
+Open in part. Found by an independent test of the core, on 4c47b90. It breaks the promise that `after_seq` is right or null, and gives a wrong `time`.
 
 Twenty honest aircraft fly circles of 63 s. Each of 14 receivers with no counter hears a tenth of their messages, and half of those feed a node that is paused for 20 s.
 In each of two runs, 33 of about 190 late verdicts had an `after_seq` from the lap before, such as 27 for 117. In the run that was examined, that was 33 of the 45 that were not null,
@@ -13,9 +13,9 @@ The message was missed on its own lap, so the nearest is often on another, and a
 Searching every lap for a gap was set aside untried, since the true place may lie after the last numbered message, where there is no gap to find.
 
 **A lap that goes unheard** showed no such return. A scripted engine had circles of 300 to 700 m radius, and 10 to 45 s that were heard mostly or only in a backlog: 328 of 4,949 late verdicts were still wrong.
-So a place is not believed either if the position lies in another gap of 5 s or more, or within a turn of that gap's middle. That leaves 8, all where 45 s were heard sparsely.
+So a place is not believed either if the position lies in another gap of 5 s or more, or within a turn of that gap's middle. That leaves 8, all where 45 s were heard sparsely. None of them was `clean`.
 Straight flights at 50 and 200 m/s had 2,642 of 3,362 told, and none wrong, before and after this.
 
 **Cost.** An undated late message of an aircraft that has circled or turned back nearby has a null `after_seq`, and is not `clean`. It has no `lat` or `lon`, so it is routed by its aircraft's last claim.
 
-Test: `test_an_undated_message_is_not_placed_on_another_lap` and the next in tests/core/engine/test_late.py.
+Test: `test_an_undated_message_is_not_placed_on_another_lap` and the next in tests/core/engine/test_late.py. The one after, whose lap is sparsely heard, is expected to fail.

@@ -59,4 +59,5 @@ The spoof of 2,100 km is worse than on 4e097ac, which convicted every aircraft i
 that this also cleared sites that were both slipped and a little misplaced, and a swapped list near Greenwich, which has two images. They convicted every aircraft, and the `swapped` benchmark had
 158 false incidents. Those lists are far likelier than that spoof, so a far image now stands, and the benchmark has none. So does one of two near images, as around 5.6 N, 0.2 W.
 
-Tests: tests/core/learning/radios/test_trials.py. The swapped case of `test_nor_does_it_without_clocks` is expected to fail.
+Tests: tests/core/learning/radios/test_trials.py. The swapped case of `test_nor_does_it_without_clocks` is expected to fail, and so is the spoof of 2,100 km.
+With a model saved from 80 s of honest traffic, that spoof unseats no site, and all 40 are alerted.

@@ -22,6 +22,8 @@ We ran the `stalls` case with jumps of 5 to 50 km that last 25 s, and counted th
 No aircraft that was never spoofed had an incident, though each had six mishaps an hour and 2% shared an address. Nor had any in 521 flight-hours of `stalls` with useless clocks.
 The benchmark's own grading does not show the gain, since it counts an alert after the spoof's end as a miss, or as false.
 
+**Cost.** Counters that step back together, or a twin, [can look like a leap](bug-backlog-leap-convicts.md).
+
 **Not built:** keeping every thinly heard message of a backlog open for the others. That is hundreds for each aircraft, just when a shard must catch up. Trusting the first backlog alone would let one feeder frame an aircraft.
 
 **Tests:** in tests/core/engine/test_late.py, from `test_a_short_spoof_that_only_a_backlog_shows_opens_an_incident` on. The one whose spools come 3 s apart is expected to fail.

@@ -1,6 +1,6 @@
 # With no counter, a slower second connection doubled the receptions of repeated bytes
 
-Found by an independent test of the core, on 4c47b90, with no node failing. It breaks the promises that a reception is exported once,
+Open in part. Found by an independent test of the core, on 4c47b90, with no node failing. It breaks the promises that a reception is exported once,
 however many connections carried it, and that a further copy never takes a second `seq`. The brief allows copies on different nodes to be 2 s apart.
 
 Four of 14 receivers have no counter, and the second of their two connections is 1 s slower. Half of the aircraft are frozen, or have one fix a second.
@@ -21,9 +21,13 @@ Both rows are then named by verdicts, and so `twins.once` keeps both.
 | by level for the receiver, and by sending for the connection | 5 | | |
 | by level for both | 0 | 0, 0 | 1, 3 |
 
-In the third, one wrong guess put a connection a sending ahead for as long as the receiver heard each. The few that the model has left at 2 s were not traced. A real run at 2 s had none, where it had 458 before.
+In the third, one wrong guess put a connection a sending ahead for as long as the receiver heard each. A real run at 2 s had none, where it had 458 before.
+
+**What remains.** In all four that the model has left at 2 s, two sendings in a row had the same level by chance. No verdict names the slower copies, so the fault is in `twins.once`.
+It pairs the slower copy of the first with the prompt copy of the second, which is nearer in time, and the last copy is left with no twin.
 
 **Cost.** A copy that is dropped no longer gets a second chance on the other connection. With equally fast connections, the model's verdicts named 1 to 2% fewer receptions, and were about as many.
 A reception of repeated bytes with no counter makes two more marks. At a level that never changes, a receiver that moves to another node can be no witness of a frozen aircraft for 4 s.
 
 Test: `test_a_second_connection_that_is_steadily_slower_adds_no_verdict_and_no_name` in tests/core/engine/test_repeats.py.
+With equal levels, `test_two_sendings_on_a_connection_that_is_two_seconds_slower_are_exported_once` in tests/history/archive/test_recording.py is expected to fail.

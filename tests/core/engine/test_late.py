@@ -12,7 +12,7 @@ from skywatch.core.engine.outcome import id_of
 from skywatch.core.intake.records import BACKLOG, joined
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import SCENARIOS
-from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late, near
+from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late, near, passing_by
 from tests.core.engine.worlds import World
 
 ASIDE = partial(cruise, north_km=20)
@@ -357,6 +357,27 @@ def test_what_an_honest_aircraft_may_do_in_a_backlog_opens_no_incident(spans):
     assert not stage.incidents
 
 
+LEAPS = pytest.mark.xfail(reason="backlog-leap-convicts", strict=True)
+
+
+@pytest.mark.parametrize("step_s", [0, 8, pytest.param(18, marks=LEAPS)])
+def test_counters_that_step_back_together_in_a_backlog_open_no_incident(step_s):
+    def ahead(t):
+        return cruise(t + step_s)
+
+    stage = hold(Stage().fly(0, 10).fly(60, 80), 10, 30, 68)
+    hold(stage, 30 - step_s, 60 - step_s, 68, ahead, ahead).run()
+    assert not stage.incidents
+
+
+@LEAPS
+def test_a_twin_at_the_same_height_that_takes_over_in_a_backlog_opens_no_incident():
+    twin = passing_by(40, -30)
+    stage = held_for_two_minutes((60, cruise, {}), (65, twin, {"truth": twin}))
+    stage.run()
+    assert not stage.incidents
+
+
 @pytest.mark.parametrize("lap_s", [60, 120, 240])
 def test_a_whole_turn_that_only_a_backlog_shows_opens_no_incident(lap_s):
     def turning(t):
@@ -397,3 +418,14 @@ def test_an_undated_message_is_not_placed_on_another_lap_if_its_own_went_unheard
     stage.hold_back(1, back_s + 13)
     (verdict,) = late(stage.run())
     assert verdict["after_seq"] in (113, None) and verdict["time"] - T0 > 69
+
+
+@pytest.mark.xfail(reason="circling-wrong-after-seq", strict=True)
+def test_an_undated_message_is_not_placed_on_another_lap_if_its_own_was_sparsely_heard():
+    stage, heard = Stage(), (*np.arange(0, 29, 0.5), *np.arange(30.5, 66, 0.5), *range(66, 111, 4))
+    for t in (*heard, *np.arange(111, 120, 0.5)):
+        stage.send(t, circling(t), circling(t), range(3), clocked=False)
+    stage.send(89.5, circling(89.5), circling(89.5), [5], flags=BACKLOG, clocked=False)
+    stage.hold_back(1, 125)
+    (verdict,) = late(stage.run())
+    assert verdict["after_seq"] in (sum(t < 89.5 for t in heard), None)

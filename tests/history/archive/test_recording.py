@@ -190,6 +190,47 @@ def test_a_connection_that_runs_behind_with_nothing_to_show_it_is_known_by_its_l
     assert exported(prompt, slow)["connection"].tolist() == [1] * 39
 
 
+UNSURE_OVERLAP = pytest.mark.xfail(reason="redial-merges-steady-levels", strict=True)
+
+
+@pytest.mark.parametrize("levels", ["wavering", pytest.param("steady", marks=UNSURE_OVERLAP)])
+def test_repeats_on_either_side_of_a_short_overlap_are_all_exported(levels):
+    levels = LEVELS[levels]
+    others = stream(1, [21], levels), stream(2, [18], levels)
+    for body, each in enumerate(others, 1):
+        each["body"] = body
+    before, after = stream(1, range(1, 20), levels), stream(2, range(20, 40), levels)
+    assert len(exported(*others, before, after)) == 2 + 39
+
+
+@UNSURE_OVERLAP
+def test_a_second_connection_to_a_paused_node_doubles_nothing_though_the_first_ends_meanwhile():
+    levels = LEVELS["wavering"]
+    held = stream(2, range(10, 40), levels, 30.5)
+    assert len(exported(stream(1, range(1, 20), levels), held)) == 39
+
+
+@pytest.mark.parametrize("repeats", [1, pytest.param(3, marks=UNSURE_OVERLAP), 5])
+def test_a_few_repeats_on_a_connection_that_runs_behind_are_exported_once(repeats):
+    prompt, slow = (stream(each, range(1, repeats + 1), LEVELS["wavering"]) for each in (1, 2))
+    slow["server_time"] += 7
+    assert len(exported(prompt, slow)) == repeats
+
+
+@pytest.mark.parametrize(
+    "level",
+    [
+        61,
+        pytest.param(60, marks=pytest.mark.xfail(reason="uneven-connections-double", strict=True)),
+    ],
+)
+def test_two_sendings_on_a_connection_that_is_two_seconds_slower_are_exported_once(level):
+    prompt, slow = (stream(each, range(8), [70, 80, 50, 60, level, 40, 90, 30]) for each in (1, 2))
+    prompt["body"] = slow["body"] = [1, 2, 3, 0, 0, 4, 5, 6]
+    slow["server_time"] += 2
+    assert len(exported(prompt, slow)) == 8
+
+
 def frames(folder, rows, ids="a", period=recording.ALWAYS):
     folder.mkdir()
     made = Recording(folder, len(rows), ids, period)

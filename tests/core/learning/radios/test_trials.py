@@ -5,6 +5,9 @@ import pytest
 
 from tests.finds.verdicts import harness as h
 
+UNSEATS = pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True)
+CONVICTS = pytest.mark.xfail(reason="near-images-convict", strict=True)
+
 
 def early_spoof(centre, offset_km, honest=8, early=5):
     """Forty aircraft fly on one side. Those that are not `early` are spoofed within a minute."""
@@ -20,8 +23,8 @@ def early_spoof(centre, offset_km, honest=8, early=5):
     return sky
 
 
-def assert_all_alerted(sky):
-    result = h.score(sky)
+def assert_all_alerted(sky, *options):
+    result = h.score(sky, *options)
     spoofed = {flight.name for flight in sky.flights if flight.claim}
     assert {alert["aircraft"] for alert in result.opened()} == spoofed
     assert "set aside" not in result.output
@@ -36,8 +39,9 @@ def assert_all_alerted(sky):
         ((51.0, 10.0), (-1400, 0), 4, 40),
         ((2.0, 30.0), (0, -450)),
         ((33.0, 35.0), (-300, 350)),
+        pytest.param(((51.0, 15.0), (-2100, 0), 0, 40), marks=UNSEATS),
     ],
-    ids=["close", "mirrored", "all", "far", "equator", "swapped"],
+    ids=["close", "mirrored", "all", "far", "equator", "swapped", "farther"],
 )
 def test_a_spoof_that_is_under_way_at_the_start_unseats_no_site(world):
     assert_all_alerted(early_spoof(*world))
@@ -47,10 +51,7 @@ def test_a_spoof_that_is_under_way_at_the_start_unseats_no_site(world):
     "world",
     [
         ((51.0, 2.6), (-400, 0)),
-        pytest.param(
-            ((33.0, 35.0), (-300, 350)),
-            marks=pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True),
-        ),
+        pytest.param(((33.0, 35.0), (-300, 350)), marks=UNSEATS),
     ],
     ids=["mirrored", "swapped"],
 )
@@ -58,6 +59,15 @@ def test_nor_does_it_without_clocks(world):
     sky = early_spoof(*world)
     sky.remove_clocks()
     assert_all_alerted(sky)
+
+
+def test_a_site_that_was_saved_as_trusted_stays_settled_after_a_restart(tmp_path):
+    """From no model, this spoof unseats every site."""
+    world, model = ((51.0, 15.0), (-2100, 0)), str(tmp_path / "model")
+    h.score(early_spoof(*world, honest=40), "--save-model", model)
+    sky = early_spoof(*world, honest=0, early=40)
+    sky.epoch += 1000
+    assert_all_alerted(sky, "--model", model)
 
 
 def slipped(centre, count, half_km):
@@ -84,7 +94,7 @@ def test_a_list_of_near_images_is_named_and_accuses_nobody(centre, cause):
     assert_named(slipped(centre, 20, 60), cause)
 
 
-@pytest.mark.xfail(reason="near-images-convict", strict=True)
+@CONVICTS
 def test_so_is_one_without_clocks():
     sky = slipped((52.0, -4.0), 20, 60)
     sky.remove_clocks()
@@ -117,12 +127,26 @@ def test_nor_does_a_spoof_of_a_third_of_the_aircraft():
     assert_named(sky, "swapped")
 
 
+@CONVICTS
+def test_a_swapped_list_accuses_no_honest_aircraft_though_most_are_spoofed():
+    sky = slipped((30.0, 36.0), 20, 60)
+    for flight in sky.flights[:45]:
+        flight.claim = h.shifted(flight.course, h.step(30, 30))
+    alerted = {alert["aircraft"] for alert in h.score(sky).opened()}
+    assert not alerted & {flight.name for flight in sky.flights[45:]}
+
+
 @pytest.mark.parametrize(
     ("centre", "blur_km", "cause"),
-    [((51.5, 0.1), 0, "swapped"), ((48.0, 10.0), 3, "swapped"), ((40.0, -85.0), 3, "wrong sign")],
-    ids=["two-images", "swapped", "mirrored"],
+    [
+        ((51.5, 0.1), 0, "swapped"),
+        ((48.0, 10.0), 3, "swapped"),
+        ((40.0, -85.0), 3, "wrong sign"),
+        pytest.param((30.0, 36.0), 3, "swapped", marks=CONVICTS),
+    ],
+    ids=["two-images", "swapped", "mirrored", "near"],
 )
-def test_a_far_image_is_named_though_arrival_times_do_not_fit_it(centre, blur_km, cause):
+def test_an_image_is_named_though_arrival_times_do_not_fit_it(centre, blur_km, cause):
     sky = slipped(centre, 20, 60)
     for rx in sky.receivers:
         rx.listed = tuple(rx.listed + sky.random.normal(0, blur_km / h.KM_PER_DEGREE, 2))
