@@ -18,6 +18,7 @@ clockless-false-clean
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
+two-bad-fixes-convict
 wobbling-repeats-unjudged
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
