@@ -15,6 +15,7 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
+restart-merges-repeats
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
