@@ -147,9 +147,7 @@ def test_an_aircraft_that_is_heard_through_a_duct_is_not_convicted(tmp_path, clo
             copies.append(copy._replace(clock=copy.clock + round(longer_m / 25)))
     copies = [copy._replace(clock=copy.clock * clocked) for copy in copies]
     recording = field.recording(sorted(copies, key=lambda copy: copy.seen_s))
-    assert [alert["aircraft"] for alert in field.score(tmp_path, sky, recording).opened] == [
-        "4c0000"
-    ]
+    assert [alert["aircraft"] for alert in field.opened(tmp_path, sky, recording)] == ["4c0000"]
 
 
 @pytest.mark.parametrize("off_line_km", [0.1, 1.0])

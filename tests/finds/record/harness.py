@@ -63,7 +63,6 @@ class Line:
     since: float = 0.0
     until: float = 1e9
     stalls: Sequence[tuple[float, float]] = ()  # the path holds its bytes, and delivers them after
-    slower_s: float = 0.0  # its path always takes this much longer
 
 
 @dataclass
@@ -407,7 +406,6 @@ def _feed(
     flushes = []
     for index, feeder in enumerate(feeders):
         due, first, count = np.unique(feeder.stream.due, return_index=True, return_counts=True)
-        due += feeder.line.slower_s
         flushes.append(np.stack([due, np.full(len(due), index), first, first + count], 1))
     plan, behind_s = np.vstack(flushes), 0.0
     for due, index, first, end in map(Array.tolist, plan[np.argsort(plan[:, 0], kind="stable")]):
