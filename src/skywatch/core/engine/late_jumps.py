@@ -30,6 +30,7 @@ from skywatch.core.engine.timing import honest
 NOT_CONVICTED: Final = (math.nan, math.nan, math.nan, math.nan)
 
 _SHARED_S, _SAME_MOMENT_S = 120.0, 0.25
+_MOST_INTERVAL_S = 0.6  # between two positions
 _MANY = 16  # messages, over which the hearers change
 _RADII = 3.0  # the path's radius allows for a turn of half a g
 _WANTED_S = 18.0  # gateways expect a revision within 20 s
@@ -75,11 +76,11 @@ def weigh(
             case.shared_at = claim.time
         if case.seq != seq:
             case.seq, case.since, case.until = seq, claim.time, claim.time
-            case.messages, case.total_llr = 0, 0.0
+            case.messages, case.total_llr, case.again_at = 0, 0.0, math.inf
         heard = work.heard[: gather(message, sky.copies, work.heard)]
         llr = compare(heard, here, there, 1e-3 * alt_m, tick.crowd, tick.scratch)
         llr += short * (CONVINCING - NOT_AGAINST)
-        case.since, case.until = min(case.since, claim.time), max(case.until, claim.time)
+        _span(case, claim.time)
         case.messages += not message.count_weighed
         case.total_llr += llr - message.late_llr
         message.count_weighed, message.late_llr = message.count, llr
@@ -131,6 +132,16 @@ def _fly_on(case: Record, seq: int, message: Record, here: Point) -> None:
 
 
 @inner
+def _span(case: Record, time: float) -> None:
+    """Take in a message's time. They come in any order, as each gains its third hearer."""
+    later = max(case.since, time)
+    case.since, case.until = min(case.since, time), max(case.until, time)
+    for each in (later, case.until):
+        if each - case.since > GLITCH_S:
+            case.again_at = min(case.again_at, each)
+
+
+@inner
 def _is_clean_at(entries: Array, time: float) -> bool:
     clean = False
     for entry in entries:
@@ -145,7 +156,15 @@ def _convicts(case: Record, time: float, well_heard: bool) -> bool:
     least = CONVINCING if case.messages < _MANY else FAVOURED
     covered = well_heard or case.since < time < case.until
     alone = abs(time - case.shared_at) >= _SHARED_S
-    return bool(_has_lasted(case) and covered and alone and case.total_llr > least * case.messages)
+    lasted = _has_lasted(case) and not _may_be_two_glitches(case)
+    return bool(lasted and covered and alone and case.total_llr > least * case.messages)
+
+
+@inner
+def _may_be_two_glitches(case: Record) -> bool:
+    """Whether its messages fall in two brief spells, with room for honest ones between them."""
+    broken = case.until - case.since > _MOST_INTERVAL_S * (case.messages - 1)
+    return bool(broken and case.until - case.again_at <= GLITCH_S)
 
 
 @inner

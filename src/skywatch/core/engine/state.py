@@ -61,6 +61,7 @@ LATE_RUN = np.dtype(
 LATE_CASE = np.dtype(
     [
         *((name, "f8") for name in ("since", "until", "shared_at")),
+        ("again_at", "f8"),  # the first that is too long after `since` to be of the same bad fix
         ("total_llr", "f4"),
         ("messages", "u4"),
         ("seq", "u4"),  # of the last clean message before them
