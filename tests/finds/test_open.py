@@ -19,7 +19,6 @@ restart-merges-repeats
 shaded-antennas-convict
 spoofs-missed
 stalled-laps-unjudged
-two-bad-fixes-convict
 wobbling-repeats-unjudged
 """
 SCRIPTS = {path.stem: path for path in Path(__file__).parent.glob("*/*-*.py")}
