@@ -56,6 +56,38 @@ No run had a wrong or missing answer, or alerted an honest aircraft.
 The medians are 2.76 and 2.69 cores, but 4e097ac alone ranges over 0.55. So these runs neither show nor rule out the rise of 4 to 10% in the two earlier sets.
 Memory is about 0.2 GiB higher in each pair, and the scorers' grew by about as much. The waits are unchanged. One to three fewer attacks are alerted in 5 s, and two fewer in 30 s.
 
+## At 5c26c4b
+
+The same again, on 4e097ac and 5c26c4b, in a 32-core AMD EPYC virtual machine that ran nothing else. There was no warm-up run. One small change to the engine, 69a08ef, came later.
+
+| | 4e097ac | 5c26c4b |
+| --- | --- | --- |
+| cores | 2.96, 2.32, 2.54 | 3.06, 2.94, 2.63 |
+| of them the scorers' | 1.08, 0.90, 0.98 | 1.24, 1.22, 1.07 |
+| the calibrators' | 0.14, 0.12, 0.13 | 0.18, 0.17, 0.15 |
+| the learner's | 0.06, 0.04, 0.04 | 0.06, 0.05, 0.05 |
+| GiB | 3.76, 3.49, 3.26 | 3.85, 3.72, 3.43 |
+| of them the scorers', at the end | 1.04, 1.01, 0.94 | 1.12, 1.13, 1.10 |
+| verdict p50, s | 0.44, 0.42, 0.42 | 0.44, 0.44, 0.42 |
+| verdict p99, s | 1.97, 1.96, 1.95 | 1.97, 1.97, 1.96 |
+| longest verdict, s | 2.71, 2.72, 2.71 | 2.63, 2.76, 2.80 |
+| onset to alert, median, s | 1.91, 1.87, 1.90 | 1.94, 1.91, 1.90 |
+| of 137 attacks, alerted in 2 s | 59.9, 62.8, 59.9% | 56.2, 59.1, 59.1% |
+| alerted in 5 s | 88.3, 89.1, 88.3% | 87.6, 86.9, 86.1% |
+| alerted in 30 s | 94.2, 94.9, 94.2% | 92.7, 92.0, 92.0% |
+| of 153 spoofed aircraft, alerted at all | 130 each time | 129, 126, 126 |
+| honest messages clean | 87.9 to 88.0% | 87.6 to 87.7% |
+| time its CPUs waited for the host's, s | 93, 3, 15 | 48, 26, 0 |
+
+No run had a wrong or missing answer, or alerted an honest aircraft.
+
+The medians are 2.54 and 2.94 cores, 16% apart, but 4e097ac alone ranges over 0.64, and on both commits the cores rose with the wait for the host. So the size of the rise is not settled.
+Each pair is higher, by 3, 27 and 4%, and every run of the calibrators is above every run at 4e097ac. Memory is 0.1 to 0.2 GiB higher, and the waits are unchanged.
+One to three fewer attacks are alerted in 5 s, and two to four fewer in 30 s. That is a little worse at 30 s than 7c5f50b, and we have not looked for the cause.
+
+`benchmarks/learning.py` ran at 5c26c4b too, on one core of another, busy machine. A calibrator's observing, solving and encoding took 61, 61 and 52 ms a second at peak, and 458 and 377 ms at growth.
+The docs had given 35 and 260 ms. We did not run 4e097ac beside it, so some of that rise may be the machine's.
+
 ## Where the alerts went
 
 We switched each group of fixes off in turn, offline, on smaller worlds with more attacks (seeds 700 to 702). The shares are of episodes alerted in 5 s and in 30 s.
