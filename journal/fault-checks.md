@@ -624,3 +624,26 @@ no verdict of 18,463 changed, and 41 resolutions moved by at most 0.04 km. An id
 
 The 28 scripts with which independent tests had shown detection bugs on 4e097ac ran on ab4bf47, each with seeds 4101 to 4105. Of 140 runs, 137 held.
 The other three had the [one frame after a jump of a CPR zone](bug-one-cpr-zone-shift.md) whose bytes are those of the honest aircraft.
+
+## An independent check of 713cac0
+
+`tests/finds/record/load.py --machines`, with old and empty disks added. The six cores were shared with other clusters, and at times full.
+
+| seed | receivers; connections | faults | messages; receptions | broken |
+| --- | --- | --- | --- | --- |
+| 66101 | 60; two | a machine cut, one killed, one paused | 72,602; 338,333 | Nothing. The longest wait was 3.8 s. |
+| 66102 | 60; one | a machine cut, then restarted on an old disk; another paused, then emptied | 72,782; 349,723 | One verdict short, in the cut: one counter showed equal bytes twice, 0.9 s apart. Not traced, but like [stalled laps](bug-stalled-laps-unjudged.md). |
+
+For 69a08ef, ten receivers heard aircraft with false claims 150 or 600 km out, among 30 honest ones. Each cell counts those with an incident.
+
+| false claims | 66201, no fault | 66201, feeds stalled for 16 s and back 0.4 s apart | 66202, both ingest nodes paused |
+| --- | --- | --- | --- |
+| one bad fix, of 16 | 0 | 0 | 4 |
+| two, 3 or 7 s apart, of 32 | 1, among spoofed neighbours | 0 | 12 |
+| a spoof of 3 s, of 16 | 16 | 10 | 14 |
+| of 10 s, of 16 | 16 | 15 | 16 |
+| a bad fix, then a spoof of 4 s, of 16 | 16 | 13 | 16 |
+| 1 s on and 2 s off, four times, of 16 | 14 | 15 | 6 |
+
+So that fix held in the stall. The missed spoofs were not traced, or run on an earlier commit. Two bugs were new: [one far bad fix convicts](bug-far-bad-fix-convicts.md) after a pause
+(seed 66203 has no spoofs), and a few verdicts [name a distant place](bug-jump-decodes-far-away.md).

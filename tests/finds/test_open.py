@@ -15,6 +15,8 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
+far-bad-fix-convicts
+jump-decodes-far-away
 restart-merges-repeats
 shaded-antennas-convict
 spoofs-missed
