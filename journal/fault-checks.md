@@ -633,6 +633,9 @@ The other three had the [one frame after a jump of a CPR zone](bug-one-cpr-zone-
 | --- | --- | --- | --- | --- |
 | 66101 | 60; two | a machine cut, one killed, one paused | 72,602; 338,333 | Nothing. The longest wait was 3.8 s. |
 | 66102 | 60; one | a machine cut, then restarted on an old disk; another paused, then emptied | 72,782; 349,723 | One verdict short, in the cut: one counter showed equal bytes twice, 0.9 s apart. Not traced, but like [stalled laps](bug-stalled-laps-unjudged.md). |
+| 66103 | 2,800; one | a machine cut, another emptied; overloaded, and `delayed` from its eleventh second | 3.2 million; 18.6 million | Too many verdicts for 119 repeated frames, 233 messages with two `seq`s, 269 verdicts that mixed sendings, 1 against both orders, and waits of up to 14 s. Not traced. |
+
+No run lost a reception that was owed, or had a false clean, a gap in `seq`, or an alert lost or repeated.
 
 For 69a08ef, ten receivers heard aircraft with false claims 150 or 600 km out, among 30 honest ones. Each cell counts those with an incident.
 
