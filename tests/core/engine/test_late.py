@@ -333,6 +333,13 @@ def test_a_leap_in_the_middle_of_a_long_backlog_opens_one_incident(km):
     assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(opened.time - T0), abs=0.01)
 
 
+@pytest.mark.parametrize("km", [70, 90, 165])
+def test_a_longer_jump_in_a_backlog_needs_no_more_of_its_hearers_than_a_short_one(km):
+    stage = hold(Stage().fly(0, 10).fly(45, 100), 10, 30, 50, partial(cruise, north_km=km))
+    stage.run()
+    assert [change.state for change in stage.incidents] == ["opened", "closed"]
+
+
 @pytest.mark.xfail(reason="short-spoof-in-backlog-missed", strict=True)
 def test_a_short_spoof_in_spools_that_come_one_after_another_opens_an_incident():
     stage = Stage().fly(0, 10).fly(130, 180)

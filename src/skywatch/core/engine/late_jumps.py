@@ -2,10 +2,10 @@
 
 The clean messages before and after say where it was meanwhile. Messages that claim somewhere it
 could not have gone are tested against that place, as a live jump is against its old track. The
-clocks have moved on by then, so the hearers must decide, which takes a long jump. Of a short
-one it is enough that they are not against it, if it leaps from the late messages before it, or is
-further from the path than any turn could go. Anyone can make a jump up, so each message needs three
-hearers.
+clocks have moved on by then, so the hearers must decide, which takes a long jump. If counters
+date a backlog, it is enough that they are not against it. A short jump must then leap from the late
+messages before it, or be further from the path than any turn could go. Anyone can make a jump up,
+so each message needs three hearers.
 
 Their backlogs may come one after another. So such a message has its verdict, and stays open.
 """
@@ -68,9 +68,8 @@ def weigh(
             return NOT_CONVICTED
         there = case.run.x, case.run.y, case.run.z
     message.wanted, message.kept_until = True, message.arrived + _WANTED_S
-    well_heard = message.third != NONE and (
-        not short or is_well_dated(message, sky.copies, tick.feeds)
-    )
+    dated = _is_backlog(aircraft, message) and is_well_dated(message, sky.copies, tick.feeds)
+    well_heard = message.third != NONE and (dated or not short)
     if well_heard and (case.seq == seq or not message.count_weighed):
         if _is_clean_at(entries, claim.time):  # so this is another aircraft
             case.shared_at = claim.time
@@ -79,7 +78,7 @@ def weigh(
             case.messages, case.total_llr, case.again_at = 0, 0.0, math.inf
         heard = work.heard[: gather(message, sky.copies, work.heard)]
         llr = compare(heard, here, there, 1e-3 * alt_m, tick.crowd, tick.scratch)
-        llr += short * (CONVINCING - NOT_AGAINST)
+        llr += dated * (CONVINCING - NOT_AGAINST)
         _span(case, claim.time)
         case.messages += not message.count_weighed
         case.total_llr += llr - message.late_llr
