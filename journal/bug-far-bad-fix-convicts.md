@@ -1,6 +1,6 @@
-# One bad fix, far out, opens an incident if it waits in a backlog
+# One bad fix, far out, opened an incident if it waited in a backlog
 
-Open. Found by an independent test of 713cac0.
+Found by an independent test of 713cac0.
 
 - **Promise:** no incident comes of a lone aircraft's bad fix of a second or less.
 - **Trigger:** the fix is 600 km out, and both ingest nodes are paused, for 16 and 18 s, while it is sent. All receivers have counters.
@@ -9,8 +9,11 @@ With no spoof in the sky, all 24 aircraft with one or two such fixes had an inci
 With no pause, none of the 48 had one. In the three examined, both bad messages were `suspect` at revision 0.
 Ten feeds that stalled and came back 0.4 s apart gave no incident, in 24 aircraft.
 
-**Likely cause,** from reading the code. `jumps._has_lasted` decodes every open message near the new track. In a backlog the honest messages
-that follow the fix are open too. If that track is over half a CPR zone out, about 330 km, they decode a zone from where they are. So they
-seem to have left the old track, and the jump seems to last. No distance between 150 and 600 km was tried.
+**Cause.** `jumps._has_lasted` decoded every open message near the new track. In a backlog the honest messages
+that follow the fix are open too. If that track is over half a CPR zone out, about 330 km, they decoded a zone from where they were. So they
+seemed to have left the old track, and the jump seemed to last.
 
-**Test:** tests/finds/record/far-bad-fix-convicts.py. All 3 of its aircraft with one bad fix had an incident.
+**Fix.** A message that is not with the new track is read near the old one. On the stage, bad fixes of 400, 600 and 900 km went from 30 incidents in 30 to none.
+The finder's script on a real cluster went from 3 of 3 to none. The 28 detection scripts still hold, and six stalled worlds alert 458 of 517 spoofs as before, with no false incident.
+
+**Test:** `test_in_a_stall_a_jump_must_outlast_a_bad_fix_however_far_it_is` in tests/core/engine/test_late.py.

@@ -15,7 +15,6 @@ import pytest
 OPEN = """
 clockless-coast-seldom-clean
 clockless-false-clean
-far-bad-fix-convicts
 jump-decodes-far-away
 restart-merges-repeats
 shaded-antennas-convict

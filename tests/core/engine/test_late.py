@@ -333,6 +333,17 @@ def test_a_leap_in_the_middle_of_a_long_backlog_opens_one_incident(km):
     assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(opened.time - T0), abs=0.01)
 
 
+@pytest.mark.parametrize("km", [150, 400, 900])
+@pytest.mark.parametrize(("lasts_s", "incidents"), [(1, 0), (5, 1)])
+def test_in_a_stall_a_jump_must_outlast_a_bad_fix_however_far_it_is(km, lasts_s, incidents):
+    def claim(t):
+        return cruise(t, north_km=km * (14 <= t < 14 + lasts_s))
+
+    stage = hold(Stage().fly(0, 10), 10, 26, 26, claim, by=range(8)).fly(26, 40)
+    stage.run()
+    assert len({change.incident for change in stage.incidents}) == incidents
+
+
 @pytest.mark.parametrize("km", [70, 90, 165])
 def test_a_longer_jump_in_a_backlog_needs_no_more_of_its_hearers_than_a_short_one(km):
     stage = hold(Stage().fly(0, 10).fly(45, 100), 10, 30, 50, partial(cruise, north_km=km))

@@ -134,8 +134,10 @@ def _has_lasted(
         time, here = message.claim.time, decode_on(near, message.body)[2]
         if _is_on_third_track(message, old, near):
             third_at = max(third_at, time)
+        together = _is_together(here, anchor, newest.claim.time - time)
+        if not together:  # read near a far track, a message of the old one is a zone out
+            here = decode_on(old, message.body)[2]
         if _has_left(old, message, here):
-            together = _is_together(here, anchor, newest.claim.time - time)
             if not shared or (together and message.placed):
                 strays, earliest, latest = strays + 1, min(earliest, time), max(latest, time)
             if together:
