@@ -16,4 +16,6 @@ A first copy took 1,094 ns in that run. These are the least of five runs on a bu
 
 Test: `test_a_further_copy_of_a_closed_message_opens_nothing` in tests/core/engine/test_repeats.py.
 
+Overloaded clusters also gave some hundreds of second `seq`s in [two independent checks](fault-checks.md#an-independent-check-of-713cac0). Those were not traced.
+
 Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.

@@ -634,6 +634,8 @@ The other three had the [one frame after a jump of a CPR zone](bug-one-cpr-zone-
 | 66101 | 60; two | a machine cut, one killed, one paused | 72,602; 338,333 | Nothing. The longest wait was 3.8 s. |
 | 66102 | 60; one | a machine cut, then restarted on an old disk; another paused, then emptied | 72,782; 349,723 | One verdict short, in the cut: one counter showed equal bytes twice, 0.9 s apart. Not traced, but like [stalled laps](bug-stalled-laps-unjudged.md). |
 | 66103 | 2,800; one | a machine cut, another emptied; overloaded, and `delayed` from its eleventh second | 3.2 million; 18.6 million | Too many verdicts for 119 repeated frames, 233 messages with two `seq`s, 269 verdicts that mixed sendings, 1 against both orders, and waits of up to 14 s. Not traced. |
+| 66103 again | 2,800; one | the same, with processor time to spare | 18.7 million receptions | Two late verdicts too many and one misordered, all as the cut began, and one needless `delayed`. Not traced. |
+| 66104 | 3,200; two | a machine paused, and an old disk; overloaded, with feeders 3.5 s behind | | 4 receptions exported twice, 609 messages with two `seq`s, 41 misordered, 111 wrong `after_seq`, 2,269 verdicts that mixed sendings, 1 missing `lost`, and waits of up to 9.8 s. Not traced. |
 
 No run lost a reception that was owed, or had a false clean, a gap in `seq`, or an alert lost or repeated.
 
@@ -648,5 +650,11 @@ For 69a08ef, ten receivers heard aircraft with false claims 150 or 600 km out, a
 | a bad fix, then a spoof of 4 s, of 16 | 16 | 13 | 16 |
 | 1 s on and 2 s off, four times, of 16 | 14 | 15 | 6 |
 
-So that fix held in the stall. The missed spoofs were not traced, or run on an earlier commit. Two bugs were new: [one far bad fix convicts](bug-far-bad-fix-convicts.md) after a pause
+So that fix held in the stall. The missed spoofs were not traced, or run on an earlier commit. With ingest paused, they included all eight flickering ones of 150 km. Two bugs were new: [one far bad fix convicts](bug-far-bad-fix-convicts.md) after a pause
 (seed 66203 has no spoofs), and a few verdicts [name a distant place](bug-jump-decodes-far-away.md).
+
+## The scripts for the bugs of 4e097ac
+
+All 119 ran once, on 5fa49f3 or 713cac0, and 117 held. The two about retention stop too early for their own set-up; longer copies held on 56a4659.
+The 28 about detection held again on the source of cd0168a. The test of [spoofs in spools](bug-spoof-in-spools-unseen.md) held in this pass, but had failed seven times before f347c58.
+The first 54 controls were run on 4c47b90, and held.
