@@ -54,7 +54,7 @@ class Spool:
         left = self._open.pieces
         self._open.last = max((piece.number for piece in left if piece.data), default=0)
         self._recorded = max((piece.number for piece in left if not piece.data), default=0)
-        self._marked = self._recorded  # as the open file says
+        self._noted = self._recorded  # as the open file says
         self._last = max(
             first_spool.LAST_NUMBER, self._recorded, *(each.last for each in self._segments)
         )
@@ -99,9 +99,9 @@ class Spool:
             while self._recent:
                 sizes = accumulate(len(piece.data) for piece in self._recent)
                 self._write(max(sum(size <= self._segment_bytes for size in sizes), 1))
-            if self._marked < self._recorded and (self._sealed or self._open.last):
+            if self._noted < self._recorded and (self._sealed or self._open.last):
                 self._write(0)
-                self._marked = self._recorded
+                self._noted = self._recorded
         except OSError as error:
             self._note_refusal(error)
             if error.errno not in _NO_ROOM:  # a new file may do better
@@ -187,7 +187,7 @@ class Spool:
         self._open.remove()
         with contextlib.suppress(OSError):
             self._path.touch()
-        self._open, self._marked = Segment(self._path), 0
+        self._open, self._noted = Segment(self._path), 0
 
     def _note_refusal(self, error: OSError) -> None:
         if not self._is_refused:

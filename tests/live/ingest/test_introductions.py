@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.introductions import TURNS
+from skywatch.live.ingest.introductions import GROUPS
 from tests.core.intake.streams import START, counter, frames_of, heard_times
 from tests.storage.log.fake import simulate
 
@@ -36,7 +36,7 @@ def test_a_feeder_is_dated_rightly_by_a_node_that_it_has_never_fed(delay_s, upti
         tasks = [
             asyncio.create_task(c.introductions.exchange(world.store("a").bus)) for c in cutters
         ]
-        assert not (await asyncio.wait(tasks, timeout=TURNS + 2))[0]
+        assert not (await asyncio.wait(tasks, timeout=GROUPS + 2))[0]
         assert np.abs(lags_s(new, late, delay_s, counter(late, uptime_s)) - delay_s).max() < 0.1
 
     simulate(scenario, 0)

@@ -121,9 +121,9 @@ class Gossip:
         twice = np.bincount(receivers)[receivers] > 1
         for here in (False, True):
             twice |= self.peers.elsewhere(receivers, here=here) >= 0
-        turns = 1 + int(np.count_nonzero(twice)) // _MOST_DESCRIBED
-        rounds, turn = divmod(self._count, turns)
-        due = np.flatnonzero(twice & (receivers % turns == turn))[:: 1 if rounds % 2 else -1]
+        groups = 1 + int(np.count_nonzero(twice)) // _MOST_DESCRIBED
+        rounds, group = divmod(self._count, groups)
+        due = np.flatnonzero(twice & (receivers % groups == group))[:: 1 if rounds % 2 else -1]
         return np.asarray(due[np.unique(receivers[due], return_index=True)[1]])
 
 

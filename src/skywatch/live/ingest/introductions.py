@@ -13,7 +13,7 @@ from skywatch.core.intake.intake import Intake
 from skywatch.live.ingest.feeds import Feeds
 from skywatch.storage.log import Bus
 
-TURNS: Final = 15
+GROUPS: Final = 15
 """Each second one in so many feeds is told of."""
 
 _FORMAT: Final = "floors/1"
@@ -37,12 +37,12 @@ class Introductions:
     async def exchange(self, bus: Bus) -> None:
         """Runs until it is cancelled."""
         async with bus.subscribe(_SUBJECT) as inbox:
-            for turn in itertools.cycle(range(TURNS)):
+            for group in itertools.cycle(range(GROUPS)):
                 await asyncio.sleep(1.0)
                 for message in inbox.drain():
                     self._hear(*unpack(_FORMAT, message.data, _Told))
                 feeds, receivers = self._feeds.all_open()
-                if (due := receivers % TURNS == turn).any():
+                if (due := receivers % GROUPS == group).any():
                     told = _Told(receivers[due], self._intake.floors(feeds[due]))
                     await bus.publish(_SUBJECT, pack(_FORMAT, told))
 
