@@ -24,7 +24,7 @@ BLIND_CHANCE, WELL_HEARD_CHANCE = 0.5, 0.9
 
 _REACH_M = 480e3
 _NEAREST_HOMES, _FROM_A_HOME = 96, 4  # a home is a cell that has receivers
-_TURNS = 6  # a cell near which no receiver has come or gone is graded in one round of this many
+_PHASES = 6  # a cell near which no receiver has come or gone is graded in one round of this many
 _VOUCHED_S = 30.0
 _COVERED_CHANCE = 0.9
 _LEAST_M, _SIGMAS = 600.0, 8.0  # fitted to the resolutions of the verdicts that followed
@@ -47,7 +47,7 @@ class Survey:
         self._near = np.concatenate([*map(self._nearest_homes, pieces)])
         self._grades: Array = np.zeros((len(self.cells), len(FLOORS_FT)), np.uint8)
         self._states: Array = np.zeros((3, len(self._home_of)), np.int32)
-        self._turn = 0
+        self._phase = 0
 
     def grade(self, model: Model, listening: Array, usual: Array, now: float) -> Coverage:
         """`listening` marks the receivers that are, and `usual` those that have lately been."""
@@ -69,9 +69,9 @@ class Survey:
         """The cells to grade, given a column for each receiver of what it is now."""
         stirred = np.zeros(self._homes.n + 1, bool)  # the last stands for no home
         stirred[self._home_of[(states != self._states).any(axis=0)]] = True
-        self._states, self._turn = states, (self._turn + 1) % _TURNS
+        self._states, self._phase = states, (self._phase + 1) % _PHASES
         is_due = np.asarray(stirred[self._near].any(axis=1))
-        is_due[self._turn :: _TURNS] = True
+        is_due[self._phase :: _PHASES] = True
         return np.flatnonzero(is_due)
 
     def _foresee(self, network: Network, rows: Array, floor_ft: int) -> Array:
@@ -90,9 +90,9 @@ class Survey:
         rows = np.flatnonzero(listening)
         rows = rows[np.lexsort((islands[rows] == 0, self._home_of[rows]))]
         homes = self._home_of[rows]
-        turns = np.arange(len(rows)) - np.searchsorted(homes, homes)
-        chosen, kept = np.full((self._homes.n, _FROM_A_HOME), -1, np.int32), turns < _FROM_A_HOME
-        chosen[homes[kept], turns[kept]] = rows[kept]
+        ranks = np.arange(len(rows)) - np.searchsorted(homes, homes)
+        chosen, kept = np.full((self._homes.n, _FROM_A_HOME), -1, np.int32), ranks < _FROM_A_HOME
+        chosen[homes[kept], ranks[kept]] = rows[kept]
         return Network(self._masts, model.cells.coverage, islands, variances_m2, chosen)
 
 

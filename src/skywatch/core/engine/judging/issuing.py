@@ -165,6 +165,5 @@ def _sample_previous(sky: Sky, slot: int, count: int, tick: Tick, work: Work, ou
             age_s = tick.now - message.claim.time
             fresh = -ordering.AHEAD_S <= age_s < _PROMPT_S
             if which != NONE and fresh:
-                warned = aircraft.incident.began != 0
-                sampling.send_prompt(message, tracks, which, warned, sky.copies, tick.feeds, out)
+                sampling.send_prompt(sky, slot, message, which, tick, out)
             return

@@ -6,8 +6,8 @@ from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging import standing
-from skywatch.core.engine.judging.context import Output
-from skywatch.core.engine.judging.records import Track
+from skywatch.core.engine.judging.context import Output, Tick
+from skywatch.core.engine.judging.records import Sky, Track
 from skywatch.core.engine.judging.timing.honest import is_barometric
 from skywatch.core.engine.judging.timing.truth import radius_at
 from skywatch.core.engine.samples import (
@@ -32,47 +32,32 @@ _JUMP_LASTED, _JUMP_S = 4, 60.0  # more messages than a one-second glitch has
 
 
 @inner
-def send_prompt(
-    message: Message,
-    tracks: Rows[Track],
-    which: int,
-    warned: bool,
-    copies: Rows[Copy],
-    feeds: Rows[Feed],
-    out: Output,
-) -> None:
+def send_prompt(sky: Sky, slot: int, message: Message, which: int, tick: Tick, out: Output) -> None:
     """Offer a message. Of a track in trouble every second one is taken, to keep zones current."""
-    track, counts = tracks[which], out.counts[0]
+    track, counts = sky.tracks[slot, which], out.counts[0]
     if not message.corroborated and message.seq % _LONE_EVERY:
         return
+    warned = sky.aircraft[slot].incident.began != 0
     troubled = message.corroborated and not track.clean_since and (warned or track.jumped)
     if message.share > _draw(message) or (troubled and message.seq % 2 == 0):
         sample = out.prompt[counts.prompt]
-        _describe(sample, message, tracks, which, warned)
-        _add_copies(sample, message, copies, feeds, out.prompt_copies, counts.prompt_copies)
-        counts.prompt += 1
-        counts.prompt_copies += sample.count
+        sample.first = counts.prompt_copies
+        _fill(sample, out.prompt_copies, sky, slot, message, which, tick.feeds)
+        counts.prompt, counts.prompt_copies = counts.prompt + 1, sample.first + sample.count
 
 
 @inner
 def send_settled(
-    message: Message,
-    tracks: Rows[Track],
-    which: int,
-    warned: bool,
-    copies: Rows[Copy],
-    feeds: Rows[Feed],
-    out: Output,
+    sky: Sky, slot: int, message: Message, which: int, tick: Tick, out: Output
 ) -> None:
     """Offer a message whose late copies are in."""
     counts = out.counts[0]
     wanted = message.seq % _SETTLED_EVERY == 0 and message.share > _draw(message)
     if wanted and message.corroborated:
         sample = out.settled[counts.settled]
-        _describe(sample, message, tracks, which, warned)
-        _add_copies(sample, message, copies, feeds, out.settled_copies, counts.settled_copies)
-        counts.settled += 1
-        counts.settled_copies += sample.count
+        sample.first = counts.settled_copies
+        _fill(sample, out.settled_copies, sky, slot, message, which, tick.feeds)
+        counts.settled, counts.settled_copies = counts.settled + 1, sample.first + sample.count
 
 
 @inner
@@ -92,13 +77,27 @@ def _draw(message: Message) -> float:
 
 
 @inner
+def _fill(
+    sample: Sample,
+    sampled: Rows[SampledCopy],
+    sky: Sky,
+    slot: int,
+    message: Message,
+    which: int,
+    feeds: Rows[Feed],
+) -> None:
+    """Its copies go into `sampled`, from its `first` row on."""
+    _describe(sample, message, sky.tracks[slot], which, sky.aircraft[slot].incident.began != 0)
+    _add_copies(sample, message, sky.copies, feeds, sampled)
+
+
+@inner
 def _add_copies(
     sample: Sample,
     message: Message,
     copies: Rows[Copy],
     feeds: Rows[Feed],
     sampled: Rows[SampledCopy],
-    first: int,
 ) -> None:
     """Those that are wanted, and enough others to check them against."""
     own, drawn = copies[message.copies : message.copies + message.count], _draw(message)
@@ -113,12 +112,12 @@ def _add_copies(
         wanted = feeds[copy.receiver].share > drawn
         if wanted or (spare > 0 and not copy.flags & HEARSAY):
             spare -= not wanted
-            row, late_s = sampled[first + count], copy.heard - message.claim.time
+            row, late_s = sampled[sample.first + count], copy.heard - message.claim.time
             row.reading_s, row.receiver = copy.reading_s, copy.receiver
             row.late_ms = int(1000.0 * min(max(late_s, -30.0), 30.0))
             row.signal, row.flags = copy.signal, copy.flags
             count += 1
-    sample.first, sample.count, sample.hearers = first, count, hearers
+    sample.count, sample.hearers = count, hearers
 
 
 @inner

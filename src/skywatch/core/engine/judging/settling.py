@@ -44,7 +44,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
         _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
     if message.count > message.count_judged:
         issue(aircraft, tracks, message, sky.copies, tick, out)
-    sampling.send_settled(message, tracks, which, warned, sky.copies, tick.feeds, out)
+    sampling.send_settled(sky, slot, message, which, tick, out)
 
 
 @inner

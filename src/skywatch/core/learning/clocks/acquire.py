@@ -21,12 +21,12 @@ from skywatch.core.learning.clocks.history import (
     companion,
     drop_false,
     recall,
-    take_marks,
+    take_pegs,
 )
 from skywatch.core.learning.clocks.line import (
-    FEWEST_MARKS,
-    MARK,
-    MAX_MARKS,
+    FEWEST_PEGS,
+    MAX_PEGS,
+    PEG,
     Line,
     fit_line,
     fit_site,
@@ -69,7 +69,7 @@ class Scratch(NamedTuple):
 
     serials: Array
     witnesses: Array
-    marks: Array
+    pegs: Array
     work: Array
     queue: Array
     ranges: Array
@@ -79,8 +79,8 @@ def new_scratch(receivers: int) -> Scratch:
     return Scratch(
         np.zeros(_MOST_COPIES, np.int64),
         np.zeros(MAX_COPIES, WITNESS),
-        np.zeros(MAX_MARKS, MARK),
-        np.zeros(MAX_MARKS),
+        np.zeros(MAX_PEGS, PEG),
+        np.zeros(MAX_PEGS),
         np.zeros(receivers * _TRIES + 1, np.int64),
         np.zeros(MAX_RANGES + 1, RANGE),
     )
@@ -105,7 +105,7 @@ def acquire(
             track.queued, track.tries = False, track.tries + 1
             serials = scratch.serials[: recall(window, track, now, HISTORY_S, scratch.serials)]
             serials = serials[: drop_false(window, serials)]
-            if len(serials) < FEWEST_MARKS:
+            if len(serials) < FEWEST_PEGS:
                 continue
             island, ruler = best_island(window, tracks, serials, receiver), 0
             if not island and not track.island and track.tries == 1:
@@ -149,16 +149,16 @@ def _try_fit(
     # Aircraft shifted together look just like a shifted site. So a site is fitted only to
     # positions that the other receivers fix by themselves.
     resite = aim == _Aim.SITE
-    witnesses, marks, work = scratch.witnesses, scratch.marks, scratch.work
-    marks = marks[: take_marks(window, tracks, serials, island, not resite, witnesses, marks)]
-    if len(marks) < FEWEST_MARKS * (1 + resite):
+    witnesses, pegs, work = scratch.witnesses, scratch.pegs, scratch.work
+    pegs = pegs[: take_pegs(window, tracks, serials, island, not resite, witnesses, pegs)]
+    if len(pegs) < FEWEST_PEGS * (1 + resite):
         _postpone(track, now, resite)
         return False
     if resite:
-        line = fit_site(marks, point_of(track), work)
+        line = fit_site(pegs, point_of(track), work)
     else:
-        line = fit_line(marks, point_of(track), 0.0, False, work)
-    if not _is_sound(line, len(marks)) or (resite and not _has_moved(track, line, marks, work)):
+        line = fit_line(pegs, point_of(track), 0.0, False, work)
+    if not _is_sound(line, len(pegs)) or (resite and not _has_moved(track, line, pegs, work)):
         _postpone(track, now, resite or not line.noise_m2 < MAX_NOISE_M**2)
         return False
     reading_s = copy_at(window, serials[0]).reading_s
@@ -197,31 +197,31 @@ def _choose_aim(track: Record, island: int, now: float) -> _Aim:
 
 @inner
 def _postpone(track: Record, now: float, failed: bool) -> None:
-    """Back off from a clock that has no line, if the fit failed for more than want of marks."""
+    """Back off from a clock that has no line, if the fit failed for more than want of pegs."""
     if failed and not track.island and track.tries == 1:
         track.failures += 1
         track.due = now + min(1.5 ** min(track.failures, 10) - 1.5, _LONGEST_RETRY_S)
 
 
 @inner
-def _is_sound(line: Line, marks: int) -> bool:
-    """Most marks agree, from enough aircraft, and the line will still hold in two seconds."""
+def _is_sound(line: Line, pegs: int) -> bool:
+    """Most pegs agree, from enough aircraft, and the line will still hold in two seconds."""
     ahead_m2 = line.offset_m2 + 4.0 * line.cross_m2_s + 4.0 * line.rate_m2_s2
     return (
         line.noise_m2 < MAX_NOISE_M**2
-        and line.agreeing >= max(FEWEST_MARKS, 0.65 * marks)
+        and line.agreeing >= max(FEWEST_PEGS, 0.65 * pegs)
         and line.aircraft >= FEWEST_VOUCHERS
         and ahead_m2 < 120.0**2 + line.noise_m2
     )
 
 
 @inner
-def _has_moved(track: Record, line: Line, marks: Array, work: Array) -> bool:
+def _has_moved(track: Record, line: Line, pegs: Array, work: Array) -> bool:
     """A survey is finer than this search, so its place is left only for one that is far better."""
     shift_m = distance_m(line.site, point_of(track))
     if track.proof >= Proof.SURVEYED.value and (
         shift_m < MOVED_M
-        or fit_line(marks, point_of(track), 0.0, False, work).noise_m2 < _BETTER * line.noise_m2
+        or fit_line(pegs, point_of(track), 0.0, False, work).noise_m2 < _BETTER * line.noise_m2
     ):
         return False
     return (
@@ -236,7 +236,7 @@ def _adopt(track: Record, line: Line) -> None:
     track.island_s, track.rate = line.offset_m / LIGHT_M_S, 1.0 + line.rate_m_s / LIGHT_M_S
     track.x, track.y, track.z = line.site
     track.noise_m2, track.failures = line.noise_m2, 0
-    # The marks share the errors of a few aircraft and neighbours, which the fit cannot know.
+    # The pegs share the errors of a few aircraft and neighbours, which the fit cannot know.
     track.offset_m2, track.cross_m2_s = 3.0 * line.offset_m2, 3.0 * line.cross_m2_s
     track.rate_m2_s2 = 3.0 * line.rate_m2_s2
 

@@ -5,7 +5,7 @@ from typing import Final
 from skywatch.base.geo import LIGHT_M_S, east_north_up
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.learning.clocks.consensus import FIXING, agree, expected, gather, located, sight
-from skywatch.core.learning.clocks.line import FEWEST_MARKS, MAX_MARKS
+from skywatch.core.learning.clocks.line import FEWEST_PEGS, MAX_PEGS
 from skywatch.core.learning.clocks.window import (
     DISORDER_S,
     Basis,
@@ -17,7 +17,7 @@ from skywatch.core.learning.clocks.window import (
 )
 
 HISTORY_S: Final = 30.0
-_VAGUE_M: Final = 400.0  # a mark less sure than this is no use
+_VAGUE_M: Final = 400.0  # a peg less sure than this is no use
 
 
 @inner
@@ -61,7 +61,7 @@ def best_island(window: Window, tracks: Array, serials: Array, receiver: int) ->
                 if theirs > island and (theirs < following or not following):
                     following = theirs
             shared += present
-        if island and shared >= FEWEST_MARKS:
+        if island and shared >= FEWEST_PEGS:
             return island
         if not following:
             return 0
@@ -80,7 +80,7 @@ def companion(window: Window, tracks: Array, serials: Array, receiver: int) -> i
         peer = copy_at(window, serial).receiver
         track = tracks[peer]
         if peer != receiver and not track.island and message.time > track.since:
-            score = _times_heard(window, serials[:MAX_MARKS], peer) / (2.0 + track.failures)
+            score = _times_heard(window, serials[:MAX_PEGS], peer) / (2.0 + track.failures)
             if score > best_score:
                 best, best_score = serial, score
     return best
@@ -106,25 +106,25 @@ def _company(window: Window, tracks: Array, serial: int, island: int) -> int:
 
 
 @inner
-def take_marks(
+def take_pegs(
     window: Window,
     tracks: Array,
     serials: Array,
     island: int,
     believe: bool,
     witnesses: Array,
-    marks: Array,
+    pegs: Array,
 ) -> int:
-    """Fill in and count marks: these copies, as timed by the other clocks of an island."""
+    """Fill in and count pegs: these copies, as timed by the other clocks of an island."""
     fewest = 1 if believe else FIXING
     shared = count = credit = 0
     for serial in serials:
         shared += _company(window, tracks, serial, island) >= fewest
     for serial in serials:
-        credit += MAX_MARKS * (_company(window, tracks, serial, island) >= fewest)
-        if credit < max(shared, MAX_MARKS):  # too many are thinned evenly
+        credit += MAX_PEGS * (_company(window, tracks, serial, island) >= fewest)
+        if credit < max(shared, MAX_PEGS):  # too many are thinned evenly
             continue
-        credit -= max(shared, MAX_MARKS)
+        credit -= max(shared, MAX_PEGS)
         copy, message = copy_at(window, serial), message_of(window, serial)
         others = witnesses[: gather(window, tracks, message, island, copy.receiver, witnesses)]
         believed = believe and message.basis == Basis.BELIEVED.value
@@ -134,10 +134,10 @@ def take_marks(
         if fit.agreeing:
             axes = east_north_up(point_of(message))
             _, east, north, up = sight(message, tracks[copy.receiver], axes)
-            mark = marks[count]
-            mark.variance_m2 = expected(fit, east, north)[1] + (up * message.height_m) ** 2
-            (mark.x, mark.y, mark.z), sent_m = located(fit, message, axes)
-            mark.elapsed_s = copy.reading_s - copy_at(window, serials[0]).reading_s
-            mark.sent_m, mark.aircraft = sent_m - mark.elapsed_s * LIGHT_M_S, message.aircraft
-            count += mark.variance_m2 < _VAGUE_M**2
+            peg = pegs[count]
+            peg.variance_m2 = expected(fit, east, north)[1] + (up * message.height_m) ** 2
+            (peg.x, peg.y, peg.z), sent_m = located(fit, message, axes)
+            peg.elapsed_s = copy.reading_s - copy_at(window, serials[0]).reading_s
+            peg.sent_m, peg.aircraft = sent_m - peg.elapsed_s * LIGHT_M_S, message.aircraft
+            count += peg.variance_m2 < _VAGUE_M**2
     return count

@@ -19,8 +19,8 @@ from skywatch.core.engine.judging.timing.ranges import altitude_m
 from skywatch.core.learning.clocks.tracks import MIN_NOISE_M
 from skywatch.core.learning.clocks.window import point_of
 
-FEWEST_MARKS: Final = 12
-MAX_MARKS: Final = 64
+FEWEST_PEGS: Final = 12
+MAX_PEGS: Final = 64
 
 _TRIALS: Final = 24
 _MAX_RATE_M_S: Final = 500e-6 * LIGHT_M_S  # between two clocks
@@ -28,10 +28,10 @@ _AMONG_AIRCRAFT_M: Final = 250e3
 _FAR_BETTER: Final = 9.0  # in variance
 _FAR: Final = 3.5  # sigmas
 
-MARK = np.dtype(
+PEG = np.dtype(
     [
         *((name, "f8") for name in ("x", "y", "z")),  # the aircraft
-        ("elapsed_s", "f8"),  # the clock's reading, less that of the first mark
+        ("elapsed_s", "f8"),  # the clock's reading, less that of the first peg
         ("sent_m", "f8"),  # island time of sending, less `elapsed_s`
         ("variance_m2", "f8"),  # of the arrival that those imply
         ("offset_m", "f8"),  # `sent_m` plus the range from the site being tried
@@ -39,6 +39,7 @@ MARK = np.dtype(
     ],
     align=True,
 )
+"""A message that other clocks have timed, and that a line can so be pinned to."""
 
 
 class Line(NamedTuple):
@@ -57,23 +58,23 @@ class Line(NamedTuple):
 
 
 @inner
-def fit_line(marks: Array, site: Point, alt_m: float, resite: bool, work: Array) -> Line:
+def fit_line(pegs: Array, site: Point, alt_m: float, resite: bool, work: Array) -> Line:
     """Start from a robust guess, then reweight. With `resite` this is Gauss-Newton in the site."""
     if resite:
         site = _on_ground(site, alt_m)
-    _range_from(marks, site)
-    offset_m, rate_m_s = _least_median(marks, work)
+    _range_from(pegs, site)
+    offset_m, rate_m_s = _least_median(pegs, work)
     noise_m2 = math.inf
     for _ in range(12 if resite else 3):
-        noise_m2 = _noise_m2(marks, offset_m, rate_m_s, work)
+        noise_m2 = _noise_m2(pegs, offset_m, rate_m_s, work)
         east, north, _up = east_north_up(site)
-        _normal_equations(marks, (site, east, north), offset_m, rate_m_s, noise_m2, work)
+        _normal_equations(pegs, (site, east, north), offset_m, rate_m_s, noise_m2, work)
         _eliminate(work, 4 if resite else 2)
         offset_m, rate_m_s = offset_m + work[4], rate_m_s + work[9]
         if resite:
             site = _on_ground(moved(moved(site, east, work[14]), north, work[19]), alt_m)
-            _range_from(marks, site)
-    agreeing, aircraft = _count_agreeing(marks, offset_m, rate_m_s, noise_m2)
+            _range_from(pegs, site)
+    agreeing, aircraft = _count_agreeing(pegs, offset_m, rate_m_s, noise_m2)
     site_m2 = work[12] + work[18]
     return Line(
         offset_m, rate_m_s, noise_m2, work[0], work[1], work[6], agreeing, aircraft, site, site_m2
@@ -81,18 +82,18 @@ def fit_line(marks: Array, site: Point, alt_m: float, resite: bool, work: Array)
 
 
 @inner
-def fit_site(marks: Array, site: Point, work: Array) -> Line:
+def fit_site(pegs: Array, site: Point, work: Array) -> Line:
     """Search from the present site. One that is found from elsewhere must fit far better.
 
     Aircraft on one airway fit a site's mirror image just as well.
     """
     middle, alt_m = (0.0, 0.0, 0.0), altitude_m(site)
-    for mark in marks:
-        middle = moved(middle, point_of(mark), 1.0 / len(marks))
-    near = fit_line(marks, site, alt_m, True, work)
+    for peg in pegs:
+        middle = moved(middle, point_of(peg), 1.0 / len(pegs))
+    near = fit_line(pegs, site, alt_m, True, work)
     if distance_m(site, middle) < _AMONG_AIRCRAFT_M:
         return near
-    far = fit_line(marks, middle, alt_m, True, work)
+    far = fit_line(pegs, middle, alt_m, True, work)
     return near if near.noise_m2 < _FAR_BETTER * far.noise_m2 else far
 
 
@@ -103,38 +104,38 @@ def _on_ground(point: Point, alt_m: float) -> Point:
 
 
 @inner
-def _least_median(marks: Array, work: Array) -> tuple[float, float]:
-    """The best of a few lines, each through an older and a newer mark."""
-    best_m, offset_m, rate_m_s = math.inf, marks[0].offset_m, 0.0
-    half = len(marks) // 2
+def _least_median(pegs: Array, work: Array) -> tuple[float, float]:
+    """The best of a few lines, each through an older and a newer peg."""
+    best_m, offset_m, rate_m_s = math.inf, pegs[0].offset_m, 0.0
+    half = len(pegs) // 2
     trials = min(_TRIALS, half)
     for trial in range(trials):
-        one, two = marks[trial * half // trials], marks[half + trial * 7 % half]
+        one, two = pegs[trial * half // trials], pegs[half + trial * 7 % half]
         slope = (one.offset_m - two.offset_m) / (one.elapsed_s - two.elapsed_s)
         if abs(slope) < _MAX_RATE_M_S:
             start_m = one.offset_m - slope * one.elapsed_s
-            spread_m = _median_miss_m(marks, start_m, slope, best_m, work)
+            spread_m = _median_miss_m(pegs, start_m, slope, best_m, work)
             if spread_m < best_m:
                 best_m, offset_m, rate_m_s = spread_m, start_m, slope
     return offset_m, rate_m_s
 
 
 @inner
-def _range_from(marks: Array, site: Point) -> None:
-    for mark in marks:
-        mark.offset_m = mark.sent_m + distance_m(point_of(mark), site)
+def _range_from(pegs: Array, site: Point) -> None:
+    for peg in pegs:
+        peg.offset_m = peg.sent_m + distance_m(point_of(peg), site)
 
 
 @inner
 def _median_miss_m(
-    marks: Array, offset_m: float, rate_m_s: float, limit_m: float, work: Array
+    pegs: Array, offset_m: float, rate_m_s: float, limit_m: float, work: Array
 ) -> float:
     """The median distance from a line, or infinity if it is not under the limit."""
     count = 0
-    for mark in marks:
-        work[count] = abs(mark.offset_m - offset_m - rate_m_s * mark.elapsed_s)
+    for peg in pegs:
+        work[count] = abs(peg.offset_m - offset_m - rate_m_s * peg.elapsed_s)
         count += work[count] < limit_m
-    middle = len(marks) // 2
+    middle = len(pegs) // 2
     return _select(work[:count], middle) if count > middle else math.inf
 
 
@@ -157,20 +158,20 @@ def _select(values: Array, rank: int) -> float:
 
 
 @inner
-def _noise_m2(marks: Array, offset_m: float, rate_m_s: float, work: Array) -> float:
-    """The spread about the line, less a cautious share of what the marks' own errors explain."""
+def _noise_m2(pegs: Array, offset_m: float, rate_m_s: float, work: Array) -> float:
+    """The spread about the line, less a cautious share of what the pegs' own errors explain."""
     spread_m = (
-        1.48 * (1.0 + 5.0 / len(marks)) * _median_miss_m(marks, offset_m, rate_m_s, math.inf, work)
+        1.48 * (1.0 + 5.0 / len(pegs)) * _median_miss_m(pegs, offset_m, rate_m_s, math.inf, work)
     )
     precision = 0.0
-    for mark in marks:
-        precision += 1.0 / mark.variance_m2
-    return max(spread_m**2 - 0.5 * len(marks) / precision, spread_m**2 / 3.0, MIN_NOISE_M**2)
+    for peg in pegs:
+        precision += 1.0 / peg.variance_m2
+    return max(spread_m**2 - 0.5 * len(pegs) / precision, spread_m**2 / 3.0, MIN_NOISE_M**2)
 
 
 @inner
 def _normal_equations(
-    marks: Array,
+    pegs: Array,
     frame: tuple[Point, Point, Point],
     offset_m: float,
     rate_m_s: float,
@@ -181,13 +182,13 @@ def _normal_equations(
     for index in range(20):
         work[index] = 0.0
     site, east, north = frame
-    for mark in marks:
-        miss_m = mark.offset_m - offset_m - rate_m_s * mark.elapsed_s
-        variance_m2 = noise_m2 + mark.variance_m2
+    for peg in pegs:
+        miss_m = peg.offset_m - offset_m - rate_m_s * peg.elapsed_s
+        variance_m2 = noise_m2 + peg.variance_m2
         weight = max(1.0 - miss_m * miss_m / (25.0 * variance_m2), 0.0) ** 2 / variance_m2  # Tukey
-        line = minus(point_of(mark), site)
-        scale = 1.0 / (mark.offset_m - mark.sent_m)
-        row = 1.0, mark.elapsed_s, dot(line, east) * scale, dot(line, north) * scale, miss_m
+        line = minus(point_of(peg), site)
+        scale = 1.0 / (peg.offset_m - peg.sent_m)
+        row = 1.0, peg.elapsed_s, dot(line, east) * scale, dot(line, north) * scale, miss_m
         for i in range(4):
             for j in range(5):
                 work[5 * i + j] += weight * row[i] * row[j]
@@ -210,12 +211,12 @@ def _eliminate(work: Array, size: int) -> None:
 
 @inner
 def _count_agreeing(
-    marks: Array, offset_m: float, rate_m_s: float, noise_m2: float
+    pegs: Array, offset_m: float, rate_m_s: float, noise_m2: float
 ) -> tuple[int, int]:
     agreeing = aircraft = seen = 0
-    for mark in marks:
-        miss_m = mark.offset_m - offset_m - rate_m_s * mark.elapsed_s
-        if miss_m * miss_m < _FAR * _FAR * (noise_m2 + mark.variance_m2):
-            bit = 1 << (mark.aircraft % 61)  # collisions only undercount
+    for peg in pegs:
+        miss_m = peg.offset_m - offset_m - rate_m_s * peg.elapsed_s
+        if miss_m * miss_m < _FAR * _FAR * (noise_m2 + peg.variance_m2):
+            bit = 1 << (peg.aircraft % 61)  # collisions only undercount
             agreeing, aircraft, seen = agreeing + 1, aircraft + (not seen & bit), seen | bit
     return agreeing, aircraft

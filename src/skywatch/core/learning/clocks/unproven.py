@@ -25,7 +25,7 @@ CARE = np.dtype([(name, "f8") for name in ("clocks", "amiss", "log_moves")])
 
 
 @kernel
-def mark_blurred(tracks: Array, listed: Array, parties: Array, cares: Array) -> None:
+def note_blurred(tracks: Array, listed: Array, parties: Array, cares: Array) -> None:
     """Doubt the unsurveyed sites of each party where many clocks are noisy or had to be moved.
 
     A large network takes an hour or more to survey, and neighbours' errors can add up meanwhile.

@@ -12,11 +12,11 @@ _FEWEST_AIRCRAFT: Final = 3
 _SHORTEST_RUN_S: Final = 0.8
 _NOISE_M: Final = 300.0
 
-_MARK: Final = np.dtype(
+_MOMENT: Final = np.dtype(
     [("time", "f8"), ("reading_s", "f8"), ("lead_m", "f8"), ("claim", "f4", 3)], align=True
 )
 _RUN: Final = np.dtype(
-    [("aircraft", "u4"), ("first", _MARK), ("middle", _MARK), ("last", _MARK)], align=True
+    [("aircraft", "u4"), ("first", _MOMENT), ("middle", _MOMENT), ("last", _MOMENT)], align=True
 )
 PAIR: Final = np.dtype([("peer", "i4"), ("count", "i4"), ("runs", _RUN, AIRCRAFT)], align=True)
 
@@ -27,20 +27,20 @@ def note_run(pair: Record, message: Record, reading_s: float, other_s: float) ->
         run = pair.runs[place]
         if place == pair.count:
             run.aircraft, pair.count = message.aircraft, pair.count + 1
-            _mark(run.first, message, reading_s, other_s)
-            _mark(run.middle, message, reading_s, other_s)
+            _note_moment(run.first, message, reading_s, other_s)
+            _note_moment(run.middle, message, reading_s, other_s)
         if run.aircraft == message.aircraft:
-            _mark(run.last, message, reading_s, other_s)
+            _note_moment(run.last, message, reading_s, other_s)
             if run.middle.time == run.first.time:
-                _mark(run.middle, message, reading_s, other_s)
+                _note_moment(run.middle, message, reading_s, other_s)
             return
 
 
 @inner
-def _mark(mark: Record, message: Record, reading_s: float, other_s: float) -> None:
-    mark.time, mark.reading_s = message.time, reading_s
-    mark.lead_m = (reading_s - other_s) * LIGHT_M_S
-    mark.claim[0], mark.claim[1], mark.claim[2] = message.x, message.y, message.z
+def _note_moment(moment: Record, message: Record, reading_s: float, other_s: float) -> None:
+    moment.time, moment.reading_s = message.time, reading_s
+    moment.lead_m = (reading_s - other_s) * LIGHT_M_S
+    moment.claim[0], moment.claim[1], moment.claim[2] = message.x, message.y, message.z
 
 
 @inner
@@ -89,9 +89,9 @@ def offset_spread_m(runs: Array, here: Point, there: Point, work: Array) -> floa
 
 
 @inner
-def _left_m(mark: Record, here: Point, there: Point) -> float:
-    claim = as_point(mark.claim)
-    return float(mark.lead_m) - distance_m(claim, here) + distance_m(claim, there)
+def _left_m(moment: Record, here: Point, there: Point) -> float:
+    claim = as_point(moment.claim)
+    return float(moment.lead_m) - distance_m(claim, here) + distance_m(claim, there)
 
 
 @inner

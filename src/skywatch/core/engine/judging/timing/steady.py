@@ -122,10 +122,13 @@ def weigh(
             truth.locate(track, claim, place, ranges, timed, height_m)
         return dragged
     against, wide_m = misfit.on_vouched_clocks(track.misfit, ranges, count, disc)
-    turn = window.turn(track.window, ranges, count)
-    untried, proven = min(turn, doubts.least_tried(ranges, count)), doubts.are_proven(ranges, count)
-    excused_m = max(_WRONG_SITE_M * turn, _UNTRIED_SITE_M * untried)
-    vouched = against, wide_m > (_PROVEN_SITE_M * turn if proven else excused_m)
+    swing = window.swing(track.window, ranges, count)
+    untried, proven = (
+        min(swing, doubts.least_tried(ranges, count)),
+        doubts.are_proven(ranges, count),
+    )
+    excused_m = max(_WRONG_SITE_M * swing, _UNTRIED_SITE_M * untried)
+    vouched = against, wide_m > (_PROVEN_SITE_M * swing if proven else excused_m)
     doubtful = gap_m < _UNTRIED_SITE_M and _needs_doubted_site(ranges, count, disc)
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
     located = agreeing >= max(5, count - count // 8)

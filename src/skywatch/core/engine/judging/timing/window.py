@@ -141,7 +141,7 @@ def sides(window: Window) -> tuple[int, int]:
 
 
 @inner
-def turn(window: Window, ranges: Rows[Range], count: int) -> float:
+def swing(window: Window, ranges: Rows[Range], count: int) -> float:
     """How far any of these lines of sight has turned since it agreed with the claim: up to 2.
 
     A wrong site adds at most that many times its error to a range.

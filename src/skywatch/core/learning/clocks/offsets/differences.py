@@ -89,9 +89,9 @@ def observed(window: Window, tracks: Array, members: Array, now: float) -> Traff
     receivers = np.column_stack(np.divmod(pair[rows[:, 0]], len(tracks)))
     lag_m = pairs["lag_m_s"][rows] * [_OLDEST_S, -_OLDEST_S]
     aged_m = miss_m.clip(lag_m.clip(max=0).sum(axis=1), lag_m.clip(min=0).sum(axis=1))
-    turns = (np.diff(np.stack([east_m, north_m]) / range_m, axis=2)[:, :, 0] ** 2).sum(axis=0)
+    swings = (np.diff(np.stack([east_m, north_m]) / range_m, axis=2)[:, :, 0] ** 2).sum(axis=0)
     each_way_m2 = tracks["site_m2"][receivers][..., [0, 2]].mean(axis=-1).clip(max=_EXCUSED_M**2)
-    sites_m = np.sqrt((turns * each_way_m2).sum(axis=1))
+    sites_m = np.sqrt((swings * each_way_m2).sum(axis=1))
     excess_m = (np.abs(miss_m - aged_m) - _SITE_SIGMAS * sites_m).clip(min=0)
     suspect = pairs["suspect"][rows].any(axis=1)
     found = Differences(

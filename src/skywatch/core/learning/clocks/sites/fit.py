@@ -195,9 +195,9 @@ def _views(arrivals: Arrivals, copies: Array, count: int) -> Array:
     """The spread of the directions in which each member saw each group of aircraft."""
     member, weight, towards = arrivals.member, copies["information"], copies["own"][:, :2]
     sums = np.column_stack([np.bincount(member, weight * part, count) for part in towards.T])
-    turn = towards - (sums / (np.bincount(member, weight, count)[:, None] + 1e-30))[member]
+    swing = towards - (sums / (np.bincount(member, weight, count)[:, None] + 1e-30))[member]
     cell = member * GROUPS + (arrivals.aircraft * 0x9E3779B1 >> 16) % GROUPS
-    terms = (weight[:, None, None] * turn[:, :, None] * turn[:, None]).reshape(-1, 4)
+    terms = (weight[:, None, None] * swing[:, :, None] * swing[:, None]).reshape(-1, 4)
     views = np.column_stack([np.bincount(cell, term, count * GROUPS) for term in terms.T])
     return views.reshape(count, GROUPS, 2, 2)
 

@@ -10,11 +10,11 @@ import numpy as np
 
 from skywatch.base.geo import LIGHT_M_S, Point, distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.learning.clocks.line import MARK, MAX_MARKS, fit_line
+from skywatch.core.learning.clocks.line import MAX_PEGS, PEG, fit_line
 from skywatch.core.learning.clocks.sites.arrivals import Arrivals
 from skywatch.core.learning.clocks.window import point_of
 
-_FEWEST_MARKS: Final = 6
+_FEWEST_PEGS: Final = 6
 _ROUGHEST_M: Final = 30e3
 
 LINE = np.dtype(
@@ -42,8 +42,8 @@ def first_lines(arrivals: Arrivals, places: Array, calibrated: Array) -> Array:
     message = np.repeat(np.arange(messages), np.diff(arrivals.edges))
     readings_s[arrivals.member, message] = arrivals.reading_s
     rulers = np.lexsort((-np.bincount(arrivals.member, minlength=count), ~calibrated))
-    marks, work = np.zeros(MAX_MARKS, MARK), np.zeros(MAX_MARKS)
-    _grow(lines, sendings, readings_s, arrivals.messages, places, rulers, marks, work)
+    pegs, work = np.zeros(MAX_PEGS, PEG), np.zeros(MAX_PEGS)
+    _grow(lines, sendings, readings_s, arrivals.messages, places, rulers, pegs, work)
     return lines
 
 
@@ -55,7 +55,7 @@ def _grow(
     messages: Array,
     places: Array,
     rulers: Array,
-    marks: Array,
+    pegs: Array,
     work: Array,
 ) -> None:
     for ruler in rulers:
@@ -69,7 +69,7 @@ def _grow(
         while member >= 0:
             line, site = lines[member], (places[member, 0], places[member, 1], places[member, 2])
             if member != ruler:
-                _fit(line, site, readings_s[member], sendings, messages, marks, work)
+                _fit(line, site, readings_s[member], sendings, messages, pegs, work)
                 followers += line.miss_m < math.inf
                 lines[ruler].miss_m = min(lines[ruler].miss_m, line.miss_m)
             if line.miss_m < math.inf:
@@ -83,7 +83,7 @@ def _grow(
 @inner
 def _best_placed(lines: Array) -> int:
     """The member to fit next, or -1. One that was refused waits for twice as many messages."""
-    best, most = -1, _FEWEST_MARKS - 1
+    best, most = -1, _FEWEST_PEGS - 1
     for member, line in enumerate(lines):
         if line.miss_m == math.inf and line.shared > max(most, 2 * line.refused):
             best, most = member, line.shared
@@ -97,19 +97,19 @@ def _fit(
     readings_s: Array,
     sendings: Array,
     messages: Array,
-    marks: Array,
+    pegs: Array,
     work: Array,
 ) -> None:
     count = seen = 0
     for row, sending in enumerate(sendings):
         if sending.miss_m < math.inf and not math.isnan(readings_s[row]):
             seen += 1
-            if count * line.shared < seen * len(marks):  # too many are thinned evenly
-                mark, count = marks[count], count + 1
-                mark.x, mark.y, mark.z = point_of(messages[row])
-                mark.elapsed_s = readings_s[row] - line.reading_s
-                mark.sent_m, mark.variance_m2 = sending.sent_m - mark.elapsed_s * LIGHT_M_S, 1.0
-    found = fit_line(marks[:count], site, 0.0, False, work)
+            if count * line.shared < seen * len(pegs):  # too many are thinned evenly
+                peg, count = pegs[count], count + 1
+                peg.x, peg.y, peg.z = point_of(messages[row])
+                peg.elapsed_s = readings_s[row] - line.reading_s
+                peg.sent_m, peg.variance_m2 = sending.sent_m - peg.elapsed_s * LIGHT_M_S, 1.0
+    found = fit_line(pegs[:count], site, 0.0, False, work)
     if found.noise_m2 < _ROUGHEST_M**2 and math.isfinite(found.offset_m + found.rate_m_s):
         line.offset_m, line.rate_m_s = found.offset_m, found.rate_m_s
         line.miss_m = math.sqrt(found.noise_m2)

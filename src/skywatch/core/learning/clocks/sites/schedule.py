@@ -18,7 +18,7 @@ _MOST_SPANS: Final = 8.0  # of rest, for a party with no proven site
 _PROVEN_RESTS: Final = 32.0  # times as long, for one with no other
 _HASTE: Final = 16.0
 
-_TURN = np.dtype(
+_DEMAND = np.dtype(
     [
         ("visited", "f8"),  # or when it was last silent
         ("visits", "i8"),
@@ -31,16 +31,16 @@ _TURN = np.dtype(
 
 class Schedule:
     def __init__(self) -> None:
-        self._turns: Array = np.zeros(0, _TURN)
+        self._demands: Array = np.zeros(0, _DEMAND)
         self.noise_m: Array = np.zeros(0)  # of each receiver, as its party's fits have found it
         self._steps = 0.0  # that are left in this second. An overrun is owed by the next.
 
     def add_parties(self, homes: Array) -> None:
         """Take each receiver's party. Both may have grown in number."""
         self._homes = homes
-        turns = np.zeros(homes.max(initial=-1) + 1 - len(self._turns), _TURN)
-        turns["visited"] = np.inf
-        self._turns = np.append(self._turns, turns)
+        demands = np.zeros(homes.max(initial=-1) + 1 - len(self._demands), _DEMAND)
+        demands["visited"] = np.inf
+        self._demands = np.append(self._demands, demands)
         added = np.full(len(homes) - len(self.noise_m), USUAL_NOISE_M)
         self.noise_m = np.append(self.noise_m, added)
 
@@ -50,11 +50,11 @@ class Schedule:
         self._steps = min(self._steps, 0.0) + _STEPS_A_SECOND * bonus
         if self._steps <= 0.0:
             return
-        turns = self._turns
-        _rank(turns, self._homes, tracks, self.noise_m, now)
-        while self._steps > 0.0 and turns["urgency"].any():
-            row = int(turns["urgency"].argmax())
-            turns[["visited", "visits", "urgency"]][row] = now, turns["visits"][row] + 1, 0.0
+        demands = self._demands
+        _rank(demands, self._homes, tracks, self.noise_m, now)
+        while self._steps > 0.0 and demands["urgency"].any():
+            row = int(demands["urgency"].argmax())
+            demands[["visited", "visits", "urgency"]][row] = now, demands["visits"][row] + 1, 0.0
             yield row
 
     def spend(self, steps: int) -> None:
@@ -62,29 +62,29 @@ class Schedule:
 
 
 @kernel
-def _rank(turns: Array, homes: Array, tracks: Array, noise_m: Array, now: float) -> None:
-    for turn in turns:
-        turn.heard = turn.unproven = turn.restless = turn.blurred = 0
+def _rank(demands: Array, homes: Array, tracks: Array, noise_m: Array, now: float) -> None:
+    for demand in demands:
+        demand.heard = demand.unproven = demand.restless = demand.blurred = 0
     for receiver, track in enumerate(tracks):
         if now - track.heard < SPAN_S / 2.0:
-            turn = turns[homes[receiver]]
-            turn.heard += 1
-            turn.unproven += track.proof != Proof.PROVEN.value
-            turn.blurred += track.blur_m > 0.0
-            turn.restless += _may_have_moved(track, noise_m[receiver])
-    for turn in turns:
-        if now < turn.visited or not (turn.heard or turn.visits):
-            turn.visited = now
-        turn.urgency = _urgency(turn, (now - turn.visited) / SPAN_S) if turn.heard else 0.0
+            demand = demands[homes[receiver]]
+            demand.heard += 1
+            demand.unproven += track.proof != Proof.PROVEN.value
+            demand.blurred += track.blur_m > 0.0
+            demand.restless += _may_have_moved(track, noise_m[receiver])
+    for demand in demands:
+        if now < demand.visited or not (demand.heard or demand.visits):
+            demand.visited = now
+        demand.urgency = _urgency(demand, (now - demand.visited) / SPAN_S) if demand.heard else 0.0
 
 
 @inner
-def _urgency(turn: Record, spans: float) -> float:
+def _urgency(demand: Record, spans: float) -> float:
     """How many times over it has had its rest. That grows as there is less to learn."""
-    if turn.restless or (turn.blurred and not turn.visits):
+    if demand.restless or (demand.blurred and not demand.visits):
         return _HASTE * spans if spans >= 0.5 else 0.0
-    need = max(math.sqrt(turn.unproven / turn.heard), 1.0 / _PROVEN_RESTS)
-    rest = min(max(turn.visits / _MOST_SPANS, 1.0), _MOST_SPANS) if turn.visits else 0.5
+    need = max(math.sqrt(demand.unproven / demand.heard), 1.0 / _PROVEN_RESTS)
+    rest = min(max(demand.visits / _MOST_SPANS, 1.0), _MOST_SPANS) if demand.visits else 0.5
     return float(need * spans / rest) if need * spans >= rest else 0.0
 
 

@@ -13,7 +13,7 @@ from skywatch.core.learning.clocks.sites.lines import first_lines
 from skywatch.core.learning.clocks.sites.party import MOST_MEMBERS, Party
 from skywatch.core.learning.clocks.sites.schedule import Schedule
 from skywatch.core.learning.clocks.tracks import MOVED_M, MOVING, new_tracks, points, rounding_m2
-from skywatch.core.learning.clocks.unproven import CARE, mark_blurred
+from skywatch.core.learning.clocks.unproven import CARE, note_blurred
 from skywatch.core.learning.clocks.window import Window, empty_window
 from skywatch.core.model.clocks import Proof
 from skywatch.core.model.sites import make_sites
@@ -42,7 +42,7 @@ class SiteSurveyor:
             self._visit(self._parties[row], window, tracks, now)
             tracks["disputed"][self._parties[row].hosts] = False
             self._schedule.spend(_VISIT_STEPS)
-        mark_blurred(tracks, self._listed, self._homes, np.zeros(len(self._parties), CARE))
+        note_blurred(tracks, self._listed, self._homes, np.zeros(len(self._parties), CARE))
 
     def _settle(self, tracks: Array) -> None:
         company.settle(self._homes, points(tracks))
