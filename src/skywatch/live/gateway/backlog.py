@@ -20,9 +20,9 @@ _GATHER_S: Final = 0.01
 
 
 class Backlog:
-    def __init__(self, reader: ShardReader, registry: Registry, turn: asyncio.Lock) -> None:
-        """All shards' backlogs share a `turn`, so live work waits for one of them at most."""
-        self.reader, self._registry, self._turn = reader, registry, turn
+    def __init__(self, reader: ShardReader, registry: Registry, encoding: asyncio.Lock) -> None:
+        """All shards' backlogs share `encoding`, so live work waits for one of them at most."""
+        self.reader, self._registry, self._encoding = reader, registry, encoding
         self._waiting: dict[asyncio.Future[Page], tuple[str, int]] = {}  # longest first
         self._serving: asyncio.Task[None] | None = None
 
@@ -65,7 +65,7 @@ class Backlog:
                     if after == query.after and not wanted.done():
                         wanted.set_exception(error)
                 continue
-            async with self._turn:
+            async with self._encoding:
                 await encode([page], self._registry)
             for wanted, (operator, after) in self._waiting.items():
                 served = operator in query.operators and query.operators[operator] <= after

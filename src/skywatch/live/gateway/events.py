@@ -8,7 +8,7 @@ from skywatch.formats.steps import Position
 
 KINDS: Final = (b"verdicts", b"late", b"lost", b"no_fix", b"tracks")
 """The events that one tick can make, in the order in which they are sent."""
-_MARKS: Final = ("", "v", "l", "g", "n")  # by how many of those have been sent
+_LETTERS: Final = ("", "v", "l", "g", "n")  # by how many of those have been sent
 _ID = re.compile(r"(\w+)\.(\d{1,6})((?:\.\d{1,15}[vlgn]?)+)(?:~(\d{1,15}))?", re.ASCII)
 _CLUSTER_CHARACTERS = 4
 
@@ -43,7 +43,7 @@ class Place:
         generation, shards = int(match[2]), re.findall(r"(\d+)([vlgn]?)", match[3])
         position = Position(generation, [int(number) for number, _ in shards])
         place = cls(layout, position, int(match[4] or 0) / 1000)
-        place.kinds_sent = {shard: _MARKS.index(m) for shard, (_, m) in enumerate(shards) if m}
+        place.kinds_sent = {shard: _LETTERS.index(m) for shard, (_, m) in enumerate(shards) if m}
         known = layout.shard_counts[generation : generation + 1] == [len(shards)]
         return place if known and match[1] == place._cluster else None
 
@@ -56,6 +56,6 @@ class Place:
     def id(self) -> bytes:
         shards = [*map(str, self.position.numbers)]
         for shard, count in self.kinds_sent.items():
-            shards[shard] += _MARKS[count]
+            shards[shard] += _LETTERS[count]
         since = f"~{round(self.since * 1000)}" if self.since else ""
         return f"{self._cluster}.{self.position.generation}.{'.'.join(shards)}{since}".encode()

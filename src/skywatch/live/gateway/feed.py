@@ -79,7 +79,7 @@ class Feed:
         self.following = Counter[str]()  # open verdict streams, by operator
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
-        self._backlogs_turn = asyncio.Lock()
+        self._encoding_backlog = asyncio.Lock()
         self.elsewhere = 0.0  # the furthest `judged_through` that another gateway has told of
         self.sent_after_s: list[float] = []  # each tick's age, as a stream sent it in this round
         self.generation = 0
@@ -118,7 +118,7 @@ class Feed:
         node, log = self._node, shard_log(generation, shard)
         if log not in self._backlogs:
             reader = ShardReader(node.store, log, node.machine)
-            self._backlogs[log] = Backlog(reader, node.registry, self._backlogs_turn)
+            self._backlogs[log] = Backlog(reader, node.registry, self._encoding_backlog)
         return self._backlogs[log]
 
     async def recent(self, operator: str, seconds: float) -> list[Outcome]:

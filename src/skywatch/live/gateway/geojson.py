@@ -45,10 +45,10 @@ def feature(geometry: object, properties: dict[str, Any]) -> dict[str, Any]:
 
 
 def circle(lat: float, lon: float, radius_km: float) -> dict[str, Any]:
-    turn = np.linspace(0, 2 * np.pi, 48, endpoint=False)
+    angles = np.linspace(0, 2 * np.pi, 48, endpoint=False)
     degrees = np.degrees(max(radius_km, 1.0) / EARTH_KM)
-    lats = np.clip(lat + degrees * np.sin(turn), -89.9, 89.9)
-    lons = lon + np.clip(degrees * np.cos(turn) / np.cos(np.radians(lats)), -180, 180)
+    lats = np.clip(lat + degrees * np.sin(angles), -89.9, 89.9)
+    lons = lon + np.clip(degrees * np.cos(angles) / np.cos(np.radians(lats)), -180, 180)
     return area(np.column_stack([lons, lats]).round(4).tolist())
 
 

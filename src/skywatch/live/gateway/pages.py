@@ -15,7 +15,7 @@ from skywatch.live.gateway.encoding import no_fix_objects, track_objects
 from skywatch.live.gateway.limits import limited
 from skywatch.live.gateway.verdict_json import VerdictJson
 
-TURN_VERDICTS: Final = 8000
+BATCH_VERDICTS: Final = 8000
 """Encoded in one turn of the event loop, in a few ms. A tick may take it past this.
 
 After a stall, seconds of work come at once, and every stream must still give signs of life."""
@@ -51,11 +51,11 @@ class Page:
 
 async def encode(pages: Sequence[Page], registry: Registry) -> None:
     """Fill in their shares."""
-    for turn in _turns(pages):
-        parts = [limited(part, registry) for _, part in turn]
+    for batch in _batches(pages):
+        parts = [limited(part, registry) for _, part in batch]
         verdicts, first = VerdictJson([part.outcome for part in parts]), 0
         points = iter(track_objects([part.outcome for part in parts]))
-        for (page, _), part in zip(turn, parts, strict=True):
+        for (page, _), part in zip(batch, parts, strict=True):
             assert page.shares is not None
             own = verdicts.shares(part.routes.verdicts, first)
             for name, share in _shares(part, own, [*islice(points, len(part.outcome.tracks))]):
@@ -64,16 +64,16 @@ async def encode(pages: Sequence[Page], registry: Registry) -> None:
         await asyncio.sleep(0)
 
 
-def _turns(pages: Sequence[Page]) -> Iterator[list[tuple[Page, Part]]]:
-    turn, verdicts = [], 0
+def _batches(pages: Sequence[Page]) -> Iterator[list[tuple[Page, Part]]]:
+    batch, verdicts = [], 0
     for page in pages:
         for part in page.excerpt.parts:
-            turn.append((page, part))
-            if (verdicts := verdicts + len(part.routes.verdicts.rows)) >= TURN_VERDICTS:
-                yield turn
-                turn, verdicts = [], 0
-    if turn:
-        yield turn
+            batch.append((page, part))
+            if (verdicts := verdicts + len(part.routes.verdicts.rows)) >= BATCH_VERDICTS:
+                yield batch
+                batch, verdicts = [], 0
+    if batch:
+        yield batch
 
 
 def _shares(

@@ -17,8 +17,8 @@ _STATUS_S = 0.05  # the least time between statuses, while a backlog is sent
 _STATUS_BYTES = 32 << 10
 _EVENT_BYTES = 64 << 10
 """An event ends with the tick that takes it past this."""
-_TURN_BYTES = 256 << 10
-"""A shard's turn in one poll ends with the tick that takes it past this."""
+_POLL_BYTES = 256 << 10
+"""A shard's part of one poll ends with the tick that takes it past this."""
 
 
 class _Reached(NamedTuple):
@@ -116,7 +116,7 @@ class VerdictStream:
         verdicts: list[bytes] = []
         arrives = self._feed.now() + self._behind_s
         for shard, cursor in enumerate(self._cursors):
-            room = _TURN_BYTES
+            room = _POLL_BYTES
             while cursor.unsent and room > 0:
                 item = cursor.unsent.popleft()
                 if isinstance(item, _Reached):
@@ -166,13 +166,13 @@ class VerdictStream:
 
     def _least(self) -> Watermark:
         """What holds for every shard, of what has been sent."""
-        marks = [cursor.watermark for cursor in self._cursors]
+        reached = [cursor.watermark for cursor in self._cursors]
         return Watermark(
-            now=min(mark.now for mark in marks),
-            issued=min(mark.issued for mark in marks),
-            partial=any(mark.partial for mark in marks),
+            now=min(each.now for each in reached),
+            issued=min(each.issued for each in reached),
+            partial=any(each.partial for each in reached),
             successors=0,
-            overdue=any(mark.overdue for mark in marks),
+            overdue=any(each.overdue for each in reached),
         )
 
     def _status(self, *, in_doubt: bool = False) -> bytes:

@@ -31,7 +31,7 @@ SILENT_S = 60.0
 """A connected receiver that has sent no position for this long is not being used."""
 
 _COUNT_EVERY_S = 30.0
-_IN_ONE_TURN = 2000  # receivers, so that streams go on meanwhile
+_AT_ONCE = 2000  # receivers, so that streams go on meanwhile
 _PAUSE_S = 10.0
 _SILENT = (
     "It is connected, but sends no aircraft's position. Unless its sky is empty, check the "
@@ -148,7 +148,7 @@ async def describe_all(registry: Registry, bus: Bus, calibration: Calibration) -
         described[name] = _describe_alike(
             _kind(links.get(row)), *in_force, all_answered=all_answered
         )
-        if len(described) % _IN_ONE_TURN == 0:
+        if len(described) % _AT_ONCE == 0:
             await asyncio.sleep(0)
     return described
 

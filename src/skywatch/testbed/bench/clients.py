@@ -111,9 +111,9 @@ def timed_streams(scenario: Scenario, part: Part) -> list[Stream]:
 def untimed_streams(scenario: Scenario, part: Part) -> list[Stream]:
     """The rest, which are read and not decoded."""
     operators, worldwide = scenario.operators, scenario.worldwide
-    turns = (divmod(n, operators) for n in range(2 * operators, scenario.streams - worldwide))
+    repeats = (divmod(n, operators) for n in range(2 * operators, scenario.streams - worldwide))
     streams = [Stream(-1, False, n) for n in range(worldwide)]
-    streams += [Stream(n, turn % 2 == 1, n + turn // 2) for turn, n in turns]
+    streams += [Stream(n, repeat % 2 == 1, n + repeat // 2) for repeat, n in repeats]
     return streams[part[0] :: part[1]]
 
 
@@ -154,8 +154,8 @@ async def run_clients(
     tokens = await _tokens(config, {stream.operator for stream in streams})
     listeners = []
     for stream in streams:
-        turn = stream.gateway % len(urls)
-        dial = partial(Client, urls[turn:] + urls[:turn], tokens[stream.operator], ca=ca)
+        first = stream.gateway % len(urls)
+        dial = partial(Client, urls[first:] + urls[:first], tokens[stream.operator], ca=ca)
         listeners.append(_Listener(stream, dial, notes))
     with table_writer(plan.path("verdicts", name), _VERDICTS) as write:
 

@@ -47,7 +47,7 @@ class Link:
     receiver: int
     uuid: str
     place: int  # among the links, which decides its addresses
-    turn: int = 0  # which of its targets to try
+    failures: int = 0  # which tells the target to try
     sock: socket.socket | None = None
     number: int = -1  # of its Connection; -1 while it has none
     due: float = 0.0  # when to dial, or to give up dialling or sending
@@ -222,12 +222,12 @@ class Links:
             hosts = self._addresses[place % len(self._addresses)]
             first = link.place // len(self._addresses) % len(hosts)
             targets += hosts[first:] + hosts[:first]
-        return targets[link.turn % len(targets)]
+        return targets[link.failures % len(targets)]
 
     def _fail(self, link: Link) -> None:
         lasted_s = time.time() - self.connections[link.number].opened if link.number >= 0 else 0.0
         self._close(link)
-        link.turn += 1
+        link.failures += 1
         link.due = link.backoff.next_dial(lasted_s)
 
     def _close(self, link: Link) -> None:

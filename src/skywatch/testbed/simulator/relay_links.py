@@ -17,7 +17,7 @@ from skywatch_feed.decoder import PIECE_S, whole_frames
 from skywatch_feed.feeder import ACK_S, ANSWER_S, WINDOW_BYTES, WINDOW_PIECES, longer_pause
 from skywatch_feed.wire import PIECE_BYTES, Ack, Hello, Piece, Welcome, encode, split
 
-_TURNS = 20  # in each of which a share of the feeders send a piece
+_PHASES = 20  # in each of which a share of the feeders send a piece
 _LAST_ACK_S = 15.0
 
 
@@ -49,7 +49,7 @@ class RelayLinks(Links):
         self._tls, self._rows = tls, list(uuids)
         self._spools = {row: _Spool() for row in uuids}
         self._last_numbers = dict.fromkeys(uuids, 0)
-        self._turn = int(time.time() / PIECE_S * _TURNS)
+        self._phase = int(time.time() / PIECE_S * _PHASES)
 
     def write(self, receiver: int, data: bytes | memoryview) -> int:
         """Nothing is dropped. The number is that of the receiver's latest connection."""
@@ -63,11 +63,11 @@ class RelayLinks(Links):
     def wait(self, timeout_s: float) -> None:
         super().wait(timeout_s)
         now = time.time()
-        due = int(now / PIECE_S * _TURNS)
-        for turn in range(max(self._turn, due - _TURNS), due):
-            for row in self._rows[turn % _TURNS :: _TURNS]:
+        due = int(now / PIECE_S * _PHASES)
+        for phase in range(max(self._phase, due - _PHASES), due):
+            for row in self._rows[phase % _PHASES :: _PHASES]:
                 self._send(self._links[row], self._spools[row], now)
-        self._turn = due
+        self._phase = due
 
     def close(self) -> None:
         deadline = time.time() + _LAST_ACK_S

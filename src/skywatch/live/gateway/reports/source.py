@@ -81,10 +81,10 @@ def _counts(sources: Array, aircraft: Array) -> Array:
 @functools.cache
 def _transmitters(beamed: int) -> Array:
     """A column for each: the log chances of being struck in each bin, then of being spared."""
-    turns = 2 * np.pi * np.arange(_SECTORS) / _SECTORS
+    angles = 2 * np.pi * np.arange(_SECTORS) / _SECTORS
     beams = [
-        behind + (1 - behind) * ((1 + np.cos(turns - aim)) / 2) ** narrowness
-        for aim in turns
+        behind + (1 - behind) * ((1 + np.cos(angles - aim)) / 2) ** narrowness
+        for aim in angles
         for behind, narrowness in ((0.5, 1), (0.15, 2), (0.15, 8))
     ]
     chances = []

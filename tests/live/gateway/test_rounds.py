@@ -138,7 +138,7 @@ async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
     rig, monkeypatch, kept_ticks
 ):
     monkeypatch.setattr(publisher, "KEEP_TICKS", kept_ticks)
-    monkeypatch.setattr(pages, "TURN_VERDICTS", TICK_VERDICTS)
+    monkeypatch.setattr(pages, "BATCH_VERDICTS", TICK_VERDICTS)
     monkeypatch.setattr(backlog, "_GATHER_S", 0.3)
     encoded, encode = [], pages.VerdictJson
 
