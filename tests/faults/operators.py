@@ -137,8 +137,8 @@ class _Client:
         while True:
             urls = moved.read_text().split() if moved.exists() else self._urls
             if urls != known:
-                known, turns = urls, itertools.cycle(self._rng.sample(urls, len(urls)))
-            yield next(turns)
+                known, cycle = urls, itertools.cycle(self._rng.sample(urls, len(urls)))
+            yield next(cycle)
 
     async def _events(self, url, resume):
         """Those of one connection. A restless client hangs up after any event."""

@@ -241,7 +241,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     listen: str = LOOPBACK  # the address that nodes bind
     data: Path = Path("data")  # relative to the folder, unless absolute
     proxy_protocol: bool = False  # feeders' connections begin with a PROXY header
-    marks_its_data: bool = False  # and always has, unlike a folder of the first release
+    labels_its_data: bool = False  # and always has, unlike a folder of the first release
 
     @property
     def local_nodes(self) -> list[NodeSpec]:

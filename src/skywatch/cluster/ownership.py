@@ -23,10 +23,10 @@ def holds_files(data: Path) -> bool:
 
 def claim_data(config: Config) -> None:
     """Before any node starts."""
-    own = _mark_of(config)
+    own = _label_of(config)
     if not holds_files(own.parent):
-        _mark(config)
-    elif not own.exists() and (config.marks_its_data or any(own.parent.glob(f"{_PREFIX}*"))):
+        _label(config)
+    elif not own.exists() and (config.labels_its_data or any(own.parent.glob(f"{_PREFIX}*"))):
         raise InputError(f"{own.parent} holds another cluster's data. {_ADVICE}")
 
 
@@ -35,11 +35,11 @@ def confirm_data(config: Config, registry: Registry) -> None:
     if registry.layout:
         if registry.layout.cluster_id != config.layout.cluster_id:
             raise InputError(f"the storage nodes hold another cluster's data. {_ADVICE}")
-        _mark(config)
+        _label(config)
 
 
-def _mark(config: Config) -> None:
-    own = _mark_of(config)
+def _label(config: Config) -> None:
+    own = _label_of(config)
     with contextlib.suppress(OSError):  # a full disk stops no start
         own.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         for other in {*own.parent.glob(f"{_PREFIX}*")} - {own}:
@@ -48,5 +48,5 @@ def _mark(config: Config) -> None:
         sync(own, own.parent)
 
 
-def _mark_of(config: Config) -> Path:
+def _label_of(config: Config) -> Path:
     return config.folder / config.data / f"{_PREFIX}{config.layout.cluster_id}"

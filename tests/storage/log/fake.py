@@ -204,7 +204,7 @@ class Stream:
         self._damaged = {}
 
     def entry_records(self):
-        return [record for record in map(decode, self.records) if not record.is_mark]
+        return [record for record in map(decode, self.records) if not record.is_fence]
 
     def has_leader(self):
         if len(self.world.peers(self.leader)) > 1:

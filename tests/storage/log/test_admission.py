@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from skywatch.storage.log.server.admission import Admission, Report, Turn
+from skywatch.storage.log.server.admission import Admission, Report, Ruling
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position
 
@@ -79,11 +79,11 @@ def restart_with_an_old_disk(seed, admission):
                 cluster.work("abc", group)
             return
         machine = cluster.random.choice(list(gates))
-        turn = gates[machine].turn(cluster.reports(withheld))
+        ruling = gates[machine].rule(cluster.reports(withheld))
         if machine in withheld:
-            withheld[machine] = turn.keeps(withheld[machine])
-        elif turn.may_start:
-            withheld[machine] = turn.withheld
+            withheld[machine] = ruling.keeps(withheld[machine])
+        elif ruling.may_start:
+            withheld[machine] = ruling.withheld
             gates[machine] = admission(machine)  # its keeper takes over
         if withheld.get(machine) == frozenset():
             del gates[machine]
@@ -119,12 +119,12 @@ def restart_at_random(seed, machines):
         if step > 40 and all(withheld.get(machine) == frozenset() for machine in machines):
             return
         machine = draw.choice(machines)
-        turn = gates[machine].turn(
+        ruling = gates[machine].rule(
             {m: Report(starts[m], dict(logs[m]), withheld.get(m)) for m in machines}
         )
-        if machine not in withheld and turn.may_start:
-            withheld[machine], gates[machine] = turn.withheld, Admission(machine)
-        elif machine in withheld and turn.frees(withheld[machine]):
+        if machine not in withheld and ruling.may_start:
+            withheld[machine], gates[machine] = ruling.withheld, Admission(machine)
+        elif machine in withheld and ruling.frees(withheld[machine]):
             withheld[machine] = frozenset()
         group = draw.choice(list(members))
         joined = [m for m in members[group] if group not in withheld.get(m, {group})]
@@ -152,14 +152,14 @@ def test_what_was_written_during_the_wait_counts_once_a_peer_has_restarted():
         }
 
     gate = Admission("c")
-    assert not gate.turn(seen(10, 8, b_runs=True)).may_start
-    assert not gate.turn(seen(20, 12, b_runs=False)).may_start
+    assert not gate.rule(seen(10, 8, b_runs=True)).may_start
+    assert not gate.rule(seen(20, 12, b_runs=False)).may_start
 
 
 def test_waiting_for_all_three_without_comparing_would_lose_writes():
     class AllPresent(Admission):
-        def turn(self, reports):
-            return Turn(None, frozenset())
+        def rule(self, reports):
+            return Ruling(None, frozenset())
 
     with pytest.raises(AssertionError, match="voted away"):
         for seed in SEEDS:
@@ -171,7 +171,7 @@ def report(running, positions, start=""):
 
 
 def obstacle(reports):
-    return Admission("a").turn(reports).obstacle
+    return Admission("a").rule(reports).obstacle
 
 
 def reports(running, absent, lanes):
@@ -195,16 +195,16 @@ def test_with_two_absent_a_server_joins_the_groups_whose_other_voters_have_answe
     lanes = {"seen": "abc", "shared": "abf", "theirs": "bfg"}
     seen = reports("bcde", "fg", lanes)
     seen["b"] = seen["b"]._replace(lanes=frozenset(lanes))
-    turn = Admission("a").turn(seen, lanes)
-    assert turn.may_start and turn.withheld == {"shared", "theirs"}
-    assert turn.keeps(frozenset(lanes)) == {"shared", "theirs"}
+    ruling = Admission("a").rule(seen, lanes)
+    assert ruling.may_start and ruling.withheld == {"shared", "theirs"}
+    assert ruling.keeps(frozenset(lanes)) == {"shared", "theirs"}
 
 
 @pytest.mark.parametrize("listed", [None, ["seen", "forgotten"]])
 def test_a_server_waits_if_two_absent_ones_could_hide_a_lane_that_its_disk_forgot(listed):
     seen = reports("bcde", "fg", {"seen": "abc"})
     seen["b"] = seen["b"]._replace(lanes=frozenset({"seen"}))
-    assert not Admission("a").turn(seen, listed).may_start
+    assert not Admission("a").rule(seen, listed).may_start
 
 
 def test_a_new_cluster_starts_once_all_are_present():
@@ -226,13 +226,13 @@ def test_a_disk_copied_with_a_write_in_flight_cannot_vote_with_a_stale_one():
         machine: report(machine == "c", {"one": Position(1, one), "two": Position(1, two)})
         for machine, (one, two) in entries.items()
     }
-    assert Admission("b").turn(seen).withheld == {"one"}
+    assert Admission("b").rule(seen).withheld == {"one"}
 
 
 def test_a_server_that_nobody_waits_for_stays_at_the_gate():
     seen = reports("bc", "", {"x": "abc"})
     seen["a"].positions["x"] = seen["c"].positions["x"] = Position(1, 8)
-    assert not Admission("a").turn(seen).may_start
+    assert not Admission("a").rule(seen).may_start
 
 
 @pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
@@ -246,4 +246,4 @@ def test_a_replica_that_has_moved_away_lets_no_old_disk_in():
     seen = {m: report(m == "c", {"x": Position(1, end)}) for m, end in ends.items()}
     for machine, members in zip("abcd", ["abc", "abc", "abc", "abd"], strict=True):
         seen[machine] = seen[machine]._replace(id=machine, voters={"x": frozenset(members)})
-    assert Admission("b").turn(seen).withheld == {"x"}
+    assert Admission("b").rule(seen).withheld == {"x"}

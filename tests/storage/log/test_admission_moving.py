@@ -103,7 +103,7 @@ def crash_and_restart(seed, is_rough, names_voters=True, also_late=None):
         reports |= {m: lane.report(m, m in joined, names_voters) for m in present}
         if machine in joined:
             lane.drop_if_moved(machine)
-        elif gates[machine].turn(reports, ["x"]).frees(frozenset("x")):
+        elif gates[machine].rule(reports, ["x"]).frees(frozenset("x")):
             joined.add(machine)
         if leader := lane.elect(m for m in sorted(joined) if lane.random.random() < 0.8):
             lane.write(leader, lane.members(leader), joined)

@@ -22,7 +22,7 @@ async def restart_with(servers, flow, damage, *patterns):
     # A clean stop leaves a snapshot and an index, and empties the Raft log.
     (servers.kill if patterns == (RAFT_LOG,) else servers.stop)("a")
     paths = [path for pattern in patterns for path in servers.data_dir("a").glob(pattern)]
-    # A lane that has never had an entry holds one mark, which no replica needs.
+    # A lane that has never had an entry holds one fence, which no replica needs.
     paths = [path for path in paths if path.suffix != ".blk" or path.stat().st_size > 200]
     assert paths
     for path in paths:

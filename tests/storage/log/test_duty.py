@@ -20,7 +20,7 @@ class Pair:
     async def _serve(self, store):
         duty = Duty(store.bus, await store.log("x"), "ab".index(store.machine), lambda: self.ready)
         while True:
-            async with duty.turn() as writer:
+            async with duty.tenure() as writer:
                 while True:
                     await writer.append(b"tick")
                     self.writes.append((now(), store.machine))
@@ -34,7 +34,7 @@ class Pair:
         return pair
 
     @property
-    def turns(self):
+    def tenures(self):
         return "".join(machine for machine, _ in groupby(machine for _, machine in self.writes))
 
     def longest_pause_s(self, since=0):
@@ -56,7 +56,7 @@ async def test_a_dead_machine_costs_about_a_second_and_its_return_nothing(world)
     pair.preferred.kill()
     world.stopped.add("a")
     await asyncio.sleep(10)
-    assert pair.turns == "ab"
+    assert pair.tenures == "ab"
     assert pair.longest_pause_s() < 1.3
 
     returned = now()
@@ -64,10 +64,10 @@ async def test_a_dead_machine_costs_about_a_second_and_its_return_nothing(world)
     pair.ready = False
     pair.preferred.revive()
     await asyncio.sleep(10)
-    assert pair.turns == "ab"
+    assert pair.tenures == "ab"
     pair.ready = True
     await asyncio.sleep(5)
-    assert pair.turns == "aba"
+    assert pair.tenures == "aba"
     assert pair.longest_pause_s(returned) < 0.25
 
 
@@ -76,7 +76,7 @@ async def test_the_death_of_a_lane_leader_costs_one_switch(world):
     pair = await Pair.settled(world)
     world.stopped.add(world.random.choice("bc"))
     await asyncio.sleep(15)
-    assert pair.turns == "a"
+    assert pair.tenures == "a"
     assert pair.longest_pause_s() < 0.4
 
 
@@ -91,7 +91,7 @@ async def test_a_standby_that_was_frozen_or_cut_off_does_not_take_over(world):
     await asyncio.sleep(15)
     world.cuts.clear()
     await asyncio.sleep(5)
-    assert pair.turns == "a"
+    assert pair.tenures == "a"
 
 
 @on_many_seeds
@@ -99,7 +99,7 @@ async def test_a_broken_link_between_the_two_causes_no_takeover(world):
     pair = await Pair.settled(world)
     world.cuts.add(world.random.choice([("a", "b"), ("b", "a")]))
     await asyncio.sleep(30)
-    assert pair.turns == "a"
+    assert pair.tenures == "a"
     assert pair.longest_pause_s() < 0.4
 
 
@@ -124,7 +124,7 @@ async def test_a_standby_is_as_quick_the_fifth_time(world):
         await asyncio.sleep(3)
         pair.preferred.revive()
         await asyncio.sleep(5)
-    assert pair.turns == "ab" * 5 + "a"
+    assert pair.tenures == "ab" * 5 + "a"
     assert pair.longest_pause_s() < 1.3
 
 
@@ -136,7 +136,7 @@ async def test_an_outage_of_all_storage_causes_no_takeover(world):
     world.stopped.discard("a")
     world.stopped.discard("b")
     await asyncio.sleep(20)
-    assert pair.turns == "a"
+    assert pair.tenures == "a"
     assert pair.longest_pause_s(now() - 5) < 0.4
 
 
@@ -154,7 +154,7 @@ async def test_the_preferred_node_is_first_after_everything_has_stopped(world):
     for node in (pair.preferred, pair.standby):
         node.revive()
     await asyncio.sleep(20)
-    assert pair.turns == "a" and pair.longest_pause_s(now() - 5) < 0.4
+    assert pair.tenures == "a" and pair.longest_pause_s(now() - 5) < 0.4
 
 
 @on_many_seeds
@@ -163,7 +163,7 @@ async def test_a_writer_that_cannot_write_is_relieved(world):
     for lane in (await pair.preferred.store.log("x")).writer.lanes:
         lane.append = lambda *_: asyncio.sleep(1, False)
     await asyncio.sleep(7)
-    assert pair.turns == "ab"
+    assert pair.tenures == "ab"
 
 
 @on_many_seeds
@@ -171,31 +171,31 @@ async def test_the_duty_leaves_a_slow_machine_until_it_is_well(world):
     pair = await Pair.settled(world)
     world.slow.add("a")
     await asyncio.sleep(0.8)
-    assert pair.turns == "ab"
+    assert pair.tenures == "ab"
     await asyncio.sleep(60)
-    assert pair.turns == "ab"
+    assert pair.tenures == "ab"
     world.slow.clear()
     await asyncio.sleep(4)
-    assert pair.turns == "aba"
+    assert pair.tenures == "aba"
     world.slow.add("b")
     await asyncio.sleep(20)
-    assert pair.turns == "aba" and pair.longest_pause_s() < 0.4
+    assert pair.tenures == "aba" and pair.longest_pause_s() < 0.4
 
 
 @on_many_seeds
-async def test_rivals_that_cannot_hear_each_other_take_long_turns(world):
+async def test_rivals_that_cannot_hear_each_other_take_long_tenures(world):
     pair = await Pair.settled(world)
     for node in (pair.preferred, pair.standby):
         node.store.bus.publish = lambda *_, **__: asyncio.sleep(0)
     await asyncio.sleep(120)
-    assert len(pair.turns) < 25
+    assert len(pair.tenures) < 25
     assert pair.longest_pause_s() < 0.5
 
 
 def test_the_bodys_own_timeout_is_not_swallowed():
     async def scenario(world):
         store = world.store()
-        async with Duty(store.bus, await store.log("x"), 0).turn():
+        async with Duty(store.bus, await store.log("x"), 0).tenure():
             raise TimeoutError
 
     with pytest.raises(TimeoutError):

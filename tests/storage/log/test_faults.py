@@ -184,7 +184,7 @@ async def test_an_old_disk_that_is_the_furthest_in_one_group_has_no_vote_in_the_
         (idle,) = (group for group, name in disk.lanes().items() if name == lane.name)
         servers.kill("a")
         before = disk.positions()[idle]
-        async with background(lane.mark()):  # which no other server can take
+        async with background(lane.fence()):  # which no other server can take
             await until(lambda: disk.positions()[idle] > before)
         servers.kill("b")
         for raft_log in (f"jetstream/system/_js_/{group}" for group in (idle, META)):
@@ -200,7 +200,7 @@ async def test_an_old_disk_that_is_the_furthest_in_one_group_has_no_vote_in_the_
             while not servers.said("c", "Route connection created"):  # a is slow to start
                 await pass_gate(servers.access, "a", Disk(servers.data_dir("a")))
                 await asyncio.sleep(0.05)
-            await lane.mark()
+            await lane.fence()
             with pytest.raises(TimeoutError):  # only a majority that forgot could take it
                 await asyncio.wait_for(flow.log.last(), 15)
             servers.start("a")

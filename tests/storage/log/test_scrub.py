@@ -43,7 +43,7 @@ def test_only_a_replica_that_has_a_later_record_is_called_damaged(lag_s, lost, d
     async def scenario(_world):
         lane = Replicated(lag_s, lost)
         for number in (1, 2, 3):
-            await lane.append(number - 1, Record(number=number, is_mark=False).encode())
+            await lane.append(number - 1, Record(number=number, is_fence=False).encode())
         return await is_whole(lane, "b"), await is_damaged(lane, "b")
 
     assert simulate(scenario, 0) == (False, damaged)

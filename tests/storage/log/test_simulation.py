@@ -101,7 +101,7 @@ async def standbys(world):
     async def stand(store):
         duty = Duty(store.bus, await store.log("x"), MACHINES.index(store.machine))
         while True:
-            async with duty.turn() as pen:
+            async with duty.tenure() as pen:
                 await history.write(pen)
 
     nodes = [world.spawn(machine, stand) for machine in MACHINES]
@@ -172,13 +172,13 @@ SEEDED_BUGS = {
     ),
     "any new record counts as ours": (
         writer,
-        "not newer.record.is_mark and newer.record[:3] == record[:3]",
+        "not newer.record.is_fence and newer.record[:3] == record[:3]",
         "True",
     ),
     "a reader steps over damage": (reader, "not self._may_jump_to(placed.record)", "False"),
     "a reader waits for an abandoned entry": (reader, " and not starts", ""),
     "a seek overshoots": (lane, "seen.record.number < number", "seen.record.number <= number"),
-    "last() trusts a replica": (log, "lane.mark() for", "lane.tail() for"),
+    "last() trusts a replica": (log, "lane.fence() for", "lane.tail() for"),
     "a ledger retries blindly": (log, "writer.last >= number and", "False and"),
 }
 

@@ -28,7 +28,7 @@ async def test_the_administrators_word_frees_a_server_whose_peer_died_before_its
         for ledger in ledgers.values():
             await ledger.append(b"third")
         for group, name in Disk(servers.data_dir(dead)).lanes().items() - {(META, META)}:
-            end = (await (lane := NatsLane(store.links, name)).mark()).position
+            end = (await (lane := NatsLane(store.links, name)).fence()).position
             for machine in (each for each in "abc" if reports[each].is_in(group)):
                 await held(lane, machine, end)  # or the dead one would have the only whole copy
         servers.kill(dead)

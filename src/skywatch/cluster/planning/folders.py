@@ -61,7 +61,7 @@ def local_machines(count: int | None = None, datacenters: int | None = None) -> 
 
 
 def whole_folder(folder: Path, layout: Layout) -> None:
-    Config(folder=folder, layout=layout, password=new_password(), marks_its_data=True).save()
+    Config(folder=folder, layout=layout, password=new_password(), labels_its_data=True).save()
 
 
 def spread_folders(parent: Path, layout: Layout, seed: Change | None) -> Sequence[Config]:
@@ -83,7 +83,7 @@ def spread_folders(parent: Path, layout: Layout, seed: Change | None) -> Sequenc
 def machine_folder(folder: Path, layout: Layout, machine: Machine, password: str) -> Config:
     """For a machine whose credentials are there already."""
     config = Config(
-        marks_its_data=True,
+        labels_its_data=True,
         folder=folder,
         layout=layout,
         password=password,

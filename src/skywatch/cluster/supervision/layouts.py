@@ -82,8 +82,8 @@ async def _renew(survey: Survey) -> None:
     supervisor, config = survey.supervisor, survey.supervisor.config
     _log.info("moving to a new layout", version=config.layout.version)
     # A machine that is leaving goes first, so that its ingest nodes end before their heirs start.
-    turns = sorted(config.layout.known_machines, key=lambda m: bool(config.layout.workers(m.name)))
-    earlier = turns[: turns.index(config.own_machine)]
+    order = sorted(config.layout.known_machines, key=lambda m: bool(config.layout.workers(m.name)))
+    earlier = order[: order.index(config.own_machine)]
     await _wait_for(survey, [each for each in earlier if not config.layout.workers(each.name)])
     for role in Role:
         supervisor.start_role(role)

@@ -55,10 +55,10 @@ async def _storage_running(config: Config) -> AsyncIterator[None]:
         if config.machine is None:
             for folder in ("run", "logs"):
                 (config.folder / folder).mkdir(mode=0o700, exist_ok=True)
-            turn = stack.enter_context(contextlib.ExitStack())
-            while not _lock(config.folder / "run" / "readers", turn):
+            locks = stack.enter_context(contextlib.ExitStack())
+            while not _lock(config.folder / "run" / "readers", locks):
                 await asyncio.sleep(_LOOK_S / 10)
-            if _lock(config.folder / LOCK_FILE, turn):
+            if _lock(config.folder / LOCK_FILE, locks):
                 if (config.folder / WAITING).exists():
                     raise InputError(
                         f"{config.folder} has yet to load its backup: run `skywatch up` once"
@@ -70,7 +70,7 @@ async def _storage_running(config: Config) -> AsyncIterator[None]:
                 stack.push_async_callback(supervisor.stop)
                 supervisor.start_role(Role.STORAGE)
             else:
-                turn.close()
+                locks.close()
         yield
 
 

@@ -26,7 +26,7 @@ async def run(node: Node) -> None:
     )
     while True:
         turn, node.facts["duty"] = None, "standby"
-        async with duty.turn() as writer:
+        async with duty.tenure() as writer:
             turn, node.facts["duty"] = Turn(node), "active"
             async with asyncio.TaskGroup() as group:
                 group.create_task(_post_webhooks(node, log))

@@ -59,7 +59,7 @@ async def run(node: Node) -> None:
                 node.facts.pop(name, None)
             node.facts["duty"], student.turn = "standby", None
             following = tasks.create_task(_follow(models, log))
-            async with duty.turn() as writer:
+            async with duty.tenure() as writer:
                 following.cancel()
                 node.facts["duty"] = "active"
                 last = await Versions(node.store, CALIBRATION).at(writer.last)

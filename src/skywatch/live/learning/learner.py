@@ -47,7 +47,7 @@ async def run(node: Node) -> None:
     node.ready()
     while True:
         node.facts["duty"] = "standby"
-        async with duty.turn() as writer:
+        async with duty.tenure() as writer:
             node.facts["duty"] = "active"
             last = await Versions(node.store, CELLS).at(writer.last)
             try:

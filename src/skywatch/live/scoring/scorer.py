@@ -80,7 +80,7 @@ class Scorer:
         async with asyncio.TaskGroup() as tasks:
             following = tasks.create_task(standby.follow())
             try:
-                async with standby.duty.turn() as writer:
+                async with standby.duty.tenure() as writer:
                     node.way.claim(writer.last > 0)
                     while writer.last and not (standby.diverged or standby.stands_at(writer.last)):
                         await asyncio.sleep(_POLL_S)

@@ -19,7 +19,7 @@ SETTLED_BEATS: Final = 15  # ready for this long before taking the duty back
 OUTPACING_BEATS: Final = 5  # ahead of a slow writer, less twice those not, to relieve it
 RELIEVED_BEATS: Final = 150  # in place of SETTLED_BEATS, for a node that was too slow
 MOST_SETTLED_BEATS: Final = 300  # with any penalty, since `status` fails until the duty is back
-SECURE_BEATS: Final = 150  # a turn this long shows that the node is fit
+SECURE_BEATS: Final = 150  # a tenure this long shows that the node is fit
 LONGEST_PENALTY: Final = 16
 STALLED_S: Final = 3.0  # a writer that cannot write says so, and counts as silent
 RECOVERY_S: Final = 1.5  # its time to resume once the lanes work, as it may not be at fault
@@ -51,7 +51,7 @@ class Duty:
     `prepare` is given the log's last entry, and is awaited just before each takeover.
 
     while True:
-        async with duty.turn() as writer:
+        async with duty.tenure() as writer:
             ...
     """
 
@@ -73,8 +73,8 @@ class Duty:
         self._subject = f"duty.{log.name}"
         self._epoch = 0  # the highest heard of
         # Each of these doubles a wait, so that rivals cannot duel.
-        self._unheard_turns = 0  # taken since another writer was last heard
-        self._short_turns = 0  # in a row
+        self._unheard_tenures = 0  # taken since another writer was last heard
+        self._short_tenures = 0  # in a row
         self._silent = 0
         self._settled = 0
         self._outpacing = 0
@@ -86,7 +86,7 @@ class Duty:
         return self._rival.last if self._rival and self._silent < SILENT_BEATS else None
 
     @asynccontextmanager
-    async def turn(self) -> AsyncIterator[Writer]:
+    async def tenure(self) -> AsyncIterator[Writer]:
         """Stand by, then take over. When deposed, the body is cancelled and the block ends."""
         async with self._bus.subscribe(self._subject, redundant=True) as inbox:
             writer = await self._stand_by(inbox)
@@ -94,8 +94,8 @@ class Duty:
             # A machine that is known to be slow says itself when it is well again.
             well = self._rival and not self._rival.slow and self._silent < RANK_BEATS
             relieving = bool(well) and self._is_outpacing()
-            self._unheard_turns += 1
-            self._short_turns += 1
+            self._unheard_tenures += 1
+            self._short_tenures += 1
             self._rival = None
             term = asyncio.timeout(None)
             beating = asyncio.create_task(self._beat(writer, inbox, term, relieving))
@@ -139,7 +139,7 @@ class Duty:
     def _listen(self, inbox: Inbox) -> None:
         beat = self._newest(inbox)
         if beat and beat.rank != self._rank:
-            self._unheard_turns, self._rival = 0, beat
+            self._unheard_tenures, self._rival = 0, beat
         excused = (beat and not beat.stalled) or not self._bus.connected
         self._silent = 0 if excused else self._silent + 1
         outranked = beat is not None and beat.rank <= self._rank
@@ -161,17 +161,17 @@ class Duty:
         # With no writer known, as at a cluster's start, the preferred node gets a head start.
         places = max(self._rank - 1, 0) if self._epoch else self._rank
         patience = SILENT_BEATS + RANK_BEATS * places
-        if self._silent >= patience * _penalty(self._unheard_turns):
+        if self._silent >= patience * _penalty(self._unheard_tenures):
             return True
         relieved = self._rival is not None and self._rival.relieving
-        beats = (RELIEVED_BEATS if relieved else SETTLED_BEATS) * _penalty(self._short_turns)
+        beats = (RELIEVED_BEATS if relieved else SETTLED_BEATS) * _penalty(self._short_tenures)
         settled = self._settled >= min(beats, MOST_SETTLED_BEATS)
         return self._is_outpacing() or (settled and self._silent < RANK_BEATS)
 
     def _is_outpacing(self) -> bool:
         """A machine is called slow only after several looks, so that needs no further proof."""
         beats = 1 if self._rival and self._rival.slow else OUTPACING_BEATS
-        return self._outpacing >= beats * _penalty(self._short_turns)
+        return self._outpacing >= beats * _penalty(self._short_tenures)
 
     async def _beat(
         self, writer: Writer, inbox: Inbox, term: asyncio.Timeout, relieving: bool
@@ -186,7 +186,7 @@ class Duty:
             self._newest(inbox)
             beats += 1
             if beats == SECURE_BEATS:
-                self._short_turns = 0
+                self._short_tenures = 0
         writer.fenced = True
         term.reschedule(0)
 
@@ -204,5 +204,5 @@ async def _until_deposed(term: asyncio.Timeout) -> AsyncIterator[None]:
             raise
 
 
-def _penalty(turns: int) -> int:
-    return min(1 << max(turns - 1, 0), LONGEST_PENALTY)
+def _penalty(tenures: int) -> int:
+    return min(1 << max(tenures - 1, 0), LONGEST_PENALTY)

@@ -176,14 +176,14 @@ class Lane(ABC):
                 high = probe
         return low
 
-    async def mark(self, epoch: int = 0, floor: int = 0) -> Placed:
-        """Append a mark, however long it takes. Its epoch is higher than asked if the lane's is."""
+    async def fence(self, epoch: int = 0, floor: int = 0) -> Placed:
+        """Append a fence, however long it takes. It has the lane's epoch if that is higher."""
         head = await self.find(None) or START
         pauses = backoff(0.005, 0.2)
         while True:
-            mark = head.record.mark(epoch, floor)
-            if await self.append(head.position, mark.encode()):
-                return Placed(head.position + 1, mark)
+            fence = head.record.fence(epoch, floor)
+            if await self.append(head.position, fence.encode()):
+                return Placed(head.position + 1, fence)
             if newer := await self.find(None, beyond=head.position):
                 head, pauses = newer, backoff(0.005, 0.2)
             else:

@@ -11,7 +11,7 @@ from contextlib import aclosing, suppress
 from skywatch.storage.log.lane import Lane, Placed, backoff
 from skywatch.storage.log.reader import Entry, Reader, Trimmed
 from skywatch.storage.log.records import Record
-from skywatch.storage.log.writer import Fenced, Writer, fence
+from skywatch.storage.log.writer import Fenced, Writer, depose
 
 
 class Conflict(Exception):
@@ -43,10 +43,10 @@ class Readable:
     async def last(self) -> int:
         """At least the number of every entry committed before this call; 0 if there is none.
 
-        This writes a mark on every lane, so it waits out any election.
+        This writes a fence on every lane, so it waits out any election.
         """
-        marks = await asyncio.gather(*(lane.mark() for lane in self._lanes))
-        return max(mark.record.end.number for mark in marks)
+        fences = await asyncio.gather(*(lane.fence() for lane in self._lanes))
+        return max(fence.record.end.number for fence in fences)
 
     async def last_hint(self) -> int:
         """The number of a committed entry: the last one that a replica within reach holds."""
@@ -67,9 +67,9 @@ class Readable:
         """Drop the entries before this one. The last entry always stays."""
         floor = min(before, await self.last_hint())
         # Readers must be able to tell a trim from damage, so it is announced on every lane first.
-        marks = await asyncio.gather(*(lane.mark(floor=floor) for lane in self._lanes))
-        for lane, mark in zip(self._lanes, marks, strict=True):
-            position, pauses = await lane.seek(floor, mark), backoff(0.05, 1.0)
+        fences = await asyncio.gather(*(lane.fence(floor=floor) for lane in self._lanes))
+        for lane, fence in zip(self._lanes, fences, strict=True):
+            position, pauses = await lane.seek(floor, fence), backoff(0.05, 1.0)
             while position > 1 and not await lane.purge(position):
                 await asyncio.sleep(next(pauses))
 
@@ -92,7 +92,7 @@ class Log(Readable):
 
     async def take_over(self) -> Writer:
         """Become the writer, deposing any other. Every lane must have a leader."""
-        self.writer = await fence(self.name, self._lanes, self._nonce)
+        self.writer = await depose(self.name, self._lanes, self._nonce)
         return self.writer
 
 
@@ -117,12 +117,12 @@ class Ledger(Readable):
         """Add an entry exactly once. With `after`, raise Conflict unless that entry is the last."""
         pauses = backoff(0.01, 0.5)
         async with self._lock:
-            writer = await fence(self.name, self._lanes, self._nonce)
+            writer = await depose(self.name, self._lanes, self._nonce)
             while after in (None, writer.last):
                 with suppress(Fenced):
                     return await writer.append(data)
                 await asyncio.sleep(next(pauses) * self._nonce(8) / 256)
-                deposed, writer = writer, await fence(self.name, self._lanes, self._nonce)
+                deposed, writer = writer, await depose(self.name, self._lanes, self._nonce)
                 number = deposed.last + 1
                 if writer.last >= number and (await self.get(number)).epoch == deposed.epoch:
                     return number

@@ -157,7 +157,7 @@ class Reader:
 
     async def _hand_over(self, lane: Lane, run: list[Placed]) -> None:
         batch, emptied = self._batches[lane], self._emptied[lane]
-        batch.extend(placed.record for placed in run if not placed.record.is_mark)
+        batch.extend(placed.record for placed in run if not placed.record.is_fence)
         if batch:
             emptied.clear()
             self._news.set()
@@ -189,6 +189,6 @@ class Reader:
 
     def _may_jump_to(self, record: Record) -> bool:
         """Whether all that comes before this record on its lane is of no use any more."""
-        if record.is_mark:
+        if record.is_fence:
             return record.number < self._number
         return (record.number, record.part) <= (self._number, 0)

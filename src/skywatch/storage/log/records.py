@@ -1,6 +1,6 @@
-"""What a lane stores: parts of entries, and marks.
+"""What a lane stores: parts of entries, and fences.
 
-A mark holds no data. It repeats where its lane had got to, under an epoch and a floor that may be
+A fence holds no data. It repeats where its lane had got to, under an epoch and a floor that may be
 higher. So a lane's last record always tells its whole state, and one kind of write serves to fence
 a writer, to prove that a lane ends here, and to announce a trim.
 """
@@ -33,7 +33,7 @@ class Record(NamedTuple):
     parts: int = 1
     parent: int = 0  # the epoch of the last whole entry before this record
     floor: int = 1  # entries before this one are trimmed
-    is_mark: bool = True
+    is_fence: bool = True
     data: bytes = b""
 
     @property
@@ -44,15 +44,15 @@ class Record(NamedTuple):
     def end(self) -> End:
         if not self.completes:
             return End(self.number - 1, self.parent)
-        return End(self.number, self.parent if self.is_mark else self.epoch)
+        return End(self.number, self.parent if self.is_fence else self.epoch)
 
-    def mark(self, epoch: int = 0, floor: int = 0) -> Self:
-        """The mark that may follow this record."""
+    def fence(self, epoch: int = 0, floor: int = 0) -> Self:
+        """The fence that may follow this record."""
         return self._replace(
             epoch=max(epoch, self.epoch),
             floor=max(floor, self.floor),
             parent=self.end.epoch,
-            is_mark=True,
+            is_fence=True,
             data=b"",
         )
 

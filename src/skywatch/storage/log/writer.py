@@ -1,7 +1,7 @@
 """The one writer of a log.
 
-- A writer has marked every lane with its epoch, and appends only right after a record of that
-  epoch. So once a higher epoch has marked every lane, nothing older can be added, and those marks
+- A writer has fenced every lane with its epoch, and appends only right after a record of that
+  epoch. So once a higher epoch has fenced every lane, nothing older can be added, and those fences
   show the last entry that there will ever be from earlier writers.
 - A record is sent only when the one before it is committed. So any stored record is part of the
   log, whichever lane it is on, and the lanes together have no gap.
@@ -18,7 +18,7 @@ from skywatch.storage.log.records import ENTRY_BYTES, PART_BYTES, Record
 SWITCH_S: Final = 0.25  # that an acknowledgement is overdue, before the other lane is tried too
 NONCE_BITS: Final = 32
 
-# Others add marks by compare-and-set, which cannot win against records sent back to back.
+# Others add fences by compare-and-set, which cannot win against records sent back to back.
 _BURST_RECORDS: Final = 32
 _BREATH_ROUND_TRIPS: Final = 3
 
@@ -107,21 +107,21 @@ class Writer:
                 continue
             if newer.record.epoch != self.epoch:
                 raise Fenced(self.name)
-            # The lane has moved by someone's mark, or by an earlier try that seemed to fail.
+            # The lane has moved by someone's fence, or by an earlier try that seemed to fail.
             self._heads[lane] = newer
-            if not newer.record.is_mark and newer.record[:3] == record[:3]:
+            if not newer.record.is_fence and newer.record[:3] == record[:3]:
                 break
         return lane
 
 
-async def fence(name: str, lanes: Sequence[Lane], nonce: Callable[[int], int]) -> Writer:
+async def depose(name: str, lanes: Sequence[Lane], nonce: Callable[[int], int]) -> Writer:
     """Depose every earlier writer. `nonce` gives random bits, which keep rivals' epochs apart."""
     heads = await asyncio.gather(*(lane.find(None) for lane in lanes))
     highest = max((head.record.epoch for head in heads if head), default=0)
     pauses = backoff(0.01, 0.5)
     while True:
         epoch = ((highest >> NONCE_BITS) + 1) << NONCE_BITS | nonce(NONCE_BITS)
-        fences = await asyncio.gather(*(lane.mark(epoch) for lane in lanes))
+        fences = await asyncio.gather(*(lane.fence(epoch) for lane in lanes))
         highest = max(fence.record.epoch for fence in fences)
         if highest == epoch:
             return Writer(name, lanes, fences)

@@ -98,7 +98,7 @@ async def withholding(servers: Servers) -> None:
         await servers.healthy()
         for name, ledger in ledgers.items():
             require((await ledger.get(2)).data == b"second", "an old replica outvoted a newer one")
-            end = (await (lane := NatsLane(store.links, f"{name}_ledger")).mark()).position
+            end = (await (lane := NatsLane(store.links, f"{name}_ledger")).fence()).position
             for machine in "abc":
                 # A reload may have cut its copy short. It asks again in 5 s, and finds no leader
                 # if it is meanwhile being asked to lead.

@@ -64,7 +64,7 @@ class Traffic:
         await until(lambda: len(self.followed) >= len(written))
         require(self.followed[: len(written)] == written, "a follower did not get what was written")
         for lane in (NatsLane(self.store.links, f"{self.log.name}_{side}") for side in "ab"):
-            end = (await lane.mark()).position
+            end = (await lane.fence()).position
             first, *others = [await held(lane, machine, end) for machine in machines]
             require([at for at, _ in first] == [*range(1, end + 1)], f"{lane.name} has a gap")
             require(all(other == first for other in others), f"the replicas of {lane.name} differ")

@@ -43,7 +43,7 @@ class Report(NamedTuple):
 Reports = Mapping[str, Report | None]  # by machine; None if it cannot be reached
 
 
-class Turn(NamedTuple):
+class Ruling(NamedTuple):
     obstacle: str | None  # what must happen before the server joins every group
     withheld: frozenset[str] | None  # those that it may not join yet; None if it may join none
     is_needed: bool = False  # by the groups that it may join
@@ -67,7 +67,7 @@ class Admission:
         self._targets: Positions = {}
         self._starts: dict[str, str] = {}
 
-    def turn(self, reports: Reports, lanes: Collection[str] | None = None) -> Turn:
+    def rule(self, reports: Reports, lanes: Collection[str] | None = None) -> Ruling:
         """`lanes` are all that exist, if the running servers have a leader who can list them."""
         starts = {machine: report.start for machine, report in reports.items() if report}
         if starts != self._starts:  # a disk may have forgotten what was written since
@@ -85,14 +85,14 @@ class Admission:
         }
         silence = f"{', '.join(absent)} to answer, to show that this disk is not an old copy"
         if META in unseen or _may_hide_a_group(reports, lanes):
-            return Turn(silence, None)
+            return Ruling(silence, None)
 
         seen = holders.keys() - unseen
         queues = {group: dict(self._queue(group, holders[group], reports)) for group in seen}
         mine = {group: queue[self._me] for group, queue in queues.items() if self._me in queue}
         ahead = ", ".join(sorted(set().union(*mine.values())))
         is_awaited = any(queue and self._me not in queue for queue in queues.values())
-        return Turn(
+        return Ruling(
             f"{ahead} to catch up first" if mine else silence if unseen else None,
             None if META in mine else frozenset({*mine, *unseen}),
             is_needed=is_awaited or bool(absent),

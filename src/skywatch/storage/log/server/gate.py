@@ -95,13 +95,13 @@ async def _wait(
     admission, said = Admission(machine), None
     while not is_trusted(disk.folder, os.getpid()):
         peers = await survey(access, but=machine)
-        turn = admission.turn({**peers, machine: mine}, await all_lanes(access, peers))
-        obstacle = f"free space in {disk.folder}" if disk.is_full else turn.obstacle
+        ruling = admission.rule({**peers, machine: mine}, await all_lanes(access, peers))
+        obstacle = f"free space in {disk.folder}" if disk.is_full else ruling.obstacle
         if obstacle and obstacle != said:
             _log.info(f"storage is waiting for {obstacle}")
             said = obstacle
-        if turn.may_start and not disk.is_full:
-            return [report for report in peers.values() if report], turn.withheld
+        if ruling.may_start and not disk.is_full:
+            return [report for report in peers.values() if report], ruling.withheld
         await asyncio.sleep(_LOOK_S)
     _log.warning("storage joins on the administrator's word")
     return [], frozenset()
@@ -111,7 +111,7 @@ async def _mend(links: Links, name: str, machine: str, disk: Disk) -> None:
     lane, proven = NatsLane(links, name), False
     with suppress(TimeoutError):
         async with asyncio.timeout(_ELECTION_S) as limit:
-            await lane.mark()  # committed without this server, so both others hold all before it
+            await lane.fence()  # committed without this server, so both others hold all before it
             while len(await other_holders(lane, machine)) < REPLICAS - 1:
                 await asyncio.sleep(_LOOK_S)
             limit.reschedule(None)

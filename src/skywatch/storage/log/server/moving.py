@@ -153,7 +153,7 @@ async def _make(links: Links, move: Move, holders: Holders) -> bool:
     lane, result = NatsLane(links, move.lane), move.result(holders)
 
     async def copy() -> bool:
-        await lane.mark()  # an empty replica could not be told from one that does not answer
+        await lane.fence()  # an empty replica could not be told from one that does not answer
         if len(await whole_elsewhere(lane, move.source)) < REPLICAS - 1:
             return False
         _log.info("moving a replica", **move._asdict())

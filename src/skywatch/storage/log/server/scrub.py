@@ -45,7 +45,7 @@ async def is_damaged(lane: Lane, replica: str, pace: Pace | None = None) -> bool
     """Whether it lacks a record although it has a later one, and so is not merely behind."""
     try:
         async with asyncio.timeout(_PATIENCE * _PAUSE_S):
-            end = (await lane.mark()).position
+            end = (await lane.fence()).position
             while not await lane.fetch(replica, end, 1):
                 await asyncio.sleep(_PAUSE_S)
     except TimeoutError:

@@ -47,11 +47,11 @@ async def rejoin(
         if (mine := reports[machine]) and mine.running:
             if not mine.withheld:
                 return
-            turn = admission.turn(reports, await all_lanes(access, reports))
-            kept = frozenset() if is_trusted(data_dir, server.pid) else turn.keeps(mine.withheld)
+            ruling = admission.rule(reports, await all_lanes(access, reports))
+            kept = frozenset() if is_trusted(data_dir, server.pid) else ruling.keeps(mine.withheld)
             if kept != mine.withheld:
                 _withhold_only(server, kept)
-            yield turn.obstacle
+            yield ruling.obstacle
         await asyncio.sleep(_LOOK_S)
 
 
