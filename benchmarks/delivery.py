@@ -32,7 +32,7 @@ from skywatch.core.engine.outcome import LOST, VERDICT, Outcome, Verdict
 from skywatch.formats.tick import SavedTick
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
-from skywatch.live.delivery.turn import Turn
+from skywatch.live.delivery.tenure import Tenure
 from skywatch.live.gateway.node import make_runner, open_gateway
 from skywatch.storage.log import Access, Store
 from skywatch.testbed.storage.servers import Servers, free_ports
@@ -116,7 +116,7 @@ async def dispatch(access: Access, load: Load) -> None:
     async with Store.connect(access, "b") as store:
         node = await make_node(store, load.layout, time.time, "b")
         log = await store.log(ALERTS)
-        await Turn(node).run(log, await log.take_over())
+        await Tenure(node).run(log, await log.take_over())
 
 
 async def serve(access: Access, load: Load, machine: str, port: int) -> None:

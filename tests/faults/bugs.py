@@ -236,7 +236,7 @@ BUGS = {
     "a lost data centre counts as two failures": Bug(
         "a lost data centre is only partial (speed)",
         "dc1-is-cut-off",
-        "live/scoring/replica.py",
+        "live/scoring/state.py",
         "due.lagging > 1",
         "due.lagging > 0",
         Route.TWICE,
@@ -291,8 +291,8 @@ BUGS = {
         "one incident an episode",
         "crash-scorer",
         "live/scoring/scorer.py",
-        "            return standby.replica\n",
-        "            standby.replica.engine = Engine()\n            return standby.replica\n",
+        "            return standby.state\n",
+        "            standby.state.engine = Engine()\n            return standby.state\n",
     ),
     "incidents close early": Bug(
         "closes when cleared",
@@ -318,7 +318,7 @@ BUGS = {
     "dispatchers skip a backlog": Bug(
         "alerts are kept",
         "crash-every-dispatcher",
-        "live/delivery/turn.py",
+        "live/delivery/tenure.py",
         "for part in excerpt.parts:",
         "for part in [p for p in excerpt.parts if self._node.now() - p.outcome.issued < 5]:",
     ),
@@ -333,8 +333,8 @@ BUGS = {
         "replays exactly",
         "crash-scorer",
         "live/scoring/scorer.py",
-        "            return standby.replica\n",
-        "            standby.replica.engine = Engine()\n            return standby.replica\n",
+        "            return standby.state\n",
+        "            standby.state.engine = Engine()\n            return standby.state\n",
     ),
     "gateways hide an outage": Bug(
         "no majority, no pretence",

@@ -11,8 +11,8 @@ from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import stable_order
+from skywatch.core.engine.carryover import CARRYOVER, with_departed
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.ledger import LEDGER, with_departed
 from skywatch.core.engine.sequencing.identity.marks import MARK, addresses_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.intake.records import Batch
@@ -20,7 +20,7 @@ from skywatch.formats.columns import Columns, compress, decompress
 from skywatch.formats.tick import Progress
 
 FORMAT: Final = "checkpoint/2"
-_EARLIER: Final = ("checkpoint/1",)  # of which only the ledger can be used
+_EARLIER: Final = ("checkpoint/1",)  # of which only the carryover can be used
 
 
 class Checkpoint(NamedTuple):
@@ -31,21 +31,21 @@ class Checkpoint(NamedTuple):
 
 
 class _Stored(msgspec.Struct, frozen=True):
-    """The ledger is kept apart, for releases that cannot read the rest."""
+    """The carryover is kept apart, for releases that cannot read the rest."""
 
-    ledger: Array
+    carryover: Array = msgspec.field(name="ledger")
     state: memoryview
-    departed: memoryview | None = None  # compressed; the first release kept them in the ledger
+    departed: memoryview | None = None  # compressed; the first release kept them in the carryover
     marks: memoryview = memoryview(b"")  # the snapshot's, which would be half of all the bytes
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
-    ledger, departed = checkpoint.snapshot.ledger, checkpoint.snapshot.departed
+    carryover, departed = checkpoint.snapshot.carryover, checkpoint.snapshot.departed
     marks = checkpoint.snapshot.marks
     rest = checkpoint._replace(snapshot=checkpoint.snapshot._replace(marks=marks[:0]))
     state, gone = (zstandard.compress(pack(FORMAT, part), 1) for part in (rest, departed))
     packed = memoryview(_pack_marks(marks))
-    return pack(FORMAT, _Stored(ledger, memoryview(state), memoryview(gone), packed))
+    return pack(FORMAT, _Stored(carryover, memoryview(state), memoryview(gone), packed))
 
 
 def decode_checkpoint(payload: bytes) -> Checkpoint:
@@ -57,13 +57,13 @@ def decode_checkpoint(payload: bytes) -> Checkpoint:
     return checkpoint._replace(snapshot=checkpoint.snapshot._replace(marks=marks))
 
 
-def decode_ledger(payload: bytes) -> Array:
+def decode_carryover(payload: bytes) -> Array:
     stored = unpack(FORMAT, payload, _Stored, _EARLIER)
-    ledger: Array = require_fields(stored.ledger, LEDGER)
+    carryover: Array = require_fields(stored.carryover, CARRYOVER)
     if stored.departed is None:
-        return ledger
+        return carryover
     departed = unpack(FORMAT, zstandard.decompress(stored.departed), np.ndarray, _EARLIER)
-    return with_departed(ledger, departed)
+    return with_departed(carryover, departed)
 
 
 def _pack_marks(marks: Array) -> bytes:

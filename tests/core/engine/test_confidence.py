@@ -4,8 +4,8 @@ from functools import reduce
 
 import pytest
 
+from skywatch.core.engine.carryover import carryover_after
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.ledger import ledger_after
 from tests.core.engine.stage import T0, Stage, cruise, first, kinds, late
 from tests.core.engine.test_snapshot import run
 from tests.core.engine.test_witnesses import PAIR, north
@@ -76,12 +76,12 @@ def test_the_next_incident_does_not_inherit_a_confirmation():
 
 @pytest.mark.parametrize(("hearers", "kept"), [(range(8), "confirmed"), (PAIR, "unconfirmed")])
 @pytest.mark.parametrize("checkpointed", [False, True])
-def test_the_ledger_alone_carries_a_confidence_to_another_engine(hearers, kept, checkpointed):
+def test_the_carryover_alone_carries_a_confidence_to_another_engine(hearers, kept, checkpointed):
     stage, engine = Stage().fly(0, 20, east(20), by=hearers), Engine()
     stage.fly(30, 50, east(20), by=PAIR)
-    blank = engine.snapshot().ledger
-    followed = reduce(ledger_after, run(engine, stage, 0, 25), blank)
-    successor = Engine.from_ledger(engine.snapshot().ledger if checkpointed else followed)
+    blank = engine.snapshot().carryover
+    followed = reduce(carryover_after, run(engine, stage, 0, 25), blank)
+    successor = Engine.from_carryover(engine.snapshot().carryover if checkpointed else followed)
     after = [change for each in run(successor, stage, 25, 60) for change in each.incidents]
     assert confidences(after) == [(kept, "updated")]
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import FormatError
 from skywatch.base.packing import pack, unpack
+from skywatch.core.engine.carryover import carryover_after
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.ledger import ledger_after
 from skywatch.core.engine.sequencing.identity import marks
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Snapshot
@@ -67,17 +67,17 @@ def test_two_shards_restored_as_three_give_the_same_verdicts(stage, cut_s):
     assert {c for o in outcomes for c in o.incidents} == set(stage.incidents)
 
 
-def test_another_engine_version_carries_on_seq_and_incidents_from_the_ledger(stage):
+def test_another_engine_version_carries_on_seq_and_incidents_from_the_carryover(stage):
     engine = Engine()
     before = run(engine, stage, 0, 10)
     snapshot = stored(engine)._replace(engine="0")
     with pytest.raises(FormatError, match="engine 0"):
         Engine.restore([snapshot])
-    ledger = snapshot.ledger
+    carryover = snapshot.carryover
     for outcome in run(engine, stage, 10, 25):
         before.append(outcome)
-        ledger = ledger_after(ledger, outcome)
-    after = run(Engine.from_ledger(ledger), stage, 25, np.inf)
+        carryover = carryover_after(carryover, outcome)
+    after = run(Engine.from_carryover(carryover), stage, 25, np.inf)
     verdicts = [v for v in verdict_table(*before, *after).to_pylist() if not v["revision"]]
     for aircraft in {v["aircraft"] for v in verdicts}:
         seqs = [v["seq"] for v in verdicts if v["aircraft"] == aircraft]
@@ -85,10 +85,12 @@ def test_another_engine_version_carries_on_seq_and_incidents_from_the_ledger(sta
     assert {v["incident"] for v in verdicts} == {v["incident"] for v in stage.expected.values()}
 
 
-def successor_of(ledger, outcomes, followed):
+def successor_of(carryover, outcomes, followed):
     """Another engine, which follows this share of the ticks as they come."""
     known = len(outcomes) - int(followed * len(outcomes))
-    engine = Engine.from_ledger(reduce(ledger_after, outcomes[:known], ledger), outcomes[:known])
+    engine = Engine.from_carryover(
+        reduce(carryover_after, outcomes[:known], carryover), outcomes[:known]
+    )
     for outcome in outcomes[known:]:
         engine.keep_up(outcome)
     return engine
@@ -114,8 +116,8 @@ def test_an_engine_that_takes_up_anothers_ticks_judges_the_rest_once_and_reports
     stage, cut_s, followed
 ):
     engine = Engine()
-    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, cut_s)
-    engine = hand_over(successor_of(ledger, before, followed), stage, cut_s)
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, cut_s)
+    engine = hand_over(successor_of(carryover, before, followed), stage, cut_s)
     after = run(engine, stage, cut_s, np.inf)
 
     def told(verdicts):
@@ -145,10 +147,10 @@ def test_shards_are_even_for_a_fleets_run_of_addresses():
 
 def test_input_that_is_given_again_after_a_stop_of_over_ten_minutes_gets_no_second_verdict(stage):
     engine = Engine()
-    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, 14)
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, 14)
     for outcome in before:
-        ledger = ledger_after(ledger, outcome)
-    engine = hand_over(Engine.from_ledger(ledger, before), stage, 14)
+        carryover = carryover_after(carryover, outcome)
+    engine = hand_over(Engine.from_carryover(carryover, before), stage, 14)
     after = [engine.tick(joined([]), stage.model, now, now)[0] for now in (T0 + 700, T0 + 705)]
     verdicts = [v for v in verdict_table(*before, *after).to_pylist() if not v["revision"]]
     assert (
@@ -160,15 +162,15 @@ def test_input_that_is_given_again_after_a_stop_of_over_ten_minutes_gets_no_seco
 def test_an_engine_that_takes_up_anothers_ticks_reports_no_loss_sooner_and_all_in_12_s(late_s):
     engine = Engine()
     stage = Stage().fly(0, 5, late_s=late_s)
-    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, 8)
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, 8)
     for outcome in before:
-        ledger = ledger_after(ledger, outcome)
+        carryover = carryover_after(carryover, outcome)
 
     def lost_at(engine):
         ticks = T0 + np.arange(8, 18, 0.01)
         return [now for now in ticks if len(engine.tick(joined([]), stage.model, now, now)[0].lost)]
 
-    successor = hand_over(Engine.from_ledger(ledger, before), stage, 8)
+    successor = hand_over(Engine.from_carryover(carryover, before), stage, 8)
     (due,), (told,) = lost_at(engine), lost_at(successor)
     assert due <= told < due + 2
 
@@ -176,8 +178,8 @@ def test_an_engine_that_takes_up_anothers_ticks_reports_no_loss_sooner_and_all_i
 def upgraded(stage, cut_s, followed=0):
     """The alerts before and after a change of engine."""
     engine = Engine()
-    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, cut_s)
-    after = run(successor_of(ledger, before, followed), stage, cut_s, np.inf)
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, cut_s)
+    after = run(successor_of(carryover, before, followed), stage, cut_s, np.inf)
     return ([change for o in outcomes for change in o.incidents] for outcomes in (before, after))
 
 
@@ -203,18 +205,18 @@ def test_a_spoof_that_outlasts_a_change_of_engine_keeps_its_onset_and_is_not_ren
 def test_a_spoof_whose_alerts_have_left_the_log_is_not_taken_to_have_tripled():
     stage, engine = Stage().fly(0, 10).fly(10, 100, lambda t: cruise(t, north_km=40)), Engine()
     run(engine, stage, 0, 25)
-    ledger, kept = engine.snapshot().ledger, run(engine, stage, 25, 30)
+    carryover, kept = engine.snapshot().carryover, run(engine, stage, 25, 30)
     assert not any(outcome.incidents for outcome in kept)
-    after = run(hand_over(successor_of(ledger, kept, 0), stage, 30), stage, 30, np.inf)
+    after = run(hand_over(successor_of(carryover, kept, 0), stage, 30), stage, 30, np.inf)
     assert {change.renewed for outcome in after for change in outcome.incidents} == {None}
 
 
 def test_a_spoof_whose_offset_an_earlier_engine_did_not_give_is_not_taken_to_have_tripled():
     stage, engine = Stage().fly(0, 10).fly(10, 100, lambda t: cruise(t, north_km=40)), Engine()
-    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, 30)
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, 30)
     for outcome in before:
         outcome.incidents[:] = [replace(change, offset_km=None) for change in outcome.incidents]
-    after = run(hand_over(successor_of(ledger, before, 0), stage, 30), stage, 30, np.inf)
+    after = run(hand_over(successor_of(carryover, before, 0), stage, 30), stage, 30, np.inf)
     assert {change.renewed for outcome in after for change in outcome.incidents} == {None}
 
 
@@ -225,8 +227,8 @@ def test_a_jump_that_no_clocks_time_has_its_one_incident_across_a_change_of_engi
 ):
     stage, engine = Stage().fly(0, 20, clocked=False), Engine()
     stage.fly(20, 50, lambda t: cruise(t, north_km=20), clocked=False).fly(50, 70, clocked=False)
-    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, cut_s)
-    engine = hand_over(successor_of(ledger, before, 1), stage, cut_s, rehearsed_s, ahead_s)
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, cut_s)
+    engine = hand_over(successor_of(carryover, before, 1), stage, cut_s, rehearsed_s, ahead_s)
     after = run(engine, stage, cut_s, np.inf)
     (opened,) = (c for o in before + after for c in o.incidents if c.state == "opened")
     assert 20 < opened.issued - T0 < 25
@@ -239,8 +241,8 @@ def test_a_repeat_that_only_a_counter_shows_has_one_verdict_over_a_change_of_eng
     stage, engine = Stage().fly(0, 10), Engine()
     for connection, t in enumerate((10, 10.45)):
         stage.send(t, cruise(10), cruise(t), range(3), odd=0, connection=connection)
-    ledger, before = engine.snapshot().ledger, run(engine, stage, 0, stop_s)
-    engine = hand_over(successor_of(ledger, before, 0), stage, stop_s)
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, stop_s)
+    engine = hand_over(successor_of(carryover, before, 0), stage, stop_s)
     after = run(engine, stage, stop_s, np.inf)
     verdicts = verdict_table(*before, *after).to_pylist()
     assert sum(not v["revision"] for v in verdicts) == len(stage.frames)

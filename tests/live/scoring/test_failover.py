@@ -24,12 +24,12 @@ from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import sample
 from skywatch.history.replay.running import replay
 from skywatch.live.scoring import checkpoints
-from skywatch.live.scoring import replica as replica_module
 from skywatch.live.scoring import standby as standby_module
+from skywatch.live.scoring import state as state_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
 from skywatch.live.scoring.inputs import Inputs
-from skywatch.live.scoring.replica import DOUBT_S, Replica
 from skywatch.live.scoring.scorer import IDLE_TICK_S
+from skywatch.live.scoring.state import DOUBT_S, ShardState
 from skywatch.testbed.simulator.simulation import START
 from tests.live.scoring.world import SKY, Cluster, receivers, sky
 from tests.storage.log.fake import now, simulate
@@ -277,18 +277,18 @@ def test_a_backlog_is_judged_in_order_with_bigger_ticks(calm):
 
 
 def test_a_scorer_that_restarts_is_given_a_checkpoint_and_runs_few_ticks_again(monkeypatch):
-    rerun, numbers = Replica.rerun, []
+    rerun, numbers = ShardState.rerun, []
 
-    async def noting_the_entry(replica, progress):
-        numbers.append(replica.number + 1)
-        return await rerun(replica, progress)
+    async def noting_the_entry(state, progress):
+        numbers.append(state.number + 1)
+        return await rerun(state, progress)
 
     async def scenario(world):
         cluster = Cluster(world, 1)
         await asyncio.sleep(8)
         cluster.nodes["scorer-0b"].kill()
         await asyncio.sleep(25)
-        monkeypatch.setattr(Replica, "rerun", noting_the_entry)
+        monkeypatch.setattr(ShardState, "rerun", noting_the_entry)
         missed = len(cluster.ticks())
         cluster.nodes["scorer-0b"].revive()
         await asyncio.sleep(4)
@@ -308,13 +308,13 @@ def test_a_scorer_that_restarts_is_given_a_checkpoint_and_runs_few_ticks_again(m
 
 @pytest.mark.parametrize("disk", ["intact", "damaged", "another cluster's"])
 def test_a_local_checkpoint_shortens_a_restart_only_if_it_is_sound(disk, monkeypatch, tmp_path):
-    rerun, numbers = Replica.rerun, []
+    rerun, numbers = ShardState.rerun, []
     file = tmp_path / "data/scorer-0a/checkpoint"
     file.parent.mkdir(parents=True)
 
-    async def noting_the_entry(replica, progress):
-        numbers.append(replica.number + 1)
-        return await rerun(replica, progress)
+    async def noting_the_entry(state, progress):
+        numbers.append(state.number + 1)
+        return await rerun(state, progress)
 
     async def until_saved(world):
         cluster = Cluster(world, 1, folder=tmp_path)
@@ -327,7 +327,7 @@ def test_a_local_checkpoint_shortens_a_restart_only_if_it_is_sound(disk, monkeyp
             await asyncio.sleep(1)
             damaged = saved[:-9] + bytes([saved[-9] ^ 1]) + saved[-8:]
             file.write_bytes({"intact": saved, "damaged": damaged}.get(disk, foreign))
-            monkeypatch.setattr(Replica, "rerun", noting_the_entry)
+            monkeypatch.setattr(ShardState, "rerun", noting_the_entry)
         cluster.nodes["scorer-0b"].kill()
         await asyncio.sleep(4)
         first = min(numbers)
@@ -344,12 +344,12 @@ def test_a_local_checkpoint_shortens_a_restart_only_if_it_is_sound(disk, monkeyp
 
 def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypatch):
     monkeypatch.setattr(checkpoints, "EVERY_S", 10.0)
-    rerun, numbers = Replica.rerun, []
+    rerun, numbers = ShardState.rerun, []
 
-    async def noting_the_entry(replica, progress):
-        numbers.append(replica.number + 1)
+    async def noting_the_entry(state, progress):
+        numbers.append(state.number + 1)
         await asyncio.sleep(0.02)
-        return await rerun(replica, progress)
+        return await rerun(state, progress)
 
     async def scenario(world):
         cluster = Cluster(world, 1)
@@ -357,7 +357,7 @@ def test_a_standby_that_thaws_far_behind_skips_to_the_newest_checkpoint(monkeypa
         cluster.nodes["scorer-0b"].freeze()
         frozen_at = len(cluster.ticks())
         await asyncio.sleep(38)
-        monkeypatch.setattr(Replica, "rerun", noting_the_entry)
+        monkeypatch.setattr(ShardState, "rerun", noting_the_entry)
         missed = len(cluster.ticks())
         cluster.nodes["scorer-0b"].revive()
         await cluster.settle()
@@ -371,7 +371,7 @@ def test_a_duty_that_is_handed_back_costs_no_pause_and_no_checkpoint(monkeypatch
     async def scenario(world):
         cluster = Cluster(world, 1)
         await asyncio.sleep(10)
-        monkeypatch.setattr(Replica, "load", None)
+        monkeypatch.setattr(ShardState, "load", None)
         world.slow.add(cluster.nodes["scorer-0a"].machine)
         await asyncio.sleep(5)
         assert cluster.active("scorer") == "scorer-0b"
@@ -409,7 +409,7 @@ def test_a_standby_gives_way_only_while_it_is_far_behind_a_living_writer(monkeyp
 
 
 def test_a_scorer_that_is_still_loading_deposes_no_writer_that_only_paused(monkeypatch):
-    load = Replica.load
+    load = ShardState.load
 
     async def slowly(*arguments):
         await asyncio.sleep(12)
@@ -420,7 +420,7 @@ def test_a_scorer_that_is_still_loading_deposes_no_writer_that_only_paused(monke
         await asyncio.sleep(10)
         cluster.nodes["scorer-0a"].kill()
         await asyncio.sleep(5)
-        monkeypatch.setattr(Replica, "load", slowly)
+        monkeypatch.setattr(ShardState, "load", slowly)
         cluster.nodes["scorer-0a"].revive()
         await asyncio.sleep(2)
         cluster.nodes["scorer-0b"].freeze()
@@ -462,12 +462,12 @@ def test_a_pause_of_both_scorers_moves_no_duty(monkeypatch):
 
 
 def test_a_writer_that_falls_behind_is_relieved_and_does_not_come_back_at_once(monkeypatch):
-    decide, slow = Replica.decide, set()
+    decide, slow = ShardState.decide, set()
 
-    async def slowly(replica, writer, due, *more):
+    async def slowly(state, writer, due, *more):
         if writer.lanes[0].store.machine in slow:
-            await asyncio.sleep(1.5 * (due.now - replica.progress.now))
-        return await decide(replica, writer, due, *more)
+            await asyncio.sleep(1.5 * (due.now - state.progress.now))
+        return await decide(state, writer, due, *more)
 
     async def scenario(world):
         cluster = Cluster(world, 1)
@@ -482,7 +482,7 @@ def test_a_writer_that_falls_behind_is_relieved_and_does_not_come_back_at_once(m
         assert cluster.active("scorer") == "scorer-0a"
         return cluster
 
-    monkeypatch.setattr(Replica, "decide", slowly)
+    monkeypatch.setattr(ShardState, "decide", slowly)
     cluster = simulate(scenario, 3)
     check_promises(cluster)
     ticks = [tick.progress for tick in cluster.ticks()]
@@ -543,7 +543,7 @@ def test_a_standby_with_another_engine_takes_over_as_quickly_and_with_the_eviden
         cluster = Cluster(world, 1)
         await asyncio.sleep(6)
         with monkeypatch.context() as patch:
-            patch.setattr(replica_module, "agree", lambda *_: False)
+            patch.setattr(state_module, "agree", lambda *_: False)
             patch.setattr(standby_module, "ENGINE_VERSION", "newer")
             await asyncio.sleep(at_s - 6)
             assert cluster.views["scorer-0b"].is_last_resort
@@ -566,7 +566,7 @@ def test_a_standby_with_another_engine_takes_over_as_quickly_and_with_the_eviden
 
 
 def test_a_standby_that_gets_another_result_says_so_and_recovers(monkeypatch):
-    rerun, wrong = Replica.rerun, []
+    rerun, wrong = ShardState.rerun, []
 
     async def once_wrong(self, progress):
         outcome = await rerun(self, progress)
@@ -580,7 +580,7 @@ def test_a_standby_that_gets_another_result_says_so_and_recovers(monkeypatch):
         await cluster.settle()
         return cluster
 
-    monkeypatch.setattr(Replica, "rerun", once_wrong)
+    monkeypatch.setattr(ShardState, "rerun", once_wrong)
     cluster = simulate(scenario, 6)
     check_promises(cluster)
     assert len(cluster.warnings) == 1
@@ -591,7 +591,7 @@ def test_a_standby_that_has_diverged_takes_over_and_drops_no_message(calm, monke
         cluster = Cluster(world)
         await asyncio.sleep(20)
         with monkeypatch.context() as patch:
-            patch.setattr(replica_module, "agree", lambda *_: False)
+            patch.setattr(state_module, "agree", lambda *_: False)
             await asyncio.sleep(0.5)
         cluster.nodes["scorer-0a"].kill()
         await asyncio.sleep(5)
@@ -651,7 +651,7 @@ def test_the_checks_catch_a_deposed_writer_that_keeps_its_tick(monkeypatch):
 
     simulate(scenario, 7)
     never = property(lambda _: False, lambda *_: None)
-    monkeypatch.setattr(Replica, "dirty", never, raising=False)
+    monkeypatch.setattr(ShardState, "dirty", never, raising=False)
     with pytest.raises(AssertionError):
         simulate(scenario, 7)
 

@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from skywatch.core.engine.carryover import CARRYOVER
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.ledger import LEDGER
 from skywatch.core.intake.records import RECEPTION, UPTIME, Batch, empty_batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
@@ -11,7 +11,7 @@ from skywatch.core.model.sites import make_sites
 
 def warm_visit() -> None:
     """A tick in which an aircraft is due, and nothing is heard."""
-    Engine.from_ledger(np.ones(1, LEDGER)).tick(empty_batch(), _model(), 1.0, 1.0)
+    Engine.from_carryover(np.ones(1, CARRYOVER)).tick(empty_batch(), _model(), 1.0, 1.0)
 
 
 def warm_the_rest() -> None:

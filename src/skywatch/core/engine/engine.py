@@ -119,19 +119,19 @@ class Engine:
         return engine
 
     @classmethod
-    def from_ledger(cls, ledger: Array, recent: Iterable[Outcome] = ()) -> Self:
+    def from_carryover(cls, carryover: Array, recent: Iterable[Outcome] = ()) -> Self:
         """An engine with no evidence, which carries on every `seq` and incident.
 
-        `recent` is the last ticks that the ledger counts, in order. No message that they judged
+        `recent` is the last ticks that the carryover counts, in order. No message that they judged
         gets a second verdict, and their aircraft get `lost`.
         """
         engine = cls()
-        engine._roster.resume(ledger)
+        engine._roster.resume(carryover)
         engine.take_up(recent)
         return engine
 
     def take_up(self, recent: Iterable[Outcome]) -> None:
-        """More of the ticks that `from_ledger` takes."""
+        """More of the ticks that `from_carryover` takes."""
         for outcome in recent:
             take_up(self._roster, outcome)
 

@@ -3,10 +3,10 @@
 import numpy as np
 
 from skywatch.base.jit import Array, kernel
+from skywatch.core.engine.carryover import open_since
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.judging.silence import LEEWAY_S
-from skywatch.core.engine.ledger import open_since
 from skywatch.core.engine.outcome import Outcome, Verdict, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.history import chains
@@ -40,7 +40,7 @@ def take_up(roster: Roster, outcome: Outcome) -> None:
 
 
 def keep_up(roster: Roster, outcome: Outcome) -> None:
-    """Take up a tick that the ledger did not yet count."""
+    """Take up a tick that the carryover did not yet count."""
     verdicts = outcome.verdicts
     numbered = verdicts[(verdicts["revision"] == 0) & ~verdicts["late"]]
     slots = roster.slots_for(numbered["head"])

@@ -7,11 +7,11 @@ from skywatch.base.bits import LANES
 from skywatch.base.cache import lined_zeros, prefetch
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Int32, Row, Rows, dtype_of
+from skywatch.core.engine.carryover import CARRYOVER
 from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.departed import Departed
 from skywatch.core.engine.judging.incidents import LEAST_OFFSET_KM
 from skywatch.core.engine.judging.records import AIRCRAFT, TRACK, Sky
-from skywatch.core.engine.ledger import LEDGER
 from skywatch.core.engine.sequencing import pools
 from skywatch.core.engine.sequencing.history.pages import FEWEST_ENTRIES, PAGE
 from skywatch.core.engine.sequencing.identity import marks
@@ -130,10 +130,10 @@ class Roster:
         chains, messages = len(_BLANK_AIRCRAFT["pages"][0]), self.open_messages
         self.reserve_pages(1 + min(messages, chains * aircraft + messages // FEWEST_ENTRIES))
 
-    def ledger(self) -> Array:
+    def carryover(self) -> Array:
         """Of the aircraft that have a slot."""
         slots = np.flatnonzero(self.sky.addresses != NONE)
-        aircraft, rows = self.sky.aircraft, np.zeros(len(slots), LEDGER)
+        aircraft, rows = self.sky.aircraft, np.zeros(len(slots), CARRYOVER)
         rows["aircraft"] = self.sky.addresses[slots]
         for name in ("next_seq", "last_time", "last_issued"):
             rows[name] = aircraft[name][slots]
@@ -142,10 +142,10 @@ class Roster:
             rows[name] = aircraft["incident"][name][slots]
         return rows
 
-    def resume(self, ledger: Array) -> None:
-        """Carry on from ledger rows of aircraft that have no slot."""
-        self.departed.note(ledger["aircraft"], ledger["next_seq"])
-        recent = ledger[ledger["last_time"] > 0]
+    def resume(self, carryover: Array) -> None:
+        """Carry on from carryover rows of aircraft that have no slot."""
+        self.departed.note(carryover["aircraft"], carryover["next_seq"])
+        recent = carryover[carryover["last_time"] > 0]
         slots = self.admit(recent["aircraft"])
         aircraft = self.sky.aircraft
         for name in ("last_time", "last_heard", "last_judged"):

@@ -20,8 +20,8 @@ Keep = Callable[[Array], Array]
 
 
 class Snapshot(NamedTuple):
-    engine: str  # the version that wrote it. Any other can use only the ledger.
-    ledger: Array  # LEDGER: the aircraft below, in order
+    engine: str  # the version that wrote it. Any other can use only the carryover.
+    carryover: Array  # CARRYOVER: the aircraft below, in order
     departed: Array  # DEPARTED: every other address ever heard
     spans: Array
     aircraft: Array
@@ -50,13 +50,13 @@ def take(roster: Roster, engine: str, spans: Array, now: float) -> Snapshot:
     rows, columns = np.nonzero(has_track)
     tracks = np.take(np.ravel(sky.tracks), 2 * slots[rows] + columns)
     return Snapshot(
-        engine, roster.ledger(), roster.departed.rows(), spans.copy(), aircraft, sky.due[slots],
+        engine, roster.carryover(), roster.departed.rows(), spans.copy(), aircraft, sky.due[slots],
         has_track, tracks, messages, copies, pages, marks.current(sky.marks, now), tags=tags,
     )  # fmt: skip
 
 
 def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
-    kept = keep(snapshot.ledger["aircraft"])
+    kept = keep(snapshot.carryover["aircraft"])
     departed = snapshot.departed[keep(snapshot.departed["aircraft"])]
     roster.departed.note(departed["aircraft"], departed["next_seq"])
     pages = snapshot.pages.compress(np.repeat(kept, snapshot.aircraft["pages"].sum(axis=1)))
@@ -65,7 +65,7 @@ def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
     messages = snapshot.messages[kept_messages]
     kept_copies = np.repeat(kept_messages, snapshot.messages["count"])
     copies, tags = snapshot.copies[kept_copies], snapshot.tags[kept_copies]
-    slots = roster.admit(snapshot.ledger["aircraft"][kept])
+    slots = roster.admit(snapshot.carryover["aircraft"][kept])
     roster.reserve(len(messages), pools.most_rows(len(messages), len(copies)))
     roster.sweep_marks(0.0, snapshot.marks.compress(keep(marks.addresses_of(snapshot.marks))))
     sky = roster.sky

@@ -57,7 +57,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
             judge_at = 0.0 if message.placed else ordering.ready_at(sky, slot, message, open_)
             judge_at = min(judge_at, overdue_at)
         if judge_at <= tick.now and not _settles_first(messages, open_, place, index):
-            judge_at = _take_turn(sky, slot, line, index, count, tick, work, out)
+            judge_at = _judge_if_next(sky, slot, line, index, count, tick, work, out)
             if judge_at <= tick.now:
                 waiting -= 1
                 if count < len(line) or waiting or not messages[index].judged:
@@ -82,7 +82,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
 
 
 @inner
-def _take_turn(
+def _judge_if_next(
     sky: Sky, slot: int, line: Array, index: int, count: int, tick: Tick, work: Work, out: Output
 ) -> float:
     """Give the next message its seq and verdict, or return a later time at which to try again."""

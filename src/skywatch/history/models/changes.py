@@ -17,53 +17,53 @@ _WORD = 64  # rows
 
 class Changes(NamedTuple):
     columns: Array  # those with any change
-    marks: Array  # int64, by those columns and words of rows
+    flags: Array  # int64, by those columns and words of rows
     flips: Array  # uint8
 
 
 def between(before: Array, after: Array) -> Changes:
     flipped = before ^ after
     columns = np.flatnonzero(np.bitwise_or.reduce(flipped)).astype(np.uint32)
-    marks = np.zeros((len(columns), -(-len(flipped) // _WORD)), np.int64)
-    _mark(flipped, columns, marks)
-    starts = _starts(marks)
-    changes = Changes(columns, marks, np.zeros(starts[-1], np.uint8))
+    flags = np.zeros((len(columns), -(-len(flipped) // _WORD)), np.int64)
+    _flag(flipped, columns, flags)
+    starts = _starts(flags)
+    changes = Changes(columns, flags, np.zeros(starts[-1], np.uint8))
     _exchange(flipped, changes, starts, False)
     return changes
 
 
 def apply(changes: Changes, table: Array) -> None:
-    columns, marks, flips = changes
-    starts, (words, rest) = _starts(marks), divmod(len(table), _WORD)
-    outside = (marks[:, words:] >> rest).any() or marks[:, words + 1 :].any()
+    columns, flags, flips = changes
+    starts, (words, rest) = _starts(flags), divmod(len(table), _WORD)
+    outside = (flags[:, words:] >> rest).any() or flags[:, words + 1 :].any()
     if starts[-1] != len(flips) or outside or (columns >= table.shape[1]).any():
         raise FormatError("damaged model version: its changes do not fit the one before")
     _exchange(table, changes, starts, True)
 
 
-def _starts(marks: Array) -> Array:
+def _starts(flags: Array) -> Array:
     """Of each column's flips, and then their end."""
-    return np.append(0, np.bitwise_count(marks.view(np.uint64)).sum(1, np.int64).cumsum())
+    return np.append(0, np.bitwise_count(flags.view(np.uint64)).sum(1, np.int64).cumsum())
 
 
 @kernel
-def _mark(flipped: Array, columns: Array, marks: Array) -> None:
-    for word in range(marks.shape[1]):
+def _flag(flipped: Array, columns: Array, flags: Array) -> None:
+    for word in range(flags.shape[1]):
         rows = flipped[word * _WORD : (word + 1) * _WORD]
         for place, column in enumerate(columns):
             bits = 0
             for row in range(len(rows)):
                 bits |= (rows[row, column] != 0) << row
-            marks[place, word] = bits
+            flags[place, word] = bits
 
 
 @kernel
 def _exchange(table: Array, changes: Changes, cursors: Array, into_table: bool) -> None:
     """A word of rows at a time, so that those stay in the cache."""
-    for word in range(changes.marks.shape[1]):
+    for word in range(changes.flags.shape[1]):
         rows = table[word * _WORD :]
         for place, column in enumerate(changes.columns):
-            bits, cursor = changes.marks[place, word], cursors[place]
+            bits, cursor = changes.flags[place, word], cursors[place]
             while bits:
                 row = lowest_bit(bits)
                 if into_table:

@@ -45,7 +45,7 @@ class _Patch(msgspec.Struct, frozen=True, array_like=True):
     relative: bool
     planes: memoryview
     columns: Array | None = None  # which bytes of a row have a plane, unless all do
-    marks: bytes | None = None  # of `Changes`. The planes then have only the bytes that changed.
+    flags: bytes | None = None  # of `Changes`. The planes then have only the bytes that changed.
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -152,11 +152,11 @@ def _patch(before: Array | None, array: Array) -> _Patch | None:
         return None
     if before is None or not _alike(before, array):
         return _Patch(array[:0], len(array), False, memoryview(_compressed(_bytes(array).T)))
-    columns, marks, flips = changes.between(_bytes(before), _bytes(array))
+    columns, flags, flips = changes.between(_bytes(before), _bytes(array))
     if not len(columns):
         return None
     planes = memoryview(_compressed(flips))
-    return _Patch(array[:0], len(array), True, planes, columns, _compressed(marks))
+    return _Patch(array[:0], len(array), True, planes, columns, _compressed(flags))
 
 
 def _compressed(array: Array) -> bytes:
@@ -173,10 +173,10 @@ def _apply(patch: _Patch, before: Array | None) -> Array:
     if patch.relative:
         assert before is not None
         rows[:] = _bytes(before)
-    if patch.marks is None or patch.columns is None:
+    if patch.flags is None or patch.columns is None:
         planes = slice(None) if patch.columns is None else patch.columns
         rows.T[planes] ^= _expanded(patch.planes).reshape(len(rows[:0].T[planes]), patch.rows)
     else:
-        marks = _expanded(patch.marks).view(np.int64).reshape(len(patch.columns), -1)
-        changes.apply(changes.Changes(patch.columns, marks, _expanded(patch.planes)), rows)
+        flags = _expanded(patch.flags).view(np.int64).reshape(len(patch.columns), -1)
+        changes.apply(changes.Changes(patch.columns, flags, _expanded(patch.planes)), rows)
     return array

@@ -1,4 +1,4 @@
-"""The dispatcher node. A standby keeps no state: the alert log holds all that a turn needs."""
+"""The dispatcher node. A standby keeps no state: the alert log holds all that a tenure needs."""
 
 import asyncio
 
@@ -8,7 +8,7 @@ from skywatch.cluster.logs import ALERTS, INTERFERENCE, WEBHOOKS
 from skywatch.cluster.node import Node
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.saved import SavedAlerts
-from skywatch.live.delivery.turn import Turn
+from skywatch.live.delivery.tenure import Tenure
 from skywatch.live.delivery.webhooks import Webhooks
 from skywatch.storage.log import Duty, Log
 
@@ -20,17 +20,17 @@ async def run(node: Node) -> None:
     # A new one has no leader at first.
     await asyncio.gather(*map(node.store.ledger, (WEBHOOKS, INTERFERENCE)))
     duty = Duty(node.store.bus, log, node.group.index(node.spec), hands_back=node.hands_back)
-    turn: Turn | None = None
+    tenure: Tenure | None = None
     node.ready(
-        lambda: "behind the shards" if turn and node.now() - turn.issued > MAX_LAG_S else None
+        lambda: "behind the shards" if tenure and node.now() - tenure.issued > MAX_LAG_S else None
     )
     while True:
-        turn, node.facts["duty"] = None, "standby"
+        tenure, node.facts["duty"] = None, "standby"
         async with duty.tenure() as writer:
-            turn, node.facts["duty"] = Turn(node), "active"
+            tenure, node.facts["duty"] = Tenure(node), "active"
             async with asyncio.TaskGroup() as group:
                 group.create_task(_post_webhooks(node, log))
-                await turn.run(log, writer)
+                await tenure.run(log, writer)
 
 
 async def _post_webhooks(node: Node, log: Log) -> None:

@@ -57,17 +57,17 @@ async def run(node: Node) -> None:
         while True:
             for name in "usable_clocks", "set_aside", "calibration":
                 node.facts.pop(name, None)
-            node.facts["duty"], student.turn = "standby", None
+            node.facts["duty"], student.tenure = "standby", None
             following = tasks.create_task(_follow(models, log))
             async with duty.tenure() as writer:
                 following.cancel()
                 node.facts["duty"] = "active"
                 last = await Versions(node.store, CALIBRATION).at(writer.last)
                 await _start(node, models, last.number)
-                student.turn = await asyncio.to_thread(
-                    _Turn, node, models.current, last.stamp.made, student.auditions
+                student.tenure = await asyncio.to_thread(
+                    _Tenure, node, models.current, last.stamp.made, student.auditions
                 )
-                await student.turn.publish(writer, last)
+                await student.tenure.publish(writer, last)
 
 
 async def _start(node: Node, models: Models, calibration: int) -> None:
@@ -94,7 +94,7 @@ class _Student:
     def __init__(self, node: Node, models: Models) -> None:
         self._node, self._models, self._cells = node, models, models.current.cells
         self._offered: Version | None = None
-        self.turn: _Turn | None = None
+        self.tenure: _Tenure | None = None
         self.model = models.current.model  # the newest, but never with fewer sites than before
         self.roll, self.auditions = Roll(), Auditions(np.zeros(0, np.int64))
         self.desk = Desk(node, self.auditions, lambda: self.model)
@@ -113,32 +113,34 @@ class _Student:
             while True:
                 await receiver.wait()
                 await asyncio.sleep(_GATHER_S)
-                turn = self.turn
-                if not turn:
+                tenure = self.tenure
+                if not tenure:
                     self._adopt(self._models.current.model)
-                if notes := receiver.drain(len((turn or self).model.sites.ids)):
-                    await asyncio.to_thread(self._study, turn, notes, receiver.now)
-                if turn:
-                    await turn.revise_if_due(self._offered, bool(notes), receiver.now)
-                    self._adopt(turn.model)
+                if notes := receiver.drain(len((tenure or self).model.sites.ids)):
+                    await asyncio.to_thread(self._study, tenure, notes, receiver.now)
+                if tenure:
+                    await tenure.revise_if_due(self._offered, bool(notes), receiver.now)
+                    self._adopt(tenure.model)
 
     def _adopt(self, model: Model) -> None:
         if len(model.sites.ids) >= len(self.model.sites.ids):
             self.model = model
 
-    def _study(self, turn: "_Turn | None", notes: list[tuple[Training, Array]], now: float) -> None:
-        if not turn:
+    def _study(
+        self, tenure: "_Tenure | None", notes: list[tuple[Training, Array]], now: float
+    ) -> None:
+        if not tenure:
             self.auditions.rows = on_probation(self.model.radios)
         for training, spans in notes:
-            if turn:
-                turn.study(training, spans, now)
+            if tenure:
+                tenure.study(training, spans, now)
             else:
                 self.auditions.take_out(training, self.model)
             self.roll.observe(training.prompt.messages)
             self.desk.recollection.observe(training.prompt)
 
 
-class _Turn:
+class _Tenure:
     """One spell of duty, from a version that was `made` at some time."""
 
     def __init__(self, node: Node, start: Saved, made: float, auditions: Auditions) -> None:

@@ -18,7 +18,7 @@ from skywatch.base.private import sync
 from skywatch.cluster.logs import Shard
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint, encode_checkpoint
 from skywatch.formats.tick import Bookmark, decode_progress
-from skywatch.live.scoring.replica import Replica
+from skywatch.live.scoring.state import ShardState
 from skywatch.storage.log import Bus, Log, Message, Store
 
 EVERY_S: Final = 60.0
@@ -77,10 +77,10 @@ async def ask_for_checkpoint(bus: Bus, shard: Shard, tick: int) -> Bookmark | No
 
 
 class Checkpointer:
-    def __init__(self, store: Store, shard: Shard, replica: Replica, folder: Path) -> None:
-        self._store, self._shard, self._replica, self._folder = store, shard, replica, folder
-        self._replicated_at = self._saved_at = replica.progress.now
-        self._saved_tick = replica.number
+    def __init__(self, store: Store, shard: Shard, state: ShardState, folder: Path) -> None:
+        self._store, self._shard, self._state, self._folder = store, shard, state, folder
+        self._replicated_at = self._saved_at = state.progress.now
+        self._saved_tick = state.number
         self._request: Message | None = None
         self._wanted = 0  # the request is for a checkpoint at this tick or later
         self._taken = asyncio.Queue[tuple[Checkpoint, bool]](1)  # and whether to replicate it
@@ -93,25 +93,25 @@ class Checkpointer:
 
     async def between_ticks(self) -> None:
         """Take a snapshot if one is due or asked for. It is saved in the background."""
-        replica, now = self._replica, self._replica.progress.now
-        if self._request and self._wanted <= replica.bookmark.tick:
+        state, now = self._state, self._state.progress.now
+        if self._request and self._wanted <= state.bookmark.tick:
             reply, self._request = self._request.reply, None
-            await self._store.bus.publish(reply, msgspec.msgpack.encode(replica.bookmark))
-        asked = bool(self._request) and replica.bookmark.tick < self._wanted <= replica.number
-        replicate = asked or self._is_due(self._replicated_at, replica.bookmark.tick, EVERY_S)
+            await self._store.bus.publish(reply, msgspec.msgpack.encode(state.bookmark))
+        asked = bool(self._request) and state.bookmark.tick < self._wanted <= state.number
+        replicate = asked or self._is_due(self._replicated_at, state.bookmark.tick, EVERY_S)
         due = replicate or self._is_due(self._saved_at, self._saved_tick, LOCAL_EVERY_S)
         if due and not self._saving:
-            self._saved_at, self._saved_tick, self._saving = now, replica.number, True
+            self._saved_at, self._saved_tick, self._saving = now, state.number, True
             self._replicated_at = now if replicate else self._replicated_at
-            self._taken.put_nowait((replica.checkpoint(), replicate))
+            self._taken.put_nowait((state.checkpoint(), replicate))
 
     def _is_due(self, saved_at: float, saved_tick: int, every_s: float) -> bool:
         """Shards save in turn, not all at once."""
-        turn_s = self._shard.index / self._shard.count * EVERY_S
-        next_period = (self._replica.progress.now + turn_s) // every_s > (
-            saved_at + turn_s
+        offset_s = self._shard.index / self._shard.count * EVERY_S
+        next_period = (self._state.progress.now + offset_s) // every_s > (
+            saved_at + offset_s
         ) // every_s
-        return next_period and self._replica.number >= saved_tick + FEWEST_TICKS
+        return next_period and self._state.number >= saved_tick + FEWEST_TICKS
 
     async def _listen(self) -> None:
         async with self._store.bus.subscribe(_subject(self._shard)) as requests:
@@ -123,9 +123,7 @@ class Checkpointer:
         while True:
             checkpoint, replicate = await self._taken.get()
             if replicate:
-                self._replica.bookmark = await save(
-                    self._store, self._shard, checkpoint, fresh=False
-                )
+                self._state.bookmark = await save(self._store, self._shard, checkpoint, fresh=False)
             else:
                 await asyncio.to_thread(_write_local, self._folder, checkpoint)
             del checkpoint  # it is large, and the next is a while off

@@ -44,11 +44,11 @@ class Inputs:
         """Only the writer needs those of idle or stalled logs. Runs until it is cancelled."""
         async with subscribe_to_watermarks(self._store.bus) as inbox:
             async for message in inbox:
-                mark, now = decode_watermark(message.data), self._uptime_s()
-                if mark.through is None:
-                    self.pacer.note_stalled(mark.ingest, now)
+                told, now = decode_watermark(message.data), self._uptime_s()
+                if told.through is None:
+                    self.pacer.note_stalled(told.ingest, now)
                 else:
-                    self.pacer.offer_watermark(mark.ingest, mark.last, mark.through, now)
+                    self.pacer.offer_watermark(told.ingest, told.last, told.through, now)
                 self._arrived.set()
 
     async def step(self, clock: Callable[[], float]) -> TickInput:

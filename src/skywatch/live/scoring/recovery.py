@@ -30,8 +30,8 @@ from skywatch.formats.tick import (
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.scoring.checkpoints import save
 from skywatch.live.scoring.inputs import read_slice
-from skywatch.live.scoring.replica import Diverged, Replica
 from skywatch.live.scoring.salvage import Salvage
+from skywatch.live.scoring.state import Diverged, ShardState
 from skywatch.storage.log import Fenced, Store
 
 _RIVALS_PAUSE_S: Final = 0.5
@@ -106,10 +106,10 @@ async def _end_of(store: Store, shard: Shard, seal: int, keep: Keep) -> Checkpoi
     log = await store.log(shard.log)
     bookmark = decode_progress((await log.get(seal)).data).checkpoint
     try:
-        with closing(await Replica.load(store, shard, bookmark, keep)) as replica:
+        with closing(await ShardState.load(store, shard, bookmark, keep)) as state:
             async for entry in log.read(bookmark.tick + 1, seal - 1):
-                await replica.verify(decode_tick(entry.data))
-            return replica.checkpoint()
+                await state.verify(decode_tick(entry.data))
+            return state.checkpoint()
     except (Diverged, FormatError):
         with closing(await Salvage.of(store, shard, seal)) as salvage:
             return await salvage.checkpoint(seal)

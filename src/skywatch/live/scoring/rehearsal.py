@@ -25,17 +25,17 @@ UNJUDGED_S: Final = 5.0
 class Rehearsal:
     """Close it to stop its reading ahead."""
 
-    def __init__(self, store: Store, shard: Shard, start: Progress, ledger: Array) -> None:
+    def __init__(self, store: Store, shard: Shard, start: Progress, carryover: Array) -> None:
         # The end of a spoof that it had not been told of would look like the start of one.
-        warned = ledger[ledger["incident"] != 0]
+        warned = carryover[carryover["incident"] != 0]
         warned["last_time"] = np.minimum(warned["last_time"], max(start.now - UNJUDGED_S, 1.0))
-        self.engine, self.models = Engine.from_ledger(warned), Models(store)
+        self.engine, self.models = Engine.from_carryover(warned), Models(store)
         self._inputs = Inputs(store, shard, start)
         self._recent = deque[tuple[float, Array]]()
 
     @classmethod
     async def between(
-        cls, store: Store, shard: Shard, start: Progress, end: Progress, ledger: Array
+        cls, store: Store, shard: Shard, start: Progress, end: Progress, carryover: Array
     ) -> Self:
         """Ready to run the ticks after `start`, on as much of their input as the logs hold."""
 
@@ -45,7 +45,7 @@ class Rehearsal:
             return ingest, replace(read, number=max(read.number, gone))
 
         consumed = dict(await asyncio.gather(*map(place_in, end.consumed)))
-        return cls(store, shard, replace(start, consumed=consumed), ledger)
+        return cls(store, shard, replace(start, consumed=consumed), carryover)
 
     def close(self) -> None:
         self._inputs.close()

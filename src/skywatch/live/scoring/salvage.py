@@ -10,12 +10,12 @@ from functools import reduce
 from typing import Final, Self
 
 from skywatch.cluster.logs import Shard
+from skywatch.core.engine.carryover import carryover_after
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.ledger import ledger_after
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.sequencing.history.chains import KEPT_S
 from skywatch.core.intake.records import empty_batch
-from skywatch.formats.checkpoint import Checkpoint, decode_ledger
+from skywatch.formats.checkpoint import Checkpoint, decode_carryover
 from skywatch.formats.tick import Bookmark, Progress, SavedTick, decode_progress, decode_tick
 from skywatch.live.scoring.rehearsal import Rehearsal
 from skywatch.storage.log import Log, Store
@@ -42,10 +42,10 @@ class Salvage:
         progress = decode_progress((await log.get(last)).data)
         bookmark = progress.checkpoint
         saved = await (await store.ledger(shard.checkpoints)).get(bookmark.number)
-        ledger = await asyncio.to_thread(decode_ledger, saved.data)
+        carryover = await asyncio.to_thread(decode_carryover, saved.data)
         async for outcomes in _outcomes(log, bookmark.tick + 1, last):
-            ledger = await asyncio.to_thread(reduce, ledger_after, outcomes, ledger)
-        engine = await asyncio.to_thread(Engine.from_ledger, ledger)
+            carryover = await asyncio.to_thread(reduce, carryover_after, outcomes, carryover)
+        engine = await asyncio.to_thread(Engine.from_carryover, carryover)
         first = min(await _first_after(log, progress.now - KEPT_S, last), bookmark.tick + 1)
         async for outcomes in _outcomes(log, first, last):
             await asyncio.to_thread(engine.take_up, outcomes)
@@ -55,7 +55,7 @@ class Salvage:
         if before or shard.generation:  # otherwise the cluster is so new that all its input counts
             before = max(before, await log.first())
             start = decode_progress((await log.get(before)).data)
-        rehearsal = await Rehearsal.between(store, shard, start, progress, ledger)
+        rehearsal = await Rehearsal.between(store, shard, start, progress, carryover)
         try:
             await rehearsal.models.read_ahead(start.calibration, progress.calibration)
             async for entry in log.read(before + 1, last):

@@ -2,7 +2,7 @@
 
 - Nothing leaves a scorer but through the shard's log, so a deposed writer's last tick is either
   committed, and then everyone's, or was never seen. It forgets that tick by loading a checkpoint.
-- Only the replica outlives a turn of duty. All else that a writer keeps is made anew for each turn.
+- Only the state outlives a tenure of duty. All else that a writer keeps is made anew for each.
 - A standby that has diverged, or has another engine, carries on from a salvage if it takes over.
 """
 
@@ -27,9 +27,9 @@ from skywatch.live.delivery.routing import Routing
 from skywatch.live.ingest.headroom import Headway
 from skywatch.live.scoring import checkpoints, desk, handover, recovery
 from skywatch.live.scoring.pacer import BEHIND_S
-from skywatch.live.scoring.replica import Replica
 from skywatch.live.scoring.salvage import Salvage
 from skywatch.live.scoring.standby import Sealed, Standby, check_open
+from skywatch.live.scoring.state import ShardState
 from skywatch.live.scoring.stragglers import Stragglers
 from skywatch.live.scoring.training import Sender
 from skywatch.storage.log import Log, Trimmed, Writer
@@ -57,7 +57,7 @@ class Scorer:
     def __init__(self, node: Node, shard: Shard, log: Log) -> None:
         self._node, self._shard, self._log = node, shard, log
         self._standby = Standby(node, shard, log)
-        self._leading: Replica | None = None
+        self._leading: ShardState | None = None
 
     async def run(self) -> None:
         self._node.ready(self._problem)
@@ -96,24 +96,24 @@ class Scorer:
 
     def _lag_s(self) -> float:
         """A standby that is caught up with an idle writer has an old tick, but no lag."""
-        replica = self._standby.replica
+        state = self._standby.state
         current = not self._leading and not self._standby.problem()
-        return 0.0 if not replica or current else self._node.now() - replica.inputs.pacer.now
+        return 0.0 if not state or current else self._node.now() - state.inputs.pacer.now
 
     def _problem(self) -> str | None:
-        if (replica := self._leading) is None or not replica.number:
+        if (state := self._leading) is None or not state.number:
             return self._standby.problem()
         if self._lag_s() > BEHIND_S:
             return f"{self._lag_s():.0f} s behind"
-        if lagging := replica.inputs.pacer.lagging:
+        if lagging := state.inputs.pacer.lagging:
             return f"passing over ingest {', '.join(map(str, lagging))}"
         return None
 
-    async def _prepare(self, last: int) -> Replica:
-        """The replica to lead with. One that did not come from following the log is saved first."""
+    async def _prepare(self, last: int) -> ShardState:
+        """The state to lead with. One that did not come from following the log is saved first."""
         store, shard, standby = self._node.store, self._shard, self._standby
-        if standby.replica and last and standby.stands_at(last):
-            return standby.replica
+        if standby.state and last and standby.stands_at(last):
+            return standby.state
         models = Models(store)
         if last:
             kept, standby.salvage = standby.salvage, None
@@ -123,18 +123,18 @@ class Scorer:
         else:
             start = await recovery.begin(store, shard, self._node.layout.shard_counts)
         saved = await checkpoints.save(store, shard, start, fresh=True)
-        replica = Replica(store, shard, start, saved)
-        replica.models = models
-        replica.dirty = True  # until a committed tick names that checkpoint
-        standby.hold(replica)
-        return replica
+        state = ShardState(store, shard, start, saved)
+        state.models = models
+        state.dirty = True  # until a committed tick names that checkpoint
+        standby.hold(state)
+        return state
 
-    async def _lead(self, writer: Writer, replica: Replica, routing: Routing) -> None:
-        node, inputs = self._node, replica.inputs
-        await replica.models.at(max(replica.progress.calibration, 1))
-        self._leading = replica
+    async def _lead(self, writer: Writer, state: ShardState, routing: Routing) -> None:
+        node, inputs = self._node, state.inputs
+        await state.models.at(max(state.progress.calibration, 1))
+        self._leading = state
         sender = Sender(node.store.bus, self._shard, node.now)
-        checkpointer = checkpoints.Checkpointer(node.store, self._shard, replica, node.data_dir)
+        checkpointer = checkpoints.Checkpointer(node.store, self._shard, state, node.data_dir)
         publisher = Publisher(node.store.bus, self._shard.log, writer.last, node.machine)
         warned = node.store.bus.subscribe(handover.subject(self._shard))
         asked = node.store.bus.subscribe(desk.subject(self._shard))
@@ -142,7 +142,7 @@ class Scorer:
         async with warned as warnings, asked as requests, asyncio.TaskGroup() as tasks:
             looks = desk.Desk(node.store.bus, requests)
             tasks.create_task(publisher.run())
-            tasks.create_task(replica.models.keep_current(lambda: judging))
+            tasks.create_task(state.models.keep_current(lambda: judging))
             tasks.create_task(inputs.hear_watermarks())
             tasks.create_task(checkpointer.run())
             while True:
@@ -152,24 +152,24 @@ class Scorer:
                 inputs.include(inputs.pacer.domains)
                 due = await inputs.step(node.now)
                 judging = due.now
-                await routing.prepare(replica.number, replica.progress)
+                await routing.prepare(state.number, state.progress)
                 node.way.claim(node.now() - due.now > LATE_S)
-                recent = not replica.dirty and due.now < replica.progress.now + IDLE_TICK_S
+                recent = not state.dirty and due.now < state.progress.now + IDLE_TICK_S
                 report = looks.take()
-                if recent and not report and replica.can_skip(due):
-                    publisher.idle(replica.skip(due, node.now()))
+                if recent and not report and state.can_skip(due):
+                    publisher.idle(state.skip(due, node.now()))
                     training = no_training()
                 else:
-                    tick, training = await replica.decide(writer, due, node.now(), routing, report)
+                    tick, training = await state.decide(writer, due, node.now(), routing, report)
                     publisher.add(writer.last, tick)
                     _count(tick.outcome.verdicts)
-                    stragglers.trace(due, tick.outcome, replica.judged_s)
+                    stragglers.trace(due, tick.outcome, state.judged_s)
                 if backlogs := inputs.pacer.backlogs:
                     headway = Headway(self._shard.index, inputs.pacer.done_through, backlogs)
                     await headway.send(node.store.bus)
-                sites = len(replica.models.current.model.clocks)
-                await sender.send(due.now, sites, training, replica.engine.listening.spans)
-                await looks.answer(replica.progress, replica.engine)
+                sites = len(state.models.current.model.clocks)
+                await sender.send(due.now, sites, training, state.engine.listening.spans)
+                await looks.answer(state.progress, state.engine)
                 await checkpointer.between_ticks()
                 await handover.stop_if_warned(node.store.bus, warnings)
 

@@ -17,8 +17,8 @@ from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_tick
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint, load_local
 from skywatch.live.scoring.handover import warn_writer
-from skywatch.live.scoring.replica import Diverged, Replica
 from skywatch.live.scoring.salvage import Salvage
+from skywatch.live.scoring.state import Diverged, ShardState
 from skywatch.storage.log import Duty, Log, Trimmed
 from skywatch.storage.log.duty import BEAT_S
 
@@ -50,7 +50,7 @@ def check_open(progress: Progress) -> Progress:
 class Standby:
     def __init__(self, node: Node, shard: Shard, log: Log) -> None:
         self._node, self._shard, self._log = node, shard, log
-        self.replica: Replica | None = None
+        self.state: ShardState | None = None
         self.diverged: Diverged | FormatError | None = None
         self.salvage: Salvage | None = None
         rank = node.group.index(node.spec)
@@ -67,20 +67,20 @@ class Standby:
         self._looked_at = 0.0
         self._loaded = Bookmark(0, 0)
 
-    def hold(self, replica: Replica | None) -> None:
-        if held := self.replica or self.salvage:
+    def hold(self, state: ShardState | None) -> None:
+        if held := self.state or self.salvage:
             held.close()
-        self.replica = replica
+        self.state = state
         self.diverged = self.salvage = None
         self._node.is_last_resort = False
 
     def stands_at(self, number: int) -> bool:
-        return self.replica is not None and self.replica.number == number and not self.replica.dirty
+        return self.state is not None and self.state.number == number and not self.state.dirty
 
     def problem(self) -> str | None:
         if self.diverged and not self._node.is_last_resort:
             return "got another result than the writer; waiting for a checkpoint"
-        if not (held := self.replica or self.salvage) or not held.number:
+        if not (held := self.state or self.salvage) or not held.number:
             return "loading its shard"
         if self.duty.rival_last is None:
             return "its shard has no writer"
@@ -102,7 +102,7 @@ class Standby:
             except (Diverged, FormatError) as error:
                 _DIVERGENCES.inc()
                 self._node.log.warning("diverged", cause=str(error))
-                failed_at = self.replica.number if self.replica else 0
+                failed_at = self.state.number if self.state else 0
                 since = max(failed_at, self._loaded.tick + FEWEST_TICKS)
                 self.hold(None)
                 self.diverged = error.with_traceback(None)
@@ -139,13 +139,13 @@ class Standby:
         return self._is_near(self.duty.rival_last or 0)
 
     def _is_near(self, last: int) -> bool:
-        held = self.replica or self.salvage
+        held = self.state or self.salvage
         return held is not None and held.number >= last - CAUGHT_UP_TICKS
 
     def _could_take_over(self) -> bool:
         """Soon, or at need. One that could not lets a late writer on its machine go first."""
         last = self.duty.rival_last
-        return not (self.replica and last and self.replica.number < last - FEWEST_TICKS)
+        return not (self.state and last and self.state.number < last - FEWEST_TICKS)
 
     def _outpaces_writer(self) -> bool:
         """Whether it is left idle by a writer that has a backlog, and is not gaining on it."""
@@ -153,44 +153,42 @@ class Standby:
         if self._looked_at - looked_at > _PAUSED_S:
             # This process was paused. If the writer was too, its backlog does not show it slow.
             self._losing_ticks = 0
-        if (replica := self.replica) is None or self._losing_ticks < _LOSING_TICKS:
+        if (state := self.state) is None or self._losing_ticks < _LOSING_TICKS:
             return False
-        idle = not replica.dirty and replica.number >= (self.duty.rival_last or 0)
-        return idle and replica.inputs.pacer.ready_s > OUTPACING_S
+        idle = not state.dirty and state.number >= (self.duty.rival_last or 0)
+        return idle and state.inputs.pacer.ready_s > OUTPACING_S
 
     async def _verify_entries(self) -> None:
         """Returns once it has had to load a checkpoint, or that was the quicker way to catch up.
 
         It then asks for no newer one. Between data centres each would be old before it arrived.
         """
-        replica = self.replica
-        if replica is None or replica.dirty:
-            replica = await self._load(asking=True)
-        async with aclosing(self._log.follow(replica.number + 1)) as entries:
+        state = self.state
+        if state is None or state.dirty:
+            state = await self._load(asking=True)
+        async with aclosing(self._log.follow(state.number + 1)) as entries:
             async for entry in entries:
                 tick = decode_tick(entry.data)
-                mark = check_open(tick.progress).checkpoint
+                named = check_open(tick.progress).checkpoint
                 # A writer has started from a state that was not ours.
-                restarted = mark.fresh and mark.tick == replica.number and mark != replica.bookmark
-                if restarted or await self._is_overtaken(replica):
-                    replica.dirty = True
+                restarted = named.fresh and named.tick == state.number and named != state.bookmark
+                if restarted or await self._is_overtaken(state):
+                    state.dirty = True
                     break
-                before, after = (
-                    each.issued - each.now for each in (replica.progress, tick.progress)
-                )
+                before, after = (each.issued - each.now for each in (state.progress, tick.progress))
                 self._losing_ticks = 0 if after < before - _GAIN_S else self._losing_ticks + 1
                 await self._node.way.give(_PATIENCE_S, unless=self._could_take_over)
-                await replica.verify(tick)
+                await state.verify(tick)
         await self._load(asking=False)
 
-    async def _is_overtaken(self, replica: Replica) -> bool:
+    async def _is_overtaken(self, state: ShardState) -> bool:
         """Whether a checkpoint lies well ahead. It seldom looks, as that downloads an entry."""
-        worth_it = replica.number + FEWEST_TICKS
-        if (self.duty.rival_last or 0) <= worth_it or replica.number % FEWEST_TICKS:
+        worth_it = state.number + FEWEST_TICKS
+        if (self.duty.rival_last or 0) <= worth_it or state.number % FEWEST_TICKS:
             return False
         return (await self._newest()).checkpoint.tick > worth_it
 
-    async def _load(self, *, asking: bool) -> Replica:
+    async def _load(self, *, asking: bool) -> ShardState:
         self.hold(None)
         if self.duty.rival_last is None:
             await asyncio.sleep(2 * BEAT_S)  # long enough to hear a writer
@@ -199,14 +197,14 @@ class Standby:
         self._loaded = await self._checkpoint(since)
         store, last = self._node.store, await self._log.last_hint()
         if local := await load_local(self._node.data_dir, self._log, self._loaded.tick, last):
-            replica = Replica(store, self._shard, local, self._loaded)
+            state = ShardState(store, self._shard, local, self._loaded)
         else:
-            replica = await Replica.load(store, self._shard, self._loaded)
-        self.hold(replica)
-        await replica.models.read_ahead(replica.progress.calibration, newest.calibration)
+            state = await ShardState.load(store, self._shard, self._loaded)
+        self.hold(state)
+        await state.models.read_ahead(state.progress.calibration, newest.calibration)
         _LOADS.inc()
-        self._node.log.info("loaded a checkpoint", after_entry=replica.number)
-        return replica
+        self._node.log.info("loaded a checkpoint", after_entry=state.number)
+        return state
 
     async def _checkpoint(self, since: int) -> Bookmark:
         """The newest. If that is from before this entry, a writer is asked for a newer one."""

@@ -79,8 +79,8 @@ class Sender:
         if _is_empty(training) and self._shard.count <= 2:  # then no shard waits for another
             return
         # Every shard knows who was listening, so they take turns to say it.
-        our_turn = self._second % self._shard.count == self._shard.index
-        listening = pack_spans(spans, now) if our_turn else b""
+        is_ours = self._second % self._shard.count == self._shard.index
+        listening = pack_spans(spans, now) if is_ours else b""
         parts = {FOR_CALIBRATOR: training}
         if self._clock() - now <= BEHIND_S:
             parts[FOR_LEARNER] = no_training()._replace(tallies=training.tallies)

@@ -4,7 +4,7 @@ A standby, a restart and a change of shards all move it on in the same way: by r
 committed tick again on the input that the tick names. Only the writer decides a new one.
 
 The writer's place in the input and its progress move only with a commit. The engine has to move
-before it, so the replica is `dirty` from then until the commit, and is thrown away if none comes.
+before it, so the state is `dirty` from then until the commit, and is thrown away if none comes.
 """
 
 import asyncio
@@ -38,7 +38,7 @@ class Diverged(SkywatchError):
     """A committed tick came out differently when it was run again."""
 
 
-class Replica:
+class ShardState:
     """Holds only the aircraft that `keep` picks. Close it to stop its reading ahead."""
 
     def __init__(

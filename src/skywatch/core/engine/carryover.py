@@ -1,7 +1,7 @@
 """The little that must outlive any engine: each aircraft's next `seq`, and its open incident.
 
 Evidence can be gathered again in seconds, but these cannot. A later release that cannot read an
-old snapshot starts from its ledger, so no field is ever changed or removed.
+old snapshot starts from its carryover, so no field is ever changed or removed.
 """
 
 import numpy as np
@@ -10,7 +10,7 @@ from numpy.lib.recfunctions import require_fields
 from skywatch.base.jit import Array
 from skywatch.core.engine.outcome import IncidentChange, Outcome, Verdict
 
-LEDGER = np.dtype(
+CARRYOVER = np.dtype(
     [
         ("last_time", "f8"),
         ("last_issued", "f8"),
@@ -24,29 +24,30 @@ LEDGER = np.dtype(
 )
 
 
-def with_departed(ledger: Array, departed: Array) -> Array:
-    """The ledger of every address ever heard, from the two parts that a snapshot has."""
-    return _overlaid(require_fields(departed, LEDGER), ledger)
+def with_departed(carryover: Array, departed: Array) -> Array:
+    """The carryover of every address ever heard, from the two parts that a snapshot has."""
+    return _overlaid(require_fields(departed, CARRYOVER), carryover)
 
 
-def ledger_after(ledger: Array, outcome: Outcome) -> Array:
-    """Bring a ledger up to date with a committed tick, without running it."""
+def carryover_after(carryover: Array, outcome: Outcome) -> Array:
+    """Bring a carryover up to date with a committed tick, without running it."""
     first = outcome.verdicts[(outcome.verdicts["revision"] == 0) & ~outcome.verdicts["late"]]
-    rows = np.zeros(len(first), LEDGER)
+    rows = np.zeros(len(first), CARRYOVER)
     rows["aircraft"], rows["next_seq"] = first["head"] & 0xFFFFFF, first["seq"] + 1
     rows["last_time"], rows["last_issued"] = first["time"], outcome.issued
-    before, ledger = ledger, _overlaid(ledger, rows)
-    places = ledger["aircraft"].searchsorted(before["aircraft"])
+    before, carryover = carryover, _overlaid(carryover, rows)
+    places = carryover["aircraft"].searchsorted(before["aircraft"])
     for name in ("incident", "offset_km", "confirmed"):
-        ledger[name][places] = before[name]
+        carryover[name][places] = before[name]
     # Their offsets may have changed. Until the alerts are taken up, only fine evidence closes them.
     suspects = outcome.verdicts["head"][outcome.verdicts["verdict"] == Verdict.SUSPECT]
-    ledger["offset_km"][np.isin(ledger["aircraft"], suspects & 0xFFFFFF)] = 0
+    carryover["offset_km"][np.isin(carryover["aircraft"], suspects & 0xFFFFFF)] = 0
     for change in outcome.incidents:
         began = open_since(change)
-        own = ledger["aircraft"] == int(change.aircraft, 16)
-        ledger["incident"][own], ledger["confirmed"][own] = began, change.confidence == "confirmed"
-    return ledger
+        own = carryover["aircraft"] == int(change.aircraft, 16)
+        carryover["incident"][own] = began
+        carryover["confirmed"][own] = change.confidence == "confirmed"
+    return carryover
 
 
 def open_since(change: IncidentChange) -> int:
@@ -56,6 +57,6 @@ def open_since(change: IncidentChange) -> int:
 
 def _overlaid(older: Array, newer: Array) -> Array:
     """Each aircraft's last row."""
-    newest_first = np.concatenate([older, newer], dtype=LEDGER)[::-1]
+    newest_first = np.concatenate([older, newer], dtype=CARRYOVER)[::-1]
     rows: Array = newest_first[np.unique(newest_first["aircraft"], return_index=True)[1]]
     return rows

@@ -1,4 +1,4 @@
-"""One dispatcher's turn of duty: from where the alert log ends, until it is deposed."""
+"""One dispatcher's tenure of duty: from where the alert log ends, until it is deposed."""
 
 import asyncio
 import contextlib
@@ -36,7 +36,7 @@ REVIEW_S = 1.0
 _ALERTS = Counter("skywatch_alerts", "Alerts saved", ["state"])
 
 
-class Turn:
+class Tenure:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._unsaved: list[Delivery] = []
