@@ -17,11 +17,11 @@ def interleaved(items: Iterable[_T], place_of: Callable[[_T], str]) -> list[_T]:
     """
     seen = Counter[str]()
 
-    def turn(item: _T) -> int:
+    def rank(item: _T) -> int:
         seen[place := place_of(item)] += 1
         return seen[place]
 
-    return sorted(items, key=turn)
+    return sorted(items, key=rank)
 
 
 def failure_domains(places: Mapping[str, str]) -> dict[str, str]:

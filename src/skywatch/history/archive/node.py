@@ -175,10 +175,10 @@ class Archiver:
 
     def _may_take(self, segment: Segment, first_places: int) -> bool:
         backlog = self._backlog
-        turn_s = STAND_IN_S * max(backlog.place(segment.number) - first_places + 1, 0)
-        in_turn = not turn_s or self._node.now() >= segment.time + turn_s
+        wait_s = STAND_IN_S * max(backlog.place(segment.number) - first_places + 1, 0)
+        is_due = not wait_s or self._node.now() >= segment.time + wait_s
         lacking = segment.number in backlog.pending and segment.number not in backlog.own.held
-        return in_turn and lacking and not self._disk_error
+        return is_due and lacking and not self._disk_error
 
     def _is_slow(self, segment: Segment) -> bool:
         return self._node.now() > segment.time + SLOW_S

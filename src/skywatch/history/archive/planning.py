@@ -145,11 +145,13 @@ class Planner:
             numbers = {progress.checkpoint.number} if anchor and progress else set()
             numbers |= {self._before.needed[shard.checkpoints]} if anchors_before else set()
             while progress:
-                mark = progress.checkpoint
-                numbers |= {mark.number} if mark.fresh else set()
-                if mark.tick <= self._end(shard.log):  # earlier ones were named by earlier ticks
+                bookmark = progress.checkpoint
+                numbers |= {bookmark.number} if bookmark.fresh else set()
+                if bookmark.tick <= self._end(
+                    shard.log
+                ):  # earlier ones were named by earlier ticks
                     break
-                progress = await self._progress(shard.log, mark.tick)
+                progress = await self._progress(shard.log, bookmark.tick)
             if new := sorted(n for n in numbers if n > self._end(shard.checkpoints)):
                 kept[shard.checkpoints] = new
         return kept

@@ -32,7 +32,7 @@ _AT_ONCE: Final = 8
 _ALARM: Final = "object store"
 
 
-class _Marks(msgspec.Struct):
+class _Progress(msgspec.Struct):
     """Only saves looking again. No copy is dropped on its word."""
 
     place: str
@@ -47,7 +47,7 @@ class Uploader:
         self._path = node.data_dir / "object-store.json"
         self._sources = Sources.of_archiver(node, folder, lambda: self.bucket, patience_s=0.2)
         self._place: ObjectStore | None = None
-        self._marks = _Marks("")
+        self._progress = _Progress("")
         self._troubles: dict[int, str] = {}  # by segment
         self._changed = asyncio.Event()
         self.bucket: Bucket | None = None
@@ -56,11 +56,13 @@ class Uploader:
     async def start(self) -> None:
         """Follows the registry's setting as it is now. Needs no answer from the store."""
         place = self._node.registry.settings.object_store
-        self._marks = _Marks(address_of(place))
+        self._progress = _Progress(address_of(place))
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            saved = msgspec.json.decode(await asyncio.to_thread(self._path.read_bytes), type=_Marks)
-            if saved.place == self._marks.place and await self._is_current(saved):
-                self._marks = saved
+            saved = msgspec.json.decode(
+                await asyncio.to_thread(self._path.read_bytes), type=_Progress
+            )
+            if saved.place == self._progress.place and await self._is_current(saved):
+                self._progress = saved
             else:
                 self._path.unlink()
         self._troubles.clear()
@@ -100,10 +102,10 @@ class Uploader:
         """Under the registry's setting at this moment."""
         return number <= self.released and self._place == self._node.registry.settings.object_store
 
-    async def _is_current(self, marks: _Marks) -> bool:
-        if marks.stored > await self._catalogue.count():
+    async def _is_current(self, progress: _Progress) -> bool:
+        if progress.stored > await self._catalogue.count():
             return False
-        return (await self._catalogue.get(marks.stored)).time == marks.listed
+        return (await self._catalogue.get(progress.stored)).time == progress.listed
 
     def _on_change(self, _change: Change) -> None:
         self._changed.set()
@@ -113,25 +115,25 @@ class Uploader:
         begun = deque[asyncio.Task[None]]()
         async with asyncio.TaskGroup() as group:
             while True:
-                number = self._marks.stored + len(begun) + 1
+                number = self._progress.stored + len(begun) + 1
                 if len(begun) < _AT_ONCE and number <= self._backlog.archived:
                     job = self._see_to(number, lambda manifest: True, self._sources.copy)
                     begun.append(group.create_task(job))
                 elif begun:
                     await begun.popleft()
-                    done = await self._catalogue.get(self._marks.stored + 1)
-                    self._marks.stored, self._marks.listed = done.number, done.time
+                    done = await self._catalogue.get(self._progress.stored + 1)
+                    self._progress.stored, self._progress.listed = done.number, done.time
                 else:
                     await self._backlog.news()
 
     async def _thin(self) -> None:
         while True:
-            number, anchor = self._marks.thinned + 1, None
-            if number <= self._marks.stored:
+            number, anchor = self._progress.thinned + 1, None
+            if number <= self._progress.stored:
                 anchor = await expired_by(self._node, self._catalogue, self._backlog, number)
             if anchor:
                 await self._thin_one(await self._catalogue.get(number), anchor)
-                self._marks.thinned = number
+                self._progress.thinned = number
             else:
                 await asyncio.sleep(4 * _LOOK_S)
 
@@ -173,28 +175,30 @@ class Uploader:
         saved = b""
         while True:
             self.released = await self._releasable(self._place)
-            self._node.facts["in_store"] = self._marks.stored
+            self._node.facts["in_store"] = self._progress.stored
             self._node.alarms.pop(_ALARM, None)
             if alarm := await self._alarm():
                 self._node.alarms[_ALARM] = alarm
-            if (marks := msgspec.json.encode(self._marks)) != saved:
+            if (progress := msgspec.json.encode(self._progress)) != saved:
                 with contextlib.suppress(OSError):
-                    await asyncio.to_thread(write_private, self._path, marks)
-                    saved = marks
+                    await asyncio.to_thread(write_private, self._path, progress)
+                    saved = progress
             await asyncio.sleep(_LOOK_S)
 
     async def _releasable(self, place: ObjectStore | None) -> int:
         if not place or place.local_hours is None:
             return 0
         since = self._node.now() - 3600 * place.local_hours
-        return await self._catalogue.bisect(self._marks.stored, lambda each: each.time > since) - 1
+        return (
+            await self._catalogue.bisect(self._progress.stored, lambda each: each.time > since) - 1
+        )
 
     async def _alarm(self) -> str | None:
-        waiting = self._backlog.archived - self._marks.stored
+        waiting = self._backlog.archived - self._progress.stored
         lacks = f"the object store lacks {waiting:,} segments, which stay on the machines"
         if trouble := next(iter(self._troubles.values()), None):
             return f"{lacks}: {trouble}" if waiting > 0 else trouble
         if waiting > 0:
-            age_s = self._node.now() - (await self._catalogue.get(self._marks.stored + 1)).time
+            age_s = self._node.now() - (await self._catalogue.get(self._progress.stored + 1)).time
             return f"{lacks}: the oldest is {age_s:,.0f} s old" if age_s > LATE_S else None
         return None

@@ -100,11 +100,11 @@ async def _steps(
     history: History, tape: Tape, verdicts: list[Stored], old: Mapping[str, OldRelease]
 ) -> AsyncIterator[tuple[float, list[Replayed]]]:
     """Each tick's time of issue, with the wanted verdicts that it gave."""
-    shard, mark = verdicts[0].shard, verdicts[0].checkpoint
+    shard, bookmark = verdicts[0].shard, verdicts[0].checkpoint
     log = await history.log(shard.log)
     aircraft = frozenset(stored.aircraft for stored in verdicts)
     wanted = {tick: list(group) for tick, group in groupby(verdicts, lambda stored: stored.tick)}
-    mark, checkpoint = await _load(history, shard, mark)
+    bookmark, checkpoint = await _load(history, shard, bookmark)
     run: _Run | OldRun
     if (engine := verdicts[0].engine) == ENGINE_VERSION:
         run = await asyncio.to_thread(_Run, tape, checkpoint, aircraft)
@@ -112,31 +112,31 @@ async def _steps(
         run = await old[engine].start(checkpoint, aircraft)
     del checkpoint
     consumed = run.consumed
-    async for summary in log.summaries(mark.tick + 1, verdicts[-1].tick):
+    async for summary in log.summaries(bookmark.tick + 1, verdicts[-1].tick):
         reached = {ingest: read.number for ingest, read in summary.progress.consumed.items()}
         batch = joined(await tape.taken(consumed, reached)).only(among(aircraft))
         outcome, consumed = await run.tick(batch, summary), reached
         yield summary.progress.issued, _compare(wanted.get(summary.number, []), outcome)
 
 
-async def _kept_checkpoint(history: History, shard: Shard, mark: Bookmark) -> Bookmark:
+async def _kept_checkpoint(history: History, shard: Shard, bookmark: Bookmark) -> Bookmark:
     """The archive keeps only some checkpoints, so an earlier one may have to do."""
     log, checkpoints = await history.log(shard.log), await history.ledger(shard.checkpoints)
-    while not (mark.fresh or await checkpoints.holds(mark.number)):
-        mark = (await log.progress_at(mark.tick)).checkpoint
-    return mark
+    while not (bookmark.fresh or await checkpoints.holds(bookmark.number)):
+        bookmark = (await log.progress_at(bookmark.tick)).checkpoint
+    return bookmark
 
 
-async def _load(history: History, shard: Shard, mark: Bookmark) -> tuple[Bookmark, bytes]:
+async def _load(history: History, shard: Shard, bookmark: Bookmark) -> tuple[Bookmark, bytes]:
     """Trimming goes on, so the checkpoint may have gone since it was chosen."""
     checkpoints = await history.ledger(shard.checkpoints)
     while True:
         try:
-            return mark, (await checkpoints.get(mark.number)).data
+            return bookmark, (await checkpoints.get(bookmark.number)).data
         except Trimmed:
-            if mark.fresh:
+            if bookmark.fresh:
                 raise
-            mark = await _kept_checkpoint(history, shard, mark)
+            bookmark = await _kept_checkpoint(history, shard, bookmark)
 
 
 def _runs(verdicts: Sequence[Stored]) -> Iterator[list[Stored]]:

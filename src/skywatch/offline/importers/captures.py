@@ -16,7 +16,7 @@ _READ_BYTES = 1 << 20
 _STEP_BACK_S, _STEP_ON_S = -1.0, 600.0  # beyond these the clock jumped, and no time passed
 _MOST_BYTES_A_FRAME = 500  # a frame takes about 20, and noise holds one by chance in 22,000
 _MOST_STRAY = 0.01  # of GPS times; 7% of a counter's are impossible as such
-_TELLING_CLOCKS, _TELLING_TURNS = 200, 3
+_TELLING_CLOCKS, _TELLING_CARRIES = 200, 3
 _COMPRESSORS = {
     b"\x28\xb5\x2f\xfd": "zstd",
     b"\x1f\x8b\x08": "gzip",
@@ -77,13 +77,13 @@ def _clocks(frames: Array) -> Array:
 @kernel
 def _is_gps(clocks: Array, in_doubt: bool) -> bool:
     """A counter cannot pass for GPS time as its upper bits turn over, which takes it 89 s."""
-    impossible = turns = 0
+    impossible = carries = 0
     for place, clock in enumerate(clocks):
         impossible += not could_be_gps(clock)
-        turns += place > 0 and clock >> 30 == (clocks[place - 1] >> 30) + 1
+        carries += place > 0 and clock >> 30 == (clocks[place - 1] >> 30) + 1
     if impossible > _MOST_STRAY * len(clocks) + 1:
         return False
-    return in_doubt or (len(clocks) >= _TELLING_CLOCKS and turns >= _TELLING_TURNS)
+    return in_doubt or (len(clocks) >= _TELLING_CLOCKS and carries >= _TELLING_CARRIES)
 
 
 @kernel

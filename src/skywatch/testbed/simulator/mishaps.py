@@ -29,9 +29,9 @@ class Mishaps:
         while self._begun < hours * scenario.mishaps_per_hour * scenario.aircraft:
             self._begin(scenario.mishaps[self._begun % len(scenario.mishaps)], from_s)
             self._begun += 1
-        turn, within_s = divmod(from_s, _FORGERY_EVERY_S)
+        count, within_s = divmod(from_s, _FORGERY_EVERY_S)
         if scenario.forgers and hours > 0 and not within_s:
-            self._forge(Forgery.FRAMED if turn % 2 else Forgery.INVENTED)
+            self._forge(Forgery.FRAMED if count % 2 else Forgery.INVENTED)
 
     def _begin(self, mishap: Mishap, from_s: int) -> None:
         rng, flights = self._rng, self._traffic.flights
