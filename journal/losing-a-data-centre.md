@@ -95,3 +95,8 @@ until the writer may move a leader 8 s later. That is most of the `delayed` from
 
 **What we lost.** The checker and three exports at once ran that machine out of memory and disk, so only waits, statuses and alerts were checked. The rig now exports two stretches of 100 s at a time.
 A third cluster, started to trace a stall, disturbed both runs for 6 s.
+
+## A question for nine machines
+
+One host cannot cut the power, and nine machines at peak, with their load and the check of every promise, do not fit in its memory.
+Does each loss keep every promise when the machines are real and have cores of their own, and does `delayed` still follow a repair there? That takes the nine, four for the feeders, and one for the operators.
