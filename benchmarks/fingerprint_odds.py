@@ -18,7 +18,7 @@ import numpy as np
 from rich.console import Console
 from rich.table import Table
 
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 
 def shifted(seed: int, db: float, least_km: float = 101) -> h.Sky:

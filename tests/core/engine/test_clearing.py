@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.core.engine.stage import T0, Stage, cruise, near
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 
 def out_by(km):

@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.finds.field import harness as field
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 
 def towards(bearing, km):

@@ -13,7 +13,7 @@ from skywatch.core.model.sites import make_sites
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import Simulation
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 
 def assert_no_incident(sky, clean_share=0.5):

@@ -15,7 +15,7 @@ from skywatch.core.model.sites import make_sites
 from skywatch.testbed.simulator.squitter import position_body
 from tests.core.engine.stage import HEAD, HEIGHT_M, T0, Stage, cruise, first, kinds, near
 from tests.core.engine.test_far_places import inside_radius
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 GRID = [
     near(east + 20, north + 30) for east in range(-600, 601, 150) for north in range(-600, 601, 150)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 
 def test_at_most_1_in_10000_is_clean_100_km_out_though_every_link_is_shadowed_for_good():

@@ -5,7 +5,7 @@ from skywatch.core.engine.judging.fingerprint.tally import TALLY
 from skywatch.core.learning.cells.company import Company
 from skywatch.core.model.sites import make_sites
 from tests.core.learning.cells.test_learner import describe
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 SITES = make_sites(["a", "b", "c"], [50, 50, 51], [8, 9, 8], 100.0)
 

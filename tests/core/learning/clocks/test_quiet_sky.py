@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

@@ -12,7 +12,7 @@ from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import Scenario
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.core.learning.clockless import busiest, record, score
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 SHORT = {"duration_s": 50}
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.finds.verdicts import harness as h
+from tests.support import skies as h
 
 UNSEATS = pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True)
 
