@@ -13,7 +13,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.base.records import stable_order
 from skywatch.core.engine.carryover import CARRYOVER, with_departed
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.sequencing.identity.marks import MARK, addresses_of
+from skywatch.core.engine.sequencing.identity.memos import MEMO, addresses_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.intake.records import Batch
 from skywatch.formats.columns import Columns, compress, decompress
@@ -36,15 +36,16 @@ class _Stored(msgspec.Struct, frozen=True):
     carryover: Array = msgspec.field(name="ledger")
     state: memoryview
     departed: memoryview | None = None  # compressed; the first release kept them in the carryover
-    marks: memoryview = memoryview(b"")  # the snapshot's, which would be half of all the bytes
+    # The snapshot's, which would be half of all the bytes.
+    memos: memoryview = msgspec.field(default=memoryview(b""), name="marks")
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     carryover, departed = checkpoint.snapshot.carryover, checkpoint.snapshot.departed
-    marks = checkpoint.snapshot.marks
-    rest = checkpoint._replace(snapshot=checkpoint.snapshot._replace(marks=marks[:0]))
+    memos = checkpoint.snapshot.memos
+    rest = checkpoint._replace(snapshot=checkpoint.snapshot._replace(memos=memos[:0]))
     state, gone = (zstandard.compress(pack(FORMAT, part), 1) for part in (rest, departed))
-    packed = memoryview(_pack_marks(marks))
+    packed = memoryview(_pack_memos(memos))
     return pack(FORMAT, _Stored(carryover, memoryview(state), memoryview(gone), packed))
 
 
@@ -53,8 +54,8 @@ def decode_checkpoint(payload: bytes) -> Checkpoint:
     checkpoint = unpack(FORMAT, zstandard.decompress(stored.state), Checkpoint)
     if _layout(checkpoint.snapshot) != _layout(Engine().snapshot()):
         raise FormatError("another release's engine wrote the checkpoint, and only it can run it")
-    marks = _unpack_marks(stored.marks)
-    return checkpoint._replace(snapshot=checkpoint.snapshot._replace(marks=marks))
+    memos = _unpack_memos(stored.memos)
+    return checkpoint._replace(snapshot=checkpoint.snapshot._replace(memos=memos))
 
 
 def decode_carryover(payload: bytes) -> Array:
@@ -66,21 +67,21 @@ def decode_carryover(payload: bytes) -> Array:
     return with_departed(carryover, departed)
 
 
-def _pack_marks(marks: Array) -> bytes:
+def _pack_memos(memos: Array) -> bytes:
     """By aircraft, a table's keys are nearly in order, so the steps between them are short."""
-    marks = marks.take(stable_order(addresses_of(marks))) if len(marks) else marks
-    values = np.array([marks["key"], marks["value"], marks["until"]], np.int64)
+    memos = memos.take(stable_order(addresses_of(memos))) if len(memos) else memos
+    values = np.array([memos["key"], memos["value"], memos["until"]], np.int64)
     steps = np.diff(values[0], prepend=0)
     values[0] = steps << 1 ^ steps >> 63
-    return compress(Columns(values, np.full(len(values), len(marks))))
+    return compress(Columns(values, np.full(len(values), len(memos))))
 
 
-def _unpack_marks(data: memoryview) -> Array:
+def _unpack_memos(data: memoryview) -> Array:
     steps, values, untils = decompress(data, 3).values
-    marks = np.empty(len(steps), MARK)
-    marks["key"] = np.cumsum((steps.view(np.uint64) >> 1).view(np.int64) ^ -(steps & 1))
-    marks["value"], marks["until"] = values, untils
-    return marks
+    memos = np.empty(len(steps), MEMO)
+    memos["key"] = np.cumsum((steps.view(np.uint64) >> 1).view(np.int64) ^ -(steps & 1))
+    memos["value"], memos["until"] = values, untils
+    return memos
 
 
 def _layout(snapshot: Snapshot) -> list[object]:

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.sequencing.identity import marks
+from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import BACKLOG, HEARSAY, YOUNG, joined
 from skywatch.history.archive.twins import once
@@ -114,12 +114,12 @@ def test_registers_survive_a_snapshot_go_with_their_aircraft_and_lapse():
     for now, batch in stage.batches():
         if now == T0 + 40:
             engine = Engine.restore([engine.snapshot()], lambda each: each == HEAD & 0xFFFFFF)
-            assert set(marks.addresses_of(engine.snapshot().marks)) == {HEAD & 0xFFFFFF}
+            assert set(memos.addresses_of(engine.snapshot().memos)) == {HEAD & 0xFFFFFF}
         own = batch.only(lambda each: each == HEAD & 0xFFFFFF) if now >= T0 + 40 else batch
         outcomes.append(engine.tick(own, stage.model, now, now)[0])
     assert sum(judged(verdict_table(*outcomes).to_pylist()).values()) == 120
     engine.tick(own, stage.model, T0 + 1200, T0 + 1200)
-    assert not len(engine.snapshot().marks)
+    assert not len(engine.snapshot().memos)
 
 
 def test_an_hours_spools_of_a_frozen_aircraft_are_judged_once():

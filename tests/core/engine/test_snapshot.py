@@ -10,7 +10,7 @@ from skywatch.base.errors import FormatError
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.carryover import carryover_after
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.sequencing.identity import marks
+from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.engine.tables import verdict_table
@@ -250,13 +250,13 @@ def test_a_repeat_that_only_a_counter_shows_has_one_verdict_over_a_change_of_eng
 
 @pytest.mark.parametrize("count", [0, 1, 200_000])
 def test_a_checkpoint_keeps_every_current_mark_in_a_few_bytes(count):
-    random, kept = np.random.default_rng(count), np.zeros(count, marks.MARK)
+    random, kept = np.random.default_rng(count), np.zeros(count, memos.MEMO)
     addresses = random.integers(-1 << 23, 1 << 23, 30)
     kept["key"] = random.choice(addresses, count) << 40 | random.integers(1 << 40, size=count)
     kept["value"], kept["until"] = random.integers(4, size=count), random.integers(9, 609, count)
-    table, _ = marks.table_of(8.0, kept)
-    snapshot = Engine().snapshot()._replace(marks=marks.current(table, 8.0))
+    table, _ = memos.table_of(8.0, kept)
+    snapshot = Engine().snapshot()._replace(marks=memos.current(table, 8.0))
     start = Progress(0.0, 0.0, {}, 0, Bookmark(0, 0))
     entry = encode_checkpoint(Checkpoint(0, start, snapshot, joined([])))
-    assert sorted(decode_checkpoint(entry).snapshot.marks.tolist()) == sorted(kept.tolist())
+    assert sorted(decode_checkpoint(entry).snapshot.memos.tolist()) == sorted(kept.tolist())
     assert len(entry) < 10_000 + 6 * count

@@ -22,7 +22,7 @@ from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.samples import Samples, Training
 from skywatch.core.engine.sequencing.context import feeds_of
 from skywatch.core.engine.sequencing.grouping import group
-from skywatch.core.engine.sequencing.identity.marks import MOST_AT_ONCE
+from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
 from skywatch.core.engine.sequencing.naming import vote
 from skywatch.core.engine.sequencing.records import MAX_COPIES
 from skywatch.core.engine.snapshot import Keep, Snapshot
@@ -172,8 +172,8 @@ class Engine:
         self._backlogs.note(roster.sky, receptions, slots, tick.now)
         while (done := group(roster.sky, receptions, slots, done, tick, self._work)) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
-            if roster.sky.spare_marks[0] < MOST_AT_ONCE:
-                roster.sweep_marks(tick.now)
+            if roster.sky.spare_memos[0] < MOST_AT_ONCE:
+                roster.sweep_memos(tick.now)
 
     def _take_stale(self) -> Array:
         rows = np.asarray(self._work.stale)

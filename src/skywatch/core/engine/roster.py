@@ -14,7 +14,7 @@ from skywatch.core.engine.judging.incidents import LEAST_OFFSET_KM
 from skywatch.core.engine.judging.records import AIRCRAFT, TRACK, Sky
 from skywatch.core.engine.sequencing import pools
 from skywatch.core.engine.sequencing.history.pages import FEWEST_ENTRIES, PAGE
-from skywatch.core.engine.sequencing.identity import marks
+from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sequencing.records import GONE, MESSAGE, NONE, ROUTE
 
 
@@ -34,7 +34,7 @@ _SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking
 
 class Roster:
     def __init__(self) -> None:
-        table, spare_marks = marks.table_of(0.0)
+        table, spare_memos = memos.table_of(0.0)
         self.sky: Sky = Sky(
             aircraft=np.zeros(0, AIRCRAFT),
             tracks=np.zeros((0, 2), TRACK),
@@ -47,8 +47,8 @@ class Roster:
             spare_pages=np.zeros(1, np.int32),
             spare_messages=np.zeros(1, np.int32),
             spare_copies=pools.no_spare_copies(),
-            marks=table,
-            spare_marks=spare_marks,
+            memos=table,
+            spare_memos=spare_memos,
         )
         self._index = np.full(1, NONE, _ENTRY)  # open addressing
         self._present = 0
@@ -115,10 +115,10 @@ class Roster:
             copies, tags = _extended(sky.copies, more), _extended(sky.tags, more)
             self.sky = self.sky._replace(copies=copies, tags=tags)
 
-    def sweep_marks(self, now: float, *more: Array) -> None:
+    def sweep_memos(self, now: float, *more: Array) -> None:
         """Drop those that have lapsed, add these, and make room."""
-        table, spare = marks.table_of(float(now), self.sky.marks, *more)
-        self.sky = self.sky._replace(marks=table, spare_marks=spare)
+        table, spare = memos.table_of(float(now), self.sky.memos, *more)
+        self.sky = self.sky._replace(memos=table, spare_memos=spare)
 
     def reserve_pages(self, pages: int) -> None:
         if self.sky.spare_pages[0] < pages:

@@ -11,7 +11,7 @@ from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing import pools
 from skywatch.core.engine.sequencing.history.pages import PAGE
-from skywatch.core.engine.sequencing.identity import marks
+from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sequencing.records import MESSAGE, NONE
 from skywatch.core.engine.tracking.records import FOLLOWED, PURSUIT
 
@@ -31,7 +31,7 @@ class Snapshot(NamedTuple):
     messages: Array  # each aircraft's in turn, newest first
     copies: Array  # each message's in turn, in order of arrival
     pages: Array  # each aircraft's chains in turn, newest first
-    marks: Array  # in no order
+    memos: Array  # in no order
     followed: Array = np.zeros(0, FOLLOWED)  # tracking's, by address
     tags: Array = np.zeros(0, np.uint32)  # of the copies
     pursued: Array = np.zeros(0, PURSUIT)
@@ -51,7 +51,7 @@ def take(roster: Roster, engine: str, spans: Array, now: float) -> Snapshot:
     tracks = np.take(np.ravel(sky.tracks), 2 * slots[rows] + columns)
     return Snapshot(
         engine, roster.carryover(), roster.departed.rows(), spans.copy(), aircraft, sky.due[slots],
-        has_track, tracks, messages, copies, pages, marks.current(sky.marks, now), tags=tags,
+        has_track, tracks, messages, copies, pages, memos.current(sky.memos, now), tags=tags,
     )  # fmt: skip
 
 
@@ -67,7 +67,7 @@ def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
     copies, tags = snapshot.copies[kept_copies], snapshot.tags[kept_copies]
     slots = roster.admit(snapshot.carryover["aircraft"][kept])
     roster.reserve(len(messages), pools.most_rows(len(messages), len(copies)))
-    roster.sweep_marks(0.0, snapshot.marks.compress(keep(marks.addresses_of(snapshot.marks))))
+    roster.sweep_memos(0.0, snapshot.memos.compress(keep(memos.addresses_of(snapshot.memos))))
     sky = roster.sky
     sky.aircraft[slots], sky.due[slots] = snapshot.aircraft[kept], snapshot.due[kept]
     rows, columns = np.nonzero(snapshot.has_track[kept])

@@ -52,7 +52,7 @@ TRACK = np.dtype(
         ("touched", "f8"),  # server time of the last frame with next to no lag, or of a step back
         ("run_floor", "f8"),
         ("run_since", "f8"),  # when the run began, or last caught up
-        ("run_mark", "f8"),  # its floor then
+        ("run_level", "f8"),  # its floor then
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
         ("not_gps_until", "f8"),
@@ -192,10 +192,10 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     if going_on and (abs(from_run) <= LIVE_S or (queued and from_run < 0.0)):
         track.run_frames += 1
         track.run_floor = min(track.run_floor, offset)
-        if queued and offset < track.run_mark - _JUMP_BACK_S:
-            track.run_since, track.run_mark = time, offset
+        if queued and offset < track.run_level - _JUMP_BACK_S:
+            track.run_since, track.run_level = time, offset
     else:
-        track.run_floor = track.run_mark = offset
+        track.run_floor = track.run_level = offset
         track.run_since, track.run_frames = time, 1
         track.run_went_back = went_back
         track.run_epoch += 1

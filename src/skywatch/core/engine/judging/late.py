@@ -22,7 +22,7 @@ def issue_late(
     claim, outvoted = message.claim, message.role == Role.CONTESTED.value
     within_s = hindsight.leeway_s(message, tick.feeds)
     gap = hindsight.find_gap(sky.pages, aircraft, message, work, within_s)
-    gap = hindsight.in_turn(gap, aircraft.trail, message, tick.now)
+    gap = hindsight.in_stream_order(gap, aircraft.trail, message, tick.now)
     lat, lon = hindsight.decode(gap, message.body)
     misdated = math.isnan(lat) and not message.corroborated and hindsight.is_placed(gap)
     if gap.on_path or math.isnan(claim.lat):

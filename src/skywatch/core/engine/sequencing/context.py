@@ -9,7 +9,7 @@ from skywatch.base.rows import Float32, Grid, Int32, Row, Rows, dtype_of
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.samples import Stale
 from skywatch.core.engine.sequencing.history.pages import Cursor, Entry, Page
-from skywatch.core.engine.sequencing.identity.marks import Mark
+from skywatch.core.engine.sequencing.identity.memos import Memo
 from skywatch.core.engine.sequencing.records import Aircraft, Message, Track
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import is_set_aside
@@ -36,8 +36,8 @@ class SkyOf(NamedTuple, Generic[_Aircraft_co, _Track_co]):
     spare_pages: Array
     spare_messages: Array  # a count, then that many free rows of the pool
     spare_copies: Array  # free blocks
-    marks: Rows[Mark]  # a hash table
-    spare_marks: Array  # how many more it may take
+    memos: Rows[Memo]  # a hash table
+    spare_memos: Array  # how many more it may take
 
 
 Sky: TypeAlias = SkyOf[Aircraft, Track]

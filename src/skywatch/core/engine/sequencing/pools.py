@@ -13,7 +13,7 @@ from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import Sky
-from skywatch.core.engine.sequencing.identity.marks import MOST_AT_ONCE
+from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
 from skywatch.core.engine.sequencing.records import MAX_COPIES, NONE, Message
 
 _SMALLEST: Final = 8
@@ -39,8 +39,8 @@ def unused_rows(sky: Sky) -> int:
 @inner
 def has_room(sky: Sky) -> bool:
     """For one more reception, whatever it needs."""
-    markable = sky.spare_marks[0] >= MOST_AT_ONCE
-    return sky.spare_messages[0] and unused_rows(sky) >= MAX_COPIES and markable
+    has_memos = sky.spare_memos[0] >= MOST_AT_ONCE
+    return sky.spare_messages[0] and unused_rows(sky) >= MAX_COPIES and has_memos
 
 
 @inner

@@ -95,7 +95,7 @@ def find_gap(
 
 
 @inner
-def in_turn(gap: Gap, trail: Trail, message: Message, now: float) -> Gap:
+def in_stream_order(gap: Gap, trail: Trail, message: Message, now: float) -> Gap:
     """A stream is in order. So once an undated one's places step back, they tell no time."""
     if message.spread_s < UNKNOWN_AGE_S or not gap.on_path:
         return gap

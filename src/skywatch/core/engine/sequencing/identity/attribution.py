@@ -35,7 +35,7 @@ _SIGMAS: Final = 2.0
 
 @inner
 def vet(aircraft: Aircraft, message: Message, sky: Sky, tick: Tick) -> None:
-    """Before a verdict or revision, mark the copies that may be of another sending."""
+    """Before a verdict or revision, flag the copies that may be of another sending."""
     if message.count <= max(message.count_judged, 1):
         return
     copies = sky.copies[message.copies : message.copies + message.count]

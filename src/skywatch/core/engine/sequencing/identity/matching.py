@@ -18,7 +18,7 @@ from skywatch.core.engine.sequencing.dating import Arrival
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import (
-    marks,
+    memos,
     recurrence,
     registers,
     repeats,
@@ -40,7 +40,7 @@ from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
-_MOST_RECALLED = marks.MOST_AT_ONCE // 3
+_MOST_RECALLED = memos.MOST_AT_ONCE // 3
 
 
 @inner
@@ -102,7 +102,7 @@ def match(
                         _note_counter(register, reception)
                     return SURPLUS, NONE, False
             repeats.begin_with_closed(register, found[:count])
-    aircraft.registered_until = int(tick.now) + marks.KEPT_S
+    aircraft.registered_until = int(tick.now) + memos.KEPT_S
     index, moment = repeats.assign(register, aircraft, sky, arrival, tick, work)
     return index, moment, index == NONE and registers.get(register, registers.SENDINGS) > 1
 

@@ -12,7 +12,7 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.sequencing.context import Sky
-from skywatch.core.engine.sequencing.identity import marks
+from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sequencing.records import NONE, SURE_S, UNKNOWN_AGE_S
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import CLOCKED, TURN
@@ -35,7 +35,7 @@ _IMPLIED_BITS: Final = 3
 
 
 class Register(NamedTuple):
-    table: Rows[marks.Mark]
+    table: Rows[memos.Memo]
     spare: Array
     key: int
     now: float
@@ -43,18 +43,18 @@ class Register(NamedTuple):
 
 @inner
 def register_of(sky: Sky, head: int, key: int, now: float) -> Register:
-    return Register(sky.marks, sky.spare_marks, marks.under(marks.root_of(head), key), now)
+    return Register(sky.memos, sky.spare_memos, memos.under(memos.root_of(head), key), now)
 
 
 @inner
 def get(register: Register, name: int) -> int:
-    return marks.read(register.table, marks.under(register.key, name), register.now)
+    return memos.read(register.table, memos.under(register.key, name), register.now)
 
 
 @inner
 def put(register: Register, name: int, value: int) -> None:
-    marks.write(
-        register.table, register.spare, marks.under(register.key, name), value, register.now
+    memos.write(
+        register.table, register.spare, memos.under(register.key, name), value, register.now
     )
 
 
@@ -166,7 +166,7 @@ def line(register: Register, source: int, first: int) -> int:
 @inner
 def draw(register: Register, source: int, moment: int) -> None:
     key, bits = _word_key(register, source, moment), _word(register, source, moment)
-    marks.write(register.table, register.spare, key, bits | 1 << moment % _WORD, register.now)
+    memos.write(register.table, register.spare, key, bits | 1 << moment % _WORD, register.now)
 
 
 @inner
@@ -205,9 +205,9 @@ def place(register: Register, time: float, spread_s: float) -> int:
 
 @inner
 def _word(register: Register, source: int, moment: int) -> int:
-    return marks.read(register.table, _word_key(register, source, moment), register.now)
+    return memos.read(register.table, _word_key(register, source, moment), register.now)
 
 
 @inner
 def _word_key(register: Register, source: int, moment: int) -> int:
-    return marks.under(marks.under(register.key, _LINE | source << _NAME_BITS), moment // _WORD)
+    return memos.under(memos.under(register.key, _LINE | source << _NAME_BITS), moment // _WORD)

@@ -20,7 +20,7 @@ from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick, Work
 from skywatch.core.engine.sequencing.dating import Arrival
 from skywatch.core.engine.sequencing.history import chains
-from skywatch.core.engine.sequencing.identity import marks, recurrence, timings
+from skywatch.core.engine.sequencing.identity import memos, recurrence, timings
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Aircraft
 from skywatch.core.intake.clock import clock_seconds
@@ -79,7 +79,7 @@ def _is_behind(
     """
     reception, sent, _ = arrival
     row, feeds = reception.receiver, tick.feeds
-    key = marks.under(marks.root_of(int(np.int64(reception.head))), _feed_of(reception))
+    key = memos.under(memos.root_of(int(np.int64(reception.head))), _feed_of(reception))
     body, rivalled, index = int(np.int64(reception.body)), False, aircraft.newest
     while index != NONE:
         message = sky.messages[index]
@@ -87,11 +87,11 @@ def _is_behind(
         if abs(later_s) < SETTLE_S and _are_apart(aircraft, body, message.body, later_s):
             copies = sky.copies[message.copies : message.copies + message.count]
             if _has_brought(copies, reception) or _step(copies, reception, tick.clocks) == AGAIN:
-                marks.write(sky.marks, sky.spare_marks, key, 0, tick.now)
+                memos.write(sky.memos, sky.spare_memos, key, 0, tick.now)
                 return False
             rivalled |= abs(later_s) < _AT_ONCE_S
     if rivalled or _was_rivalled(aircraft, sky, reception, latest, work):
-        marks.write(sky.marks, sky.spare_marks, key, 1, tick.now)
+        memos.write(sky.memos, sky.spare_memos, key, 1, tick.now)
         if row < len(feeds):
             stale = work.stale[key % len(work.stale)]
             stale.receiver, stale.aircraft = row, reception.head & 0xFFFFFF
@@ -103,7 +103,7 @@ def _is_behind(
         else sent - latest < _FALLING_BACK * feeds[row].behind_s
     )
     alone = aircraft.last_stamp.receiver == row and aircraft.changed_hands < latest + SAME_S
-    return bool((untimed and not alone) or marks.read(sky.marks, key, tick.now))
+    return bool((untimed and not alone) or memos.read(sky.memos, key, tick.now))
 
 
 @inner

@@ -27,7 +27,7 @@ _FORGOTTEN_S = 40.0
 _INTERVAL_S = 0.8  # from one position to the next, with room for rough times
 _FULL_CREDIT = 10
 _HELD_S = 3.0  # for which what two receivers heard gives no way to what one did
-_TURN_S, _MISSED_S = 12.0, 1.3
+_SPELL_S, _MISSED_S = 12.0, 1.3
 _BOTH = 0b11
 _TEARING_STRAYS = 3
 _PATH_S = 150.0  # further than this much flight is a jump
@@ -80,7 +80,7 @@ def place(
         held = tracks[which].corroborated and claim.time - tracks[which].motion.time < _HELD_S
         if held and not (message.corroborated or partner_corroborated):
             return False
-        if held and _has_the_turn(aircraft, tracks[which], claim.time):
+        if held and _keeps_its_spell(aircraft, tracks[which], claim.time):
             return False
         point = to_point(lat, lon, _height_m(message.body, _USUAL_HEIGHT_M))
         _restart(aircraft, tracks, which, point, claim.time, work.blank_track)
@@ -308,14 +308,14 @@ def _worth(aircraft: Aircraft, track: Track, time: float) -> float:
 
 
 @inner
-def _has_the_turn(aircraft: Aircraft, track: Track, time: float) -> bool:
+def _keeps_its_spell(aircraft: Aircraft, track: Track, time: float) -> bool:
     """Three aircraft on one address take turns on its tracks, each for long enough to be tallied.
 
     Otherwise two of them would push each other out at every pair, and neither be judged.
     """
     heard = is_confirmed(track) and time - track.motion.time < _MISSED_S
     crowded = time < aircraft.sharing.until
-    return crowded and heard and time - track.began < _TURN_S
+    return crowded and heard and time - track.began < _SPELL_S
 
 
 @inner

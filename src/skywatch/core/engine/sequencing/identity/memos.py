@@ -1,6 +1,6 @@
 """Small numbers that are kept for ten minutes, in one hash table for all of a shard's aircraft.
 
-A key begins with its aircraft's address, so a snapshot can be split by aircraft. A mark that has
+A key begins with its aircraft's address, so a snapshot can be split by aircraft. A memo that has
 lapsed reads as 0, whether or not it has been swept out, so no result depends on the table's size.
 """
 
@@ -13,10 +13,10 @@ from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Int64, Row, Rows, UInt32, dtype_of
 
 KEPT_S: Final = 610
-"""After a mark was last written: ten minutes, and room for rough times."""
+"""After a memo was last written: ten minutes, and room for rough times."""
 
 
-class Mark(Row):
+class Memo(Row):
     """`until` is a whole second of the engine's time, and 0 in a row that was never used."""
 
     key: Int64
@@ -24,7 +24,7 @@ class Mark(Row):
     until: UInt32
 
 
-MARK = dtype_of(Mark)
+MEMO = dtype_of(Memo)
 
 MOST_AT_ONCE: Final = 6144
 """That one reception may write."""
@@ -34,22 +34,22 @@ _HASH: Final = (1 << _HASH_BITS) - 1
 _MIXER: Final = 0x2545F4914F6CDD1D
 
 
-def addresses_of(marks: Array) -> Array:
-    return np.asarray(marks["key"] >> _HASH_BITS & 0xFFFFFF, np.uint32)
+def addresses_of(memos: Array) -> Array:
+    return np.asarray(memos["key"] >> _HASH_BITS & 0xFFFFFF, np.uint32)
 
 
-def current(marks: Rows[Mark], now: float) -> Array:
-    return np.compress(marks["until"] > max(now, 0.0), marks)
+def current(memos: Rows[Memo], now: float) -> Array:
+    return np.compress(memos["until"] > max(now, 0.0), memos)
 
 
-def table_of(now: float, *parts: Rows[Mark]) -> tuple[Array, Array]:
+def table_of(now: float, *parts: Rows[Memo]) -> tuple[Array, Array]:
     """A table of those that are current, and its count of rows that may yet be used.
 
     After ten minutes it is a scorer's largest array, so it has room for only a third more.
     """
     count = sum(int(np.count_nonzero(part["until"] > max(now, 0.0))) for part in parts)
     most = count + count // 3 + 8 * MOST_AT_ONCE
-    table = lined_zeros((most * 5 // 4,), MARK)
+    table = lined_zeros((most * 5 // 4,), MEMO)
     for part in parts:
         _fill(table, part, max(now, 0.0))
     return table, np.array([most - count])
@@ -69,20 +69,20 @@ def under(key: int, name: int) -> int:
 
 
 @inner
-def read(table: Rows[Mark], key: int, now: float) -> int:
-    mark = _row_for(table, key)
-    return int(np.int64(mark.value)) if mark.until > now else 0
+def read(table: Rows[Memo], key: int, now: float) -> int:
+    memo = _row_for(table, key)
+    return int(np.int64(memo.value)) if memo.until > now else 0
 
 
 @inner
-def write(table: Rows[Mark], spare: Array, key: int, value: int, now: float) -> None:
-    mark = _row_for(table, key)
-    spare[0] -= not mark.until
-    mark.key, mark.value, mark.until = key, value, int(now) + KEPT_S
+def write(table: Rows[Memo], spare: Array, key: int, value: int, now: float) -> None:
+    memo = _row_for(table, key)
+    spare[0] -= not memo.until
+    memo.key, memo.value, memo.until = key, value, int(now) + KEPT_S
 
 
 @inner
-def _row_for(table: Rows[Mark], key: int) -> Mark:
+def _row_for(table: Rows[Memo], key: int) -> Memo:
     """The row that holds a key, or else the unused one that would. Rows go in order of hash."""
     place = (key >> _HASH_BITS - 31 & 0x7FFF_FFFF) * len(table) >> 31
     while table[place].until and table[place].key != key:
@@ -91,8 +91,8 @@ def _row_for(table: Rows[Mark], key: int) -> Mark:
 
 
 @kernel
-def _fill(table: Rows[Mark], marks: Rows[Mark], now: float) -> None:
-    for mark in marks:
-        if mark.until > now:
-            row = _row_for(table, mark.key)
-            row.key, row.value, row.until = mark.key, mark.value, mark.until
+def _fill(table: Rows[Memo], memos: Rows[Memo], now: float) -> None:
+    for memo in memos:
+        if memo.until > now:
+            row = _row_for(table, memo.key)
+            row.key, row.value, row.until = memo.key, memo.value, memo.until
