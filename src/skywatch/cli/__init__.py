@@ -49,7 +49,7 @@ class _Commands(click.Group):
         defined = (
             click.Command(name, help=ast.get_docstring(node))
             for node in ast.parse(source).body
-            if isinstance(node, ast.FunctionDef) and node.name == "command"
+            if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and node.name == "command"
         )
         command = next(defined, None) or self.get_command(ctx, name)
         assert command
