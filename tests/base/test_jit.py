@@ -1,9 +1,15 @@
 import os
 import subprocess
 import sys
+from typing import NamedTuple
 
+import numba
+import numpy as np
 import pytest
 
+from skywatch.base.bundles import by_reference
+from skywatch.base.jit import inner
+from skywatch.base.linking import WholeCompiler
 from tests.support.damage import DAMAGES
 
 PROGRAM = """
@@ -29,3 +35,44 @@ def test_a_damaged_file_of_the_cache_is_compiled_again(tmp_path, pattern, damage
     (path,) = tmp_path.rglob(pattern)
     damage(path)
     assert [answer_and_hits(), answer_and_hits()] == [[b"42", b"0"], [b"42", b"1"]]
+
+
+def test_a_bundles_arrays_are_written_to_and_then_let_go():
+    @by_reference
+    class Inside(NamedTuple):
+        values: np.ndarray
+
+    @by_reference
+    class Outside(NamedTuple):
+        step: float
+        inside: Inside
+
+    @inner
+    def add(outside):
+        outside.inside.values[0] += outside.step
+
+    @numba.njit(pipeline_class=WholeCompiler)
+    def add_twice(outside):
+        add(outside)
+        add(outside)
+        return outside.inside.values
+
+    values = np.zeros(1)
+    assert [add_twice(Outside(step, Inside(values)))[0] for step in (1.0, 10.0)] == [2.0, 22.0]
+    before = sys.getrefcount(values)
+    add_twice(Outside(1.0, Inside(values)))
+    after = sys.getrefcount(values)
+    assert after <= before
+
+
+def test_a_record_is_copied_whole_and_its_neighbours_are_not():
+    @numba.njit(pipeline_class=WholeCompiler)
+    def copy(rows):
+        rows[0].part = rows[2].part
+        rows[1] = rows[0]
+        rows[2] = rows[2]
+
+    kind = [("before", "u1"), ("part", [("a", "f8"), ("b", "u1")]), ("after", "u1")]
+    rows = np.array([(n, (n, n), n) for n in (1, 2, 3)], kind)
+    copy(rows)
+    assert rows.tolist() == [(1, (3.0, 3), 1), (1, (3.0, 3), 1), (3, (3.0, 3), 3)]

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skywatch.base.bundles import by_reference
 from skywatch.base.cache import lined_zeros
 from skywatch.base.jit import Array
 from skywatch.base.rows import Float32, Float64, Int64, Row, Rows, UInt8, dtype_of
@@ -36,6 +37,7 @@ from skywatch.core.engine.sequencing.records import MAX_COPIES
 _MOST_STALE = 256  # in a tick
 
 
+@by_reference
 class Tick(NamedTuple):
     now: float
     issued: float
@@ -48,6 +50,7 @@ class Tick(NamedTuple):
     zones: Array
 
 
+@by_reference
 class Work(NamedTuple):
     line: Array  # the visited aircraft's open messages, oldest first
     open: Array  # those of them that are neither late nor contested
@@ -120,6 +123,7 @@ class Counts(Row):
     outvoted: Int64
 
 
+@by_reference
 class Output(NamedTuple):
     """Buffers, of which `counts` says how much is filled."""
 

@@ -4,6 +4,7 @@ from typing import Generic, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import numpy as np
 
+from skywatch.base.bundles import by_reference
 from skywatch.base.jit import Array, kernel
 from skywatch.base.rows import Float32, Grid, Int32, Row, Rows, dtype_of
 from skywatch.core.engine.copies import Copy
@@ -22,6 +23,7 @@ _Aircraft_co = TypeVar("_Aircraft_co", bound=Aircraft, covariant=True)
 _Track_co = TypeVar("_Track_co", bound=Track, covariant=True)
 
 
+@by_reference
 class SkyOf(NamedTuple, Generic[_Aircraft_co, _Track_co]):
     """The engine's memory. Each part sees the rows of aircraft and tracks as its own records."""
 

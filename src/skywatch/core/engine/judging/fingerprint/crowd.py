@@ -5,6 +5,7 @@ from typing import Final, NamedTuple, Protocol
 
 import numpy as np
 
+from skywatch.base.bundles import by_reference
 from skywatch.base.exact import sin_cos
 from skywatch.base.geo import Point, distance_m, east_north_up, to_point
 from skywatch.base.jit import Array, inner, kernel
@@ -49,6 +50,7 @@ class Mast(Row):
 MAST = dtype_of(Mast)
 
 
+@by_reference
 class Crowd(NamedTuple):
     masts: Rows[Mast]
     starts: Array  # a square's neighbours are `listed[starts[square] : starts[square + 1]]`

@@ -5,6 +5,7 @@ from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
+from skywatch.base.bundles import by_reference
 from skywatch.base.cache import prefetch
 from skywatch.base.geo import Point, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import Record, inner
@@ -89,6 +90,7 @@ class Survey(Row):
 SURVEY = dtype_of(Survey)
 
 
+@by_reference
 class Scratch(NamedTuple):
     panel: Rows[Witness]  # hearers, then the silent
     places: Rows[Place]
