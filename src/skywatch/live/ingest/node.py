@@ -32,6 +32,7 @@ from skywatch.formats.receptions import (
 from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
 from skywatch.live.ingest.connections import Connection, Sweep
+from skywatch.live.ingest.courier import Courier
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.farewells import Farewells
 from skywatch.live.ingest.gossip import Gossip, Health
@@ -40,8 +41,10 @@ from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.lookouts import Lookouts
 from skywatch.live.ingest.patience import SLOW_SPENDING, patience_after
 from skywatch.live.ingest.ports import Ports
+from skywatch.live.ingest.receipts import RECEIPT, receipts_for
 from skywatch.live.ingest.recorder import LostError, Outlet, Recorder
 from skywatch.live.ingest.resends import Resends
+from skywatch.live.ingest.sieve import Sieve
 from skywatch.live.ingest.slices import SliceServer
 from skywatch.live.ingest.sweep import Feeders
 from skywatch.storage.log import Inbox, Writer
@@ -84,6 +87,9 @@ def warm() -> None:
     cutter.intake.recall(0, cutter.intake.floors(np.zeros(1, int))[0])
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
+    receipts_for(receptions, np.zeros(1, bool))
+    (sieve := Sieve()).hear(np.zeros(1, RECEIPT))
+    sieve.sift(batch, 1.0, TICK_S, None)
 
 
 async def run(node: Node) -> None:
@@ -108,6 +114,8 @@ class _Ingest:
         outlet = Outlet(self._commit, self._slices.publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
         self._recorder.stands_in = not node.spec.ports
+        self._sieve = self._recorder.sieve
+        self._courier = Courier(node.store.bus, node.spec.index, self._sieve, self._machine_of)
         self._lease = Lease(node, lambda: -math.inf)
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed)
         self._farewells = Farewells(self._feeders)
@@ -124,6 +132,7 @@ class _Ingest:
 
     async def run(self, reports: Inbox) -> None:
         jobs = (
+            self._courier.run(),
             self._read(reports),
             self._recorder.commit_each_tick(),
             self._recorder.hold_while_slow(),
@@ -142,6 +151,10 @@ class _Ingest:
                 if not any(task.done() for task in work):
                     await self._stop()
                 raise
+
+    def _machine_of(self, ingest: int) -> str:
+        nodes = self._node.newest_layout.with_role(Role.INGEST)
+        return next((each.machine for each in nodes if each.index == ingest), "")
 
     def _problem(self) -> str | None:
         behind = self._recorder.ticks_behind
@@ -228,12 +241,16 @@ class _Ingest:
         self._recorder.every_s = layout.tick_s  # all logs must change together
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
         if sweep is None:
-            self._recorder.add(empty_batch(), through, more_to_come=True)
+            batch = self._sieve.sift(empty_batch(), through, layout.tick_s, None)
+            self._recorder.add(batch, through, more_to_come=True)
             return
         batch = self._cutter.cut(sweep, now)
         self._catching_up = self._stopping and bool(
             sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
         )
+        # A relay is acknowledged by this tick's parcels, so its copies must be in them.
+        relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
+        batch = self._sieve.sift(batch, through, layout.tick_s, None if self._stopping else relays)
         parcels = self._recorder.add(batch, through, awaited or self._cutter.is_thawing)
         self._feeders.close(each for each in self._cutter.dropped if not each.closed)
         for connection in sweep.changed:
@@ -254,6 +271,9 @@ class _Ingest:
         if recorder.ticks_behind > STALLED_TICKS:
             awaited_s = patience_after(recorder.ticks_behind * TICK_S) / SLOW_SPENDING
             self._passed_from = self._ticks - max(round(awaited_s / TICK_S), _STEADY_TICKS)
+        self._sieve.is_well = self._is_prompt and not (
+            recorder.has_backlog or self._stopping or self._node.store.bus.slow
+        )
         recorder.in_order = not self._gossip.peers.most_kept_up_for(self._ticks - self._passed_from)
 
     def _open_or_close(self) -> None:
@@ -364,16 +384,18 @@ class _Ingest:
         steady_ticks = self._ticks - max(self._lagged, self._woke)
         health = Health(prompt, is_well, has_room, slow and not prompt, steady_ticks)
         self._gossip.peers.domain = self._node.domain
+        self._courier.hear(heard, self._cutter.feeds.all_open()[1])
         report = self._gossip.exchange(heard, self._node.now(), health)
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
     async def _commit(self, header: Header, batch: Batch) -> None:
         node = self._node
         shards = node.newest_layout.shards
-        batch = batch._replace(receptions=numbered(batch.receptions, header.first_id, shards))
-        payload = encode_entry(header, batch, shards)
+        receptions = numbered(batch.receptions, header.first_id, shards)
+        payload = encode_entry(header, batch._replace(receptions=receptions), shards)
         number = await self._writer.append(payload)
         self._slices.add(number, payload)
+        self._courier.send(batch.receptions)
         asyncio.get_running_loop().call_soon(self._acknowledge)
 
     def _acknowledge(self) -> None:

@@ -6,9 +6,12 @@ that are still waiting, so after a crash the log says which of the held ones it 
 
 If no other node has got ahead, nothing has been judged without the waiting parcels. Entries then
 go through them in order for a while, and each message keeps its place.
+
+Between entries, the oldest parcels are sifted of what other nodes have recorded meanwhile.
 """
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
@@ -22,6 +25,7 @@ from skywatch.base.jit import Array
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
 from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.sieve import Sieve
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
@@ -33,6 +37,8 @@ HURRIED_RECEPTIONS: Final = 30_000
 """A log that is held back gets entries until a tick has had this many, which scorers can follow."""
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
+SIFTED_RECEPTIONS: Final = 400_000
+"""More of a backlog, after each entry. It takes about a tenth of a second."""
 HOLD_AFTER_S: Final = 0.3
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
@@ -60,6 +66,7 @@ class _Parcel:
     batch: Batch | None  # None while it is only on the disk
     backlog: bool = False
     held: bool = False
+    sifted: bool = False
 
     @classmethod
     def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
@@ -67,6 +74,12 @@ class _Parcel:
         count, excess = len(batch.receptions), np.count_nonzero(batch.receptions["flags"] & EXCESS)
         cost = count - int(excess * _EXCESS_SAVES)
         return cls(time, count + len(batch.unplaced), cost, receivers, batch, backlog)
+
+    def keep_only(self, batch: Batch) -> None:
+        """Its file stays whole."""
+        left = self.of(self.time, batch, backlog=self.backlog)
+        self.count, self.cost, self.receivers = left.count, left.cost, left.receivers
+        self.batch, self.sifted = batch, True
 
     def is_fresh(self, through: float) -> bool:
         return not self.backlog and self.time > through - FRESH_S
@@ -98,6 +111,8 @@ class Recorder:
         self.is_held_back, self._ticks_held_back = False, 0
         self.stands_in = False  # for a lost machine, whose disk has the parcels that this one lacks
         self.shards = 1
+        self.sieve = Sieve()
+        self._sifting_from = math.inf  # the first parcel that the next sifting should shrink
         self.pace = 1.0  # of a backlog, as far as the shards have time for it
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._outlet, self._last, self._holding = outlet, last, holding
@@ -170,6 +185,11 @@ class Recorder:
         return sum(parcel.count for parcel in parcels if not parcel.is_fresh(self.through))
 
     @property
+    def has_backlog(self) -> bool:
+        """As the log last told the shards."""
+        return self._last.backlog
+
+    @property
     def is_full(self) -> bool:
         parcels = self._waiting.values()
         in_memory = sum(parcel.count for parcel in parcels if not parcel.held)
@@ -190,6 +210,7 @@ class Recorder:
                 await self._outlet.quiet(self.through)
             self._ticks_held_back = (self._ticks_held_back + 1) * self.is_held_back
             self.ticks_behind = self.ticks_behind - ticks if self._ticked.is_set() else 0
+            await self._sift()
 
     async def hold_while_slow(self) -> None:
         reserved = refused = False
@@ -251,7 +272,7 @@ class Recorder:
         unrecorded = [*waiting.keys() - taken, *(self._lost if self.stands_in else ())]
         parcels = [next_number, *_ranges(unrecorded)]
         backlog = bool(passed) or self._more_to_come
-        batch = _listening_only_after(joined(taken.values()), [*passed, *self._lost.values()])
+        batch = self._with_true_uptimes(joined(taken.values()), [*passed, *self._lost.values()])
         first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
         header = Header(self._last.through, through, first_id, count, parcels, backlog)
         await self._outlet.commit(header, batch)
@@ -279,7 +300,7 @@ class Recorder:
         )
         taken: dict[int, Batch] = {}
         for number, parcel in waiting.items():
-            if number in fresh or self._room > 0:
+            if number in fresh or (self._room > 0 and number < self._sifting_from):
                 try:
                     batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)
                 except OSError as error:
@@ -292,6 +313,43 @@ class Recorder:
                     self._room -= 0 if number in fresh else parcel.cost
         return taken
 
+    async def _sift(self) -> None:
+        """A run may go on in the next parcels, so what is left is sifted again with those."""
+        self._sifting_from = math.inf
+        if self.is_held_back or not self.sieve.has_receipts:
+            return
+        old = {n: each for n, each in self._waiting.items() if not each.is_fresh(self.through)}
+        left = sum(each.count for each in old.values() if each.sifted)
+        room = left + SIFTED_RECEPTIONS * (left < SIFTED_RECEPTIONS)
+        batches: dict[int, Batch] = {}
+        with contextlib.suppress(OSError):  # `_choose` tells of it
+            for number, parcel in old.items():
+                if room <= 0:
+                    break
+                room -= parcel.count
+                if batch := parcel.batch or await asyncio.to_thread(self._holding.read, number):
+                    batches[number] = batch
+        if not batches:
+            return
+        before = [batch.receptions for batch in batches.values()]
+        after = self.sieve.sift_backlog(before)
+        if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and len(batches) < len(old):
+            self._sifting_from = min((n for n in batches if not old[n].sifted), default=math.inf)
+        for (number, batch), receptions in zip(batches.items(), after, strict=True):
+            old[number].keep_only(batch._replace(receptions=receptions))
+
+    def _with_true_uptimes(self, batch: Batch, waiting: list[_Parcel]) -> Batch:
+        """An uptime says that a receiver's copies are all in this log. So it must not cover any
+        that wait, or were dropped."""
+        uptimes = batch.uptimes
+        newest = np.zeros(int(uptimes["receiver"].max(initial=0)) + 1)
+        newest[uptimes["receiver"]] = self.sieve.dropped_until(uptimes)
+        for parcel in waiting:
+            rows = parcel.receivers[parcel.receivers < len(newest)]
+            newest[rows] = np.maximum(newest[rows], parcel.time)
+        uptimes["since"] = np.maximum(uptimes["since"], newest[uptimes["receiver"]])
+        return batch._replace(uptimes=uptimes.compress(uptimes["since"] < uptimes["through"]))
+
 
 def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
     """The batch in parts, and whether each is a backlog or a flood. A small one stays."""
@@ -302,19 +360,6 @@ def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
     parts = [backlog[start : start + size].copy() for start in range(0, len(backlog), size)]
     live = batch._replace(receptions=batch.receptions.compress(~old))
     return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]
-
-
-def _listening_only_after(batch: Batch, waiting: list[_Parcel]) -> Batch:
-    """An uptime says that a receiver's copies are all in, so it must not cover any that wait."""
-    uptimes = batch.uptimes
-    if waiting and len(uptimes):
-        newest = np.zeros(int(uptimes["receiver"].max()) + 1)
-        for parcel in waiting:
-            rows = parcel.receivers[parcel.receivers < len(newest)]
-            newest[rows] = np.maximum(newest[rows], parcel.time)
-        uptimes["since"] = np.maximum(uptimes["since"], newest[uptimes["receiver"]])
-        uptimes = uptimes.compress(uptimes["since"] < uptimes["through"])
-    return batch._replace(uptimes=uptimes)
 
 
 def _ranges(numbers: list[int]) -> list[int]:

@@ -1,0 +1,98 @@
+"""Takes each receipt to the node that has its receiver's other connection.
+
+They are kept for a node that does not answer, so that it can drop its backlog when it returns.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.live.ingest.peers import Report
+from skywatch.live.ingest.receipts import (
+    FIRST,
+    KEPT_MINUTES,
+    RECEIPT,
+    SECOND,
+    UNWELL,
+    receipts_for,
+)
+from skywatch.live.ingest.sieve import Sieve
+from skywatch.storage.log import Bus
+
+_SUBJECT: Final = "receipts.1.{}"
+_MOST_AT_ONCE: Final = 4096  # 100 kB, and the rest of an entry's
+_ANSWER_S: Final = 1.0
+_NOBODY: Final = -1
+
+
+class Courier:
+    def __init__(
+        self, bus: Bus, ingest: int, sieve: Sieve, machine_of: Callable[[int], str]
+    ) -> None:
+        self._bus, self._ingest, self._sieve, self._machine_of = bus, ingest, sieve, machine_of
+        self._others: Array = np.zeros(0, np.int16)  # by receiver: the other node that it feeds
+        self._unsent: dict[int, deque[tuple[float, Array]]] = {}  # by node, with when each was made
+        self._deliveries = asyncio.TaskGroup()
+
+    async def run(self) -> None:
+        """Until it is cancelled. Start it before the first `send`."""
+        async with self._deliveries, self._bus.subscribe(_SUBJECT.format(self._ingest)) as inbox:
+            async for message in inbox:
+                self._sieve.hear(np.frombuffer(bytearray(message.data), RECEIPT))
+                if not self._bus.slow:  # or more would come over a link that is full
+                    await self._bus.publish(message.reply, b"")
+
+    def hear(self, reports: list[Report], own: Array) -> None:
+        """`own` are the receivers that feed this node. A silent node keeps those that it had."""
+        more = max(int(own.max(initial=-1)) + 1 - len(self._others), 0)
+        others = self._others = np.pad(self._others, (0, more), constant_values=_NOBODY)
+        for report in reports:
+            if report.ingest != self._ingest and report.attached is not None:
+                others[others == report.ingest] = _NOBODY
+                bits = np.unpackbits(report.attached)
+                named = own[own < len(bits)]
+                others[named[bits[named] > 0]] = report.ingest
+
+    def send(self, recorded: Array) -> None:
+        """Call it only once these receptions are committed."""
+        if not (shared := self._others != _NOBODY).any():
+            return
+        receipts = receipts_for(recorded, shared)
+        nodes = self._others[receipts["receiver"]]
+        leads = (nodes > self._ingest) == (receipts["receiver"] % 2 == 1)
+        receipts["rank"] = np.where(leads, FIRST, SECOND) if self._sieve.is_well else UNWELL
+        now = asyncio.get_running_loop().time()
+        for node in np.flatnonzero(np.bincount(nodes)).tolist():
+            if node not in self._unsent:
+                self._unsent[node] = deque()
+                self._deliveries.create_task(self._deliver(node))
+            self._unsent[node].append((now, receipts.compress(nodes == node)))
+
+    async def _deliver(self, node: int) -> None:
+        """After a failure, it only knocks until the node answers again."""
+        unsent, now, answers = self._unsent[node], asyncio.get_running_loop().time, True
+        while unsent and unsent[0][0] > now() - 60 * KEPT_MINUTES:
+            parts: list[Array] = []
+            count = 0
+            while answers and count < _MOST_AT_ONCE and len(parts) < len(unsent):
+                parts.append(unsent[len(parts)][1])
+                count += len(parts[-1])
+            if answers := await self._hand_over(node, join(parts, RECEIPT)):
+                for _ in parts:
+                    unsent.popleft()
+        if self._unsent.pop(node):
+            self._others[self._others == node] = _NOBODY
+
+    async def _hand_over(self, node: int, receipts: Array) -> bool:
+        subject, wait_s = _SUBJECT.format(node), _ANSWER_S + self._bus.round_trip_s
+        try:
+            await self._bus.request(subject, receipts.tobytes(), wait_s, at=self._machine_of(node))
+        except TimeoutError:
+            await asyncio.sleep(_ANSWER_S / 4)  # a lost data centre times out at once
+            return False
+        return True

@@ -1,0 +1,171 @@
+"""Drops a receiver's second copies, once a receipt shows that the first are recorded.
+
+Without a receipt a copy is always recorded, so a fault can only leave both. The node that ranks
+lower for a receiver gives receipts a moment to come, for as long as they keep coming in time.
+It uses no socket and no clock.
+"""
+
+from typing import Final
+
+import numpy as np
+from prometheus_client import Counter
+
+from skywatch.base.jit import Array, inner, kernel
+from skywatch.base.records import join
+from skywatch.core.intake.records import RECEPTION, Batch
+from skywatch.live.ingest.receipts import (
+    SECOND,
+    UNWELL,
+    Matches,
+    Receipts,
+    by_connection,
+    end_of_connection,
+)
+
+PATIENCE_S: Final = 0.8
+"""A copy goes into the first entry that ends this long, and one entry more, after it was heard.
+That is within the 2 s by which any feed may be late."""
+WATCHED_S: Final = 10.0
+"""With no receipt for this long, a receiver's copies pass straight through."""
+
+DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
+
+_RECEIVER = np.dtype(
+    [
+        ("watched_until", "f8"),
+        ("dropped", "f8"),  # the latest server time of any copy that was
+        ("awaited", "?"),  # its receipts come in time, from a node of higher rank
+    ],
+    align=True,
+)
+_UNKNOWN = np.array([(0.0, -np.inf, False)], _RECEIVER)
+
+
+class Sieve:
+    def __init__(self) -> None:
+        self.is_well = False  # shards take this node's entries promptly
+        self._receipts = Receipts()
+        self._receivers: Array = np.zeros(0, _RECEIVER)
+        self._recent: Array = np.zeros(0, RECEPTION)  # watched copies that have had no receipt
+        self._waiting: Array = np.zeros(0, bool)  # which of those it has not passed on
+        self._through = 0.0
+
+    @property
+    def has_receipts(self) -> bool:
+        return bool(self._receipts)
+
+    def hear(self, receipts: Array) -> None:
+        self._receipts.add(receipts)
+        self._make_room(receipts)
+        self._receivers["watched_until"][receipts["receiver"]] = self._through + WATCHED_S
+
+    def sift(self, batch: Batch, through: float, every_s: float, hurried: Array | None) -> Batch:
+        """Take a tick's batch, and return what is now to be recorded. Entries end `every_s`.
+
+        Nothing waits of the `hurried` receivers, or with None of any.
+        """
+        if through // 60 > self._through // 60:
+            self._receipts.pass_a_minute()
+        if through <= self._through:  # its clock has stepped back, so no wait would end
+            hurried = None
+        self._through = through
+        if not (len(self._recent) or np.any(self._receivers["watched_until"] > through)):
+            return batch
+        self._make_room(batch.receptions, batch.uptimes)
+        watched = self._receivers["watched_until"] > through
+        patient = watched & (hurried is not None)
+        if hurried is not None:
+            patient[hurried[hurried < len(patient)]] = False
+        chosen = watched[batch.receptions["receiver"]]
+        overdue = ((through + 0.01) // every_s - 1) * every_s - PATIENCE_S
+        passed = self._pass_on(batch.receptions.compress(chosen), patient, overdue)
+        withheld = self._receivers["awaited"] & patient
+        withheld[self._recent["receiver"][self._waiting]] = True
+        return batch._replace(
+            receptions=join([passed, batch.receptions.compress(~chosen)]),
+            uptimes=batch.uptimes.compress(~withheld[batch.uptimes["receiver"]]),
+        )
+
+    def sift_backlog(self, parts: list[Array]) -> list[Array]:
+        """What is left of receptions that `sift` has passed, in the order that it did."""
+        receptions = join(parts)
+        order, needed = by_connection(receptions), np.empty(len(receptions), bool)
+        needed[order] = self._match(receptions.take(order)).ranks == 0
+        masks = np.split(needed, np.cumsum([len(part) for part in parts[:-1]], dtype=np.int64))
+        return [part.compress(mask) for part, mask in zip(parts, masks, strict=True)]
+
+    def dropped_until(self, uptimes: Array) -> Array:
+        """For each one's receiver. A shard may not yet have read the log that has those copies."""
+        self._make_room(uptimes)
+        return np.asarray(self._receivers["dropped"][uptimes["receiver"]])
+
+    def _pass_on(self, new: Array, patient: Array, overdue: float) -> Array:
+        copies = join([self._recent, new])
+        order = by_connection(copies)
+        copies, waited = (
+            copies.take(order),
+            np.append(self._waiting, np.ones(len(new), bool))[order],
+        )
+        (ranks, begun), waits = self._match(copies), waited.copy()
+        rank = SECOND if self.is_well else UNWELL
+        _choose(copies, Matches(ranks, begun), self._receivers, patient, rank, overdue, waits)
+        kept = (ranks == 0) & (waits | (copies["server_time"] - copies["lag_s"] > overdue))
+        self._recent, self._waiting = copies.compress(kept), waits[kept]
+        return copies.compress(waited & (ranks == 0) & ~waits)
+
+    def _match(self, copies: Array) -> Matches:
+        matches = self._receipts.match(copies)
+        self._make_room(copies)
+        DROPPED.inc(_note_dropped(copies, matches.ranks, self._receivers))
+        return matches
+
+    def _make_room(self, *arrays: Array) -> None:
+        size = max(int(each["receiver"].max(initial=-1)) for each in arrays) + 1
+        if (more := size - len(self._receivers)) > 0:
+            self._receivers = join([self._receivers, _UNKNOWN.repeat(more)])
+
+
+@kernel
+def _note_dropped(copies: Array, ranks: Array, receivers: Array) -> int:
+    count = 0
+    for row, copy in enumerate(copies):
+        if ranks[row]:
+            receiver, count = receivers[copy.receiver], count + 1
+            receiver.dropped = max(receiver.dropped, copy.server_time)
+    return count
+
+
+@kernel
+def _choose(
+    copies: Array,
+    matches: Matches,
+    receivers: Array,
+    patient: Array,
+    rank: int,
+    overdue: float,
+    waits: Array,
+) -> None:
+    """Clear `waits` for the copies that are to wait no longer. Each connection keeps its order."""
+    start = 0
+    while start < len(copies):
+        end, number = end_of_connection(copies, start), copies[start].receiver
+        receiver = receivers[number]
+        for row in range(start, end):
+            in_time = copies[row].server_time - copies[row].lag_s > overdue
+            if matches.ranks[row]:
+                receiver.awaited = in_time and matches.ranks[row] > rank
+            elif waits[row] and not (in_time or _is_promised(copies, matches, row, overdue)):
+                receiver.awaited = False
+                break
+        if not patient[number]:
+            waits[start:end] = False
+        elif not receiver.awaited:
+            for row in range(start, end):
+                waits[row] &= _is_promised(copies, matches, row, overdue)
+        start = end
+
+
+@inner
+def _is_promised(copies: Array, matches: Matches, row: int, overdue: float) -> bool:
+    """A late connection's copy may wait for the rest of its run, since its twin is already in."""
+    return bool(matches.begun[row] and copies[row].server_time > overdue)

@@ -1,0 +1,245 @@
+"""Three nodes' recorders, sieves and couriers, on simulated storage and time."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from skywatch.base.records import join
+from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, RECEPTION, TURN, UPTIME, Batch
+from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry
+from skywatch.live.ingest import holding
+from skywatch.live.ingest import recorder as recording
+from skywatch.live.ingest.courier import Courier
+from skywatch.live.ingest.peers import Report, as_bits
+from skywatch.live.ingest.receipts import FIRST, receipts_for
+from skywatch.live.ingest.recorder import Outlet, Recorder
+from skywatch.live.ingest.sieve import Sieve
+from tests.storage.log.fake import MACHINES, now, simulate
+
+RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
+NOBODY = np.zeros(0, np.int64)
+
+
+class Disk(holding.Holding):
+    def __init__(self):
+        self.files = {}
+        self.hold, self.read = self.files.__setitem__, self.files.get
+
+    def reserve(self):
+        return True
+
+    def numbers(self):
+        return sorted(self.files)
+
+    def release(self, numbers):
+        for number in numbers:
+            self.files.pop(number, None)
+
+    def convert_first_format(self, through, number):
+        pass
+
+
+class Crowd:
+    """Each receiver feeds two of the three nodes. A reception's `body` is its serial number."""
+
+    def __init__(self, world, seconds, every_s):
+        self.world, self.every_s, self.began = world, every_s, now()
+        self.rng = np.random.default_rng(world.random.getrandbits(32))
+        heard = self.heard = np.zeros(seconds * PER_S, RECEPTION)
+        heard["server_time"] = START + 2 + np.sort(self.rng.uniform(0, seconds, len(heard)))
+        heard["receiver"] = self.rng.integers(RECEIVERS, size=len(heard))
+        heard["body"], heard["clock"] = np.arange(len(heard)), heard["server_time"] * 12e6
+        self.delays_s, self.loss = [0.0, 0.05, 0.1], 0.0
+        self.owed = set()  # what a node has read, and then had time to make safe
+        self.recorded_at = np.full(len(heard), np.inf)
+        self.disks = [Disk() for _ in MACHINES]
+        self.nodes = [world.spawn(machine, self.ingest) for machine in MACHINES]
+
+    def time(self):
+        return START + now() - self.began
+
+    def batches(self, index):
+        return [decode_batch(entry) for entry in self.world.entries(f"receptions-{index}")]
+
+    def copies(self):
+        """How often each reception is recorded."""
+        logged = join([batch.receptions for index in range(3) for batch in self.batches(index)])
+        return np.bincount(logged["body"].astype(int), minlength=len(self.heard))
+
+    async def ingest(self, store):
+        index = MACHINES.index(store.machine)
+        log = await store.log(f"receptions-{index}")
+        writer = await log.take_over()
+        last = Header(0.0, 0.0, 0, 0)
+        if writer.last:
+            last = decode_header((await log.get(writer.last)).data)
+
+        async def commit(header, batch):
+            await writer.append(encode_entry(header, batch, 1))
+            np.minimum.at(self.recorded_at, batch.receptions["body"].astype(int), header.through)
+            courier.send(batch.receptions)
+
+        outlet = Outlet(commit, lambda _: asyncio.sleep(0))
+        recorder = Recorder(outlet, last, self.disks[index], self.every_s)
+        courier = Courier(store.bus, index, recorder.sieve, MACHINES.__getitem__)
+        jobs = courier.run(), recorder.commit_each_tick(), recorder.hold_while_slow()
+        await asyncio.gather(*jobs, self.read(index, recorder, courier))
+
+    async def read(self, index, recorder, courier):
+        fed = [np.flatnonzero(np.arange(RECEIVERS) % 3 != each) for each in range(3)]
+        reports = [Report(i, True, 0, *[NOBODY] * 3, attached=as_bits(fed[i])) for i in range(3)]
+        courier.hear(reports, fed[index])
+        stream = self.heard[np.isin(self.heard["receiver"], fed[index])]
+        at, connection = np.searchsorted(stream["server_time"], self.time()), int(now() * 10)
+        opened, read = self.time(), []
+        while True:
+            await asyncio.sleep(TICK_S - self.time() % TICK_S + 0.001)
+            time = self.time()
+            end = max(np.searchsorted(stream["server_time"], time - self.delays_s[index]), at)
+            copies, at = stream[at:end].compress(self.rng.random(end - at) >= self.loss), end
+            copies["lag_s"], copies["server_time"] = time - copies["server_time"], time
+            copies["flags"] = CLOCKED | BACKLOG * (copies["lag_s"] > 2.5)
+            copies["connection"] = connection
+            while recorder.is_safe and len(read) > 12:
+                self.owed.update(read.pop(0))
+            read.append(copies["body"].tolist())
+            span = max(opened, time - 16), time - self.delays_s[index]
+            batch = Batch(copies, np.array([(*span, row) for row in fed[index]], UPTIME))
+            recorder.sieve.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
+            through = time // TICK_S * TICK_S
+            recorder.add(recorder.sieve.sift(batch, through, self.every_s, NOBODY), through, False)
+
+
+@pytest.mark.parametrize(("every_s", "spread"), [(0.2, False), (0.2, True), (0.6, True)])
+def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spread):
+    async def scenario(world):
+        crowd = Crowd(world, 20, every_s)
+        await asyncio.sleep(25)
+        assert crowd.copies().min() == 1
+        assert crowd.copies()[3 * PER_S :].mean() < 1.02
+        assert np.max(crowd.recorded_at - crowd.heard["server_time"]) < every_s + 0.1 + 0.4 * spread
+
+    simulate(scenario, 0, spread)
+
+
+@pytest.mark.parametrize("every_s", [0.2, 0.6])
+@pytest.mark.parametrize("seed", range(3))
+def test_when_a_node_fails_the_other_records_within_the_delay_allowed_to_feeds(every_s, seed):
+    async def scenario(world):
+        crowd = Crowd(world, 10, every_s)
+        await asyncio.sleep(world.random.uniform(6, 7))
+        crowd.nodes[seed].kill()
+        await asyncio.sleep(9)
+        assert 0.8 < np.max(crowd.recorded_at - crowd.heard["server_time"]) <= 0.8 + 2 * every_s
+        for index in {0, 1, 2} - {seed}:
+            assert_in_order_and_uptimes_true(crowd, index)
+
+    simulate(scenario, seed)
+
+
+def assert_in_order_and_uptimes_true(crowd, index):
+    heard, logged = crowd.heard, np.zeros(len(crowd.heard), bool)
+    latest = dict.fromkeys(range(RECEIVERS), -1)
+    for batch in crowd.batches(index):
+        for receiver, serial in batch.receptions[["receiver", "body"]].tolist():
+            assert serial > latest[receiver]
+            latest[receiver], logged[serial] = serial, True
+        for since, through, receiver in batch.uptimes.tolist():
+            covered = (since < heard["server_time"]) & (heard["server_time"] < through)
+            assert logged[covered & (heard["receiver"] == receiver)].all()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_fault_loses_a_reception(seed):
+    async def scenario(world):
+        crowd = Crowd(world, 40, world.random.choice([0.2, 0.6]))
+        crowd.loss, crowd.delays_s[2] = 0.02, world.random.choice([0.1, 0.9, 4])
+        await asyncio.sleep(5)
+        await world.torment(crowd.nodes, 30)
+        await asyncio.sleep(25)
+        assert len(crowd.owed) > 10 * PER_S
+        assert crowd.copies()[[*crowd.owed]].min() == 1
+
+    simulate(scenario, seed, spread=seed % 2 == 1)
+
+
+def test_a_late_connection_adds_almost_nothing():
+    async def scenario(world):
+        crowd = Crowd(world, 30, 0.6)
+        crowd.delays_s[0] = 8.0
+        await asyncio.sleep(45)
+        assert crowd.copies().min() == 1
+        assert crowd.copies()[3 * PER_S :].mean() < 1.02
+
+    simulate(scenario, 0)
+
+
+@pytest.mark.parametrize(("loss", "most_copies"), [(0, 1.02), (0.005, 1.15)])
+def test_a_node_that_was_cut_off_drops_most_of_its_backlog(monkeypatch, loss, most_copies):
+    """A frame that either connection lacks spoils a whole run."""
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)  # so all of it would take six minutes
+    monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 200)
+
+    async def scenario(world):
+        crowd = Crowd(world, 100, 0.6)
+        crowd.loss = loss
+        await asyncio.sleep(5)
+        world.isolate("a")
+        await asyncio.sleep(60)
+        world.cuts.clear()
+        await asyncio.sleep(45)
+        assert not decode_header(world.entries("receptions-0")[-1]).backlog
+        assert len(crowd.owed) > 99 * PER_S
+        assert crowd.copies()[[*crowd.owed]].min() == 1
+        assert crowd.copies().mean() < most_copies
+
+    simulate(scenario, 0, spread=True)
+
+
+def run_of_five():
+    run = np.zeros(5, RECEPTION)
+    run["clock"], run["body"], run["flags"] = np.arange(5) + 1, 7, CLOCKED
+    return run
+
+
+def sieve_with_receipt(recorded):
+    receipts, sieve = receipts_for(recorded, np.ones(2, bool)), Sieve()
+    receipts["rank"] = FIRST
+    sieve.hear(receipts)
+    return sieve
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        *((name, 9) for name in ("clock", "head", "body", "signal")),
+        ("flags", CLOCKED | TURN),
+        ("flags", CLOCKED | EXCESS),
+    ],
+)
+def test_a_run_that_differs_in_one_copy_is_kept(field, value):
+    other = run_of_five()
+    other[field][3] = value
+    assert len(sieve_with_receipt(other).sift_backlog([run_of_five()])[0]) == 5
+
+
+def test_a_receipt_needs_a_counter_and_serves_one_receiver_once():
+    run = run_of_five()
+    neighbours = run.copy()
+    neighbours["receiver"] = 1
+    assert [*map(len, sieve_with_receipt(run).sift_backlog([neighbours, run, run]))] == [5, 0, 5]
+    run["flags"] = 0
+    assert len(sieve_with_receipt(run).sift_backlog([run])[0]) == 5
+
+
+@pytest.mark.parametrize(
+    ("hurried", "through", "passed"),
+    [(NOBODY, 0.4, 0), (np.array([0, 99]), 0.4, 3), (None, 0.4, 3), (NOBODY, -60.0, 3)],
+    ids=["usually", "a relay", "stopping", "the clock stepped back"],
+)
+def test_which_copies_wait(hurried, through, passed):
+    run, uptimes = run_of_five(), np.zeros(0, UPTIME)
+    sieve = sieve_with_receipt(run[:2])
+    assert not len(sieve.sift(Batch(run[:2], uptimes), 0.2, 0.2, NOBODY).receptions)
+    assert len(sieve.sift(Batch(run[2:], uptimes), through, 0.2, hurried).receptions) == passed
