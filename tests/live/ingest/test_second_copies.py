@@ -175,9 +175,9 @@ def test_a_late_connection_adds_almost_nothing():
     simulate(scenario, 0)
 
 
-@pytest.mark.parametrize(("loss", "most_copies"), [(0, 1.02), (0.005, 1.15)])
+@pytest.mark.parametrize(("loss", "most_copies"), [(0, 1.06), (0.005, 1.15)])
 def test_a_node_that_was_cut_off_drops_most_of_its_backlog(monkeypatch, loss, most_copies):
-    """A frame that either connection lacks spoils a whole run."""
+    """Both record at the start and the return. A frame that either lacks spoils a whole run."""
     monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)  # so all of it would take six minutes
     monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 200)
 

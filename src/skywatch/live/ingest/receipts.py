@@ -35,6 +35,7 @@ RECEIPT = np.dtype(
     align=True,
 )
 
+_KEY_BITS: Final = (1 << 62) - 1  # the compiler assumes that no sum overflows
 _LONGEST_RUN: Final = 4096
 _BREAK_S: Final = 1.0  # an entry's old receptions and its live ones are no run
 _SMALLEST_TABLE: Final = 1 << 12
@@ -120,7 +121,7 @@ def _make(receptions: Array, wanted: Array, latest: Array, receipts: Array) -> i
             new.key, new.receiver = key, copy.receiver
             new.sum = new.count = new.rank = new.minutes = 0
         receipt = receipts[place]
-        receipt.sum += key
+        receipt.sum = (receipt.sum + key) & _KEY_BITS
         receipt.count += 1
         receipt.rank |= copy.flags
         latest[copy.receiver, 0], latest[copy.receiver, 1] = row, place
@@ -134,7 +135,7 @@ def _match(receptions: Array, table: Array, ranks: Array, begun: Array) -> None:
         if row == end:
             end = end_of_connection(receptions, row)
         receipt = table[keyed.find(table, _key_of(receptions[row]))]
-        after = row + receipt.count
+        after = row + (receipt.count if receipt.receiver == receptions[row].receiver else 0)
         if after > end:
             begun[row:end], row = True, end
         elif after > row and _sum_of(receptions[row:after]) == receipt.sum:
@@ -158,7 +159,7 @@ def _follows(before: Record, copy: Record) -> bool:
 def _sum_of(run: Array) -> int:
     total = 0
     for copy in run:
-        total += _key_of(copy)
+        total = (total + _key_of(copy)) & _KEY_BITS
     return total
 
 
@@ -172,5 +173,5 @@ def _key_of(copy: Record) -> int:
 
 @inner
 def _mixed(value: int) -> int:
-    value = hash_of(0, value)
-    return value ^ value >> 32 & 0xFFFF_FFFF
+    value = hash_of(0, value) & _KEY_BITS
+    return value ^ value >> 31
