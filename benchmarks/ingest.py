@@ -1,9 +1,9 @@
 """Cores that one ingest node takes for its share of a scenario, with six other frames a position.
 
-    python -m benchmarks.ingest [SCENARIO [NODES [ROUTE]]]
+    python -m benchmarks.ingest [SCENARIO [NODES [ROUTE [ENTRY_S]]]]
 
 The node is the real one, on simulated storage, and its feeders are another process. With the route
-`twice`, it is given twice its share.
+`twice`, it is given twice its share. It commits every `ENTRY_S`, as in a cluster of that size.
 """
 
 import asyncio
@@ -12,17 +12,43 @@ import os
 import resource
 import sys
 import time
+from collections import Counter
 from dataclasses import replace
+from typing import Any
+from unittest import mock
 
 import uvloop
 
+from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
+from skywatch.core.intake import passes
+from skywatch.live.ingest import direct, gossip, node, parser
 from skywatch.testbed.simulator.live import Route, feed
 from skywatch.testbed.simulator.scenario import SCENARIOS, Scenario
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.live.ingest.rig import Rig, until
 
-WARM_S, RUN_S = 10, 15
+WARM_S, RUN_S = 15, 15
+STAGES: dict[Any, tuple[str, ...]] = {
+    direct: ("_read",),
+    parser: ("_parse_chunks",),
+    passes: ("classify", "follow_feeds", "pick", "tell_spans"),
+    node: ("numbered", "encode_entry"),
+    gossip.Gossip: ("exchange",),
+}
+SPENT_NS = Counter[str]()
+
+
+def time_stage(owner: Any, name: str) -> None:
+    stage = getattr(owner, name)
+
+    def timed(*arguments: Any) -> Any:
+        began = time.thread_time_ns()
+        result = stage(*arguments)
+        SPENT_NS[name] += time.thread_time_ns() - began
+        return result
+
+    setattr(owner, name, timed)
 
 
 def send(scenario: Scenario, part: tuple[int, int], address: str, route: Route) -> None:
@@ -45,6 +71,9 @@ async def measure(scenario: Scenario, nodes: int, route: Route) -> None:
             sender.start()
         await until(rig.headers, 300)
         await asyncio.sleep(WARM_S)
+        for owner, names in STAGES.items():
+            for name in names:
+                time_stage(owner, name)
         before, began = len(rig.headers()), time.process_time()
         await asyncio.sleep(RUN_S)
         cores = (time.process_time() - began) / RUN_S
@@ -56,12 +85,14 @@ async def measure(scenario: Scenario, nodes: int, route: Route) -> None:
         f"{cores:.3f} cores, {count / RUN_S:,.0f} receptions/s, {size / count:.1f} bytes each"
         f" (load {os.getloadavg()[0]:.0f})"
     )
+    print("ms a second:", *(f"{name} {ns / 1e6 / RUN_S:.0f}" for name, ns in SPENT_NS.items()))
 
 
-def main(name: str = "peak", nodes: str = "3", route: str = "once") -> None:
+def main(name: str = "peak", nodes: str = "3", route: str = "once", entry_s: str = "0.2") -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     scenario = replace(SCENARIOS[name], other_frames=6, duration_s=120)
-    uvloop.run(measure(scenario, int(nodes), Route(route)))
+    with mock.patch.object(Layout, "tick_s", float(entry_s)):
+        uvloop.run(measure(scenario, int(nodes), Route(route)))
 
 
 if __name__ == "__main__":
