@@ -103,7 +103,7 @@ class StoredRegistry(Registry):
             signed = replace(change, author=Author(time.time(), actor or administrator()))
             with contextlib.suppress(Conflict):
                 number = await self._ledger.append(pack(FORMAT, signed), after=version)
-                await self._ledger.last()  # a mark, so that `confirm` fetches no bulky record
+                await self._ledger.last()  # a fence, so that `confirm` fetches no bulky record
                 await self._ledger.last_of_majority(number)
                 await self.read_through(number)
                 return change

@@ -14,6 +14,7 @@ from skywatch.storage.log.writer import Fenced, Writer
 # that wakes from a freeze does not mistake its own absence for the writer's.
 BEAT_S: Final = 0.2
 SILENT_BEATS: Final = 5  # before a standby takes over
+STUCK_BEATS: Final = 3  # of those may have passed before, on a write that got no answer
 RANK_BEATS: Final = 2  # more for each rank after the first standby's
 SETTLED_BEATS: Final = 15  # ready for this long before taking the duty back
 OUTPACING_BEATS: Final = 5  # ahead of a slow writer, less twice those not, to relieve it
@@ -76,6 +77,7 @@ class Duty:
         self._unheard_tenures = 0  # taken since another writer was last heard
         self._short_tenures = 0  # in a row
         self._silent = 0
+        self._stuck = 0  # the beats for which the writer had been, when it was last heard
         self._settled = 0
         self._outpacing = 0
         self._rival: _Beat | None = None  # the last heartbeat of another writer
@@ -83,7 +85,12 @@ class Duty:
     @property
     def rival_last(self) -> int | None:
         """The last entry that another writer has told of, unless it has gone silent."""
-        return self._rival.last if self._rival and self._silent < SILENT_BEATS else None
+        return self._rival.last if self._rival and self._missed < SILENT_BEATS else None
+
+    @property
+    def _missed(self) -> int:
+        """A writer that can only send beats on until it finds that out, but writes nothing."""
+        return self._silent + min(self._stuck, STUCK_BEATS)
 
     @asynccontextmanager
     async def tenure(self) -> AsyncIterator[Writer]:
@@ -107,7 +114,7 @@ class Duty:
                 beating.cancel()
 
     async def _stand_by(self, inbox: Inbox) -> Writer:
-        self._silent = self._settled = self._outpacing = 0
+        self._silent = self._stuck = self._settled = self._outpacing = 0
         attempt: asyncio.Task[Writer] | None = None
         try:
             while not (attempt and attempt.done()):
@@ -142,6 +149,8 @@ class Duty:
             self._unheard_tenures, self._rival = 0, beat
         excused = (beat and not beat.stalled) or not self._bus.connected
         self._silent = 0 if excused else self._silent + 1
+        if excused:
+            self._stuck = int(beat.stalled_s / self._beat_s) if beat else 0
         outranked = beat is not None and beat.rank <= self._rank
         fit = self._bus.connected and not self._bus.slow and self._ready()
         self._settled = self._settled + 1 if fit and self._hands_back() and not outranked else 0
@@ -161,7 +170,7 @@ class Duty:
         # With no writer known, as at a cluster's start, the preferred node gets a head start.
         places = max(self._rank - 1, 0) if self._epoch else self._rank
         patience = SILENT_BEATS + RANK_BEATS * places
-        if self._silent >= patience * _penalty(self._unheard_tenures):
+        if self._missed >= patience * _penalty(self._unheard_tenures):
             return True
         relieved = self._rival is not None and self._rival.relieving
         beats = (RELIEVED_BEATS if relieved else SETTLED_BEATS) * _penalty(self._short_tenures)

@@ -121,8 +121,20 @@ async def depose(name: str, lanes: Sequence[Lane], nonce: Callable[[int], int]) 
     pauses = backoff(0.01, 0.5)
     while True:
         epoch = ((highest >> NONCE_BITS) + 1) << NONCE_BITS | nonce(NONCE_BITS)
-        fences = await asyncio.gather(*(lane.fence(epoch) for lane in lanes))
-        highest = max(fence.record.epoch for fence in fences)
+        fences = await _fence_all(lanes, epoch)
+        highest = max(fence.record.epoch for fence in fences.values())
         if highest == epoch:
-            return Writer(name, lanes, fences)
+            order = [*fences] if lanes[0].round_trip_s else lanes
+            return Writer(name, order, [fences[lane] for lane in order])
         await asyncio.sleep(next(pauses) * nonce(8) / 256)
+
+
+async def _fence_all(lanes: Sequence[Lane], epoch: int) -> dict[Lane, Placed]:
+    """The quickest first. Between data centres, that is the lane with the nearer leader."""
+    fences = {}
+
+    async def fence(lane: Lane) -> None:
+        fences[lane] = await lane.fence(epoch)
+
+    await asyncio.gather(*map(fence, lanes))
+    return fences

@@ -3,6 +3,9 @@
 Then no one machine's death leaves the log waiting for an election. A writer that has a standby
 keeps both leaders off its own machine, since a takeover needs both lanes. Any other keeps one
 there, which saves each entry a trip across the network. With data centres, read those for machines.
+
+While a data centre's replica is away, one more death would stop both lanes wherever they were led.
+So both are then led from beside the writer, and each entry crosses between the other two once.
 Safety never depends on this.
 """
 
@@ -23,6 +26,7 @@ from skywatch.storage.log.writer import Writer
 _SECOND_LOOK_S: Final = 0.15
 _ASKS: Final = 20
 _REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
+_BRIEF_REST_S: Final = 1.5  # while the third replica is away, and so copies nothing
 _BEHIND_RECORDS: Final = 10  # a replica of a busy lane is always a record or two behind
 _SILENT_NS: Final = 2_500_000_000  # a replica answers a heartbeat every second
 
@@ -95,8 +99,13 @@ def next_move(
         return sum(leader in slow for leader in leaders), -len(set(leaders)), beside, moves
 
     best = min(product(*([group.leader, *group.current] for group in groups)), key=cost)
-    moves = ((lane, new) for lane, new in enumerate(best) if new != groups[lane].leader)
-    return next(moves, None)
+    return _towards(best, groups)
+
+
+def _towards(leaders: Sequence[str], groups: Sequence[Group]) -> tuple[int, str] | None:
+    """The lane in use moves last, so that the writer changes to one that is already in place."""
+    moves = ((lane, new) for lane, new in enumerate(leaders) if new != groups[lane].leader)
+    return max(moves, default=None)
 
 
 class Placer:
@@ -108,28 +117,62 @@ class Placer:
 
     async def improve(self, writers: list[Writer], machine: str) -> None:
         """Move at most one leader for each, so that its other lane keeps working."""
-        placed = set()
+        placed = set[Writer]()
         for writer in writers:
             lanes = list(writer.lanes)
             groups = [group for lane in lanes if (group := await self._look_at(lane))]
             if len(groups) < len(lanes):
                 continue
-            home = self._home(groups[0], machine)
-            wish = home, writer.has_standby, self._links.slow
-            if move := next_move(groups, *wish):
-                await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
-            elif not next_move([self._once_caught_up(group) for group in groups], *wish):
-                placed.add(writer)
-                local = groups[-1].leader == home and not writer.has_standby
-                nearer = self._distance_s(groups[-1]) < self._distance_s(groups[0])
-                if (local or nearer) and self._is_rested(lanes[-1]):
-                    self._moved_at[lanes[-1]] = asyncio.get_running_loop().time()
-                    writer.prefer(lanes[-1])
+            if all(map(self._lacks_a_datacenter, groups)):
+                is_placed = await self._bring_near(writer, lanes, groups)
+            else:
+                is_placed = await self._keep_apart(writer, lanes, groups, machine)
+            placed |= {writer} if is_placed else set()
         self.placed = placed
 
+    async def _keep_apart(
+        self, writer: Writer, lanes: list[Lane], groups: list[Group], machine: str
+    ) -> bool:
+        home = self._home(groups[0], machine)
+        wish = home, writer.has_standby, self._links.slow
+        if move := next_move(groups, *wish):
+            if self._is_rested(lanes[move[0]]):
+                await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
+            return False
+        if next_move([self._once_caught_up(group) for group in groups], *wish):
+            return False
+        local = groups[-1].leader == home and not writer.has_standby
+        nearer = self._distance_s(groups[-1].leader) < self._distance_s(groups[0].leader)
+        if (local or nearer) and self._is_rested(lanes[-1]):
+            self._change_to(writer, lanes[-1])
+        return True
+
+    async def _bring_near(self, writer: Writer, lanes: list[Lane], groups: list[Group]) -> bool:
+        """The writer then uses each lane for a while, since only an idle one leaps."""
+        left = sorted([groups[0].leader, *groups[0].current])
+        best = min(left, key=lambda each: (each in self._links.slow, self._distance_s(each)))
+        if move := _towards([best] * len(groups), groups):
+            if self._is_rested(lanes[move[0]], _BRIEF_REST_S):
+                await self._move(writer, lanes[move[0]], groups[move[0]].leader, best)
+        elif all(map(self._is_rested, lanes)):
+            self._change_to(writer, lanes[-1])
+        return not move
+
+    def _lacks_a_datacenter(self, group: Group) -> bool:
+        links = self._links
+        spread = (each for each in group.behind if links.domains.get(each, each) != each)
+        return any(not links.all[each].linked for each in spread)
+
+    def _change_to(self, writer: Writer, lane: Lane) -> None:
+        self._moved_at[lane] = asyncio.get_running_loop().time()
+        writer.prefer(lane)
+
     async def _look_at(self, lane: Lane) -> Group | None:
+        """With the furthest follower first, which leaves the nearest for the lane not in use."""
         group = await group_of(self._links, lane.name)
         lane.leader = group.leader if group else ""
+        if group:
+            group.current.sort(key=self._distance_s, reverse=True)
         return group
 
     def _home(self, group: Group, machine: str) -> str:
@@ -138,11 +181,11 @@ class Placer:
         beside = (each for each in group.members if domains.get(each, each) == domains.get(machine))
         return machine if machine in group.members else next(beside, machine)
 
-    def _distance_s(self, group: Group) -> float:
-        return link.distance_s if (link := self._links.all.get(group.leader)) else math.inf
+    def _distance_s(self, machine: str) -> float:
+        return link.distance_s if (link := self._links.all.get(machine)) else math.inf
 
-    def _is_rested(self, lane: Lane) -> bool:
-        return asyncio.get_running_loop().time() >= self._moved_at.get(lane, -_REST_S) + _REST_S
+    def _is_rested(self, lane: Lane, rest_s: float = _REST_S) -> bool:
+        return asyncio.get_running_loop().time() >= self._moved_at.get(lane, -math.inf) + rest_s
 
     def _once_caught_up(self, group: Group) -> Group:
         """A writer is not placed while it only waits for a replica to move a leader to."""
@@ -150,7 +193,7 @@ class Placer:
         return group._replace(current=group.current + [m for m in group.behind if m in coming])
 
     async def _move(self, writer: Writer, lane: Lane, source: str, target: str) -> None:
-        if not (self._is_rested(lane) and await self._can_lead(lane, source, target)):
+        if not await self._can_lead(lane, source, target):
             return
         if (await lane.tail()).record.epoch > writer.epoch:
             writer.fenced = True  # an idle writer would not find out, and undo its heir's moves
