@@ -172,14 +172,17 @@ class NatsLane(Lane):
         return succeeded(await call(self._links, f"STREAM.PURGE.{self.name}", {"seq": before}, 10))
 
     def replicas(self) -> list[str]:
-        """Only those known to hold one, if that is all of them."""
+        """Only those known to hold one, if that is all of them. Their neighbours seldom do."""
         machines = [link.server.machine for link in self._links.usable()]
         known = [machine for machine in machines if machine in self._holders]
         if len(known) >= REPLICAS:
             return known
         if (now := asyncio.get_running_loop().time()) > self._strangers_until:
             self._strangers, self._strangers_until = set(), now + _MEMORY_S
-        return sorted(machines, key=self._strangers.__contains__)
+        domains = self._links.domains
+        held = {domains.get(machine) for machine in known}
+        neighbours = {machine for machine in machines if domains.get(machine) in held} - {*known}
+        return sorted(machines, key=(self._strangers | neighbours).__contains__)
 
     async def fetch(self, replica: str, start: int | None, limit: int) -> Raw | None:
         request: dict[str, object] = {"last_by_subj": f"lane.{self.name}"}
