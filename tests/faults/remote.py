@@ -60,10 +60,14 @@ def plan(machines, out, world, seed):
 @cluster_option
 @world_option("peak")
 @seed_option
-@click.option("--until", type=float, required=True, help="Unix seconds: when the feeders stop.")
 @click.option("--webhook-port", default=8099)
-def listen(out, cluster, world, seed, until, webhook_port):
-    """Be the operators, and an administrator who keeps asking a spared machine for `status`."""
+def listen(out, cluster, world, seed, webhook_port):
+    """Be the operators, and an administrator who keeps asking a spared machine for `status`.
+
+    Start the feeders once it says so. After them, end it with SIGTERM.
+    """
+    stopped = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     config, scenario = load_config(cluster), replace(rig.WORLDS[world], seed=seed)
 
     def look():
@@ -75,7 +79,8 @@ def listen(out, cluster, world, seed, until, webhook_port):
     rig.write_inputs(out, scenario)
     threading.Thread(target=look, daemon=True).start()
     with rig.load(out, scenario, Cluster(cluster), None, webhook_port):
-        time.sleep(until - time.time())
+        click.echo("listening")
+        stopped.wait()
 
 
 @main.command()

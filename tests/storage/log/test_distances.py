@@ -70,6 +70,15 @@ async def test_a_request_is_given_up_when_its_whole_data_centre_falls_silent(lin
     assert isinstance(asking.exception(), TimeoutError)
 
 
+async def test_a_data_centre_is_just_lost_only_when_its_last_server_falls_silent(links):
+    bus, said = Store(links, "a2").bus, []
+    for name, probes in [("c1", 30), ("c2", 8), ("c2", 30)]:
+        for _ in range(probes):
+            links.all[name].age()
+        said.append(bus.has_just_lost_a_datacenter)
+    assert said == [False, True, False]
+
+
 async def test_a_far_leader_is_written_to_directly_until_it_fails_to_answer(links, monkeypatch):
     asked = []
 
@@ -121,6 +130,38 @@ async def test_lanes_are_led_by_the_writers_data_centre_and_the_nearer_is_used(
     for _ in range(2):
         await placer.improve([writer], "a2")
     assert [leaders[lane.name] for lane in writer.lanes] == after.split()
+
+
+async def test_with_a_data_centre_away_both_lanes_come_near_and_the_idle_one_first(
+    links, monkeypatch
+):
+    leaders, moves = {"x": "b1", "y": "b1"}, []
+
+    async def group_of(_links, lane):
+        return Group(leaders[lane], [*{"a1", "b1"} - {leaders[lane]}], ["c1"])
+
+    async def move(_placer, _writer, lane, _source, target):
+        moves.append(f"{lane.name} to {target}")
+        leaders[lane.name] = target
+
+    monkeypatch.setattr(placement, "group_of", group_of)
+    monkeypatch.setattr(Placer, "_move", move)
+    writer = Writer("log", [NatsLane(links, name) for name in leaders], [START, START])
+    writer.has_standby, placer = True, Placer(links, None)
+    for _ in range(10):
+        links.all["c1"].age()
+    for _ in range(3):
+        await placer.improve([writer], "a2")
+    assert moves == ["y to a1", "x to a1"] and writer in placer.placed
+
+
+def test_a_new_writer_starts_on_the_lane_with_the_nearer_leader():
+    async def scenario(world):
+        log = await world.store("a").log("x")
+        world.streams["x", "a"].leader, world.streams["x", "b"].leader = "c", "a"
+        return (await log.take_over()).lanes[0].name
+
+    assert fake.simulate(scenario, 0, spread=True) == "x_b"
 
 
 def test_distance_alone_makes_no_record_go_to_both_lanes(monkeypatch):

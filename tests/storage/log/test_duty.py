@@ -2,11 +2,12 @@
 
 import asyncio
 from itertools import groupby, pairwise
+from unittest import mock
 
 import pytest
 
 from skywatch.storage.log import Duty
-from tests.storage.log.fake import now, simulate
+from tests.storage.log.fake import FakeBus, now, simulate
 
 
 class Pair:
@@ -164,6 +165,17 @@ async def test_a_writer_that_cannot_write_is_relieved(world):
         lane.append = lambda *_: asyncio.sleep(1, False)
     await asyncio.sleep(7)
     assert pair.tenures == "ab"
+
+
+@on_many_seeds
+async def test_a_writer_that_falls_silent_with_a_data_centre_is_replaced_sooner(world):
+    pair = await Pair.settled(world)
+    with mock.patch.object(FakeBus, "has_just_lost_a_datacenter", True):
+        await asyncio.sleep(2)
+        assert pair.tenures == "a"
+        pair.preferred.kill()
+        await asyncio.sleep(2)
+    assert pair.tenures == "ab" and pair.longest_pause_s() < 0.8
 
 
 @on_many_seeds

@@ -31,6 +31,12 @@ def test_a_lane_leaps_only_while_the_other_has_a_leader(first, second, due):
     assert [name for name in lanes if is_due(name, lanes, {"x_a": 3, "x_b": 3})] == due
 
 
+def test_the_lane_in_use_waits_unless_it_is_a_ledgers():
+    lanes = dict.fromkeys(["x_a", "x_b", "y_ledger"], RaftState("m", 3, "", 3, 0, 0, "m"))
+    left_at, busy = dict.fromkeys(lanes, 3), {"x_a", "y_ledger"}
+    assert [name for name in lanes if is_due(name, lanes, left_at, busy)] == ["x_b", "y_ledger"]
+
+
 @pytest.mark.cluster
 async def test_each_lane_leaps_once_while_a_server_is_away_and_no_entry_is_lost(servers):
     located = (each._replace(datacenter=f"dc-{each.machine}") for each in servers.access.servers)

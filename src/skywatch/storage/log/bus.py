@@ -61,6 +61,11 @@ class Bus(ABC):
     def connected(self) -> bool:
         """Whether this process reaches linked servers in at least half of the failure domains."""
 
+    @property
+    def has_just_lost_a_datacenter(self) -> bool:
+        """Whether the last server of one has fallen silent within about two seconds."""
+        return False
+
     @abstractmethod
     async def is_cut_off(self) -> bool:
         """Whether it is not connected, and processes on other machines may be.

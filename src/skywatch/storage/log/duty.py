@@ -14,7 +14,7 @@ from skywatch.storage.log.writer import Fenced, Writer
 # that wakes from a freeze does not mistake its own absence for the writer's.
 BEAT_S: Final = 0.2
 SILENT_BEATS: Final = 5  # before a standby takes over
-STUCK_BEATS: Final = 3  # of those may have passed before, on a write that got no answer
+SPARED_BEATS: Final = 3  # of those, if a whole data centre has fallen silent at the same time
 RANK_BEATS: Final = 2  # more for each rank after the first standby's
 SETTLED_BEATS: Final = 15  # ready for this long before taking the duty back
 OUTPACING_BEATS: Final = 5  # ahead of a slow writer, less twice those not, to relieve it
@@ -77,7 +77,6 @@ class Duty:
         self._unheard_tenures = 0  # taken since another writer was last heard
         self._short_tenures = 0  # in a row
         self._silent = 0
-        self._stuck = 0  # the beats for which the writer had been, when it was last heard
         self._settled = 0
         self._outpacing = 0
         self._rival: _Beat | None = None  # the last heartbeat of another writer
@@ -89,8 +88,8 @@ class Duty:
 
     @property
     def _missed(self) -> int:
-        """A writer that can only send beats on until it finds that out, but writes nothing."""
-        return self._silent + min(self._stuck, STUCK_BEATS)
+        """Should the writer be elsewhere, a lane's leader is lost, and the takeover must wait."""
+        return self._silent + SPARED_BEATS * self._bus.has_just_lost_a_datacenter
 
     @asynccontextmanager
     async def tenure(self) -> AsyncIterator[Writer]:
@@ -114,7 +113,7 @@ class Duty:
                 beating.cancel()
 
     async def _stand_by(self, inbox: Inbox) -> Writer:
-        self._silent = self._stuck = self._settled = self._outpacing = 0
+        self._silent = self._settled = self._outpacing = 0
         attempt: asyncio.Task[Writer] | None = None
         try:
             while not (attempt and attempt.done()):
@@ -149,8 +148,6 @@ class Duty:
             self._unheard_tenures, self._rival = 0, beat
         excused = (beat and not beat.stalled) or not self._bus.connected
         self._silent = 0 if excused else self._silent + 1
-        if excused:
-            self._stuck = int(beat.stalled_s / self._beat_s) if beat else 0
         outranked = beat is not None and beat.rank <= self._rank
         fit = self._bus.connected and not self._bus.slow and self._ready()
         self._settled = self._settled + 1 if fit and self._hands_back() and not outranked else 0

@@ -15,6 +15,7 @@ from skywatch.storage.log.jetstream.link import status_of
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.traffic import BUS_RECEIVED, BUS_SENT
 
+_LATELY_PROBES = 20
 _KNOCK_S = 0.4
 _KNOCKERS = ThreadPoolExecutor(32)  # of their own, so that no write to a disk waits behind them
 
@@ -28,6 +29,12 @@ class NatsBus(Bus):
         domains = self._links.domains
         reached = {domain for name, domain in domains.items() if self._links.all[name].linked}
         return 2 * len(reached) >= len({*domains.values()})
+
+    @property
+    def has_just_lost_a_datacenter(self) -> bool:
+        links = self._links.all.values()
+        lately = {link.server.datacenter for link in links if link.unlinked < _LATELY_PROBES}
+        return bool(lately - {link.server.datacenter for link in links if link.linked} - {None})
 
     async def is_cut_off(self) -> bool:
         if self.connected:
