@@ -75,7 +75,7 @@ def _encode_array(value: object) -> tuple[bytes, tuple[int, ...], memoryview]:
     if not isinstance(value, np.ndarray):
         raise NotImplementedError(f"cannot pack {type(value)}")
     rows = np.ascontiguousarray(value).reshape(-1, 1).view(np.uint8)
-    if not (in_fields := _in_fields(value.dtype)).all():
+    if not (in_fields := bytes_in_fields(value.dtype)).all():
         rows = rows & in_fields
     return _describe(value.dtype), value.shape, rows.reshape(-1).data
 
@@ -86,11 +86,13 @@ def _digest_array(value: object) -> object:
 
 
 @functools.cache
-def _in_fields(dtype: np.dtype[Any]) -> NDArray[np.uint8]:
+def bytes_in_fields(dtype: np.dtype[Any]) -> NDArray[np.uint8]:
     """A mask of the bytes that are not padding, where NumPy leaves whatever was in memory."""
     mask = np.full(dtype.itemsize, 0 if dtype.fields else 0xFF, np.uint8)
     for field, offset, *_ in (dtype.fields or {}).values():
-        mask[offset : offset + field.itemsize] = np.resize(_in_fields(field.base), field.itemsize)
+        mask[offset : offset + field.itemsize] = np.resize(
+            bytes_in_fields(field.base), field.itemsize
+        )
     return mask
 
 

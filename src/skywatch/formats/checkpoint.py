@@ -1,6 +1,6 @@
 """A shard's whole state after one entry of its log."""
 
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
@@ -10,17 +10,17 @@ from numpy.lib.recfunctions import require_fields
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.base.records import stable_order
 from skywatch.core.engine.carryover import CARRYOVER, with_departed
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.sequencing.identity.memos import MEMO, addresses_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.intake.records import Batch
-from skywatch.formats.columns import Columns, compress, decompress
+from skywatch.formats.memos import PackedMemos, pack_memos, unpack_memos
+from skywatch.formats.planes import Planes, from_planes, to_planes
 from skywatch.formats.tick import Progress
 
 FORMAT: Final = "checkpoint/2"
 _EARLIER: Final = ("checkpoint/1",)  # of which only the carryover can be used
+_LARGE: Final = ("aircraft", "tracks", "messages", "copies", "pages", "followed")
 
 
 class Checkpoint(NamedTuple):
@@ -36,26 +36,29 @@ class _Stored(msgspec.Struct, frozen=True):
     carryover: Array = msgspec.field(name="ledger")
     state: memoryview
     departed: memoryview | None = None  # compressed; the first release kept them in the carryover
-    # The snapshot's, which would be half of all the bytes.
-    memos: memoryview = msgspec.field(default=memoryview(b""), name="marks")
+    memos: PackedMemos | None = None
+    tables: dict[str, Planes] = {}  # the snapshot's `_LARGE` ones
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
-    carryover, departed = checkpoint.snapshot.carryover, checkpoint.snapshot.departed
-    memos = checkpoint.snapshot.memos
-    rest = checkpoint._replace(snapshot=checkpoint.snapshot._replace(memos=memos[:0]))
+    snapshot = checkpoint.snapshot
+    emptied = {name: getattr(snapshot, name)[:0] for name in (*_LARGE, "memos")}
+    rest, departed = checkpoint._replace(snapshot=snapshot._replace(**emptied)), snapshot.departed
     state, gone = (zstandard.compress(pack(FORMAT, part), 1) for part in (rest, departed))
-    packed = memoryview(_pack_memos(memos))
-    return pack(FORMAT, _Stored(carryover, memoryview(state), memoryview(gone), packed))
+    memos = pack_memos(snapshot.memos)
+    tables = {name: to_planes(getattr(snapshot, name)) for name in _LARGE}
+    stored = _Stored(snapshot.carryover, memoryview(state), memoryview(gone), memos, tables)
+    return pack(FORMAT, stored)
 
 
 def decode_checkpoint(payload: bytes) -> Checkpoint:
     stored = unpack(FORMAT, payload, _Stored)
     checkpoint = unpack(FORMAT, zstandard.decompress(stored.state), Checkpoint)
-    if _layout(checkpoint.snapshot) != _layout(Engine().snapshot()):
+    if not stored.memos or _layout(checkpoint.snapshot) != _layout(Engine().snapshot()):
         raise FormatError("another release's engine wrote the checkpoint, and only it can run it")
-    memos = _unpack_memos(stored.memos)
-    return checkpoint._replace(snapshot=checkpoint.snapshot._replace(memos=memos))
+    tables: dict[str, Any] = {name: from_planes(each) for name, each in stored.tables.items()}
+    snapshot = checkpoint.snapshot._replace(memos=unpack_memos(stored.memos), **tables)
+    return checkpoint._replace(snapshot=snapshot)
 
 
 def decode_carryover(payload: bytes) -> Array:
@@ -65,23 +68,6 @@ def decode_carryover(payload: bytes) -> Array:
         return carryover
     departed = unpack(FORMAT, zstandard.decompress(stored.departed), np.ndarray, _EARLIER)
     return with_departed(carryover, departed)
-
-
-def _pack_memos(memos: Array) -> bytes:
-    """By aircraft, a table's keys are nearly in order, so the steps between them are short."""
-    memos = memos.take(stable_order(addresses_of(memos))) if len(memos) else memos
-    values = np.array([memos["key"], memos["value"], memos["until"]], np.int64)
-    steps = np.diff(values[0], prepend=0)
-    values[0] = steps << 1 ^ steps >> 63
-    return compress(Columns(values, np.full(len(values), len(memos))))
-
-
-def _unpack_memos(data: memoryview) -> Array:
-    steps, values, untils = decompress(data, 3).values
-    memos = np.empty(len(steps), MEMO)
-    memos["key"] = np.cumsum((steps.view(np.uint64) >> 1).view(np.int64) ^ -(steps & 1))
-    memos["value"], memos["until"] = values, untils
-    return memos
 
 
 def _layout(snapshot: Snapshot) -> list[object]:

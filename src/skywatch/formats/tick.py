@@ -82,6 +82,10 @@ class Progress(msgspec.Struct, frozen=True):
         return Review(report.looked, [finding.alert for finding in report.findings])
 
     @property
+    def lag_s(self) -> float:
+        return self.issued - self.now
+
+    @property
     def partial(self) -> bool:
         """An ingest node is far behind or has older input to give, or that is not yet judged."""
         return self.now < self.partial_until

@@ -5,19 +5,20 @@ saves to its own disk, which only shortens a restart of both scorers, and may be
 """
 
 import asyncio
+import struct
 import zlib
 from contextlib import suppress
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final
 
 import msgspec
 
 from skywatch.base.errors import FormatError
-from skywatch.base.packing import pack, unpack
 from skywatch.base.private import sync
 from skywatch.cluster.logs import Shard
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint, encode_checkpoint
 from skywatch.formats.tick import Bookmark, decode_progress
+from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.state import ShardState
 from skywatch.storage.log import Bus, Log, Message, Store
 
@@ -28,13 +29,8 @@ FEWEST_TICKS: Final = 25
 """Running this many again costs about as much as saving a checkpoint and loading it."""
 _ANSWER_S: Final = 3.0
 _LOCAL_FILE: Final = "checkpoint"
-_LOCAL_FORMAT: Final = "local-checkpoint/1"
-
-
-class _Local(NamedTuple):
-    tick: int
-    checksum: int
-    entry: bytes
+_LOCAL_FORMAT: Final = b"local-checkpoint/2\n"
+_LOCAL_HEADER: Final = struct.Struct(f"<{len(_LOCAL_FORMAT)}sQI")  # then its tick, and its CRC-32
 
 
 async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: bool) -> Bookmark:
@@ -45,7 +41,7 @@ async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: boo
 
 async def load_local(folder: Path, log: Log, after: int, last: int) -> Checkpoint | None:
     """The one in this folder, if it is whole, and is of one of these entries of this very log."""
-    with suppress(OSError, FormatError):
+    with suppress(OSError, FormatError, struct.error):
         checkpoint = await asyncio.to_thread(_read_local, folder, after, last)
         if checkpoint and checkpoint.progress == decode_progress(
             (await log.get(checkpoint.tick)).data
@@ -55,15 +51,20 @@ async def load_local(folder: Path, log: Log, after: int, last: int) -> Checkpoin
 
 
 def _read_local(folder: Path, after: int, last: int) -> Checkpoint | None:
-    tick, checksum, entry = unpack(_LOCAL_FORMAT, (folder / _LOCAL_FILE).read_bytes(), _Local)
-    sound = after < tick <= last and zlib.crc32(entry) == checksum
-    return decode_checkpoint(entry) if sound else None
+    with (folder / _LOCAL_FILE).open("rb") as file:
+        form, tick, checksum = _LOCAL_HEADER.unpack(file.read(_LOCAL_HEADER.size))
+        if form != _LOCAL_FORMAT or not after < tick <= last:
+            return None
+        entry = file.read()
+    return decode_checkpoint(entry) if zlib.crc32(entry) == checksum else None
 
 
 def _write_local(folder: Path, checkpoint: Checkpoint) -> None:
     entry, draft = encode_checkpoint(checkpoint), folder / f"{_LOCAL_FILE}.new"
     with suppress(OSError):  # a full disk
-        draft.write_bytes(pack(_LOCAL_FORMAT, _Local(checkpoint.tick, zlib.crc32(entry), entry)))
+        with draft.open("wb") as file:
+            file.write(_LOCAL_HEADER.pack(_LOCAL_FORMAT, checkpoint.tick, zlib.crc32(entry)))
+            file.write(entry)
         sync(draft)
         draft.replace(folder / _LOCAL_FILE)
 
@@ -99,8 +100,9 @@ class Checkpointer:
             await self._store.bus.publish(reply, msgspec.msgpack.encode(state.bookmark))
         asked = bool(self._request) and state.bookmark.tick < self._wanted <= state.number
         replicate = asked or self._is_due(self._replicated_at, state.bookmark.tick, EVERY_S)
-        due = replicate or self._is_due(self._saved_at, self._saved_tick, LOCAL_EVERY_S)
-        if due and not self._saving:
+        has_time = state.progress.lag_s <= BEHIND_S
+        local = has_time and self._is_due(self._saved_at, self._saved_tick, LOCAL_EVERY_S)
+        if (replicate or local) and not self._saving:
             self._saved_at, self._saved_tick, self._saving = now, state.number, True
             self._replicated_at = now if replicate else self._replicated_at
             self._taken.put_nowait((state.checkpoint(), replicate))
