@@ -50,12 +50,13 @@ async def test_versions_that_were_read_ahead_need_no_more_reads(monkeypatch):
         written.append(version)
         await writer.append(entry)
     versions = Versions(store, "model")
-    await versions.read_ahead(3, 14)
     await versions.at(3)
     monkeypatch.setattr(log, "read", None)
-    for number in (4, 4, 5, 9, 14):
-        clocks = (await versions.at(number)).arrays["clocks"]
-        assert bytes(clocks.view("u1")) == bytes(written[number].arrays["clocks"].view("u1"))
+    async with versions.reading_ahead():
+        monkeypatch.setattr(log, "follow", None)
+        for number in (4, 4, 5, 9, 14):
+            clocks = (await versions.at(number)).arrays["clocks"]
+            assert bytes(clocks.view("u1")) == bytes(written[number].arrays["clocks"].view("u1"))
 
 
 def test_an_entry_holds_little_more_than_what_changed():

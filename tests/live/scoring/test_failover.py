@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -487,6 +488,45 @@ def test_a_writer_that_falls_behind_is_relieved_and_does_not_come_back_at_once(m
     check_promises(cluster)
     ticks = [tick.progress for tick in cluster.ticks()]
     assert max(tick.issued - tick.now for tick in ticks if tick.now > START + 5) < 2.5
+
+
+@pytest.mark.parametrize("writer_dies", [False, True])
+def test_an_overloaded_standby_rests_and_takes_over_only_at_need(writer_dies, calm, monkeypatch):
+    monkeypatch.setattr(checkpoints, "EVERY_S", 10.0)
+    reruns = []
+
+    def is_overloaded(*_):
+        return 10 < now() < 40
+
+    async def slowly(work, *arguments):
+        if is_overloaded():
+            reruns.extend([now()] * (work.__name__ == "_run"))
+            await asyncio.sleep(1.3)
+        return await asyncio.to_thread(work, *arguments)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(10)
+        for _ in range(29):
+            await asyncio.sleep(1)
+            assert cluster.active("scorer") == "scorer-0a"
+        assert reruns and not any(21 < each < 39 for each in reruns)
+        assert "behind" in cluster.views["scorer-0b"].problems()[0]
+        if writer_dies:
+            cluster.nodes["scorer-0a"].kill()
+            await asyncio.sleep(3)
+            assert cluster.active("scorer-0b")
+            cluster.nodes["scorer-0a"].revive()
+        await cluster.settle()
+        await check_replay(cluster)
+        return cluster
+
+    monkeypatch.setattr(RightOfWay, "is_claimed", is_overloaded)
+    slowed = SimpleNamespace(to_thread=slowly, get_running_loop=asyncio.get_running_loop)
+    monkeypatch.setattr(state_module, "asyncio", slowed)
+    cluster = simulate(scenario, 3)
+    check_promises(cluster)
+    assert first_verdicts(cluster) == first_verdicts(calm) and not cluster.warnings
 
 
 @pytest.mark.parametrize("counts", [(2, 3), (3, 1), (1, 2, 1)])

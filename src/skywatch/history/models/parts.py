@@ -6,7 +6,8 @@ never learned, but for the clocks of engines 1 to 3.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -41,8 +42,12 @@ class Models:
         self._cells = Versions(source, CELLS)
         self._last: Saved | None = None
 
-    async def read_ahead(self, after: int, last: int) -> None:
-        await self._calibrations.read_ahead(after, last)
+    @asynccontextmanager
+    async def reading_ahead(self, first: int) -> AsyncIterator[None]:
+        """For a caller that will ask for the versions from this one on, in order."""
+        await self._calibrations.at(first)
+        async with self._calibrations.reading_ahead():
+            yield
 
     async def at(self, calibration: int) -> Model:
         if self._last is None or self._last.calibration != calibration:

@@ -6,7 +6,7 @@ plane, which compresses well.
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import suppress
+from contextlib import aclosing, asynccontextmanager
 from typing import Final, NamedTuple
 
 import msgspec
@@ -17,7 +17,7 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.history.models import changes
 from skywatch.history.models.source import Source
-from skywatch.storage.log import Trimmed
+from skywatch.storage.log import Entry
 
 FORMAT: Final = "version/3"
 _EARLIER_FORMATS: Final = ("version/1", "version/2")  # their patches lack the last fields
@@ -59,23 +59,28 @@ class Versions:
     def __init__(self, source: Source, name: str) -> None:
         self._source, self._name = source, name
         self._last = NO_VERSION
-        self._ahead: dict[int, bytes] = {}
+        self._ahead: AsyncIterator[Entry] | None = None
 
-    async def read_ahead(self, after: int, last: int) -> None:
-        """Fetch entries that `at` is about to need in turn. Each read costs several round trips."""
+    @asynccontextmanager
+    async def reading_ahead(self) -> AsyncIterator[None]:
+        """Meanwhile, the entries after the last version read are fetched before they are needed."""
         log = await self._source.log(self._name)
-        with suppress(Trimmed):
-            entries = log.read(after + 1, min(last, after + _MOST_AHEAD))
-            self._ahead = {entry.number: entry.data async for entry in entries}
+        try:
+            async with aclosing(log.follow(self._last.number + 1)) as self._ahead:
+                yield
+        finally:
+            self._ahead = None
 
     async def at(self, number: int) -> Version:
         version = self._last
-        while version.number < number and (data := self._ahead.pop(version.number + 1, None)):
-            version = await asyncio.to_thread(decode_version, version, version.number + 1, data)
+        while self._ahead and version.number < number <= version.number + _MOST_AHEAD:
+            if not (entry := await anext(self._ahead, None)):
+                break  # it has met a trim
+            version = await asyncio.to_thread(decode_version, version, entry.number, entry.data)
             self._last = version
         if number in (0, version.number):
             return version if number else NO_VERSION
-        log = await self._source.log(self._name)
+        self._ahead, log = None, await self._source.log(self._name)
         if number != version.number + 1:
             whole = decode_stamp((await log.get(number)).data).whole
             if not whole <= version.number < number:

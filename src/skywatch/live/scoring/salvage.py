@@ -6,6 +6,7 @@ on their input gives the evidence, and the messages that are still waiting.
 
 import asyncio
 from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, suppress
 from functools import reduce
 from typing import Final, Self
 
@@ -18,7 +19,7 @@ from skywatch.core.intake.records import empty_batch
 from skywatch.formats.checkpoint import Checkpoint, decode_carryover
 from skywatch.formats.tick import Bookmark, Progress, SavedTick, decode_progress, decode_tick
 from skywatch.live.scoring.rehearsal import Rehearsal
-from skywatch.storage.log import Log, Store
+from skywatch.storage.log import Log, Store, Trimmed
 from skywatch.storage.log.search import bisect_log
 
 _REHEARSED_S: Final = 15.0  # to begin with: longer than an aircraft stays unlost
@@ -57,9 +58,12 @@ class Salvage:
             start = decode_progress((await log.get(before)).data)
         rehearsal = await Rehearsal.between(store, shard, start, progress, carryover)
         try:
-            await rehearsal.models.read_ahead(start.calibration, progress.calibration)
-            async for entry in log.read(before + 1, last):
-                await rehearsal.run(decode_progress(entry.data))
+            async with AsyncExitStack() as stack:
+                with suppress(Trimmed):
+                    ahead = rehearsal.models.reading_ahead(start.calibration)
+                    await stack.enter_async_context(ahead)
+                async for entry in log.read(before + 1, last):
+                    await rehearsal.run(decode_progress(entry.data))
         except BaseException:
             rehearsal.close()
             raise

@@ -13,10 +13,14 @@ from prometheus_client import Counter
 from skywatch.base.errors import FormatError
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
+from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_tick
+from skywatch.history.models.parts import Models
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint, load_local
+from skywatch.live.scoring.effort import Effort
 from skywatch.live.scoring.handover import warn_writer
+from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.salvage import Salvage
 from skywatch.live.scoring.state import Diverged, ShardState
 from skywatch.storage.log import Duty, Log, Trimmed
@@ -29,6 +33,7 @@ _GAIN_S: Final = 0.1  # in one tick
 _LOSING_TICKS: Final = 4
 _PAUSED_S: Final = 1.0
 _PATIENCE_S: Final = 5.0
+_REST_S: Final = 20.0  # then it runs a few ticks, to see if it is still strained
 _POLL_S: Final = 0.02
 _RETRY_S: Final = 2.0
 _SALVAGE_TICKS: Final = 10_000  # then it is made again, since it never forgets an aircraft
@@ -65,6 +70,7 @@ class Standby:
         )
         self._losing_ticks = 0  # in a row, in which the writer gained nothing on the clock
         self._looked_at = 0.0
+        self._effort = Effort()
         self._loaded = Bookmark(0, 0)
 
     def hold(self, state: ShardState | None) -> None:
@@ -156,7 +162,7 @@ class Standby:
         if (state := self.state) is None or self._losing_ticks < _LOSING_TICKS:
             return False
         idle = not state.dirty and state.number >= (self.duty.rival_last or 0)
-        return idle and state.inputs.pacer.ready_s > OUTPACING_S
+        return idle and state.inputs.pacer.ready_s > OUTPACING_S and not self._is_crowded()
 
     async def _verify_entries(self) -> None:
         """Returns once it has had to load a checkpoint, or that was the quicker way to catch up.
@@ -166,33 +172,56 @@ class Standby:
         state = self.state
         if state is None or state.dirty:
             state = await self._load(asking=True)
-        async with aclosing(self._log.follow(state.number + 1)) as entries:
+        ahead = state.models.reading_ahead(state.progress.calibration)
+        async with ahead, aclosing(self._log.follow(state.number + 1)) as entries:
             async for entry in entries:
-                tick = decode_tick(entry.data)
+                tick, before = decode_tick(entry.data), state.progress
                 named = check_open(tick.progress).checkpoint
                 # A writer has started from a state that was not ours.
                 restarted = named.fresh and named.tick == state.number and named != state.bookmark
-                if restarted or await self._is_overtaken(state):
+                if restarted or await self._is_overtaken(state, await self._rest()):
                     state.dirty = True
                     break
-                before, after = (each.issued - each.now for each in (state.progress, tick.progress))
-                self._losing_ticks = 0 if after < before - _GAIN_S else self._losing_ticks + 1
+                gained = tick.progress.lag_s < before.lag_s - _GAIN_S
+                self._losing_ticks = 0 if gained else self._losing_ticks + 1
                 await self._node.way.give(_PATIENCE_S, unless=self._could_take_over)
                 await state.verify(tick)
+                self._effort.note(before, tick.progress, state.rerun_s)
         await self._load(asking=False)
 
-    async def _is_overtaken(self, state: ShardState) -> bool:
+    async def _rest(self) -> bool:
+        """Leave an overloaded machine to its writers, if this shard is late anyway.
+
+        Returns whether it did. What it misses is mostly never run, as a checkpoint overtakes it.
+        """
+        if not self._is_crowded() or (await self._newest()).lag_s <= BEHIND_S:
+            return False
+        for _ in range(round(_REST_S / BEAT_S)):
+            if not self._is_way_claimed():
+                break
+            await asyncio.sleep(BEAT_S)
+        self._effort.forget()
+        return True
+
+    def _is_crowded(self) -> bool:
+        is_late = self.state is not None and self.state.progress.lag_s > LATE_S
+        return is_late and self._effort.is_strained and self._is_way_claimed()
+
+    def _is_way_claimed(self) -> bool:
+        """With no other writer it is about to lead, and asking would end its own claim."""
+        return self.duty.rival_last is not None and self._node.way.is_claimed()
+
+    async def _is_overtaken(self, state: ShardState, has_rested: bool) -> bool:
         """Whether a checkpoint lies well ahead. It seldom looks, as that downloads an entry."""
         worth_it = state.number + FEWEST_TICKS
-        if (self.duty.rival_last or 0) <= worth_it or state.number % FEWEST_TICKS:
-            return False
-        return (await self._newest()).checkpoint.tick > worth_it
+        is_due = (self.duty.rival_last or 0) > worth_it and not state.number % FEWEST_TICKS
+        return (is_due or has_rested) and (await self._newest()).checkpoint.tick > worth_it
 
     async def _load(self, *, asking: bool) -> ShardState:
+        models = self.state.models if self.state else Models(self._node.store)
         self.hold(None)
         if self.duty.rival_last is None:
             await asyncio.sleep(2 * BEAT_S)  # long enough to hear a writer
-        newest = await self._newest()
         since = (self.duty.rival_last or 0) - FEWEST_TICKS if asking else 0
         self._loaded = await self._checkpoint(since)
         store, last = self._node.store, await self._log.last_hint()
@@ -200,8 +229,8 @@ class Standby:
             state = ShardState(store, self._shard, local, self._loaded)
         else:
             state = await ShardState.load(store, self._shard, self._loaded)
+        state.models = models
         self.hold(state)
-        await state.models.read_ahead(state.progress.calibration, newest.calibration)
         _LOADS.inc()
         self._node.log.info("loaded a checkpoint", after_entry=state.number)
         return state

@@ -49,6 +49,7 @@ class ShardState:
         self.bookmark = saved  # the newest checkpoint that leads to this state
         self.dirty = False  # the engine has taken in something that the log may not hold
         self.judged_s = 0.0  # the uptime at which the last new tick was ready to commit
+        self.rerun_s = 0.0  # how long the engine took over the last tick that was run again
         self.engine = Engine.restore([start.snapshot], keep)
         self.models = Models(store)
         self.inputs = Inputs(store, shard, start.progress)
@@ -85,7 +86,9 @@ class ShardState:
         self.dirty = True
         slices = await self.inputs.retake(progress.now, progress.consumed)
         model = await self.models.at(progress.calibration)
+        began = (uptime_s := asyncio.get_running_loop().time)()
         outcome, _ = await asyncio.to_thread(self._run, slices, model, progress)
+        self.rerun_s = uptime_s() - began
         self._reach(progress)
         return outcome
 
