@@ -1,5 +1,7 @@
 """A log's backlog and a shard's pacer, in a closed loop on a made-up clock."""
 
+from collections import deque
+
 import numpy as np
 import pytest
 
@@ -18,10 +20,11 @@ class Bus(Inbox):
         self.put(Message(subject, data))
 
 
-async def drain(engine_per_s, backlogs, seconds=30):
+async def drain(engine_per_s, backlogs, transit_s, seconds=30):
     """Returns the old receptions judged a second, and the shard's longest lag."""
     pacer, bus = Pacer(0.0, dict.fromkeys(range(LOGS), Consumed())), Bus()
     headroom, clock, entries, judged, lag_s = Headroom(bus), 0.0, 0, 0, 0.0
+    on_the_way = deque()
     while clock < seconds:
         due = pacer.propose(clock, clock)
         count = sum(len(each.batch.receptions) for each in due.slices) if due else 0
@@ -31,21 +34,26 @@ async def drain(engine_per_s, backlogs, seconds=30):
             for log in range(LOGS):
                 old = round(OLD_RECEPTIONS * pace) * (log < backlogs and through > 2)
                 batch = empty_batch()._replace(receptions=np.empty(LIVE // LOGS // 5 + old))
-                pacer.offer(log, Slice(entries, through, through, batch, old > 0), clock)
+                on_the_way.append((log, Slice(entries, through, through, batch, old > 0)))
+        while on_the_way and on_the_way[0][1].through + transit_s <= clock:
+            pacer.offer(*on_the_way.popleft(), clock)
         if due:
             pacer.advance(due.now, due.consumed)
-            lag_s = max(lag_s, clock - pacer.done_through)
+            lag_s = max(lag_s, clock - transit_s - pacer.done_through)
             if pacer.backlogs:
-                await Headway(0, pacer.done_through, pacer.backlogs).send(bus)
+                await Headway(0, pacer.kept_up_until, pacer.backlogs).send(bus)
     return (judged - LIVE * pacer.now) / (seconds - 2), lag_s
 
 
 @pytest.mark.parametrize("backlogs", [1, 2, LOGS])
 @pytest.mark.parametrize("engine_per_s", [150_000, 250_000, 1_000_000])
-async def test_backlogs_get_most_of_the_spare_time_and_delay_no_log(engine_per_s, backlogs):
-    old_per_s, lag_s = await drain(engine_per_s, backlogs)
+@pytest.mark.parametrize("transit_s", [0.0, 0.9])
+async def test_backlogs_get_most_of_the_spare_time_and_delay_no_log(
+    engine_per_s, backlogs, transit_s
+):
+    old_per_s, lag_s = await drain(engine_per_s, backlogs, transit_s)
     assert old_per_s > 0.8 * min(engine_per_s - LIVE, 5 * MOST_PACE * OLD_RECEPTIONS)
-    assert lag_s < 1.3
+    assert lag_s < 1.3 + 1.2 * transit_s  # what is on its way cannot be called back
 
 
 async def test_the_slowest_shard_sets_the_pace_even_if_it_is_silent():
@@ -56,3 +64,12 @@ async def test_the_slowest_shard_sets_the_pace_even_if_it_is_silent():
     assert LEAST_PACE < headroom.pace(2, 100.0) < MOST_PACE
     await Headway(0, 101.0, 1).send(bus)
     assert headroom.pace(2, 101.0) == LEAST_PACE
+
+
+async def test_a_few_sick_shards_among_many_stop_no_backlog():
+    headroom = Headroom(bus := Bus())
+    for shard in range(4, 24):
+        await Headway(shard, 100.0, 1).send(bus)
+    assert headroom.pace(24, 100.0) == LEAST_PACE
+    await Headway(3, 100.0, 1).send(bus)
+    assert headroom.pace(24, 100.0) == MOST_PACE

@@ -4,8 +4,11 @@ import random
 import numpy as np
 import pytest
 
-from skywatch.core.intake.records import RECEPTION, empty_batch
+from skywatch.cluster.logs import Shard
+from skywatch.core.intake.records import BACKLOG, RECEPTION, empty_batch
+from skywatch.formats.receptions import Header, encode_entry
 from skywatch.formats.tick import Consumed
+from skywatch.live.scoring.inputs import read_slice
 from skywatch.live.scoring.pacer import (
     BACKLOG_RECEPTIONS,
     GRACE_S,
@@ -185,6 +188,18 @@ def test_a_backlog_mixed_into_live_entries_gives_way_to_a_slow_engine(old_per_s)
         clock += sum(len(each.batch.receptions) for each in due.slices) / 120_000 if due else 0.01
         lags_s.append(clock - pacer.now)
     assert max(lags_s) < 2 and not pacer.lagging
+
+
+@pytest.mark.parametrize(("old", "is_passed_over"), [(10, False), (60, True)])
+def test_a_late_shard_puts_off_only_entries_that_are_mostly_old(old, is_passed_over):
+    pacer, receptions = Pacer(0.0, dict.fromkeys(range(3), Consumed())), np.zeros(100, RECEPTION)
+    for number, ingest in itertools.product(range(1, 31), range(3)):
+        receptions["server_time"], receptions["flags"][:old] = number / 5, BACKLOG * (not ingest)
+        header = Header((number - 1) / 5, number / 5, 0, len(receptions), backlog=not ingest)
+        entry = encode_entry(header, empty_batch()._replace(receptions=receptions), 1)
+        pacer.offer(ingest, read_slice(number, entry, Shard(0, 0, 1)), 0.0)
+    ticks = [pacer.step(30.0, tick / 10) for tick in range(4)]
+    assert any(due.consumed[0] != due.consumed[1] for due in ticks) == is_passed_over
 
 
 def test_a_log_that_is_behind_goes_on_when_the_others_have_stopped():

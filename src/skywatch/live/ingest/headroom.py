@@ -3,6 +3,8 @@
 While any log has a backlog, each shard says after each tick how far it has got. An ingest node
 gives old receptions freely while the slowest shard is up to date, and ever fewer as that falls
 behind. A shard that is silent falls behind too, so little is ever on its way to one that is stuck.
+
+Among many shards, one is always likely to be sick. So the slowest few are not waited for.
 """
 
 from contextlib import AbstractAsyncContextManager
@@ -17,6 +19,8 @@ MOST_PACE: Final = 6.0
 """Both are for all the logs that have a backlog, together."""
 EASY_S, STRAINED_S = 0.3, 1.1
 """The lags of the slowest shard between which the pace falls from the most to the least."""
+SICK_SHARE: Final = 1 / 8
+"""Of the shards. Their own pacers still put the other logs first."""
 
 _FORMAT: Final = "headway/1"
 _SUBJECT: Final = "headway"
@@ -24,7 +28,7 @@ _SUBJECT: Final = "headway"
 
 class Headway(NamedTuple):
     shard: int
-    through: float  # it has judged all the input that it has been given, up to this time
+    through: float  # it has judged all the input that had reached it by this time
     backlogs: int  # how many logs have one
 
     async def send(self, bus: Bus) -> None:
@@ -45,6 +49,6 @@ class Headroom:
         heard = (unpack(_FORMAT, message.data, Headway) for message in self._inbox.drain())
         self._heard |= {each.shard: each for each in heard}
         each_shard = (self._heard.get(shard, Headway(shard, 0.0, 0)) for shard in range(shards))
-        slowest = min(each_shard, key=lambda each: each.through)
+        slowest = sorted(each_shard, key=lambda each: each.through)[int(SICK_SHARE * shards)]
         ease = min((STRAINED_S - (given - slowest.through)) / (STRAINED_S - EASY_S), 1.0)
         return max(ease * MOST_PACE, LEAST_PACE) / max(slowest.backlogs, 1)

@@ -6,10 +6,11 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Final
 
 from skywatch.cluster.logs import Shard
+from skywatch.core.intake.records import BACKLOG
 from skywatch.formats.receptions import decode_batch, decode_header
 from skywatch.formats.tick import Consumed, Progress
 from skywatch.live.ingest.slices import decode_watermark, follow_slices, subscribe_to_watermarks
-from skywatch.live.scoring.pacer import Pacer, Slice, TickInput
+from skywatch.live.scoring.pacer import BEHIND_S, Pacer, Slice, TickInput
 from skywatch.storage.log import Store
 
 _GRACE_POLL_S: Final = 0.05
@@ -101,4 +102,9 @@ def read_slice(number: int, payload: bytes, shard: Shard) -> Slice:
     batch = decode_batch(payload, shard.index, shard.count)
     # An entry may hold a backlog's old receptions beside its live ones. The live ones set its time.
     first = float(batch.receptions["server_time"].min(initial=header.through))
-    return Slice(number, max(first, header.since + 1e-6), header.through, batch, header.backlog)
+    piece = Slice(number, max(first, header.since + 1e-6), header.through, batch, header.backlog)
+    if not header.backlog:
+        return piece
+    is_live = batch.receptions["server_time"] > header.through - BEHIND_S
+    is_live &= batch.receptions["flags"] & BACKLOG == 0
+    return piece._replace(mostly_live=2 * int(is_live.sum()) >= len(is_live))

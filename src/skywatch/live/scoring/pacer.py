@@ -38,11 +38,14 @@ READ_AHEAD_S: Final = 8.0
 BACKLOG_RECEPTIONS: Final = 100_000
 """A tick takes no more of the logs' backlogs than about this, so live input is not held up."""
 PROMPT_S: Final = 0.9
-"""A shard whose last tick is further behind the clock takes a backlog only every `BEHIND_S`."""
+"""A shard whose last tick is further behind its input takes a backlog only every `BEHIND_S`."""
+MOST_TRANSIT_S: Final = 1.0
+"""Input that takes longer to fall due is held up by more than distance."""
 
 _MOST_WAITING: Final = 200  # entries of one log
 _HEARD_S: Final = 1.0
 _ROUNDING_S: Final = 1e-3
+_TRANSIT_TICKS: Final = 10  # that it is averaged over
 
 
 class Slice(NamedTuple):
@@ -54,6 +57,7 @@ class Slice(NamedTuple):
     batch: Batch
     backlog: bool = False  # its node still holds older input
     arrived_s: float = 0.0  # the uptime at which the pacer was given it
+    mostly_live: bool = False  # so putting it off would make more verdicts late than it spared
 
 
 class TickInput(NamedTuple):
@@ -123,6 +127,8 @@ class Pacer:
         self._holding_up: list[_Log] = []  # the logs for which that step waited
         self._spending = 1.0  # of their patience, each second
         self._backlog_at = -math.inf  # the uptime at which a tick last took any
+        self._transit_s = 0.0  # how old input is as it falls due, when the shard has waited for it
+        self._has_waited = False
         self._logs = {each: _Log(read, reached=read.through) for each, read in consumed.items()}
 
     def add_log(self, ingest: int) -> None:
@@ -153,6 +159,11 @@ class Pacer:
         """No entry from before this time waits for a tick."""
         waiting = (log.waiting[0].begins for log in self._logs.values() if log.waiting)
         return min([self.now, *waiting])
+
+    @property
+    def kept_up_until(self) -> float:
+        """The cluster time at which that input fell due. Distance is no lack of time."""
+        return self.done_through + self._transit_s
 
     @property
     def is_waiting(self) -> bool:
@@ -197,7 +208,9 @@ class Pacer:
                 logs = self._logs.values()
                 self._holding_up = [log for log in logs if log.reached <= now + _ROUNDING_S]
                 self._spending = 1.0 if any(log.waiting for log in logs) else SLOW_SPENDING
+            self._has_waited = True
             return None
+        self._note_transit(clock - now)
         slices, budget = [], self._budget(clock, uptime_s, now)
         # If most logs have a backlog, there is no live input left to put first.
         fed = [log for log in self._logs.values() if not log.idle]
@@ -205,7 +218,8 @@ class Pacer:
         drafts = {ingest: log.draft() for ingest, log in sorted(self._logs.items())}
         for log in drafts.values():
             while log.waiting and (entry := log.waiting[0]).begins <= now:
-                if (entry.backlog and few) or entry.through < self.now - BEHIND_S:
+                is_old = entry.backlog and few and not entry.mostly_live
+                if is_old or entry.through < self.now - BEHIND_S:
                     if budget <= 0:
                         break
                     budget, self._backlog_at = budget - len(entry.batch.receptions), uptime_s
@@ -230,8 +244,17 @@ class Pacer:
         if self.is_waiting:
             self._busy_at = uptime_s
 
+    def _note_transit(self, age_s: float) -> None:
+        """Once it is known, it cannot rise during a backlog, which may be the cause."""
+        age_s = min(max(age_s, _ROUNDING_S), MOST_TRANSIT_S)
+        if self._has_waited and not self._transit_s:
+            self._transit_s = age_s
+        elif self._has_waited and (age_s < self._transit_s or not self.backlogs):
+            self._transit_s += (age_s - self._transit_s) / _TRANSIT_TICKS
+        self._has_waited = False
+
     def _budget(self, clock: float, uptime_s: float, now: float) -> int:
-        gives_way = now > self.now and clock - self.now > PROMPT_S
+        gives_way = now > self.now and clock - self._transit_s - self.now > PROMPT_S
         return 0 if gives_way and uptime_s < self._backlog_at + BEHIND_S else BACKLOG_RECEPTIONS
 
     def retake(self, ingest: int, last: int, slices: list[Slice]) -> bool:

@@ -18,9 +18,10 @@ from skywatch.cluster.config import Role
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
-from skywatch.core.engine.compiling import warm_the_rest, warm_visit
+from skywatch.core.engine import compiling
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.samples import no_training
+from skywatch.formats.planes import from_planes, to_planes
 from skywatch.history.models.parts import Models
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.routing import Routing
@@ -42,8 +43,13 @@ _VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed", 
 _LAG = Gauge("skywatch_scorer_lag_seconds", "How far the shard's watermark is behind the clock")
 
 
+def warm_the_rest() -> None:
+    compiling.warm_the_rest()
+    from_planes(to_planes(np.zeros(1)))
+
+
 def warm() -> None:
-    warm_visit()
+    compiling.warm_visit()
     warm_the_rest()
 
 
@@ -165,7 +171,7 @@ class Scorer:
                     _count(tick.outcome.verdicts)
                     stragglers.trace(due, tick.outcome, state.judged_s)
                 if backlogs := inputs.pacer.backlogs:
-                    headway = Headway(self._shard.index, inputs.pacer.done_through, backlogs)
+                    headway = Headway(self._shard.index, inputs.pacer.kept_up_until, backlogs)
                     await headway.send(node.store.bus)
                 sites = len(state.models.current.model.clocks)
                 await sender.send(due.now, sites, training, state.engine.listening.spans)
