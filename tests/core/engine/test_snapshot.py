@@ -255,7 +255,7 @@ def test_a_checkpoint_keeps_every_current_mark_in_a_few_bytes(count):
     kept["key"] = random.choice(addresses, count) << 40 | random.integers(1 << 40, size=count)
     kept["value"], kept["until"] = random.integers(4, size=count), random.integers(9, 609, count)
     table, _ = memos.table_of(8.0, kept)
-    snapshot = Engine().snapshot()._replace(marks=memos.current(table, 8.0))
+    snapshot = Engine().snapshot()._replace(memos=memos.current(table, 8.0))
     start = Progress(0.0, 0.0, {}, 0, Bookmark(0, 0))
     entry = encode_checkpoint(Checkpoint(0, start, snapshot, joined([])))
     assert sorted(decode_checkpoint(entry).snapshot.memos.tolist()) == sorted(kept.tolist())

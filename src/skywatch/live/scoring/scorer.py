@@ -135,13 +135,21 @@ class Scorer:
         standby.hold(state)
         return state
 
+    def _publisher(self, state: ShardState) -> Publisher:
+        """It starts with the last writer's ticks, so readers come to it during its first."""
+        after = state.number - len(state.verified)
+        publisher = Publisher(self._node.store.bus, self._shard.log, after, self._node.machine)
+        for number in range(after + 1, state.number + 1):
+            publisher.add(number, state.verified.popleft())
+        return publisher
+
     async def _lead(self, writer: Writer, state: ShardState, routing: Routing) -> None:
         node, inputs = self._node, state.inputs
         await state.models.at(max(state.progress.calibration, 1))
         self._leading = state
         sender = Sender(node.store.bus, self._shard, node.now)
         checkpointer = checkpoints.Checkpointer(node.store, self._shard, state, node.data_dir)
-        publisher = Publisher(node.store.bus, self._shard.log, writer.last, node.machine)
+        publisher = self._publisher(state)
         warned = node.store.bus.subscribe(handover.subject(self._shard))
         asked = node.store.bus.subscribe(desk.subject(self._shard))
         judging, stragglers = inputs.pacer.now, Stragglers(node.now)

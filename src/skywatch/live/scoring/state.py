@@ -8,6 +8,7 @@ before it, so the state is `dirty` from then until the commit, and is thrown awa
 """
 
 import asyncio
+from collections import deque
 from typing import Final, Self
 
 import msgspec
@@ -32,6 +33,7 @@ from skywatch.storage.log import Store, Writer
 
 DOUBT_S: Final = LONGEST_HOLD_S + 0.6
 """After a log last lagged. The next tick takes the end of its backlog, which may then wait."""
+_VERIFIED_TICKS: Final = 25
 
 
 class Diverged(SkywatchError):
@@ -50,6 +52,8 @@ class ShardState:
         self.dirty = False  # the engine has taken in something that the log may not hold
         self.judged_s = 0.0  # the uptime at which the last new tick was ready to commit
         self.rerun_s = 0.0  # how long the engine took over the last tick that was run again
+        self.verified = deque[SavedTick](maxlen=_VERIFIED_TICKS)
+        """The latest, which readers may have yet to get when it takes over."""
         self.engine = Engine.restore([start.snapshot], keep)
         self.models = Models(store)
         self.inputs = Inputs(store, shard, start.progress)
@@ -96,6 +100,7 @@ class ShardState:
         if not agree(tick.outcome, await self.rerun(tick.progress), self._keep):
             self.dirty = True
             raise Diverged(f"entry {self.number} of {self._shard.log} came out differently")
+        self.verified.append(tick)
 
     def _progress_after(self, due: TickInput, clock: float, report: Report | None) -> Progress:
         last, judged_by = self._announced, due.now + DOUBT_S
