@@ -1,15 +1,19 @@
 """What it costs to get verdicts from the shards' writers to operators' sockets.
 
-python -m benchmarks.delivery [peak|growth|idle]...
+python -m benchmarks.delivery [peak|growth|idle|world|worldwide]...
 
-Real gateways, storage nodes and sockets. One process stands in for all the shards' writers: it
-publishes made-up ticks, and runs no engine. Each operator has a verdict and an alert stream.
+Real gateways, storage nodes, clients and TLS. One process stands in for all the shards' writers: it
+publishes made-up ticks, and runs no engine. Each operator has a verdict and an alert stream. At the
+end they all leave, and come back at once. The last two loads run one gateway of `bench world`'s 24.
 """
 
 import asyncio
+import contextlib
 import gc
 import itertools
+import math
 import multiprocessing
+import os
 import sys
 import tempfile
 import time
@@ -23,22 +27,28 @@ import uvloop
 from aiohttp import web
 from msgspec.structs import replace
 
+from skywatch.client import Client
 from skywatch.cluster.access import StoredRegistry
-from skywatch.cluster.config import Layout, NodeSpec, Role
+from skywatch.cluster.config import Layout, Machine, NodeSpec, Role, Tls
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
+from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.ports import is_free
 from skywatch.cluster.registry import Operator, pack_region
+from skywatch.cluster.supervision.processes import _THRIFT
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome, Verdict
+from skywatch.formats.receptions import first_id_of
 from skywatch.formats.tick import SavedTick
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.delivery.tenure import Tenure
-from skywatch.live.gateway.node import make_runner, open_gateway
+from skywatch.live.gateway.node import make_runner, open_gateway, warm
 from skywatch.storage.log import Access, Store
+from skywatch.storage.log.jetstream.bus import NatsBus
 from skywatch.testbed.storage.servers import Servers, free_ports
 from tests.live.gateway.rig import founding, make_layout, make_node, make_tick
+from tests.support.cluster import WORLD
 
-SETTLE_S, MEASURE_S = 8, 15
+SETTLE_S, MEASURE_S, AWAY_S, PATIENCE_S = 8, 15, 10, 60
 
 
 class Load(NamedTuple):
@@ -47,7 +57,9 @@ class Load(NamedTuple):
     operators: int
     shards: int
     gateways: int
-    connected: bool = True
+    streams: int = 1  # of verdicts, for each operator
+    alone: bool = False  # only one gateway is run, and is taken to be far from the writers
+    worldwide: bool = False  # one more stream
 
     @property
     def layout(self) -> Layout:
@@ -60,7 +72,9 @@ class Load(NamedTuple):
 LOADS = {
     "peak": Load(36_000, 6, 40, 3, 3),
     "growth": Load(60_000, 30, 200, 12, 12),
-    "idle": Load(36_000, 6, 40, 3, 3, connected=False),
+    "idle": Load(36_000, 6, 40, 3, 3, streams=0),
+    "world": Load(69_000, 44, 200, 24, 24, streams=5, alone=True),
+    "worldwide": Load(69_000, 44, 200, 24, 24, streams=5, alone=True, worldwide=True),
 }
 
 
@@ -75,7 +89,7 @@ def make_operators(count: int, rng: np.random.Generator) -> list[Operator]:
     ]
 
 
-def make_outcome(count: int, copies: int, rng: np.random.Generator) -> Outcome:
+def make_outcome(count: int, copies: int, logs: int, rng: np.random.Generator) -> Outcome:
     now, rows = time.time(), np.zeros(count, VERDICT)
     rows["head"] = 0x8D000000 + rng.integers(1 << 24, size=count)
     rows["body"], rows["seq"] = rng.integers(1 << 56, size=count), rng.integers(9999, size=count)
@@ -86,18 +100,23 @@ def make_outcome(count: int, copies: int, rng: np.random.Generator) -> Outcome:
     rows["time"], rows["resolution_km"] = now - rng.random(count), rng.uniform(1, 9, count)
     rows["callsign"] = 0x2CC371C32CE0  # KLM1023
     rows["verdict"], rows["used"] = Verdict.CLEAN, copies
-    receptions = (1 << 44) + rng.integers(1 << 20, size=count * copies)
+    firsts = first_id_of(np.arange(logs)) + rng.integers(1 << 27, 1 << 28, logs)
+    ids = (firsts[:, None] + np.arange(math.ceil(count * copies / logs))).ravel()
+    receptions = np.sort(rng.permutation(ids)[: count * copies].reshape(count, copies)).ravel()
     return Outcome(now, "e2-0123456789abcdef", rows, receptions, np.zeros(0, LOST), [])
 
 
 def make_ticks(load: Load, operators: list[Operator], count: int) -> list[SavedTick]:
     rng, regions = np.random.default_rng(), Regions(operators)
     size = round(load.verdicts_per_s / load.shards * load.layout.tick_s)
-    return [make_tick(make_outcome(size, load.copies, rng), regions=regions) for _ in range(count)]
+    outcomes = (make_outcome(size, load.copies, load.gateways, rng) for _ in range(count))
+    return [make_tick(each, regions=regions) for each in outcomes]
 
 
 async def write(access: Access, load: Load, operators: list[Operator]) -> None:
     ticks, tick_s = itertools.cycle(make_ticks(load, operators, 20)), load.layout.tick_s
+    if load.alone:
+        NatsBus.round_trip_s = 0.08
     async with Store.connect(access, "a") as store, asyncio.TaskGroup() as group:
         publishers = [Publisher(store.bus, shard_log(0, s), 0, "a") for s in range(load.shards)]
         for publisher in publishers:
@@ -119,12 +138,13 @@ async def dispatch(access: Access, load: Load) -> None:
         await Tenure(node).run(log, await log.take_over())
 
 
-async def serve(access: Access, load: Load, machine: str, port: int) -> None:
+async def serve(access: Access, load: Load, machine: str, port: int, tls: Tls) -> None:
     async with Store.connect(access, machine) as store, asyncio.TaskGroup() as group:
+        warm()
         node = await make_node(store, load.layout, time.time, machine)
         runner = make_runner(await open_gateway(node, group))
         await runner.setup()
-        await web.TCPSite(runner, "127.0.0.1", port).start()
+        await web.TCPSite(runner, "127.0.0.1", port, ssl_context=tls.server_context()).start()
         gc.freeze()
 
 
@@ -133,61 +153,99 @@ def run(role, *arguments) -> None:
     uvloop.run(role(*arguments))
 
 
-async def listen(port: int, operator: str, stream: str, totals: dict[str, int]) -> None:
-    while True:
-        try:
-            reader, writer = await asyncio.open_connection("127.0.0.1", port, limit=1 << 20)
-        except ConnectionError:
+class Listener:
+    """One operator's two streams, which are read and not decoded."""
+
+    def __init__(self, port: int, operator: str, tls: Tls) -> None:
+        self._client = Client([f"https://127.0.0.1:{port}"], operator, ca=tls.ca)
+        self._last, self.bytes, self.delayed, self.current = None, 0, 0, math.inf
+
+    async def verdicts(self) -> None:
+        self.current = math.inf
+        async with contextlib.aclosing(self._client.verdicts(self._last)) as events:
+            async for event in events:
+                self._last = event.id
+                self.bytes += len(event.raw)
+                if event.kind == "status":
+                    self.delayed += (delayed := event.data["delayed"])
+                    self.current = min(self.current, math.inf if delayed else time.time())
+
+    async def alerts(self) -> None:
+        async with contextlib.aclosing(self._client.alerts()) as alerts:
+            await anext(alerts)
+
+
+@contextlib.asynccontextmanager
+async def listening(listeners: list[Listener]):
+    tasks = [asyncio.create_task(w()) for each in listeners for w in (each.verdicts, each.alerts)]
+    yield
+    for task in tasks:
+        task.cancel()
+
+
+async def reconnect(listeners: list[Listener]) -> None:
+    await asyncio.sleep(AWAY_S)
+    async with listening(listeners):
+        back = time.time()
+        await asyncio.sleep(1)
+        while (last := max(each.current for each in listeners)) > time.time() < back + PATIENCE_S:
             await asyncio.sleep(0.2)
-            continue
-        head = f"GET /v1/{stream} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {operator}\r\n\r\n"
-        writer.write(head.encode())
-        while chunk := await reader.read(1 << 20):
-            totals["verdicts"] += chunk.count(b'"seq"')
-            totals["delayed"] += chunk.count(b'"delayed":true')
+    middle = np.median([each.current for each in listeners])
+    print(
+        f"  after {AWAY_S} s away, half are current in {middle - back:.1f} s, all in {last - back:.1f}"
+    )
 
 
 async def measure(servers: Servers, name: str, load: Load) -> None:
     await servers.healthy()
     operators, access = make_operators(load.operators, np.random.default_rng()), servers.access
+    heard = operators[: load.operators * load.streams // (load.gateways if load.alone else 1)]
+    if load.worldwide:
+        everywhere = Operator("world", pack_region({"type": "Polygon", "coordinates": WORLD}))
+        operators, heard = [*operators, everywhere], [*heard, everywhere]
+    tls = Tls(*(servers.folder / f"{name}.pem" for name in Tls._fields))
+    Authority.create("cafe").enrol(Machine("a", "127.0.0.1", 0), tls)
     async with Store.connect(access, "a") as store:
         first = founding(load.layout, operators)
         await StoredRegistry(await store.ledger(REGISTRY)).edit(lambda _: first)
-    ports = free_ports(load.gateways)
+    ports = free_ports(1 if load.alone else load.gateways)
     roles = {
         "writers": [(write, access, load, operators)],
         "dispatcher": [(dispatch, access, load)],
-        "gateways": [(serve, access, load, "abc"[n % 3], port) for n, port in enumerate(ports)],
+        "gateways": [
+            (serve, access, load, "abc"[n % 3], port, tls) for n, port in enumerate(ports)
+        ],
     }
     context = multiprocessing.get_context("spawn")
     children = {k: [context.Process(target=run, args=a) for a in v] for k, v in roles.items()}
-    everyone, totals = [*itertools.chain(*children.values())], {"verdicts": 0, "delayed": 0}
+    everyone = [*itertools.chain(*children.values())]
+    listeners = [Listener(port, each.id, tls) for each, port in zip(heard, itertools.cycle(ports))]
+
+    def totals() -> np.ndarray:
+        return sum((np.array([each.bytes, each.delayed]) for each in listeners), np.zeros(2))
+
     try:
         for child in everyone:
             child.start()
-        clients = [
-            asyncio.create_task(listen(port, operator.id, stream, totals))
-            for operator, port in zip(operators * load.connected, itertools.cycle(ports))
-            for stream in ("verdicts", "alerts")
-        ]
         for port in ports:
             while is_free("127.0.0.1", port):
                 await asyncio.sleep(0.5)
-        await asyncio.sleep(SETTLE_S)
         pids = {role: [child.pid for child in each] for role, each in children.items()}
         pids["storage"] = [process.pid for process in servers.processes.values()]
-        before, counted = cpu_s(pids), dict(totals)
-        await asyncio.sleep(MEASURE_S)
-        cores = {role: (after - before[role]) / MEASURE_S for role, after in cpu_s(pids).items()}
-        rate = (totals["verdicts"] - counted["verdicts"]) / MEASURE_S
+        async with listening(listeners):
+            await asyncio.sleep(SETTLE_S)
+            before, counted, own_s = cpu_s(pids), totals(), time.process_time()
+            await asyncio.sleep(MEASURE_S)
+            used_s = {role: after - before[role] for role, after in cpu_s(pids).items()}
+            used_s["clients"] = np.array(time.process_time() - own_s)
+            sent, delayed = totals() - counted
         print(
-            f"{name}: {rate:,.0f} verdicts/s sent, {totals['delayed'] - counted['delayed']}",
-            "statuses delayed; cores:",
-            ", ".join(f"{role} {used.sum():.3f}" for role, used in cores.items()),
-            f"(busiest gateway {cores['gateways'].max():.3f})",
+            f"{name}: {sent / MEASURE_S / 1e6:.0f} MB/s sent, {delayed:.0f} statuses delayed; cores:",
+            ", ".join(f"{role} {used.sum() / MEASURE_S:.3f}" for role, used in used_s.items()),
+            f"(busiest gateway {used_s['gateways'].max() / MEASURE_S:.3f})",
         )
-        for client in clients:
-            client.cancel()
+        if listeners:
+            await reconnect(listeners)
     finally:
         for child in everyone:
             child.kill()
@@ -202,6 +260,7 @@ def cpu_s(pids: dict[str, list[int]]) -> dict[str, np.ndarray]:
 
 
 if __name__ == "__main__":
+    os.environ.update(_THRIFT)
     for name in sys.argv[1:] or LOADS:
         with tempfile.TemporaryDirectory() as folder, Servers(Path(folder)) as started:
             uvloop.run(measure(started, name, LOADS[name]))

@@ -159,19 +159,19 @@ async def run_clients(
         listeners.append(_Listener(stream, dial, notes))
     with table_writer(plan.path("verdicts", name), _VERDICTS) as write:
 
-        async def listen_until(end: float) -> None:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(end - time.time()), asyncio.TaskGroup() as tasks:
-                    for listener in listeners:
-                        tasks.create_task(listener.listen())
-                    while True:
-                        await asyncio.sleep(_FLUSH_S)
-                        notes.flush(write)
+        async def listen_until(end: Callable[[], float]) -> None:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(listener.listen()) for listener in listeners]
+                while (left_s := end() - time.time()) > 0:
+                    await asyncio.sleep(min(left_s, _FLUSH_S))
+                    notes.flush(write)
+                for task in tasks:
+                    task.cancel()
 
         if plan.fault and plan.fault.harm is Harm.RECONNECT:
-            await listen_until(plan.harmed[0])
+            await listen_until(lambda: plan.harmed[0])
             await asyncio.sleep(plan.harmed[1] - time.time())
-        await listen_until(plan.end + LINGER_S)
+        await listen_until(lambda: plan.end + LINGER_S)
         notes.flush(write)
     plan.write("alerts", name, pa.Table.from_pylist(notes.alerts, _ALERTS))
     plan.write("statuses", name, pa.Table.from_pylist(notes.statuses, _STATUSES))

@@ -42,6 +42,17 @@ def between_datacenters(plan: Plan) -> Figures:
     }
 
 
+def crossings_by_role(plan: Plan) -> Figures:
+    """Gbit/s on all links together. Storage's are its routes, which carry Raft and the bus."""
+    crossed = plan.read("crossings")
+    gbit = crossed["bytes"] * 8e-9 * (crossed["time"] > plan.measured_from)
+    span_s = plan.end - plan.measured_from
+    return {
+        role: round(float(gbit[crossed["role"] == role].sum() / span_s), 3)
+        for role in np.unique(crossed["role"])
+    }
+
+
 def busiest_link(plan: Plan) -> dict[float, float]:
     """Gbit/s one way, by the time of the reading."""
     links = [*_links(plan).values()] if plan.has("crossings") else []
@@ -50,7 +61,7 @@ def busiest_link(plan: Plan) -> dict[float, float]:
 
 def _links(plan: Plan) -> dict[str, dict[float, float]]:
     crossed = plan.read("crossings")
-    readings = np.arange(0, plan.scenario.duration_s + 1, PERIOD_S) + plan.start
+    readings = np.arange(0, plan.end - plan.start + 1, PERIOD_S) + plan.start
     times = readings[readings >= plan.measured_from + PERIOD_S].tolist()
     gbit_s = crossed["bytes"] * 8e-9 / PERIOD_S
     return {

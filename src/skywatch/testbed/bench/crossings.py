@@ -20,6 +20,7 @@ class Crossings:
     def __init__(self, config: Config) -> None:
         layout = config.layout
         self._places = {node.name: layout.places[node.machine] for node in layout.nodes}
+        self._roles = {node.name: node.role.value for node in layout.nodes}
         self._servers = {
             (str(found[4][0]), port): layout.places[node.machine]
             for node in layout.with_role(Role.STORAGE)
@@ -28,19 +29,20 @@ class Crossings:
         }
         self._before: dict[tuple[str, str, str, str], int] = {}
 
-    def since_last(self, nodes: Mapping[int, str]) -> Counter[tuple[str, str]]:
-        """By sender and receiver. `nodes` names this machine's processes."""
+    def since_last(self, nodes: Mapping[int, str]) -> Counter[tuple[str, str, str]]:
+        """By sender, receiver, and the role that dialled. `nodes` names this machine's processes."""
         ports = " or ".join({f"dport = :{port}" for _, port in self._servers})
         command = "ss", "-HOtinp", "state", "established", f"( {ports} )"
         listing = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        grown, counts = Counter[tuple[str, str]](), {}
+        grown, counts = Counter[tuple[str, str, str]](), {}
         for own, host, port, pid, facts in _CONNECTION.findall(listing):
             here = self._places.get(nodes.get(int(pid), ""))
             there = self._servers.get((host, int(port)))
             if here and there and here != there:
                 for way, count in _BYTES.findall(facts):
                     counts[key := (own, host, port, way)] = int(count)
-                    path = (here, there) if way == "acked" else (there, here)
+                    ends = (here, there) if way == "acked" else (there, here)
+                    path = *ends, self._roles[nodes[int(pid)]]
                     grown[path] += max(int(count) - self._before.get(key, 0), 0)
         self._before = counts
         return grown

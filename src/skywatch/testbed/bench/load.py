@@ -82,6 +82,8 @@ def run_load(plan: Plan, config: Config, feeders: Feeders) -> None:
             seconds(_second(fed, by_shard, -cpu_s + (cpu_s := time.process_time()), counted))
             if first:
                 sent(_sent(plan, messages))
+            if plan.end < min(fed.second.until, plan.start + plan.scenario.duration_s):
+                break
 
 
 def warm() -> None:

@@ -28,7 +28,7 @@ _BYTES = pa.schema({"name": pa.string(), "per_s": pa.float64()})
 _SLOW = "skywatch_slow_verdict_seconds_bucket"
 _OVER_DEADLINE = {"+Inf": 1, "5.0": -1}  # by the bucket's bound
 _SLOW_VERDICTS = pa.schema({"stage": pa.string(), "count": pa.int64()})
-_CROSSINGS = pa.schema({"time": pa.float64(), "path": pa.string(), "bytes": pa.int64()})
+_CROSSINGS = pa.schema({"time": pa.float64(), "path": pa.string(), "role": pa.string(), "bytes": pa.int64()})
 _USAGE = pa.schema(
     {
         **dict.fromkeys(("node", "role"), pa.string()),
@@ -44,15 +44,16 @@ def run_meter(plan: Plan, config: Config) -> None:
     machine, crossings, crossed = config.own_machine.name, Crossings(config), []
     with table_writer(plan.path("usage", machine), _USAGE) as write:
         for reading in range(int(plan.scenario.duration_s / EVERY_S) + 1):
-            at = plan.start + reading * EVERY_S
+            if (at := plan.start + reading * EVERY_S) > plan.end:
+                break
             time.sleep(max(at - time.time(), 0.0))
             if first is None and at >= plan.measured_from:
                 first = time.time(), _counts_so_far(config)
             if config.layout.datacenters and reading * EVERY_S % PERIOD_S == 0:
                 nodes = {pid: node for pid, (node, _) in _processes(config).items()}
                 crossed += [
-                    {"time": at, "path": " to ".join(path), "bytes": count}
-                    for path, count in crossings.since_last(nodes).items()
+                    {"time": at, "path": " to ".join(path), "role": role, "bytes": count}
+                    for (*path, role), count in crossings.since_last(nodes).items()
                 ]
             rows = []
             for pid, (node, role) in _processes(config).items():

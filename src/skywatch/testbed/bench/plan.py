@@ -1,5 +1,6 @@
 """What every process of one benchmark agrees on. Each leaves a table in the run's folder."""
 
+import contextlib
 import math
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,7 +45,11 @@ class Plan:
 
     @property
     def end(self) -> float:
-        return self.start + self.scenario.duration_s
+        """To end a run early and still have its report, write a Unix time to the file `end`."""
+        planned = self.start + self.scenario.duration_s
+        with contextlib.suppress(OSError, ValueError):
+            return min(float((self.folder / "end").read_text()), planned)
+        return planned
 
     @property
     def harmed(self) -> tuple[float, float]:

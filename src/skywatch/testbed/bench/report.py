@@ -3,13 +3,14 @@
 from typing import Final, NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from skywatch.base.jit import Array
-from skywatch.testbed.bench.cost import between_datacenters, busiest_link, cost, traffic
+from skywatch.testbed.bench.cost import between_datacenters, busiest_link, cost, crossings_by_role, traffic
 from skywatch.testbed.bench.meter import EVERY_S, PERIOD_S
 from skywatch.testbed.bench.plan import LATE, Plan
 from skywatch.testbed.bench.recovery import recovery
-from skywatch.testbed.bench.spreads import Figures, alerting, share, spread, within
+from skywatch.testbed.bench.spreads import DEADLINE_S, Figures, alerting, share, spread, within
 from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, onset_waits, verdict_waits
 
 AFTER_FAILURE_S: Final = 20.0
@@ -32,6 +33,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
     usage, statuses = plan.read("usage"), plan.read("statuses")
     told = within(statuses["arrived"], plan.measured_from, plan.end)
     periods = _periods(plan, waits.time[owed], waits.wait_s[owed], usage, statuses)
+    _keep_doubts(plan, waits, owed & (waits.wait_s > DEADLINE_S) | waits.twice)
     result = {
         "onset_to_alert_s": alerting(onset_waits_s),
         "load": (load := _load(plan)),
@@ -60,6 +62,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
     }
     if plan.has("crossings"):
         result["gbit_s_between_datacenters"] = between_datacenters(plan)
+        result["gbit_s_by_role"] = crossings_by_role(plan)
     if plan.fault:
         result["fault"] = recovery(plan, waits, owed, onsets, onset_waits_s, statuses)
     if failure:
@@ -69,6 +72,13 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
         after = within(onsets, began, began + AFTER_FAILURE_S)
         result["after_failure_onset_to_alert_s"] = alerting(onset_waits_s[after])
     return result
+
+
+def _keep_doubts(plan: Plan, waits: Waits, rows: Array) -> None:
+    """The messages whose verdict was slow, missing or doubled, so that they can be traced."""
+    columns = waits._asdict()
+    columns |= columns.pop("sent")
+    plan.write("doubts", 0, pa.table({name: column[rows] for name, column in columns.items()}))
 
 
 def _stranded(plan: Plan, waits: Waits, failure: Failure | None) -> Array:
