@@ -14,6 +14,7 @@ import itertools
 import math
 import multiprocessing
 import os
+import re
 import sys
 import tempfile
 import time
@@ -49,6 +50,7 @@ from tests.live.gateway.rig import founding, make_layout, make_node, make_tick
 from tests.support.cluster import WORLD
 
 SETTLE_S, MEASURE_S, AWAY_S, PATIENCE_S = 8, 15, 10, 60
+_ISSUED = re.compile(rb'"issued":([\d.]+)')
 
 
 class Load(NamedTuple):
@@ -159,6 +161,7 @@ class Listener:
     def __init__(self, port: int, operator: str, tls: Tls) -> None:
         self._client = Client([f"https://127.0.0.1:{port}"], operator, ca=tls.ca)
         self._last, self.bytes, self.delayed, self.current = None, 0, 0, math.inf
+        self.waits_s: list[float] = []  # from the issue of each event's first verdict
 
     async def verdicts(self) -> None:
         self.current = math.inf
@@ -166,7 +169,9 @@ class Listener:
             async for event in events:
                 self._last = event.id
                 self.bytes += len(event.raw)
-                if event.kind == "status":
+                if event.kind == "verdicts":
+                    self.waits_s.append(time.time() - float(_ISSUED.search(event.raw)[1]))
+                elif event.kind == "status":
                     self.delayed += (delayed := event.data["delayed"])
                     self.current = min(self.current, math.inf if delayed else time.time())
 
@@ -192,13 +197,14 @@ async def reconnect(listeners: list[Listener]) -> None:
             await asyncio.sleep(0.2)
     middle = np.median([each.current for each in listeners])
     print(
-        f"  after {AWAY_S} s away, half are current in {middle - back:.1f} s, all in {last - back:.1f}"
+        f"  after {AWAY_S} s away, half current in {middle - back:.1f} s, all in {last - back:.1f}"
     )
 
 
 async def measure(servers: Servers, name: str, load: Load) -> None:
     await servers.healthy()
-    operators, access = make_operators(load.operators, np.random.default_rng()), servers.access
+    operators, access = make_operators(load.operators, np.random.default_rng(0)), servers.access
+    np.random.default_rng(0).shuffle(operators)
     heard = operators[: load.operators * load.streams // (load.gateways if load.alone else 1)]
     if load.worldwide:
         everywhere = Operator("world", pack_region({"type": "Polygon", "coordinates": WORLD}))
@@ -235,16 +241,20 @@ async def measure(servers: Servers, name: str, load: Load) -> None:
         async with listening(listeners):
             await asyncio.sleep(SETTLE_S)
             before, counted, own_s = cpu_s(pids), totals(), time.process_time()
+            for each in listeners:
+                each.waits_s.clear()
             await asyncio.sleep(MEASURE_S)
             used_s = {role: after - before[role] for role, after in cpu_s(pids).items()}
             used_s["clients"] = np.array(time.process_time() - own_s)
             sent, delayed = totals() - counted
         print(
-            f"{name}: {sent / MEASURE_S / 1e6:.0f} MB/s sent, {delayed:.0f} statuses delayed; cores:",
+            f"{name}: {sent / MEASURE_S / 1e6:.0f} MB/s sent, {delayed:.0f} delayed; cores:",
             ", ".join(f"{role} {used.sum() / MEASURE_S:.3f}" for role, used in used_s.items()),
             f"(busiest gateway {used_s['gateways'].max() / MEASURE_S:.3f})",
         )
         if listeners:
+            waits_s = np.percentile([s for each in listeners for s in each.waits_s], [50, 99])
+            print("  from issue to client: median {:.2f} s, p99 {:.2f}".format(*waits_s))
             await reconnect(listeners)
     finally:
         for child in everyone:

@@ -19,12 +19,19 @@ class Event(NamedTuple):
 
 async def read_events(chunks: AsyncIterable[bytes]) -> AsyncIterator[Event]:
     """An event that the connection cuts short is never yielded."""
-    rest = b""
+    pieces: list[bytes] = []  # of one line, which may be megabytes long
+    fields: dict[bytes, bytes] = {}
     async for chunk in chunks:
-        *blocks, rest = (rest + chunk).split(b"\n\n")
-        for block in blocks:
-            fields = dict(line.partition(b": ")[::2] for line in block.split(b"\n"))
+        start = 0
+        while (end := chunk.find(b"\n", start)) >= 0:  # many times faster than `split`
+            line, pieces, start = b"".join([*pieces, chunk[start:end]]), [], end + 1
+            if line:
+                name, _, value = line.partition(b": ")
+                fields[name] = value
+                continue
             if b"event" in fields:
                 yield Event(fields[b"event"].decode(), fields[b"id"].decode(), fields[b"data"])
             elif b"" in fields:
                 yield Event("comment", fields.get(b"id", b"").decode() or None, fields[b""])
+            fields = {}
+        pieces.append(chunk[start:])

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from skywatch.cluster.registry import Registry
 from skywatch.live.delivery import publisher, shards
 from skywatch.live.delivery.excerpts import Excerpt, Query
 from skywatch.live.delivery.publisher import Publisher
@@ -106,6 +107,72 @@ def test_a_writer_is_found_at_once_however_long_it_was_away(away_s):
         return now() - back
 
     assert simulate(scenario, seed=0) < 0.5
+
+
+def test_a_reader_that_knows_the_newest_tick_is_answered_as_the_next_is_committed():
+    async def scenario(world):
+        store, ticks = world.store("a"), [make_tick(outcome(issued=t)) for t in (5.0, 6.0)]
+        writer, reader = Publisher(store.bus, "s", 0, "a"), ShardReader(store, "s", "a")
+        writer.add(1, ticks[0])
+        publishing = asyncio.create_task(writer.run())
+        await reader.read(Query(0))
+        asyncio.get_running_loop().call_later(0.2, writer.add, 2, ticks[1])
+        queries = (Query(1, {"west": 1}, known=known) for known in (4.0, 5.0))
+        answers = await asyncio.gather(*map(reader.read, queries))
+        publishing.cancel()
+        return [each.last for each in answers]
+
+    assert simulate(scenario, seed=0) == [1, 2]
+
+
+def test_readers_of_nearly_a_whole_tick_share_an_answer_and_show_only_their_rows(monkeypatch):
+    squeezed, compress = [], publisher.zstandard.compress
+    monkeypatch.setattr(
+        publisher.zstandard, "compress", lambda *given: squeezed.append(given) or compress(*given)
+    )
+
+    async def scenario(world):
+        store, shown = world.store("a"), []
+        monkeypatch.setattr(type(store.bus), "round_trip_s", 0.02)
+        writer = Publisher(store.bus, "s", 0, "a")
+        writer.add(1, make_tick(outcome([verdict(n, WEST if n else EAST) for n in range(20)])))
+        publishing = asyncio.create_task(writer.run())
+        for names in (["west"], ["east"], ["west", "east"]):
+            query = Query(0, dict.fromkeys(names, 0))
+            page = pages.Page(query, await ShardReader(store, "s", "a").read(query))
+            await pages.encode([page], Registry())
+            shown.append({name: s.verdicts.count(b'"frame"') for name, (s,) in page.shares.items()})
+        publishing.cancel()
+        return shown
+
+    assert simulate(scenario, seed=0) == [{"west": 19}, {"east": 1}, {"west": 19, "east": 1}]
+    assert len(squeezed) == 2
+
+
+def test_a_small_operator_does_not_resume_at_the_pace_of_a_large_one(monkeypatch):
+    for module in (publisher, backlog):
+        monkeypatch.setattr(module, "ANSWER_BYTES", 4000)
+
+    async def scenario(world):
+        store = world.store("a")
+        writer = Publisher(store.bus, "s", 0, "a")
+        tick = make_tick(outcome([verdict(n, WEST if n else EAST) for n in range(50)]))
+        for number in range(1, TICKS + 1):
+            writer.add(number, tick)
+        publishing = asyncio.create_task(writer.run())
+        behind = backlog.Backlog(ShardReader(store, "s", "a"), Registry(), asyncio.Lock())
+
+        async def reads(operator):
+            count = last = 0
+            while last < TICKS:
+                count, last = count + 1, (await behind.page(operator, last)).last
+            return count
+
+        counts = await asyncio.gather(reads("west"), reads("east"))
+        publishing.cancel()
+        return counts
+
+    assert simulate(scenario, seed=0) == [TICKS, 2]
 
 
 async def test_a_tick_too_large_for_the_bus_comes_from_the_log(rig, monkeypatch, log_reads):

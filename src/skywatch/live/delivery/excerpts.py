@@ -14,6 +14,8 @@ from skywatch.formats.tick import Progress, SavedTick
 
 DELAYED_S: Final = 5.0 - JUDGED_BY_S
 """With a watermark older than this, a verdict may be missing 5 s after its message."""
+_NEARLY_ALL: Final = 0.9
+"""For an operator with more of a tick than this, it is not cut. Readers then share an answer."""
 
 
 class Query(msgspec.Struct, frozen=True, array_like=True):
@@ -22,6 +24,7 @@ class Query(msgspec.Struct, frozen=True, array_like=True):
     after: int
     operators: dict[str, int] = {}  # whose rows are wanted, each after its own entry number
     incidents: bool = False  # instead: what the dispatcher needs, of incidents and of fixes
+    known: float = 0.0  # a watermark's `issued`; the answer may wait a moment for a later one
 
     @property
     def wants_rows(self) -> bool:
@@ -52,7 +55,7 @@ UNKNOWN: Final = Watermark(0.0, 0.0, False, 0)
 
 
 class Part(msgspec.Struct, frozen=True, array_like=True):
-    """The wanted rows of one tick."""
+    """The wanted rows of one tick, and perhaps other operators' too."""
 
     number: int
     outcome: Outcome
@@ -79,7 +82,8 @@ class Excerpt(msgspec.Struct, array_like=True):
         if cut := _incidents(tick) if query.incidents else _shares(tick, wanted):
             terms = tick.progress.terms
             self.parts.append(Part(self.last, *cut, terms.limits_km if terms else None))
-            operators_each = len(cut[1].verdicts.rows) / max(len(cut[0].verdicts), 1)
+            sent = sum(s.stop - s.start for name, s in cut[1].verdicts.spans() if name in wanted)
+            operators_each = sent / max(len(cut[0].verdicts), 1)
             self.size += round(size_of(cut[0]) * (1 if query.incidents else max(operators_each, 1)))
 
 
@@ -89,6 +93,13 @@ def size_of(outcome: Outcome) -> int:
 
 
 def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | None:
+    most = _NEARLY_ALL * len(tick.outcome.verdicts)
+    if any(
+        s.stop - s.start > most and name in operators for name, s in tick.routes.verdicts.spans()
+    ):
+        return replace(tick.outcome, incidents=[], fixed=tick.outcome.fixed[:0]), replace(
+            tick.routes, incidents=NOBODY
+        )
     rows, verdicts = _sent_to(tick.routes.verdicts, operators)
     gone, lost = _sent_to(tick.routes.lost, operators)
     listed, no_fix = _sent_to(tick.routes.no_fix, operators)

@@ -26,7 +26,7 @@ KEEP_BYTES: Final = 48 << 20
 ANSWER_BYTES: Final = 512 << 10
 """An answer ends with the tick that takes it past this."""
 HOLD_S: Final = 0.25
-"""How long an empty answer is held back, so that a new incident can go out in it at once.
+"""How long an empty answer is held back, so that news can go out in it at once.
 A stalled writer holds back every empty answer, so that the reader hears its successor first."""
 _STOPPED_S: Final = 1.0
 
@@ -37,12 +37,6 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     machine: str  # the writer's
     excerpt: Excerpt | None
     only_in_log: int = 0  # with no excerpt: read the log, up to this entry
-
-
-def encode_answer(answer: Answer, *, squeezed: bool) -> bytes:
-    """Between data centres the bytes take longer than squeezing them does."""
-    data = pack(FORMAT, answer)
-    return zstandard.compress(data, 1) if squeezed else data
 
 
 def decode_answer(data: bytes) -> Answer:
@@ -62,12 +56,14 @@ class Publisher:
         self._last, self._room = last, KEEP_BYTES
         self._watermark: Watermark | None = None
         self._moved_at = 0.0
+        self._largest = b"", b""  # or nearly, of the answers since the last tick; and that squeezed
         self._moved = asyncio.Event()
 
     def add(self, number: int, tick: SavedTick) -> None:
         """Call this for each tick once it is committed."""
         assert number == self._last + 1
         self._ticks.append(tick)
+        self._largest = b"", b""
         self._last, self._room = number, self._room - size_of(tick.outcome)
         while len(self._ticks) > KEEP_TICKS or self._room < 0:
             self._room += size_of(self._ticks.popleft().outcome)
@@ -89,14 +85,31 @@ class Publisher:
         excerpt = Excerpt(query.after if query.wants_rows else self._last)
         stopped = asyncio.get_running_loop().time() - self._moved_at > _STOPPED_S
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(HOLD_S if query.incidents or stopped else 0):
-                while self._fill(excerpt, query):
+            async with asyncio.timeout(HOLD_S):
+                while self._fill(excerpt, query) and (stopped or self._has_no_news(query)):
                     await self._moved.wait()
         self._fill(excerpt, query)  # a tick may have come just as the hold ended
         if query.after <= self._last and (answer := self._answer(excerpt)):
-            data = encode_answer(answer, squeezed=self._bus.round_trip_s > 0)
+            data = pack(FORMAT, answer)
+            data = self._squeezed(data) if self._bus.round_trip_s > 0 else data
             _BYTES.labels("dispatcher" if query.incidents else "gateway").inc(len(data))
             await self._bus.publish(message.reply, data)
+
+    def _has_no_news(self, query: Query) -> bool:
+        """Given that it has no rows."""
+        return query.incidents or bool(self._watermark and self._watermark.issued <= query.known)
+
+    def _squeezed(self, data: bytes) -> bytes:
+        """Between data centres the bytes take longer than squeezing them does.
+
+        Every gateway that has a worldwide stream is sent the same answer, which is the largest.
+        """
+        if data == self._largest[0]:
+            return self._largest[1]
+        squeezed = zstandard.compress(data, 1)
+        if len(data) >= len(self._largest[0]) // 2:
+            self._largest = data, squeezed
+        return squeezed
 
     def _fill(self, excerpt: Excerpt, query: Query) -> bool:
         """Add the ticks that the excerpt lacks. Returns whether it is up to date, yet empty."""

@@ -1,7 +1,8 @@
 """Older ticks of one shard, for the clients that the live feed has left behind.
 
 Clients tend to fall behind together. So they queue here, and one read serves all that are near
-each other. The rearmost goes first, after which they stay together.
+each other. The rearmost goes first, after which they stay together. Those whose share of
+one tick fills a read go apart from the rest, which would otherwise keep to their pace.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ from typing import Final
 from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import Registry
 from skywatch.live.delivery.excerpts import Part, Query
+from skywatch.live.delivery.publisher import ANSWER_BYTES
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
 from skywatch.live.gateway.pages import Page, encode
 from skywatch.storage.log import Trimmed
@@ -24,6 +26,7 @@ class Backlog:
         """All shards' backlogs share `encoding`, so live work waits for one of them at most."""
         self.reader, self._registry, self._encoding = reader, registry, encoding
         self._waiting: dict[asyncio.Future[Page], tuple[str, int]] = {}  # longest first
+        self._large: set[str] = set()  # operators
         self._serving: asyncio.Task[None] | None = None
 
     def page(self, operator: str, after: int) -> asyncio.Future[Page]:
@@ -67,13 +70,20 @@ class Backlog:
                 continue
             async with self._encoding:
                 await encode([page], self._registry)
+            for operator, shares in (page.shares or {}).items():
+                is_large = len(shares[-1].verdicts) > ANSWER_BYTES
+                (self._large.add if is_large else self._large.discard)(operator)
             for wanted, (operator, after) in self._waiting.items():
                 served = operator in query.operators and query.operators[operator] <= after
                 if served and after <= page.last and not wanted.done():
                     wanted.set_result(page)
 
     def _next_query(self) -> Query:
-        _, longest = next(iter(self._waiting.values()))
-        near = [each for each in self._waiting.values() if each[1] >= longest - NEAR_TICKS]
+        first, longest = next(iter(self._waiting.values()))
+        near = [
+            (operator, after)
+            for operator, after in self._waiting.values()
+            if after >= longest - NEAR_TICKS and (operator in self._large) == (first in self._large)
+        ]
         operators = dict(sorted(near, reverse=True))  # an operator's rearmost client counts
         return Query(min(operators.values()), operators)

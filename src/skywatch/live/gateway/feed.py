@@ -1,10 +1,10 @@
 """The newest ticks of every shard, for the operators that this gateway's clients belong to.
 
-It works in rounds: ask every shard, encode all the answers in one call, and wake the streams.
+It works in rounds: gather the shards' answers, encode them in one call, and wake the streams.
 """
 
 import asyncio
-from collections import Counter, deque
+from collections import deque
 from typing import Final
 
 from msgspec.structs import replace
@@ -18,17 +18,19 @@ from skywatch.live.delivery.excerpts import DELAYED_S, UNKNOWN, Part, Query, Wat
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.stages import DELIVERY
 from skywatch.live.gateway.backlog import Backlog
+from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.limits import limited
 from skywatch.live.gateway.pages import Page, encode
 
 LONGEST_ROUND_S: Final = 0.4
-"""A round lasts as long as a tick, up to this. Each sends a status, which is due every second."""
+"""Each round sends a status, which is due every second."""
 STALL_S: Final = 2.0
 KEEP_S: Final = 12.0
 SEND_S: Final = 3.0
 """A page's JSON is kept this long. A client that is further behind is served from a backlog."""
 LEAD_S: Final = 1.0  # gateways that do equally well can be this far apart
-_GATHER_S: Final = 0.1  # a slower shard's answer goes into the next round
+_GATHER_S: Final = 0.2  # from a round's first answer; a slower shard's goes into the next
+_EARLY_S, _BETWEEN_QUERIES_S = 0.2, 0.15
 _SKIP_S: Final = 20.0  # further behind, the feed goes to the newest tick and leaves a backlog
 _WATCH_S: Final = 30.0
 
@@ -38,13 +40,15 @@ class Ring:
 
     def __init__(self, last: int) -> None:
         self.pages: deque[Page] = deque()
-        self.last = last
+        self.last, self.added = last, 0
         self.now = self.issued = 0.0
+        self.due = 0.0  # when to ask for the next, by the event loop's clock
         self.successors = 0
         self.partial = self.overdue = False
 
     def add(self, page: Page) -> None:
         self.pages.append(page)
+        self.added += 1
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
         self.successors = page.watermark.successors
         self.partial, self.overdue = page.watermark.partial, page.watermark.overdue
@@ -76,7 +80,7 @@ class Ring:
 class Feed:
     def __init__(self, node: Node) -> None:
         self._node, self.now = node, node.now
-        self.following = Counter[str]()  # open verdict streams, by operator
+        self.following: dict[Place, str] = {}  # each open verdict stream's place and operator
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
         self._encoding_backlog = asyncio.Lock()
@@ -99,20 +103,18 @@ class Feed:
         clock = asyncio.get_running_loop().time
         async with asyncio.TaskGroup() as group:
             while True:
-                began, operators, asked = clock(), self._operators(), []
-                round_s = min(self._node.newest_layout.tick_s, LONGEST_ROUND_S)
+                ends, now = clock() + LONGEST_ROUND_S, self.now()
+                self._watched = {name: end for name, end in self._watched.items() if end > now}
                 for shard, ring in enumerate(self.rings):
                     if ring not in asking and not ring.successors:
-                        asking[ring] = group.create_task(self._ask(shard, operators))
-                        asked.append(asking[ring])
-                if asked:
-                    await asyncio.wait(asked, timeout=_GATHER_S + self._node.store.bus.round_trip_s)
+                        asking[ring] = group.create_task(self._ask(shard))
+                await asyncio.wait(
+                    asking.values(), timeout=LONGEST_ROUND_S, return_when=asyncio.FIRST_COMPLETED
+                )
+                gather_s = min(self._node.newest_layout.tick_s / 2, _GATHER_S, ends - clock())
+                await asyncio.wait(asking.values(), timeout=gather_s)
                 pages = {r: asking.pop(r).result() for r in [*asking] if asking[r].done()}
                 await self._end_round(pages)
-                if not any(page.excerpt.more for page in pages.values()):
-                    await asyncio.sleep(
-                        began + (round_s if operators else LONGEST_ROUND_S) - clock()
-                    )
 
     def backlog(self, generation: int, shard: int) -> Backlog:
         node, log = self._node, shard_log(generation, shard)
@@ -177,16 +179,29 @@ class Feed:
     def partial(self) -> bool:
         return any(ring.partial for ring in self.rings)
 
-    def _operators(self) -> list[str]:
-        now = self.now()
-        self._watched = {name: until for name, until in self._watched.items() if until > now}
-        return [*self._watched.keys() | +self.following]
+    def _operators(self, shard: int) -> set[str]:
+        """Not those whose streams are so far behind that the page would be dropped unsent."""
+        near = self.rings[shard].last - SEND_S / self._node.newest_layout.tick_s
+        return self._watched.keys() | {
+            operator
+            for place, operator in self.following.items()
+            if place.position.generation != self.generation or place.position.numbers[shard] >= near
+        }
 
-    async def _ask(self, shard: int, operators: list[str]) -> Page:
-        ring = self.rings[shard]
+    async def _ask(self, shard: int) -> Page:
+        """It asks just before a tick is due, and the writer answers once it has committed that."""
+        ring, node, clock = self.rings[shard], self._node, asyncio.get_running_loop().time
+        await asyncio.sleep(ring.due - clock())
         far_behind = ring.pages and self.now() - ring.issued > _SKIP_S
-        query = Query(ring.last, {} if far_behind else dict.fromkeys(operators, ring.last))
-        return Page(query, await self.backlog(self.generation, shard).reader.read(query))
+        operators = {} if far_behind else dict.fromkeys(self._operators(shard), ring.last)
+        query, asked = Query(ring.last, operators, known=ring.issued * bool(operators)), clock()
+        page = Page(query, await self.backlog(self.generation, shard).reader.read(query))
+        if not page.excerpt.more:
+            ring.due = asked + (_BETWEEN_QUERIES_S if operators else LONGEST_ROUND_S)
+            if operators and page.watermark.issued > ring.issued:
+                early_s = _EARLY_S + node.store.bus.round_trip_s
+                ring.due = max(ring.due, clock() + node.newest_layout.tick_s - early_s)
+        return page
 
     async def _end_round(self, pages: dict[Ring, Page]) -> None:
         await encode([*pages.values()], self._node.registry)

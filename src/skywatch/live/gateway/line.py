@@ -14,6 +14,7 @@ from prometheus_client import Counter
 
 MAX_BLOCKED_S = 60.0
 """A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
+_WRITE_BYTES: Final = 128 << 10  # each is copied five times, which is quick within the cache
 _FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
 _TCP_THIN_LINEAR_TIMEOUTS: Final = 16
 
@@ -40,7 +41,8 @@ class Line:
         self._writes.append((began := self._clock(), self._written))
         try:
             async with asyncio.timeout(MAX_BLOCKED_S):
-                await self._response.write(events)
+                for start in range(0, len(events), _WRITE_BYTES):
+                    await self._response.write(events[start : start + _WRITE_BYTES])
         except TimeoutError:
             if self._transport:
                 self._transport.abort()

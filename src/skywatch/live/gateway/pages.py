@@ -7,6 +7,7 @@ from itertools import islice
 from typing import Final, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from skywatch.cluster.registry import Registry
 from skywatch.formats.routes import Recipients
@@ -52,7 +53,7 @@ class Page:
 async def encode(pages: Sequence[Page], registry: Registry) -> None:
     """Fill in their shares."""
     for batch in _batches(pages):
-        parts = [limited(part, registry) for _, part in batch]
+        parts = [limited(_asked_for(part, page.query), registry) for page, part in batch]
         verdicts, first = VerdictJson([part.outcome for part in parts]), 0
         points = iter(track_objects([part.outcome for part in parts]))
         for (page, _), part in zip(batch, parts, strict=True):
@@ -62,6 +63,14 @@ async def encode(pages: Sequence[Page], registry: Registry) -> None:
                 page.shares[name].append(share)
             first += len(part.outcome.verdicts)
         await asyncio.sleep(0)
+
+
+def _asked_for(part: Part, query: Query) -> Part:
+    sent = part.routes.verdicts
+    if query.operators.keys() >= {*sent.operators}:
+        return part
+    own = {name: sent.rows[span] for name, span in sent.spans() if name in query.operators}
+    return replace(part, routes=replace(part.routes, verdicts=Recipients.each(own)))
 
 
 def _batches(pages: Sequence[Page]) -> Iterator[list[tuple[Page, Part]]]:

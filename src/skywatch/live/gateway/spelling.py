@@ -1,11 +1,14 @@
-"""Compiled writers of JSON's pieces. Each writes into `out` at a place, and returns the next."""
+"""Compiled writers of JSON's pieces. Each writes into `out` at a place, and returns the next.
+
+One that writes a number may also change the seven bytes after it.
+"""
 
 import numpy as np
 
 from skywatch.base.jit import Array, inner
 
 _HEX = np.frombuffer(b"0123456789abcdef", np.uint8)
-_PAIRS = np.frombuffer(b"".join(b"%02d" % each for each in range(100)), np.uint8)
+_FOURS = np.frombuffer(b"".join(b"%04d" % each for each in range(10_000)), "<u4")
 _TENS = 10 ** np.arange(20, dtype=np.uint64)
 _ZERO, _MOST_UNITS = ord("0"), 2.0**53
 
@@ -27,7 +30,8 @@ def put_hex(out: Array, at: int, data: Array) -> int:
 
 @inner
 def put_integer(out: Array, at: int, value: int) -> int:
-    at, size, digits = put(out, at, b"-") if value < 0 else at, np.uint64(abs(value)), 1
+    at, size = put(out, at, b"-") if value < 0 else at, np.uint64(abs(value))
+    digits = 14 if size >= _TENS[13] else 1  # as most receptions' ids have
     while size >= _TENS[digits]:
         digits += 1
     return _put_digits(out, at, size, digits)
@@ -51,9 +55,20 @@ def put_decimal(out: Array, at: int, value: float, places: int) -> int:
 
 @inner
 def _put_digits(out: Array, at: int, rest: np.uint64, digits: int) -> int:
-    for place in range(at + digits - 2, at - 1, -2):
-        rest, pair = rest // np.uint64(100), 2 * np.int64(rest % np.uint64(100))
-        out[np.uint64(place)], out[np.uint64(place + 1)] = _PAIRS[pair], _PAIRS[pair + 1]
-    if digits % 2:
-        out[at] = _ZERO + np.int64(rest)
+    if digits > 16:
+        at = _put_eight(out, at, rest // _TENS[16], digits - 16)
+        rest, digits = rest % _TENS[16], 16
+    if digits > 8:
+        at = _put_eight(out, at, rest // _TENS[8], digits - 8)
+        rest, digits = rest % _TENS[8], 8
+    return _put_eight(out, at, rest, digits)
+
+
+@inner
+def _put_eight(out: Array, at: int, value: np.uint64, digits: int) -> int:
+    """Up to eight digits. It writes eight bytes however few those are, which takes one store."""
+    word = _FOURS[value // _TENS[4]] | _FOURS[value % _TENS[4]] << np.uint64(32)
+    word >>= np.uint64(64 - 8 * digits)
+    for index in range(8):
+        out[np.uint64(at + index)] = word >> np.uint64(8 * index) & np.uint64(255)
     return at + digits

@@ -18,7 +18,7 @@ _STATUS_BYTES = 32 << 10
 _EVENT_BYTES = 64 << 10
 """An event ends with the tick that takes it past this."""
 _POLL_BYTES = 256 << 10
-"""A shard's part of one poll ends with the tick that takes it past this."""
+"""A poll ends with the tick that takes it past this, so that its bytes stay in the cache."""
 
 
 class _Reached(NamedTuple):
@@ -36,6 +36,7 @@ class _Cursor:
         self.wanted: asyncio.Future[Page] | None = None  # from the backlog
         self.watermark = watermark  # of what has been sent
         self.successors = 0
+        self.pages_seen = -1  # the ring's `added`, when it last had no more to give
 
 
 class VerdictStream:
@@ -46,10 +47,11 @@ class VerdictStream:
         self._status_due, self._delayed = -math.inf, False
         self._since_status = 0  # bytes
         self._behind_s = 0.0
-        feed.following[operator] += 1
+        self._next_shard = 0  # to send from
+        feed.following[place] = operator
 
     def close(self) -> None:
-        self._feed.following[self._operator] -= 1
+        del self._feed.following[self.place]
         for cursor in self._cursors:
             if cursor.wanted and not cursor.wanted.cancel():
                 cursor.wanted.exception()
@@ -62,7 +64,8 @@ class VerdictStream:
         """
         self._behind_s = behind_s
         for shard, cursor in enumerate(self._cursors):
-            self._refill(shard, cursor)
+            if not cursor.unsent:
+                self._refill(shard, cursor)
         if self.place.since and self._least().issued >= self.place.since:
             self.place.since = 0.0
         events = b"".join(self._among_statuses(self._events()))
@@ -85,7 +88,7 @@ class VerdictStream:
             await asyncio.wait(news, return_when=asyncio.FIRST_COMPLETED)
 
     def _refill(self, shard: int, cursor: _Cursor) -> None:
-        if cursor.unsent or cursor.successors or (cursor.wanted and not cursor.wanted.done()):
+        if cursor.successors or (cursor.wanted and not cursor.wanted.done()):
             return
         feed, position = self._feed, self.place.position
         number = position.numbers[shard]
@@ -96,12 +99,15 @@ class VerdictStream:
                 return
         if position.generation > feed.generation:
             return
-        current = position.generation == feed.generation
-        pages = feed.rings[shard].after(self._operator, number) if current else None
-        if pages is None:
-            cursor.wanted = feed.backlog(position.generation, shard).page(self._operator, number)
-        for page in pages or ():
-            number = self._take(cursor, page, number)
+        if position.generation == feed.generation:
+            if (ring := feed.rings[shard]).added == cursor.pages_seen:
+                return
+            if (pages := ring.after(self._operator, number)) is not None:
+                cursor.pages_seen = ring.added
+                for page in pages:
+                    number = self._take(cursor, page, number)
+                return
+        cursor.wanted = feed.backlog(position.generation, shard).page(self._operator, number)
 
     def _take(self, cursor: _Cursor, page: Page, after: int) -> int:
         if page.last > after:
@@ -114,10 +120,11 @@ class VerdictStream:
     def _events(self) -> Iterator[bytes]:
         """Verdicts of many ticks share an event, until a tick has another kind to send."""
         verdicts: list[bytes] = []
-        arrives = self._feed.now() + self._behind_s
-        for shard, cursor in enumerate(self._cursors):
-            room = _POLL_BYTES
-            while cursor.unsent and room > 0:
+        arrives, room = self._feed.now() + self._behind_s, _POLL_BYTES
+        for _ in self._cursors:
+            shard = self._next_shard % len(self._cursors)
+            cursor, self._next_shard = self._cursors[shard], shard + 1
+            while cursor.unsent and (room > 0 or isinstance(cursor.unsent[0], _Reached)):
                 item = cursor.unsent.popleft()
                 if isinstance(item, _Reached):
                     self.place.advance(shard, item.number)
@@ -128,6 +135,8 @@ class VerdictStream:
                 room -= sum(map(len, item.texts))
                 if sum(map(len, verdicts)) > _EVENT_BYTES:
                     yield self._flush(KINDS[0], verdicts)
+            if room <= 0:
+                break
         yield self._flush(KINDS[0], verdicts)
 
     def _share(self, shard: int, share: Share, verdicts: list[bytes]) -> Iterator[bytes]:

@@ -30,7 +30,7 @@ class Crossings:
         self._before: dict[tuple[str, str, str, str], int] = {}
 
     def since_last(self, nodes: Mapping[int, str]) -> Counter[tuple[str, str, str]]:
-        """By sender, receiver, and the role that dialled. `nodes` names this machine's processes."""
+        """By sender, receiver and dialling role. `nodes` names this machine's processes."""
         ports = " or ".join({f"dport = :{port}" for _, port in self._servers})
         command = "ss", "-HOtinp", "state", "established", f"( {ports} )"
         listing = subprocess.run(command, capture_output=True, text=True, check=True).stdout

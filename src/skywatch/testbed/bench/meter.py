@@ -28,7 +28,9 @@ _BYTES = pa.schema({"name": pa.string(), "per_s": pa.float64()})
 _SLOW = "skywatch_slow_verdict_seconds_bucket"
 _OVER_DEADLINE = {"+Inf": 1, "5.0": -1}  # by the bucket's bound
 _SLOW_VERDICTS = pa.schema({"stage": pa.string(), "count": pa.int64()})
-_CROSSINGS = pa.schema({"time": pa.float64(), "path": pa.string(), "role": pa.string(), "bytes": pa.int64()})
+_CROSSINGS = pa.schema(
+    {"time": pa.float64(), "path": pa.string(), "role": pa.string(), "bytes": pa.int64()}
+)
 _USAGE = pa.schema(
     {
         **dict.fromkeys(("node", "role"), pa.string()),

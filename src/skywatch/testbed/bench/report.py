@@ -6,7 +6,13 @@ import numpy as np
 import pyarrow as pa
 
 from skywatch.base.jit import Array
-from skywatch.testbed.bench.cost import between_datacenters, busiest_link, cost, crossings_by_role, traffic
+from skywatch.testbed.bench.cost import (
+    between_datacenters,
+    busiest_link,
+    cost,
+    crossings_by_role,
+    traffic,
+)
 from skywatch.testbed.bench.meter import EVERY_S, PERIOD_S
 from skywatch.testbed.bench.plan import LATE, Plan
 from skywatch.testbed.bench.recovery import recovery
