@@ -35,6 +35,7 @@ STAGES: dict[Any, tuple[str, ...]] = {
     passes: ("classify", "follow_feeds", "pick", "tell_spans"),
     node: ("numbered", "encode_entry"),
     gossip.Gossip: ("exchange",),
+    node._Ingest: ("_record", "_resting"),
 }
 SPENT_NS = Counter[str]()
 
@@ -42,9 +43,9 @@ SPENT_NS = Counter[str]()
 def time_stage(owner: Any, name: str) -> None:
     stage = getattr(owner, name)
 
-    def timed(*arguments: Any) -> Any:
+    def timed(*arguments: Any, **named: Any) -> Any:
         began = time.thread_time_ns()
-        result = stage(*arguments)
+        result = stage(*arguments, **named)
         SPENT_NS[name] += time.thread_time_ns() - began
         return result
 

@@ -17,6 +17,7 @@ from skywatch.core.intake.records import (
     UPTIME,
     Batch,
 )
+from skywatch.core.intake.steadiness import find_steady
 
 _SQUITTERS_TOLD = 1 << 17  # rows of a table by hash. Two that share a row are both told.
 
@@ -74,6 +75,12 @@ class Intake:
     def are_live(self, feeds: Array, now: float) -> Array:
         """Which of these feeds have just sent a frame that was not a backlog."""
         return np.asarray(self._feeds["live"][feeds] > now - lag.LIVE_S)
+
+    def steady(self, now: float) -> Array:
+        """For every feed, whether its counter will date its frames if they are read a tick late."""
+        steady = np.empty(len(self._feeds), bool)
+        find_steady(self._feeds, now, steady)
+        return steady
 
     def addresses_met(self, feeds: list[int]) -> int:
         """How many addresses these feeds have ever taken into view."""

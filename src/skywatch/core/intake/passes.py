@@ -37,7 +37,8 @@ _OLDEST_BURST_S = 600.0
 _UNTRIED_LAG_S = 0.3
 _SQUITTER_EVERY_S = 19.0  # every fourth of an aircraft's, since it sends one in about 5 s
 _WITNESSES = 3  # feeds that each is passed on from, so that one or two cannot rename an aircraft
-_FEED_BYTES, _SIGHTING_BYTES = FEED.itemsize, floods.SIGHTING.itemsize
+_FEED_BYTES, _PROBED_BYTES = FEED.itemsize, 2 * floods.SIGHTING.itemsize
+_AHEAD = 24  # frames, whose rows are fetched meanwhile
 
 TOLD = np.dtype(
     [("key", "i8"), ("time", "f8"), ("feeds", "i4", _WITNESSES), ("count", "i4")], align=True
@@ -56,7 +57,7 @@ def classify(frames: Array, notes: Array, known: Array) -> tuple[int, int, int, 
     """Returns how many feeds, positions, identifications and unplaced frames there are."""
     feeds = positions = identifications = unplaced = 0
     for row, frame in enumerate(frames):
-        fixes.warm(known, frames[min(row + 12, len(frames) - 1)])
+        fixes.warm(known, frames[min(row + _AHEAD, len(frames) - 1)])
         note, feeds = notes[row], max(feeds, frame.receiver + 1)
         note.epoch, note.kind, note.flags, note.unplaced = lag.NO_EPOCH, _OTHER, 0, False
         if frame.length == 14 and is_position_message(frame.data):
@@ -94,7 +95,7 @@ def _key_of(frame: Record) -> int:
 @inner
 def _warm(frames: Array, row: int, feeds: Array) -> int:
     """Fetch what a later frame will need. Returns that frame's row."""
-    ahead = min(row + 12, len(frames) - 1)
+    ahead = min(row + _AHEAD, len(frames) - 1)
     if frames[ahead].receiver != frames[ahead - 1].receiver:
         prefetch(feeds[frames[ahead].receiver], 0, _FEED_BYTES)
     return ahead
@@ -105,7 +106,7 @@ def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table
     for row, frame in enumerate(frames):
         ahead = _warm(frames, row, feeds)
         if notes[ahead].kind > _OTHER:
-            prefetch(table[keyed.home_of(table, _key_of(frames[ahead]))], 0, _SIGHTING_BYTES)
+            prefetch(table[keyed.home_of(table, _key_of(frames[ahead]))], 0, _PROBED_BYTES)
         feed, note, reading_s = feeds[frame.receiver], notes[row], math.nan
         if _shows_listening(frame):
             spans.note_arrival(feed.pace, frame.server_time, batches.period_s(feed.batch))

@@ -30,7 +30,7 @@ class DirectReader:
         self._buffer = np.empty(0, np.uint8)
 
     def read(self, files: Array) -> Reads:
-        """One read of each non-blocking socket. The next call overwrites the data."""
+        """One read of each non-blocking socket, but none for -1. The next call overwrites it."""
         if (room := len(files) * self._most_bytes) > len(self._buffer):
             self._buffer = np.empty(2 * room, np.uint8)  # only the pages that are used cost memory
         starts, sizes = np.empty((2, len(files)), np.int64)
@@ -42,5 +42,6 @@ class DirectReader:
 def _read(files: Array, address: int, most_bytes: int, starts: Array, sizes: Array) -> None:
     at = 0
     for index, file in enumerate(files):
-        starts[index], sizes[index] = at, _recv(file, address + at, most_bytes, 0)
+        starts[index] = at
+        sizes[index] = _recv(file, address + at, most_bytes, 0) if file >= 0 else -1
         at += max(sizes[index], 0)

@@ -42,22 +42,17 @@ class Gossip:
         for report in heard:
             self._compare(report, feeds, receivers, now)
             self._cutter.quarantines.hear(report.quarantines, now)
-        staying = [
-            (each.sender, each)
-            for each in self._feeders
-            if isinstance(each.sender, int) and not each.sent_away
-        ]
-        spooling = {row for row, each in staying if each.relay}
+        staying, spooling = self._feeders.roll.staying, self._feeders.roll.spooling
         sending = self._sending(now)
         if spare := self.peers.to_send_on(staying, sending, slow=health.slow, spooling=spooling):
             self._feeders.send_away(spare)
             SENT_ON.inc(len(spare))
             sending = self._sending(now)
-            staying = [(row, each) for row, each in staying if not (each.sent_away or each.closed)]
-        self._reset_deaf(dict(staying) if health.prompt else {}, sending, now)
+        roll = self._feeders.roll
+        self._reset_deaf(dict(roll.staying) if health.prompt and roll.away else {}, sending, now)
         chosen = self._to_describe(receivers)
         stations = self._cutter.intake.describe(feeds[chosen], now)
-        feeders = len(staying) if health.has_room else None
+        feeders = len(roll.staying) if health.has_room else None
         return Report(
             self._ingest,
             health.prompt,
@@ -66,7 +61,7 @@ class Gossip:
             receivers[chosen],
             stations,
             self._cutter.quarantines.current,
-            as_bits(np.array([*sending.tolist(), *(row for row, _ in staying)], np.int64)),
+            as_bits(np.append(sending, roll.receivers)),
             self.peers.domain,
             health.is_well,
             health.steady_ticks,
@@ -85,10 +80,9 @@ class Gossip:
         }
 
     def _sending(self, now: float) -> Array:
-        feeds = [
-            feed for each in self._feeders if not each.sent_away for feed in each.feeds.values()
-        ]
-        staying = np.array(feeds, np.int64)
+        feeds = self._cutter.feeds.all_open()[0]
+        leaving = [feed for each in self._feeders.leaving for feed in each.feeds.values()]
+        staying = feeds[~np.isin(feeds, leaving)]
         live = staying[self._cutter.intake.are_live(staying, now)]
         return np.asarray(self._cutter.feeds.table["receiver"][live])
 
@@ -100,8 +94,8 @@ class Gossip:
         """
         away = {
             each: staying[each.sender]
-            for each in self._feeders
-            if each.sent_away and each.feed >= 0 and each.sender in staying
+            for each in self._feeders.roll.away
+            if each.feed >= 0 and each.sender in staying
         }
         live = self._cutter.intake.are_live(np.array([c.feed for c in away], np.int64), now)
         idle = np.array([_idle_together(*pair) for pair in away.items()], bool)

@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 from prometheus_client import Gauge
 
+from skywatch.base.jit import Array
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Role
 from skywatch.cluster.health import DRAINED
@@ -84,6 +85,7 @@ def warm() -> None:
     report = Gossip(0, "", Feeders(), cutter).exchange([], 1.0, Health(True, True, True, False, 0))
     cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
     cutter.intake.reconnected(0, 1.0)
+    cutter.intake.steady(1.0)
     cutter.intake.recall(0, cutter.intake.floors(np.zeros(1, int))[0])
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
@@ -194,12 +196,14 @@ class _Ingest:
                 self._woke = self._ticks
                 await self._learn_who_may_feed()
             began, swept_at = now(), uptime()
-            sweep = self._feeders.sweep() if self._stopping or not self._recorder.is_full else None
+            through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
+            resting, is_full = self._resting(through), self._recorder.is_full
+            sweep = self._feeders.sweep(resting) if self._stopping or not is_full else None
             self._ports.pause(sweep is None)
             ended = now()
-            through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
             self._record(sweep, ended, through, awaited=awaited)
-            sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
+            if resting is None:
+                sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
             self._note_pace()
             if self._recorder.in_order and self._recorder.ticks_behind > SLOW_TICKS:
                 await self._slices.publish_watermark(None)
@@ -213,6 +217,16 @@ class _Ingest:
                 await self._report(reports)
             self._ticked.set()
             await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
+
+    def _resting(self, through: float) -> Array | None:
+        """The feeds that need not be read now, since the next tick is in time for the same entry.
+
+        Passing over two ticks would let a crash cost a feeder more than its last second.
+        """
+        ticks = round(self._recorder.every_s / TICK_S)
+        if ticks < 2 or (round(through / TICK_S) + 1) % ticks or self._stopping:
+            return None
+        return self._cutter.intake.steady(through)
 
     async def _learn_who_may_feed(self) -> None:
         """It does not wait for long, since feeders must be read with no majority too."""

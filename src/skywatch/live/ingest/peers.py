@@ -132,7 +132,7 @@ class Peers:
         here = np.bincount(np.append(own, self._attached(here=True)))
         elsewhere = np.bincount(self._attached(here=False))
         self.pairs.note(here, elsewhere, sending, self._count - self._changed)
-        chosen, newest = self._to_part(connections), dict(connections)
+        chosen = self._to_part(connections) if here.max(initial=0) > 1 else {}
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
             return list(chosen.values())
         share = (len(connections) + sum(self._feeders.values())) // (len(self._feeders) + 1)
@@ -142,7 +142,7 @@ class Peers:
             self._even = self._count
         elif slow or self._count - self._even >= _CROWDED_REPORTS:
             crowded = len(connections) - len(chosen) > MOST_FEEDERS
-            twice, once = self._movable(newest)
+            twice, once = self._movable(newest := dict(connections))
             rows = [row for row in twice if slow or crowded or row in spooling]
             rows += [row for row in once if slow or row in spooling]
             rows = [row for row in rows if row not in chosen]

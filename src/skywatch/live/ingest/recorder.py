@@ -231,7 +231,8 @@ class Recorder:
 
     async def _hold(self) -> bool:
         """Returns whether it wrote anything."""
-        since = self.through - max(HOLD_AFTER_S, self.every_s - 0.01)
+        is_prompt = self.ticks_behind <= _PROMPT_TICKS
+        since = self.through - max(HOLD_AFTER_S, is_prompt * self.every_s - 0.01)
         due = [
             (number, parcel)
             for number, parcel in self._waiting.items()

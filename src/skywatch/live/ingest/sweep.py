@@ -12,10 +12,11 @@ import ssl
 import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
+from skywatch.base.jit import Array
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.direct import DirectReader
 
@@ -35,7 +36,14 @@ CONNECTIONS_PER_SENDER: Final = 4
 _READ_BYTES = 16 * 1024  # the longest TLS record, so that none is left half read
 _LEAST_CHARGE = 256  # bytes, for a read
 _WIDE_BYTES = 4 * 1024 * 1024  # Linux allows half of the largest `tcp_rmem`, usually 3 MiB
-_UNREAD = operator.attrgetter("unread")
+_UNREAD, _FEED = operator.attrgetter("unread"), operator.attrgetter("feed")
+
+
+class Roll(NamedTuple):
+    staying: list[tuple[int, Connection]]  # with its receiver, oldest first, and without hubs
+    receivers: Array  # of those
+    spooling: set[int]  # the ones that use `skywatch feed`
+    away: list[Connection]  # sent away, and still open
 
 
 class Feeders:
@@ -48,6 +56,7 @@ class Feeders:
         self._poller = select.epoll()  # of those that are not plain
         self._reader = DirectReader(_READ_BYTES)
         self._plain: tuple[Connection, ...] | None = None  # None after a change
+        self._roll: Roll | None = None  # the same
         self._files = np.zeros(0, np.int32)  # the plain connections' file descriptors
         self._open: dict[int, Connection] = {}  # by file, oldest first
         self._by_sender: defaultdict[int | str, list[Connection]] = defaultdict(list)
@@ -59,6 +68,20 @@ class Feeders:
     def __iter__(self) -> Iterator[Connection]:
         return iter(list(self._open.values()))
 
+    @property
+    def roll(self) -> Roll:
+        if self._roll is None:
+            staying = [(c.sender, c) for c in self if isinstance(c.sender, int) and not c.sent_away]
+            receivers = np.array([row for row, _ in staying], np.int64)
+            spooling = {row for row, each in staying if each.relay}
+            self._roll = Roll(staying, receivers, spooling, [c for c in self if c.sent_away])
+        return self._roll
+
+    @property
+    def leaving(self) -> list[Connection]:
+        """Those that are sent away, or have closed since the last sweep."""
+        return [*self.roll.away, *(each for each in self._changed if each.closed)]
+
     def add(self, connection: Connection) -> None:
         others = self._by_sender[connection.sender]
         self.close(others[: 1 - CONNECTIONS_PER_SENDER])
@@ -68,17 +91,22 @@ class Feeders:
         if connection.is_hub:
             _widen(connection.socket)
         self._open[connection.socket.fileno()] = connection
-        self._changed[connection], self._plain = None, None
+        self._changed[connection] = self._plain = self._roll = None
         if not connection.is_plain:
             self._poller.register(connection.socket, select.EPOLLIN)
 
-    def sweep(self) -> Sweep:
+    def sweep(self, resting: Array | None = None) -> Sweep:
+        """It passes over the plain connections whose feeds are `resting`."""
         self._sweeps += 1
         self.behind, new = False, self._changed
         if (plain := self._plain) is None:
             plain = self._plain = tuple(each for each in self._open.values() if each.is_plain)
             self._files = np.array([each.socket.fileno() for each in plain], np.int32)
-        reads = self._reader.read(self._files)
+        files = self._files
+        if resting is not None:  # a new connection's feed is -1
+            feeds = np.fromiter(map(_FEED, plain), np.int64, len(plain))
+            files = np.where(np.append(resting, False)[feeds], np.int32(-1), files)
+        reads = self._reader.read(files)
         room = SWEEP_BYTES - _READ_BYTES * int(np.count_nonzero(reads.sizes == _READ_BYTES))
         unusual = (reads.sizes == 0) | (reads.sizes == _READ_BYTES)
         unusual |= np.fromiter(map(len, map(_UNREAD, plain)), bool, len(plain))
@@ -104,7 +132,8 @@ class Feeders:
         """The next sweep gives it as a new connection of that receiver."""
         self._by_sender[connection.sender].remove(connection)
         self._by_sender[receiver].append(connection)
-        connection.sender, connection.feed, self._changed[connection] = receiver, -1, None
+        connection.sender, connection.feed = receiver, -1
+        self._changed[connection] = self._roll = None
 
     def hurry(self) -> None:
         """From now on, let each connection deliver its backlog at once."""
@@ -119,7 +148,7 @@ class Feeders:
             if connection.relay:
                 self.close([connection])
             elif not connection.sent_away:
-                connection.sent_away = True
+                connection.sent_away, self._roll = True, None
                 with contextlib.suppress(OSError):
                     connection.socket.shutdown(socket.SHUT_WR)
 
@@ -191,7 +220,8 @@ class Feeders:
         if not connection.is_plain:
             self._poller.unregister(connection.socket)
         connection.socket.close()
-        connection.closed, self._changed[connection], self._plain = True, None, None
+        connection.closed = True
+        self._changed[connection] = self._plain = self._roll = None
 
 
 def _end_by_reset(link: socket.socket, *, wanted: bool) -> None:
