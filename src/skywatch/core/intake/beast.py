@@ -10,16 +10,12 @@ import re
 from typing import Final
 
 import numpy as np
-from numba import config
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake.records import FRAME
-from skywatch.core.intake.words import put_word, reversed_bytes, share_a_byte, word_at
 
 SHORTEST_FRAME_BYTES: Final = 11
 _ESCAPE: Final = 0x1A
-_ESCAPES: Final = 0x1A1A_1A1A_1A1A_1A1A
-_COMPILED: Final = not config.DISABLE_JIT
 _MODE_AC, _MODE_S_LONG = 0x31, 0x33
 _RECEIVER_ID: Final = 0xE3
 _STAMP_BYTES: Final = 7  # six of clock and one of signal
@@ -49,7 +45,6 @@ def parse_into(data: Array, frames: Array, source: int) -> tuple[int, int, int]:
     `frames` needs one row more than can fit.
     """
     count = at = 0
-    by_words = len(data) - (2 + _STAMP_BYTES + 14) if _COMPILED else 0
     while at + 1 < len(data):
         kind, frame = data[at + 1], frames[count]
         if data[at] != _ESCAPE or not (_MODE_AC <= kind <= _MODE_S_LONG or kind == _RECEIVER_ID):
@@ -57,9 +52,7 @@ def parse_into(data: Array, frames: Array, source: int) -> tuple[int, int, int]:
             continue
         is_id = kind == _RECEIVER_ID  # its 8 bytes are read as a stamp and one more
         length = 1 if is_id else 2 if kind == _MODE_AC else 14 if kind == _MODE_S_LONG else 7
-        end, whole = at + 2 + _STAMP_BYTES + length, True
-        if not (at < by_words and _read_plain(data, at + 2, length, frame)):
-            end, whole = _read_body(data, at + 2, length, frame)
+        end, whole = _read_body(data, at + 2, length, frame)
         if end < 0:
             break
         if is_id:
@@ -73,7 +66,9 @@ def parse_into(data: Array, frames: Array, source: int) -> tuple[int, int, int]:
 @inner
 def _read_body(data: Array, at: int, length: int, frame: Record) -> tuple[int, bool]:
     """Returns where the body ends (-1 if it has not yet), and whether it was all there."""
-    stamp, frame.data[:] = 0, 0
+    if at + _STAMP_BYTES + 14 <= len(data) and _read_plain(data[at:], length, frame):
+        return at + _STAMP_BYTES + length, True
+    stamp = 0
     for place in range(_STAMP_BYTES + length):
         if at >= len(data):
             return -1, False
@@ -94,15 +89,14 @@ def _read_body(data: Array, at: int, length: int, frame: Record) -> tuple[int, b
 
 
 @inner
-def _read_plain(data: Array, at: int, length: int, frame: Record) -> bool:
-    """The common case, in three words that overlap. False if a byte is escaped."""
-    stamp, first, last = word_at(data, at), word_at(data, at + 7), word_at(data, at + 13)
-    if length < 14:
-        first &= (1 << 8 * length) - 1
-        last = first >> 48
-    put_word(frame.data, 0, first)
-    put_word(frame.data, 6, last)
-    frame.clock = reversed_bytes(stamp) >> 16 & 0xFFFF_FFFF_FFFF
-    frame.signal, frame.length = stamp >> 48 & 0xFF, length
-    escaped = share_a_byte(stamp, _ESCAPES) | share_a_byte(first, _ESCAPES)
-    return not escaped | share_a_byte(last, _ESCAPES)
+def _read_plain(body: Array, length: int, frame: Record) -> bool:
+    """The common case, in loops of fixed length with no branch. False if a byte is escaped."""
+    stamp = escapes = 0
+    for place in range(_STAMP_BYTES):
+        stamp = stamp << 8 | body[place]
+    for place in range(_STAMP_BYTES + 14):
+        escapes |= (body[place] == _ESCAPE) << place
+    for place in range(14):
+        frame.data[place] = body[_STAMP_BYTES + place] * (place < length)
+    frame.clock, frame.signal, frame.length = stamp >> 8, stamp & 0xFF, length
+    return not escapes & (1 << _STAMP_BYTES + length) - 1
