@@ -19,6 +19,7 @@ from skywatch.core.intake.records import (
 )
 from skywatch.core.intake.steadiness import find_steady
 
+_FRAMES_AT_ONCE = 1 << 14  # room is made as if each had a new address
 _SQUITTERS_TOLD = 1 << 17  # rows of a table by hash. Two that share a row are both told.
 
 
@@ -37,11 +38,16 @@ class Intake:
         notes = np.empty(len(frames), passes.NOTE)
         feeds, positions, identifications, others = passes.classify(frames, notes, self._fixes)
         self._make_room(feeds)
-        self._sightings.make_room(self._feeds["seen"], positions + identifications + others, now)
         receptions, squitters = np.zeros(positions, RECEPTION), np.zeros(identifications, SQUITTER)
         uptimes, unplaced = np.zeros(len(self._feeds), UPTIME), np.zeros(others, RECEPTION)
         # Two passes, since the last frame of a flush shows how long the first one waited.
-        passes.follow_feeds(frames, notes, self._feeds, self._radios, self._sightings.table)
+        for start in range(0, len(frames), _FRAMES_AT_ONCE):
+            part, sightings = slice(start, start + _FRAMES_AT_ONCE), self._sightings
+            most_new = min(positions + identifications + others, _FRAMES_AT_ONCE)
+            sightings.make_room(self._feeds["seen"], most_new, now)
+            passes.follow_feeds(
+                frames[part], notes[part], self._feeds, self._radios, sightings.table
+            )
         named, kept = passes.pick(
             frames, notes, self._feeds, self._told, receptions, squitters, unplaced
         )

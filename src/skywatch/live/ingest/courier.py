@@ -4,13 +4,15 @@ They are kept for a node that does not answer, so that it can drop its backlog w
 """
 
 import asyncio
+import contextlib
 from collections import deque
 from collections.abc import Callable
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.live.ingest.peers import Report
 from skywatch.live.ingest.receipts import (
@@ -24,10 +26,17 @@ from skywatch.live.ingest.receipts import (
 from skywatch.live.ingest.sieve import Sieve
 from skywatch.storage.log import Bus
 
-_SUBJECT: Final = "receipts.1.{}"
-_MOST_AT_ONCE: Final = 4096  # 100 kB, and the rest of an entry's
+_SUBJECT: Final = "receipts.{}"
+_FORMAT: Final = "receipts/1"
+_SPAN_S, _MOST_AT_ONCE = 3.0, 32_000  # of one delivery
 _ANSWER_S: Final = 1.0
 _NOBODY: Final = -1
+
+
+class _Delivery(NamedTuple):
+    sender: int
+    receipts: Array
+    has_more: bool
 
 
 class Courier:
@@ -38,14 +47,27 @@ class Courier:
         self._others: Array = np.zeros(0, np.int16)  # by receiver: the other node that it feeds
         self._unsent: dict[int, deque[tuple[float, Array]]] = {}  # by node, with when each was made
         self._deliveries = asyncio.TaskGroup()
+        self._owing: set[int] = set()  # the nodes that last said that they had more
+        self._heard = asyncio.Event()
 
     async def run(self) -> None:
         """Until it is cancelled. Start it before the first `send`."""
         async with self._deliveries, self._bus.subscribe(_SUBJECT.format(self._ingest)) as inbox:
             async for message in inbox:
-                self._sieve.hear(np.frombuffer(bytearray(message.data), RECEIPT))
+                sender, receipts, has_more = unpack(_FORMAT, message.data, _Delivery)
+                self._sieve.hear(join([receipts], RECEIPT))
+                (self._owing.add if has_more else self._owing.discard)(sender)
+                self._heard.set()
                 if not self._bus.slow:  # or more would come over a link that is full
                     await self._bus.publish(message.reply, b"")
+
+    async def catch_up(self) -> None:
+        """Give the receipts that were kept for this node a moment to come."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ANSWER_S):
+                while self._owing:
+                    self._heard.clear()
+                    await self._heard.wait()
 
     def hear(self, reports: list[Report], own: Array) -> None:
         """`own` are the receivers that feed this node. A silent node keeps those that it had."""
@@ -77,22 +99,29 @@ class Courier:
         """After a failure, it only knocks until the node answers again."""
         unsent, now, answers = self._unsent[node], asyncio.get_running_loop().time, True
         while unsent and unsent[0][0] > now() - 60 * KEPT_MINUTES:
-            parts: list[Array] = []
-            count = 0
-            while answers and count < _MOST_AT_ONCE and len(parts) < len(unsent):
-                parts.append(unsent[len(parts)][1])
-                count += len(parts[-1])
-            if answers := await self._hand_over(node, join(parts, RECEIPT)):
+            parts = _oldest(unsent) if answers else []
+            delivery = _Delivery(self._ingest, join(parts, RECEIPT), len(parts) < len(unsent))
+            if answers := await self._hand_over(node, pack(_FORMAT, delivery)):
                 for _ in parts:
                     unsent.popleft()
         if self._unsent.pop(node):
             self._others[self._others == node] = _NOBODY
 
-    async def _hand_over(self, node: int, receipts: Array) -> bool:
+    async def _hand_over(self, node: int, data: bytes) -> bool:
         subject, wait_s = _SUBJECT.format(node), _ANSWER_S + self._bus.round_trip_s
         try:
-            await self._bus.request(subject, receipts.tobytes(), wait_s, at=self._machine_of(node))
+            await self._bus.request(subject, data, wait_s, at=self._machine_of(node))
         except TimeoutError:
             await asyncio.sleep(_ANSWER_S / 4)  # a lost data centre times out at once
             return False
         return True
+
+
+def _oldest(unsent: deque[tuple[float, Array]]) -> list[Array]:
+    parts, count = [], 0
+    for made, receipts in unsent:
+        if made > unsent[0][0] + _SPAN_S or count > _MOST_AT_ONCE:
+            break
+        parts.append(receipts)
+        count += len(receipts)
+    return parts

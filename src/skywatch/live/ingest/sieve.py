@@ -25,20 +25,20 @@ from skywatch.live.ingest.receipts import (
 PATIENCE_S: Final = 0.8
 """A copy goes into the first entry that ends this long, and one entry more, after it was heard.
 That is within the 2 s by which any feed may be late."""
-WATCHED_S: Final = 10.0
+WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies pass straight through."""
 
 DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
 
 _RECEIVER = np.dtype(
     [
-        ("watched_until", "f8"),
+        ("watched_until", "i8"),  # in ticks, which stand still in a freeze
         ("dropped", "f8"),  # the latest server time of any copy that was
         ("awaited", "?"),  # its receipts come in time, from a node of higher rank
     ],
     align=True,
 )
-_UNKNOWN = np.array([(0.0, -np.inf, False)], _RECEIVER)
+_UNKNOWN = np.array([(0, -np.inf, False)], _RECEIVER)
 
 
 class Sieve:
@@ -48,7 +48,7 @@ class Sieve:
         self._receivers: Array = np.zeros(0, _RECEIVER)
         self._recent: Array = np.zeros(0, RECEPTION)  # watched copies that have had no receipt
         self._waiting: Array = np.zeros(0, bool)  # which of those it has not passed on
-        self._through = 0.0
+        self._through, self._ticks = 0.0, 0
 
     @property
     def has_receipts(self) -> bool:
@@ -57,7 +57,7 @@ class Sieve:
     def hear(self, receipts: Array) -> None:
         self._receipts.add(receipts)
         self._make_room(receipts)
-        self._receivers["watched_until"][receipts["receiver"]] = self._through + WATCHED_S
+        self._receivers["watched_until"][receipts["receiver"]] = self._ticks + WATCHED_TICKS
 
     def sift(self, batch: Batch, through: float, every_s: float, hurried: Array | None) -> Batch:
         """Take a tick's batch, and return what is now to be recorded. Entries end `every_s`.
@@ -68,11 +68,11 @@ class Sieve:
             self._receipts.pass_a_minute()
         if through <= self._through:  # its clock has stepped back, so no wait would end
             hurried = None
-        self._through = through
-        if not (len(self._recent) or np.any(self._receivers["watched_until"] > through)):
+        self._through, self._ticks = through, self._ticks + 1
+        if not (len(self._recent) or np.any(self._receivers["watched_until"] > self._ticks)):
             return batch
         self._make_room(batch.receptions, batch.uptimes)
-        watched = self._receivers["watched_until"] > through
+        watched = self._receivers["watched_until"] > self._ticks
         patient = watched & (hurried is not None)
         if hurried is not None:
             patient[hurried[hurried < len(patient)]] = False
