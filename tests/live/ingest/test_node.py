@@ -8,9 +8,11 @@ import time
 from collections import Counter
 from itertools import pairwise
 
+import numpy as np
 import pytest
 import structlog.testing
 from msgspec.structs import replace
+from prometheus_client import REGISTRY
 
 from skywatch.cluster import edits
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
@@ -837,3 +839,44 @@ async def test_a_receivers_working_connection_answers_for_it_and_not_a_dead_one(
         for _, writer in links:
             writer.close()
     assert len(answers) == 2 and receivers_in(answers)[0].node == f"ingest-{1 - dead}"
+
+
+def test_a_sweep_leaves_a_resting_feeds_bytes_for_the_next():
+    feeders, (ours, theirs) = sweep.Feeders(), socket.socketpair()
+    with ours, theirs:
+        ours.setblocking(False)
+        feeders.add(connection := Connection(ours, 0))
+        theirs.send(b"new")
+        feeders.sweep(np.ones(1, bool))
+        assert connection.unread == b"new"
+        connection.feed, connection.unread = 0, b""
+        theirs.send(b"steady")
+        assert feeders.sweep(np.ones(1, bool)).reads.of(0) == b""
+        assert feeders.sweep().reads.of(0) == b"steady"
+
+
+async def test_two_nodes_come_to_record_a_receiver_once_and_lose_nothing_when_one_crashes():
+    async with Rig(nodes=2) as rig:
+        writers, serials = [(await rig.connect("r1", index))[1] for index in range(2)], []
+
+        async def send():
+            serials.append(serial := len(serials))
+            clock = int(time.monotonic() % 1e7 * 12e6)
+            for writer in writers:
+                writer.write(beast(position(0x4CA000 + serial % 100, serial), clock))
+            await asyncio.sleep(0.03)
+
+        def dropped():
+            return REGISTRY.get_sample_value("skywatch_second_copies_dropped_total")
+
+        before = dropped()
+        async with asyncio.timeout(60):
+            while dropped() < before + 20:
+                await send()
+        writers.pop(0).close()
+        await rig.crash(0)
+        for _ in range(5):
+            await send()
+        writers[0].close()
+    assert set(rig.serials(1)) == set(serials)
+    assert len(rig.serials(1)) <= 2 * len(serials) - 20

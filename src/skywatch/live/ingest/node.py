@@ -195,6 +195,7 @@ class _Ingest:
             if uptime() - swept_at > LIVE_S:
                 self._woke = self._ticks
                 await self._learn_who_may_feed()
+                await self._courier.catch_up()
             began, swept_at = now(), uptime()
             through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
             resting, is_full = self._resting(through), self._recorder.is_full

@@ -90,7 +90,9 @@ class Sieve:
         """What is left of receptions that `sift` has passed, in the order that it did."""
         receptions = join(parts)
         order, needed = by_connection(receptions), np.empty(len(receptions), bool)
-        needed[order] = self._match(receptions.take(order)).ranks == 0
+        needed[order] = self._receipts.match(receptions.take(order)).ranks == 0
+        self._make_room(receptions)
+        DROPPED.inc(_note_dropped(receptions, ~needed, self._receivers))
         masks = np.split(needed, np.cumsum([len(part) for part in parts[:-1]], dtype=np.int64))
         return [part.compress(mask) for part, mask in zip(parts, masks, strict=True)]
 
@@ -106,18 +108,13 @@ class Sieve:
             copies.take(order),
             np.append(self._waiting, np.ones(len(new), bool))[order],
         )
-        (ranks, begun), waits = self._match(copies), waited.copy()
+        (ranks, begun), waits = self._receipts.match(copies), waited.copy()
+        DROPPED.inc(_note_dropped(copies, waited & (ranks > 0), self._receivers))
         rank = SECOND if self.is_well else UNWELL
         _choose(copies, Matches(ranks, begun), self._receivers, patient, rank, overdue, waits)
         kept = (ranks == 0) & (waits | (copies["server_time"] - copies["lag_s"] > overdue))
         self._recent, self._waiting = copies.compress(kept), waits[kept]
         return copies.compress(waited & (ranks == 0) & ~waits)
-
-    def _match(self, copies: Array) -> Matches:
-        matches = self._receipts.match(copies)
-        self._make_room(copies)
-        DROPPED.inc(_note_dropped(copies, matches.ranks, self._receivers))
-        return matches
 
     def _make_room(self, *arrays: Array) -> None:
         size = max(int(each["receiver"].max(initial=-1)) for each in arrays) + 1
@@ -126,10 +123,10 @@ class Sieve:
 
 
 @kernel
-def _note_dropped(copies: Array, ranks: Array, receivers: Array) -> int:
+def _note_dropped(copies: Array, dropped: Array, receivers: Array) -> int:
     count = 0
     for row, copy in enumerate(copies):
-        if ranks[row]:
+        if dropped[row]:
             receiver, count = receivers[copy.receiver], count + 1
             receiver.dropped = max(receiver.dropped, copy.server_time)
     return count
