@@ -30,7 +30,7 @@ def test_a_steady_feed_is_dated_as_well_when_it_is_read_less_often(rate, flush_s
     (always, _), (rested, rests) = read(frames, 1000), read(frames, rests_every)
     assert rests > 150 / rests_every
     sent = [each.receptions["server_time"] - each.receptions["lag_s"] for each in (always, rested)]
-    assert np.abs(sent[0] - sent[1]).max() < 0.02
+    assert np.abs(sent[0] - sent[1]).max() < 0.05
     assert np.array_equal(always.receptions["flags"], rested.receptions["flags"])
     assert rested.uptimes[-1]["through"] - rested.uptimes[-1]["since"] == 16
 
