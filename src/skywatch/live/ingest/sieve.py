@@ -12,7 +12,7 @@ from prometheus_client import Counter
 
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.records import join
-from skywatch.core.intake.records import RECEPTION, Batch
+from skywatch.core.intake.records import BACKLOG, RECEPTION, Batch
 from skywatch.live.ingest.receipts import (
     SECOND,
     UNWELL,
@@ -76,13 +76,16 @@ class Sieve:
         patient = watched & (hurried is not None)
         if hurried is not None:
             patient[hurried[hurried < len(patient)]] = False
-        chosen = watched[batch.receptions["receiver"]]
+        copies = batch.receptions
+        if 2 * np.count_nonzero(copies["flags"] & BACKLOG) > len(copies):  # too many to sort
+            copies = copies.compress(self._are_needed(copies))
+        chosen = watched[copies["receiver"]]
         overdue = ((through + 0.01) // every_s - 1) * every_s - PATIENCE_S
-        passed = self._pass_on(batch.receptions.compress(chosen), patient, overdue)
+        passed = self._pass_on(copies.compress(chosen), patient, overdue)
         withheld = self._receivers["awaited"] & patient
         withheld[self._recent["receiver"][self._waiting]] = True
         return batch._replace(
-            receptions=join([passed, batch.receptions.compress(~chosen)]),
+            receptions=join([passed, copies.compress(~chosen)]),
             uptimes=batch.uptimes.compress(~withheld[batch.uptimes["receiver"]]),
         )
 
@@ -90,9 +93,7 @@ class Sieve:
         """What is left of receptions that `sift` has passed, in the order that it did."""
         receptions = join(parts)
         order, needed = by_connection(receptions), np.empty(len(receptions), bool)
-        needed[order] = self._receipts.match(receptions.take(order)).ranks == 0
-        self._make_room(receptions)
-        DROPPED.inc(_note_dropped(receptions, ~needed, self._receivers))
+        needed[order] = self._are_needed(receptions.take(order))
         masks = np.split(needed, np.cumsum([len(part) for part in parts[:-1]], dtype=np.int64))
         return [part.compress(mask) for part, mask in zip(parts, masks, strict=True)]
 
@@ -100,6 +101,12 @@ class Sieve:
         """For each one's receiver. A shard may not yet have read the log that has those copies."""
         self._make_room(uptimes)
         return np.asarray(self._receivers["dropped"][uptimes["receiver"]])
+
+    def _are_needed(self, copies: Array) -> Array:
+        dropped = self._receipts.match(copies).ranks > 0
+        self._make_room(copies)
+        DROPPED.inc(_note_dropped(copies, dropped, self._receivers))
+        return ~dropped
 
     def _pass_on(self, new: Array, patient: Array, overdue: float) -> Array:
         copies = join([self._recent, new])
