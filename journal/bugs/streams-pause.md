@@ -22,4 +22,8 @@ carries no status either. The client leaves a gateway that is silent for 1.5 s, 
 [count the line's queue](slow-link-says-live.md). The 79 resumed streams that waited up to 1.54 s under `: ok` were timed with their
 TLS handshakes, and we have not repeated that run.
 
+**Padding on request.** We thought of letting a client ask for padding once a stream has stayed silent. But a frozen gateway is as silent, and on a thin line
+that client would then get late alerts under `: ok`. We did not build it. A client that has never been served now says that a proxy may be buffering.
+tests/client/test_proxies.py holds that safe answer, and each of the three cures, on two real hops.
+
 Test, expected to fail: `test_a_quiet_stream_passes_a_second_nginx_which_hands_on_only_full_buffers` in `tests/live/gateway/test_streams.py`.

@@ -230,6 +230,8 @@ class Client:
                     reason = f"{url}: the stream ended or stalled"
                 except _FAILURES as error:
                     reason, lasting = _reason(url, error)
+                    if isinstance(error, aiohttp.SocketTimeoutError) and not served:
+                        reason += "; the gateway is frozen, or a proxy is buffering the stream"
                     if lasting and not served and url not in refusing:
                         refusing.add(url)
                         if refusing == set(self._urls):

@@ -5,12 +5,16 @@ import re
 import shutil
 from collections import Counter
 from statistics import median
+from unittest.mock import Mock
 
 import pytest
 
-from skywatch.cluster.config import NodeSpec, Role
+from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
+from skywatch.history.archive.backlog import Backlog
+from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.placement import COPIES, holders
-from tests.storage.log.fake import FakeBus
+from skywatch.history.archive.ration import DATACENTER_BYTES_PER_S, Ration
+from tests.storage.log.fake import FakeBus, now, simulate
 
 
 class Downloads:
@@ -175,3 +179,27 @@ def test_status_passes_within_120_s_of_an_empty_disk_however_large_the_archive(r
         assert not rig.nodes["c"].problems()
 
     run(story)
+
+
+@pytest.mark.parametrize(("places", "seconds"), [("xxxy", 6), ("xyzz", 3), ("xxxx", 0)])
+def test_the_archivers_that_refill_in_one_data_centre_share_its_ration(places, seconds):
+    """All but the third are refilling. The first waits for three seconds' worth."""
+    machines = [Machine(f"m{i}", "", 0, datacenter=place) for i, place in enumerate(places)]
+    layout = Layout("cafe", 1, [1], machines, specs := archivers(len(places)))
+
+    async def scenario(world):
+        backlogs = []
+        for spec in specs:
+            node = Mock(machine=spec.machine, newest_layout=layout, store=world.store("a"))
+            node.name = spec.name
+            backlogs.append(Backlog(node, await Catalogue.open(node.store), None, Segment()))
+            backlogs[-1].update(refilling=spec is not specs[2])
+        running = [asyncio.create_task(each.run()) for each in backlogs]
+        await backlogs[0].all_heard()
+        ration, began = Ration(backlogs[0].refilling_here), now()
+        await asyncio.gather(*(ration.take(DATACENTER_BYTES_PER_S) for _ in range(4)))
+        for task in running:
+            task.cancel()
+        return now() - began
+
+    assert simulate(scenario, seed=0) == pytest.approx(seconds, abs=0.01)

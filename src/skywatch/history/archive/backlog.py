@@ -27,6 +27,7 @@ class Report(msgspec.Struct, frozen=True):
     held: frozenset[int] = frozenset()  # the later ones in this archiver's folder
     writing: int = 0  # a segment's number
     fit: bool = True  # its disk works, and its machine is not slow
+    refilling: bool = False  # it lacks old segments
 
 
 class Backlog:
@@ -50,6 +51,15 @@ class Backlog:
         names = {report.archiver for report in self._reports() if number in report.held}
         domains = self._node.newest_layout.domains
         return len({domains[each.machine] for each in self.archivers() if each.name in names})
+
+    def refilling_here(self) -> int:
+        """How many archivers of this data centre are. Zero unless there is another data centre."""
+        layout = self._node.newest_layout
+        names = {report.archiver for report in self._reports() if report.refilling}
+        places = [layout.places[each.machine] for each in self.archivers() if each.name in names]
+        return places.count(layout.places.get(self._node.machine, "")) * (
+            len(layout.datacenters) > 1
+        )
 
     def writers(self, number: int) -> int:
         return sum(number == report.writing for report in self._reports())

@@ -14,6 +14,7 @@ from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.expiry import expired_by
 from skywatch.history.archive.folder import MANIFEST, Folder
 from skywatch.history.archive.placement import holders
+from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.shelf import put
 from skywatch.history.archive.sources import Sources, Unavailable
 from skywatch.history.archive.uploading import Uploader
@@ -40,6 +41,7 @@ class Mirror:
         )
         self._locks = WeakValueDictionary[int, asyncio.Lock]()
         self._lacking: set[int] = set()
+        self._ration = Ration(lambda: backlog.refilling_here() if self._lacking else 0)
         self._refills = asyncio.Queue[int]()  # those of them that are not being copied now
         self._surplus: set[int] = set()  # held here, though they belong elsewhere
         self._refilled = deque[tuple[float, int]](maxlen=_ESTIMATED_FROM)  # when begun, and bytes
@@ -109,6 +111,7 @@ class Mirror:
         if number not in self._lacking:
             self._lacking.add(number)
             self._refills.put_nowait(number)
+            self._backlog.update(refilling=True)
 
     async def _survey(self) -> None:
         async for segment in self._catalogue.follow(1):
@@ -130,7 +133,7 @@ class Mirror:
             return True
         if segment.number > self._listed and segment.time > self._node.now() - _FRESH_S:
             with contextlib.suppress(Unavailable, OSError):
-                await self._for_new.copy(segment, self._folder)
+                await self._for_new.copy(segment, self._folder, ration=self._ration)
                 return True
         return False
 
@@ -142,7 +145,7 @@ class Mirror:
             try:
                 async with self.lock(segment):
                     if self._belongs_here(number):
-                        size = await self._for_old.copy(segment, self._folder)
+                        size = await self._for_old.copy(segment, self._folder, ration=self._ration)
                         self._surplus |= set() if self._belongs_here(number) else {number}
                         self._refilled.append((began, size))
             except (Unavailable, OSError) as error:
@@ -154,6 +157,7 @@ class Mirror:
             self._lacking.remove(number)
             if not self._lacking:
                 self._refilled.clear()
+                self._backlog.update(refilling=False)
 
     async def _drop_surplus(self) -> None:
         while True:

@@ -27,6 +27,7 @@ from skywatch.history.archive.manifest import (
     encode_manifest,
 )
 from skywatch.history.archive.placement import holders
+from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.shelf import Shelf, draft_on
 from skywatch.history.archive.transfer import MOST_CHUNKS, Remote
 from skywatch.storage.log import Bus, Store
@@ -126,7 +127,9 @@ class Sources:
 
         return await self._with_manifest(segment, fetch_all)
 
-    async def copy(self, segment: Segment, shelf: Shelf, *, whole: bool = False) -> int:
+    async def copy(
+        self, segment: Segment, shelf: Shelf, *, whole: bool = False, ration: Ration | None = None
+    ) -> int:
         """Put a segment safely on the shelf. Returns its size. `whole` is not thinned."""
         thread = in_thread if isinstance(shelf, Bucket) else asyncio.to_thread
 
@@ -134,6 +137,8 @@ class Sources:
             async def stage(file: File) -> None:
                 async with self._files:
                     if not await thread(draft.has_staged, file):
+                        if ration:
+                            await ration.take(file.size)
                         await thread(
                             draft.stage, {file.name: await self._read(segment, file, first)}
                         )
