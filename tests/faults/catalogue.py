@@ -11,6 +11,7 @@ from functools import partial
 from skywatch.testbed.bench.faults import ration
 from tests.faults.feeders import flood
 from tests.faults.operators import authority_of, resume_alerts
+from tests.faults.starving import halve_cores
 
 ROLES = "storage keeper ingest scorer calibrator learner dispatcher gateway archiver".split()  # noqa: SIM905
 DOWN_S = 12  # longer than an election
@@ -202,9 +203,19 @@ def overload_shards(n):
 
 def choke_feeders(n):
     """Every feed falls further and further behind, and then catches up."""
-    feeders = [each.pid for each in multiprocessing.active_children() if each.name == "run_feeders"]
     n.note_harm(list(n.nodes))
-    ration(feeders, 4, SLOW_S)
+    ration(_feeders(), 4, SLOW_S)
+
+
+def overload_with_feeders(n):
+    """As on one machine with half the cores that it needs. It takes a world that fills two."""
+    n.cluster.run("reshard", 3)
+    n.settle()
+    time.sleep(SETTLING_S)
+    n.note_harm(list(n.nodes))
+    n.fault.hushed += n.status["api"]
+    needed, given = halve_cores([node["pid"] for node in n.nodes.values()] + _feeders(), SLOW_S)
+    n.say(f"needed {needed:.2f} cores, and had {given}")
 
 
 def stop_idlest_ingest(n):
@@ -326,6 +337,10 @@ def flood_every_feed(n):
         list(threads.map(partial(flood, seconds=30), n.status["feed"]))
 
 
+def _feeders():
+    return [each.pid for each in multiprocessing.active_children() if each.name == "run_feeders"]
+
+
 def _connect(address):
     host, port = address.rsplit(":", 1)
     connection = socket.socket()
@@ -390,6 +405,7 @@ FAULTS = {
     "slow-machine": partial(slow_down, machine_of("scorer")),
     "overload": overload,
     "overload-shards": overload_shards,
+    "overload-with-feeders": overload_with_feeders,
     "choke-feeders": choke_feeders,
     "stop-idlest-ingest": stop_idlest_ingest,
     "freeze-after-a-restart": freeze_after_a_restart,
