@@ -1,6 +1,6 @@
 # `export` doubled or dropped receptions of a sparse feed with no counter
 
-The drops are cured, and so is doubling on a slower path. Doubling of a few rows on a connection that has only just opened is a tested limit. Doubling on one made to a paused node is open. In both, 9566138 doubled fewer.
+The drops are cured, and so is doubling on a slower path. Doubling of a few rows on a connection that has only just opened is a tested limit. Doubling on one made to a paused node is rarer, but open. In both, 9566138 doubled fewer.
 The tests of [stamps](../stream-stamps.md) had been given sixteen other aircraft, and a review ran them again without: 1 reception gave 2 rows, 5 gave 10, and 41 gave 40.
 
 **Cause.** Export knew a connection's life only from its rows. With few rows, a slower connection looks just like a redial.
@@ -34,10 +34,28 @@ if their levels agree to the end, through seven different changes. Counting ever
 
 **The limit.** A connection opens after the other's copy came, and brings a copy or two of its own. A redial, followed by a repeat, sends the same, so both rows stay.
 
-**Open.** The table's last row is still doubled among a connection's first 13 positions, if their levels change less than that: 260 of the test's 1,542 receptions. A move to a paused node stores the same rows.
-But the node could know better. Asking the kernel when it took the connection would tell them apart, and has not been tried. The case is an expected failure in test_stamps.py.
+**Asking the kernel.** A thawing node now asks when each new connection was made, and counts its age from 2.5 s after that. Trying it showed a loss that no test had: a feeder visits a paused node, and leaves before it thaws.
+That connection seemed to exist when it was read, beside the feeder's next one, so repeats on the two were taken for twins.
 
-The table's row before that is probably rounding: an age is known only to a fifth.
+Dropped / doubled in the model of test_stamps.py, on seeds 100 up, with one aircraft in view and levels within 0.5 dB. Sparse feeds have up to ten positions, 4,564 in all; steady ones 16,802.
+
+| the second connection is read at 45 s | sparse: age from the read | exact age | **less 2.5 s** | steady: from the read | exact | **less 2.5 s** |
+| --- | --- | --- | --- | --- | --- | --- |
+| made at 20 s; the first ends at 30 | 0 / 870 | 0 / 341 | 0 / 694 | 0 / 2,495 | 0 / 0 | 0 / 0 |
+| made at 10 s; the first ends at 40 | 0 / 2,521 | 0 / 750 | 0 / 811 | 0 / 0 | 0 / 0 | 0 / 0 |
+| made at 20 s; the first stays | 0 / 1,248 | 0 / 262 | 0 / 542 | 0 / 0 | 0 / 0 | 0 / 0 |
+| a move from a path that is 2 s slow (read at 41) | 0 / 0 | 10 / 0 | 0 / 0 | 0 / 0 | 108 / 0 | 0 / 0 |
+| a visit from 20 to 30 s | **61** / 0 | 0 / 0 | 0 / 0 | **114** / 0 | 0 / 0 | 0 / 0 |
+| a visit from 20 to 35 s; the first ends at 30 | 32 / 836 | 0 / 341 | 0 / 709 | 116 / 2,489 | 12 / 404 | 0 / 577 |
+
+The age alone dropped 14 in the first row, and 68 at a constant level: a row from before the second connection was matched with a repeat from after the first. So such a twin must have come once the second is known to have been open, or on a connection that outlasted the pause.
+That still dropped 12 in the last row, where a backlog's last repeats were matched with the other connection's very first, whose stamps agree with anything. The rule now covers any twin with a shorter stamp.
+Only the bold columns were measured with that, and these seeds found it, so they are not fresh.
+
+**Open.** Rows from a connection's first 2.5 s, and from up to a fifth of its age after that, still stay doubled if nothing else proves them. The 2.5 s are the limit above; the fifth is the five bits' rounding, and a finer age would cure it.
+That is an expected failure in test_stamps.py.
+
+The first table's 36 are probably rounding: an age is known only to a fifth.
 
 Tests: `test_a_sparse_feed_loses_nothing_and_is_doubled_only_by_dialling_a_paused_node` in tests/history/archive/test_stamps.py, and
 `test_export_tells_a_copy_from_a_repeat_by_the_connections_ages` in tests/live/ingest/test_cutter.py. The limit's two worlds are in test_recording.py: `test_a_connections_only_row_is_kept_if_it_opened_after_its_twin_came`, and `test_a_connection_has_no_twins_on_one_that_ended_before_it_began`.

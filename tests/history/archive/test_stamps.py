@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake import stamps
-from skywatch.core.intake.records import BACKLOG, RECEPTION
+from skywatch.core.intake.lag import LIVE_S
+from skywatch.core.intake.records import BACKLOG, RECEPTION, YOUNG
 from skywatch.history.archive.twins import once
 
 SECONDS, RECEIVERS = 60, 14
@@ -17,6 +18,8 @@ PLANS = {
     "one is 2 s slower": [(0, 99, 0, 0), (0, 99, 2, 0)],
     "one is 7 s slower": [(0, 99, 0, 0), (0, 99, 7, 0)],
     "the second is to a paused node": [(0, 30, 0, 0), (20, 99, 0, 45)],
+    "a slow one moves to a paused node": [(0, 30, 2, 0), (30, 99, 0, 41)],
+    "a visit to a paused node": [(0, 20, 0, 0), (20, 30, 0, 45), (30, 99, 0, 0)],
 }
 
 
@@ -56,9 +59,9 @@ def errors(plan, aircraft, level_db, seed=1, hear=heard, first_opened=0):
         for connection, (since, until, slower_s, read) in enumerate(plan, 1):
             carried = (rows["server_time"] >= since) & (rows["server_time"] < until)
             part, times = rows[carried], rows["server_time"][carried]
-            part["connection"], part["flags"] = connection, BACKLOG * (times < read)
+            part["connection"], part["flags"] = connection, (BACKLOG | YOUNG) * (times < read)
             part["server_time"] = np.maximum(times + slower_s + 0.01 * connection, read)
-            parts.append(stamped(part, max(since, read) or first_opened))
+            parts.append(stamped(part, since + LIVE_S if read else since or first_opened))
             truth.append(total + np.flatnonzero(carried))
         total += len(rows)
     rows, truth = np.concatenate(parts), np.concatenate(truth)
@@ -85,6 +88,12 @@ def test_a_sparse_feed_loses_nothing_and_is_doubled_only_by_dialling_a_paused_no
         dropped, doubled, _ = errors(PLANS[name], aircraft, level_db, seed, seldom_heard, -30)
         assert dropped == 0
         assert doubled == 0 or name == "the second is to a paused node"
+
+
+@pytest.mark.parametrize(("aircraft", "level_db"), [(1, 0.5), (2, 0.0)])
+def test_a_backlogs_last_rows_are_not_taken_for_an_older_connections_first(aircraft, level_db):
+    plan = [(0, 30, 0, 0), (20, 35, 0, 45), (35, 99, 0, 0)]
+    assert not any(errors(plan, aircraft, level_db, seed)[0] for seed in range(100, 120))
 
 
 @pytest.mark.xfail(reason="sparse-streams-misexported", strict=True)

@@ -1,3 +1,5 @@
+import socket
+import time
 from itertools import islice
 
 import numpy as np
@@ -5,7 +7,7 @@ import pytest
 
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, TURN, YOUNG
 from skywatch.history.archive.twins import once
-from skywatch.live.ingest.connections import Connection, Sweep
+from skywatch.live.ingest.connections import Connection, Sweep, age_of
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.relays import Relay
 from skywatch_feed.wire import Hello, Piece, encode
@@ -33,6 +35,9 @@ def test_what_a_thawed_node_reads_is_backlog_until_it_has_caught_up():
 def lone_copy(ingest, dialled_s, read_s, frozen_s=np.inf):
     """Of a connection that brings one position, with no counter."""
     cutter, connection = Cutter(ingest, None), Connection(None, 0)
+    if dialled_s > frozen_s:
+        cutter.cut(Sweep([]), START + frozen_s)
+        connection.waited_s = read_s - dialled_s
     for seconds in range(dialled_s, min(read_s, frozen_s)):
         cut(cutter, connection, b"", seconds)
     return cut(cutter, connection, beast(POSITION), read_s)
@@ -45,12 +50,27 @@ def lone_copy(ingest, dialled_s, read_s, frozen_s=np.inf):
         pytest.param((0, 20), (23, 27), 2, id="a redial"),
         pytest.param((5, 20), (0, 40, 15), 1, id="a paused node"),
         pytest.param((25, 30), (0, 40, 15), 2, id="a move from a paused node"),
+        pytest.param((0, 28), (20, 40, 15), 1, id="a second made to a paused node"),
+        pytest.param((0, 21), (20, 40, 15), 2, id="a move to a paused node"),
+        pytest.param((30, 45), (20, 40, 15), 2, id="a visit to a paused node"),
     ],
 )
 def test_export_tells_a_copy_from_a_repeat_by_the_connections_ages(one, other, receptions):
     rows = np.concatenate([lone_copy(0, *one), lone_copy(1, *other)])
     rows["id"] = 0, 1
     assert len(once(rows, np.zeros(0, np.int64))) == receptions
+
+
+def test_a_connections_age_counts_its_wait_to_be_accepted():
+    began = time.monotonic()
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as feeder,
+    ):
+        time.sleep(0.2)
+        feeder.sendall(beast(POSITION))
+        with server.accept()[0] as link:
+            assert 0.15 < age_of(link) < time.monotonic() - began + 0.05
 
 
 def test_a_flood_cannot_keep_a_node_thawing():

@@ -17,7 +17,7 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.records import join
 from skywatch.core.intake import stamps
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION
+from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.history.archive.tables.contents import sent
 
@@ -35,6 +35,7 @@ _ROW: Final = np.dtype(
         *((name, RECEPTION[name]) for name in RECEPTION.names or ()),
         ("opened", "f8"),  # when its connection is known to have existed
         ("closed", "f8"),
+        ("queued", "?"),  # that was made to a paused node, and only its age shows when
         ("root", "i4"),  # the row that stands for its reception. The others are for that one.
         ("joined_by", "i4"),  # the first row of the last connection that had a twin of it
         ("earliest", "i4"),
@@ -66,7 +67,7 @@ def once(rows: Array, named: Array) -> Array:
     found["opened"], found["closed"] = (each[suspected][order] for each in _lives(rows))
     if (stamped := found["stamp"] != 0).any():
         read = _read_stamps(found.compress(stamped), keys[suspected][order][stamped])
-        found["telling"][stamped], found["opened"][stamped] = read["telling"], read["opened"]
+        found[stamped] = read
     found["named"] = pc.is_in(alike["id"].copy(), pa.array(named.copy()))
     _merge(found)
     roots = np.flatnonzero(found["root"] == np.arange(len(found)))
@@ -88,9 +89,10 @@ def _read_stamps(rows: Array, keys: Array) -> Array:
     rows["telling"] = (rows["stamp"] >= stamps.WHOLE) & (counts[each] == 1)
     twins_sent = _least_of_equals(keys, np.where(rows["telling"], sent(rows), np.inf))
     twins_sent[~rows["telling"]] = np.inf
-    began = _least_of_equals(_feeds_of(rows), np.minimum(twins_sent, rows["opened"]))
-    young = _are_undated(rows) & (rows["stamp"] < stamps.WHOLE)
-    rows["opened"][young] = began[young]
+    began = _least_of_equals(_feeds_of(rows), twins_sent)
+    placed = _are_undated(rows) & (rows["stamp"] < stamps.WHOLE) & np.isfinite(began)
+    rows["opened"][placed] = np.minimum(began, rows["opened"])[placed]
+    rows["queued"] = _are_undated(rows) & (rows["flags"] & YOUNG != 0) & ~placed
     return rows
 
 
@@ -354,9 +356,17 @@ def _have_met(row: Record, other: Record) -> bool:
     """Whether either can have come while both connections existed."""
     since, until = max(row.opened, other.opened), min(row.closed, other.closed)
     if _is_undated(row) or _is_undated(other):
-        return bool(since <= until)
+        return bool(since <= until and not (_may_precede(row, other) or _may_precede(other, row)))
     at_once = abs(_sent(row) - _sent(other)) < SAME_S
     return bool(at_once or since <= _sent(row) <= until or since <= _sent(other) <= until)
+
+
+@inner
+def _may_precede(row: Record, other: Record) -> bool:
+    """Whether a row can have come before the other's connection began, and the other after its
+    own had ended. A stamp that is short, and the shorter, says nothing against that."""
+    unsure = other.queued or (_is_undated(other) and 0 < row.stamp < min(other.stamp, stamps.WHOLE))
+    return bool(unsure and _sent(row) < other.opened and row.closed < other.server_time)
 
 
 @inner

@@ -25,6 +25,7 @@ class Connection:
     relay: Relay | None = None  # if it speaks the protocol of `skywatch feed`
     unread: bytes = b""  # taken from the socket, and not yet parsed
     uuid: str = field(default="", repr=False)  # that it named itself with
+    waited_s: float = 0.0  # from when the kernel took it until that was read
     source: int = 0  # the receiver id that a hub last gave
     behind: dict[int, int] = field(default_factory=dict)  # a hub's receivers so far, by that id
     feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
@@ -70,6 +71,12 @@ class Connection:
     def _since_ms(self) -> tuple[int, ...]:
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SINCE_MS.size)
         return _SINCE_MS.unpack(info)
+
+
+def age_of(link: socket.socket) -> float:
+    """Seconds since the kernel took it, if nothing has been sent to it. Otherwise fewer."""
+    info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TRAFFIC.size)
+    return float(_TRAFFIC.unpack(info)[0] / 1000)
 
 
 class Sweep(NamedTuple):

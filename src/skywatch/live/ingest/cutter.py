@@ -142,7 +142,9 @@ class Cutter:
 
     def _feed(self, connection: Connection, receiver: int, time: float) -> int:
         if (feed := connection.feeds.get(receiver)) is None:
-            feed = connection.feeds[receiver] = self.feeds.open(receiver, connection, self._time)
+            # Frames that were already on their way elsewhere as it opened are not on it.
+            opened = self._time - max(connection.waited_s - LIVE_S, 0.0) * self.is_thawing
+            feed = connection.feeds[receiver] = self.feeds.open(receiver, connection, opened)
             self.intake.reconnected(feed, time)
             if not connection.relay:  # which says itself how old its frames are
                 self.introductions.introduce(feed, receiver)

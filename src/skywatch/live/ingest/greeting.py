@@ -8,7 +8,7 @@ from typing import Final, TypeAlias
 
 from skywatch.cluster.registry import Registry
 from skywatch.core.intake.beast import find_uuid
-from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest.connections import Connection, age_of
 from skywatch.live.ingest.relays import Relay
 from skywatch_feed.wire import Hello, Welcome, encode, split
 
@@ -36,7 +36,7 @@ async def greet_beast(
     sender = registry.hub_of(uuid) or registry.row_of(uuid)
     if sender is None:
         raise RefusedError(UNKNOWN_UUID)
-    return Connection(link, sender, unread=rest, uuid=uuid)
+    return Connection(link, sender, unread=rest, uuid=uuid, waited_s=age_of(link))
 
 
 async def greet_relay(
