@@ -24,12 +24,11 @@ QUICK := tests/test_layers.py tests/base tests/client tests/feed tests/storage/l
 	learning/zones engine/test_version.py engine/test_order.py engine/test_clearing.py)
 
 quick: install
-	$(BIN)/pytest -q -m "not cluster and not open_bug" -n $$(nproc) --maxprocesses 8 $(QUICK)
+	$(BIN)/pytest -q -m "not cluster" -n $$(nproc) --maxprocesses 8 $(QUICK)
 
 test: install
-	$(BIN)/pytest -q -m "not cluster and not open_bug" -n $$(nproc) --maxprocesses 8 --dist loadfile
-	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
-	$(BIN)/pytest -q -m open_bug -n $$(( ($$(nproc) + 3) / 4 ))
+	$(BIN)/pytest -q -m "not cluster" -n $$(nproc) --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 5) / 6 )) --dist loadfile
 
 faults: install
 	$(BIN)/python -m tests.faults local --out run/faults --jobs $(JOBS)

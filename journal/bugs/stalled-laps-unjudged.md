@@ -17,4 +17,4 @@ The rise came from [doubting a choked feed's repeats](choked-feed-adds-a-repeat.
 to a frozen node that was never told their floors. `python -m benchmarks.repeats 401 401 looping` is then 32 frames short in 16,300 messages, and 0 in the other eleven runs, or if the floors are known.
 A hovering aircraft was also 1 short in 16,300 with no fault, which was not traced. Remembering every hearer would cure both, but [was 2.3 times slower](../registers.md).
 
-`tests/finds/record/stalled-laps-unjudged.py` is the run above. The undated backlog is an expected failure in tests/core/engine/test_recurrence.py.
+The run above was `tests/finds/record/stalled-laps-unjudged.py`, as of 11b6a3e0. tests/core/engine/test_recurrence.py has laps at a frozen node, and the undated backlog as an expected failure.

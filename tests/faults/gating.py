@@ -22,6 +22,12 @@ def each_promise():
     return pytest.mark.parametrize("promise", promises)
 
 
+def assert_eventful(report, schedule):
+    assert report.figures["faults"] == len(schedule), report.figures
+    assert report.figures["clean verdicts"] > 1000, report.figures
+    assert report.figures["incidents"] > 10, report.figures
+
+
 def assert_holds(report, promise):
     assert promise not in report.breaches, f"{report.breaches[promise]}"
     if promise in report.untried:

@@ -7,8 +7,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.faults.gating import assert_holds, assert_noticed, each_promise
-from tests.faults.promises import check
+from tests.faults.gating import assert_eventful, assert_holds, assert_noticed, each_promise
 from tests.faults.rig import WORLDS, run_locally
 
 pytestmark = pytest.mark.cluster
@@ -90,15 +89,8 @@ def record(tmp_path_factory):
     return folder
 
 
-@pytest.fixture(scope="module")
-def report(record):
-    return check(record)
-
-
 def test_the_run_gave_the_checks_something_to_check(report):
-    assert report.figures["faults"] == len(SCHEDULE)
-    assert report.figures["clean verdicts"] > 1000
-    assert report.figures["incidents"] > 10
+    assert_eventful(report, SCHEDULE)
 
 
 @each_promise()
