@@ -235,6 +235,24 @@ def test_a_server_that_nobody_waits_for_stays_at_the_gate():
     assert not Admission("a").rule(seen).may_start
 
 
+def test_the_wait_for_a_dead_peer_saves_writes_that_the_other_two_cannot_know_of():
+    crashed, rolled_back = worlds = Cluster(0), Cluster(0)
+    for world in worlds:
+        world.run(3)
+    old = copy.deepcopy(rolled_back.disks["b"])
+    rolled_back.work("bc", GROUPS[-1])
+    rolled_back.disks["b"] = old
+
+    seen, also_seen = (world.reports({"a": frozenset()}) | {"c": None} for world in worlds)
+    assert seen == also_seen
+    ruling = Admission("b").rule(seen)
+    assert not ruling.may_start and ruling.obstacle.startswith("c to answer")
+
+    crashed.work("ab", GROUPS[-1])
+    with pytest.raises(AssertionError, match="voted away"):
+        rolled_back.work("ab", GROUPS[-1])
+
+
 @pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
 def test_a_server_that_restarts_while_another_is_down_needs_no_administrator():
     assert obstacle(reports("b", "c", {"x": "abc"})) is None

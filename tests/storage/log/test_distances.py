@@ -16,6 +16,7 @@ from skywatch.storage.log.server.slowness import Slowness
 from skywatch.storage.log.store import Store
 from skywatch.storage.log.writer import Writer
 from tests.storage.log import fake
+from tests.storage.log.test_placement import Keeper
 
 
 class Connected:
@@ -126,7 +127,7 @@ async def test_lanes_are_led_by_the_writers_data_centre_and_the_nearer_is_used(
     monkeypatch.setattr(placement, "group_of", group_of)
     monkeypatch.setattr(Placer, "_move", move)
     writer = Writer("log", [NatsLane(links, name) for name in leaders], [START, START])
-    writer.has_standby, placer = has_standby, Placer(links, None)
+    writer.has_standby, placer = has_standby, Placer(links, Keeper([]))
     for _ in range(2):
         await placer.improve([writer], "a2")
     assert [leaders[lane.name] for lane in writer.lanes] == after.split()
@@ -153,6 +154,10 @@ async def test_with_a_data_centre_away_both_lanes_come_near_and_the_idle_one_fir
     for _ in range(3):
         await placer.improve([writer], "a2")
     assert moves == ["y to a1", "x to a1"] and writer in placer.placed
+
+    links.all["c1"].unheard = links.all["c1"].unlinked = 0  # it is back, and has yet to catch up
+    await (placer := Placer(links, Keeper([]))).improve([writer], "a2")
+    assert len(moves) == 2 and writer not in placer.placed
 
 
 def test_a_new_writer_starts_on_the_lane_with_the_nearer_leader():

@@ -17,7 +17,7 @@ from typing import Any, Final, NamedTuple, Self
 
 from skywatch.storage.log.access import machine_of
 from skywatch.storage.log.bus import Bus
-from skywatch.storage.log.jetstream.keepers import is_fit_to_lead
+from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper, is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import call
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.lane import Lane
@@ -125,6 +125,8 @@ class Placer:
                 continue
             if all(map(self._lacks_a_datacenter, groups)):
                 is_placed = await self._bring_near(writer, lanes, groups)
+            elif await self._awaits_a_copy(groups):
+                is_placed = False
             else:
                 is_placed = await self._keep_apart(writer, lanes, groups, machine)
             placed |= {writer} if is_placed else set()
@@ -159,9 +161,19 @@ class Placer:
         return not move
 
     def _lacks_a_datacenter(self, group: Group) -> bool:
-        links = self._links
-        spread = (each for each in group.behind if links.domains.get(each, each) != each)
-        return any(not links.all[each].linked for each in spread)
+        spread = filter(self._is_in_a_datacenter, group.behind)
+        return any(not self._links.all[each].linked for each in spread)
+
+    async def _awaits_a_copy(self, groups: list[Group]) -> bool:
+        """Leaders that were brought near stay, or a returned replica's copy would start again."""
+        leader, *others = {group.leader for group in groups}
+        if others or leader in self._links.slow or not self._is_in_a_datacenter(leader):
+            return False
+        said = [await ask_keeper(self._bus, each) for each in groups[0].current]
+        return any(group.behind for group in groups) or any(COPYING in each for each in said)
+
+    def _is_in_a_datacenter(self, machine: str) -> bool:
+        return self._links.domains.get(machine, machine) != machine
 
     def _change_to(self, writer: Writer, lane: Lane) -> None:
         self._moved_at[lane] = asyncio.get_running_loop().time()
