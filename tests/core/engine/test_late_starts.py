@@ -14,7 +14,6 @@ from tests.core.engine.test_promises import SMALL
 from tests.core.engine.worlds import World
 
 HONEST = replace(SCENARIOS["honest"], **SMALL | {"duration_s": 120}, twins=0, mishaps_per_hour=0)
-OPEN = pytest.mark.xfail(reason="slow-feed-second-seq", strict=True, raises=AssertionError)
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +31,7 @@ def wrong(db):
         from counts""").fetchall()[0]
 
 
-@pytest.mark.parametrize(("late_s", "swing_s"), [(40, 0), (40, 6), pytest.param(3, 0, marks=OPEN)])
+@pytest.mark.parametrize(("late_s", "swing_s"), [(40, 0), (40, 6), (3, 0)])
 def test_late_second_connections_add_no_verdict_and_no_alert(world, late_s, swing_s):
     def starved(world, frames):
         frames, knots = frames[frames["receiver"] % 3 == 0], np.arange(0, 200, 10.0)
@@ -44,7 +43,6 @@ def test_late_second_connections_add_no_verdict_and_no_alert(world, late_s, swin
     assert wrong(run(world, starved, both=True)) == (0, 0, 0)
 
 
-@OPEN
 def test_feeds_that_all_start_late_by_different_times_add_no_verdict(world):
     world = copy.copy(world)
     world.frames = frames = world.frames.copy()

@@ -249,7 +249,7 @@ def test_a_repeat_that_only_a_counter_shows_has_one_verdict_over_a_change_of_eng
 
 
 @pytest.mark.parametrize("count", [0, 1, 200_000])
-def test_a_checkpoint_keeps_every_current_mark_in_a_few_bytes(count):
+def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
     random, kept = np.random.default_rng(count), np.zeros(count, memos.MEMO)
     addresses = random.integers(-1 << 23, 1 << 23, 30)
     kept["key"] = random.choice(addresses, count) << 40 | random.integers(1 << 40, size=count)

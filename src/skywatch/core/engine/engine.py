@@ -19,7 +19,7 @@ from skywatch.core.engine.judging.wording import describe
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.resuming import keep_up, take_evidence, take_up
 from skywatch.core.engine.roster import Roster
-from skywatch.core.engine.samples import Samples, Training
+from skywatch.core.engine.samples import STALE, Samples, Training
 from skywatch.core.engine.sequencing.context import feeds_of
 from skywatch.core.engine.sequencing.grouping import group
 from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
@@ -61,11 +61,11 @@ class Engine:
         """
         self._use(model)
         receptions, slots = by_aircraft(batch.receptions, self._roster)
-        self._now, batch = now, batch._replace(receptions=receptions)
+        before, self._now, batch = self._now, now, batch._replace(receptions=receptions)
         self.listening.update(batch.uptimes, len(model.clocks))
         tick = self._tick_at(model, now, issued)
         self._group(receptions, slots, tick)
-        stale = self._take_stale()
+        stale = self._take_stale() if int(now) != int(before) else np.zeros(0, STALE)
         self._name(batch.squitters, now)
         due = (self._roster.sky.due <= now).nonzero()[0]
         self._make_room(len(due))
@@ -169,16 +169,16 @@ class Engine:
         if not (count := len(receptions)):
             return
         roster, done = self._roster, 0
-        self._backlogs.note(roster.sky, receptions, slots, tick.now)
         while (done := group(roster.sky, receptions, slots, done, tick, self._work)) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
             if roster.sky.spare_memos[0] < MOST_AT_ONCE:
                 roster.sweep_memos(tick.now)
+        self._backlogs.note(roster.sky, receptions, slots, tick.now)  # as they are now dated
 
     def _take_stale(self) -> Array:
         rows = np.asarray(self._work.stale)
-        stale = rows.compress(rows["age_s"] > 0.0)
-        rows["age_s"] = 0.0
+        stale = rows.compress(rows["told"])
+        rows["told"] = False
         return stale
 
     def _name(self, squitters: Array, now: float) -> None:
@@ -193,7 +193,7 @@ class Engine:
         sizes = len(sky.due), len(sky.messages), len(sky.copies)
         if sizes != (len(self._out.lost), len(self._out.prompt), len(self._out.prompt_copies)):
             self._out = new_output(*sizes)
-            self._work = new_work(len(sky.messages))
+            self._work = new_work(len(sky.messages))._replace(stale=self._work.stale)
         self._out.counts[0] = 0
 
     def _collect(self, model: Model, issued: float, stale: Array) -> tuple[Outcome, Training]:

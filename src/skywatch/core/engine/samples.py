@@ -77,11 +77,15 @@ OUTVOTED = dtype_of(Outvoted)
 
 
 class Stale(Row):
-    """A copy of old bytes, which came while other feeds had the aircraft further on."""
+    """A copy of a message that already had its time, from a feed that is or may be behind."""
 
+    zero_at: Float64  # that time, less the copy's counter; NaN if it has none
     receiver: Int32
     aircraft: UInt32
-    age_s: Float32
+    age_s: Float32  # by how much the copy was dated too late
+    waited_s: Float32  # from the message's time until its first copy came
+    passed: bool  # other feeds had the aircraft further on
+    told: bool  # false in an empty row
 
 
 STALE = dtype_of(Stale)

@@ -69,7 +69,7 @@ def decode_case(data: bytes) -> Case:
 
 
 def timeless(model: Model) -> Model:
-    """Without what holds only for the present. Delays stay, as feeds keep their routes."""
+    """Without what holds only for the present. Delays and zeros stay: they date the past too."""
     radios = model.radios.copy()
     radios["steady_since"] = radios["behind_s"] = 0.0
     clocks = surveyed_clocks(survey_of(model.clocks))

@@ -34,7 +34,7 @@ from skywatch.core.engine.sequencing.history.chains import MOST_ENTRIES
 from skywatch.core.engine.sequencing.history.pages import CURSOR, ENTRY, Cursor, Entry
 from skywatch.core.engine.sequencing.records import MAX_COPIES
 
-_MOST_STALE = 256  # in a tick
+_MOST_STALE = 1 << 14  # in a second
 
 
 @by_reference

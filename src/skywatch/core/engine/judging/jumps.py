@@ -35,7 +35,7 @@ from skywatch.core.engine.sequencing.position.tracks import (
     is_confirmed,
     is_established,
 )
-from skywatch.core.engine.sequencing.records import NONE, Message
+from skywatch.core.engine.sequencing.records import ADRIFT_S, NONE, Message, is_adrift
 from skywatch.core.intake.records import BACKLOG
 from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 
@@ -90,7 +90,7 @@ def test(
     anchor = decode_on(near, newest.body)[2]
     shared = kinematics.is_shared(sky.aircraft[slot], newest.claim.time)
     ripe, brief = _has_lasted(sky, old, near, newest, shared, work.open[:count], tick.zones)
-    if not ripe:
+    if not ripe or _may_be_misdated(sky.aircraft[slot], old, newest):
         return Reason.NONE.value, False
     far = motion.miss_m(old.motion, anchor, newest.claim.time) > 1e3 * LONG_JUMP_KM
     plain = far or near.leap_m > _PLAIN_LEAP_M
@@ -174,6 +174,13 @@ def _has_lasted(
         return old_is_overdue, False
     there = motion.predict(old.motion, latest)
     return old_is_overdue and zone_at(zones, ZoneKind.AREA.value, there, latest) != NO_ZONE, True
+
+
+@inner
+def _may_be_misdated(aircraft: Aircraft, old: Track, message: Message) -> bool:
+    """A true place at a wrong time. Paired with one of the right time, it may decode zones away."""
+    on_path = motion.is_on_path(old.motion, decode_on(old, message.body)[2], ADRIFT_S)
+    return on_path and is_adrift(aircraft, old.motion.time)
 
 
 @inner

@@ -6,12 +6,12 @@ import numpy as np
 
 from skywatch.base.bundles import by_reference
 from skywatch.base.jit import Array, kernel
-from skywatch.base.rows import Float32, Grid, Int32, Row, Rows, dtype_of
+from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows, UInt8, UInt32, dtype_of
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.samples import Stale
 from skywatch.core.engine.sequencing.history.pages import Cursor, Entry, Page
 from skywatch.core.engine.sequencing.identity.memos import Memo
-from skywatch.core.engine.sequencing.records import Aircraft, Message, Track
+from skywatch.core.engine.sequencing.records import Aircraft, Footing, Message, Track
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import is_set_aside
 
@@ -46,12 +46,15 @@ Sky: TypeAlias = SkyOf[Aircraft, Track]
 
 
 class Feed(Row):
+    zero_at: Float64
+    zero_until: UInt32
     delay_s: Float32
     spread_s: Float32
     behind_s: Float32
     share: Float32
     first_row: Int32
     set_aside: bool
+    footing: UInt8
 
 
 FEED = dtype_of(Feed)
@@ -70,6 +73,10 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         feed, spread_s = feeds[row], radio.delay_spread_s
         feed.delay_s, feed.behind_s = radio.delay_s, radio.behind_s
         feed.spread_s = spread_s if spread_s < np.inf else UNKNOWN_SPREAD_S
+        feed.zero_at, feed.zero_until = radio.zero_at, int(radio.zero_until)
+        feed.footing = Footing.STEADY.value if spread_s < np.inf else Footing.UNLEARNED.value
+        if radio.behind_s or radio.zero_until:
+            feed.footing = Footing.BEHIND.value
         feed.share, feed.first_row = clocks[row].share, first_rows[row]
         feed.set_aside = is_set_aside(radio)
 

@@ -8,7 +8,7 @@ import math
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import UNNAMED, Copy
-from skywatch.core.engine.sequencing import dating, pools, tags
+from skywatch.core.engine.sequencing import dating, pools, redating, tags
 from skywatch.core.engine.sequencing.context import Feed, Sky, Tick, Work
 from skywatch.core.engine.sequencing.identity.attribution import may_be_twin
 from skywatch.core.engine.sequencing.identity.matching import match, plain_match
@@ -20,6 +20,7 @@ from skywatch.core.engine.sequencing.records import (
     NONE,
     UNKNOWN_AGE_S,
     Aircraft,
+    Footing,
     Message,
     Role,
     bit_of,
@@ -48,13 +49,19 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         if is_marker(reception.clock):
             continue  # a relayed result, not a transmission
         flags, share, room = reception.flags | HEARSAY, 0.0, MAX_COPIES
+        footing = Footing.UNLEARNED.value
         if reception.receiver < len(feeds):
             feed = feeds[reception.receiver]
+            redating.redate(reception, feed)
+            footing = feed.footing
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
             room >>= int(feed.set_aside)  # however many those are, witnesses still find a place
         sent, spread_s = dating.sent_at(reception, feeds)
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
         (index, own), moment, repeat = plain_match(aircraft, sky, arrival, tick), NONE, False
+        if index != NONE and footing == Footing.BEHIND.value:
+            time, seen = sky.messages[index].claim.time, sky.messages[index].first_seen
+            redating.report(arrival, time, seen - time, False, tick.now, work.stale)
         if index == NONE:
             index, moment, repeat = match(aircraft, sky, arrival, tick, work)
             if index >= 0:
@@ -79,6 +86,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             time = message.claim.time
             message.first_seen = min(message.first_seen, reception.server_time)
             message.prompt |= not flags & BACKLOG
+            message.footing = max(message.footing, footing * (not flags & HEARSAY))
             if held:
                 message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:

@@ -10,7 +10,7 @@ from typing import Final
 
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing import precedence
+from skywatch.core.engine.sequencing import precedence, redating
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick
 from skywatch.core.engine.sequencing.position.tracks import is_established
 from skywatch.core.engine.sequencing.records import (
@@ -138,6 +138,7 @@ def fix_time(sky: Sky, aircraft: Aircraft, message: Message, open_: Array, tick:
             elif rough:
                 claim.time = later.claim.time
     claim.time = max(claim.time, aircraft.last_time + 0.001)
+    redating.note_numbered(aircraft, message)
 
 
 @inner

@@ -43,6 +43,8 @@ UNKNOWN_AGE_S: Final = 5.0
 """The `spread_s` of a message from a backlog that no clock dates."""
 SURE_S: Final = 0.2
 """A time with less `spread_s` than this tells one message from the next."""
+ADRIFT_S: Final = 25.0
+"""By which feeds may differ, until learning has dated them all alike."""
 
 _CONVICTION_S = 30.0
 
@@ -56,6 +58,14 @@ class Role(IntEnum):
     CONTESTED = 3
     ANSWERED = 4  # it has its late or outvoted verdict
     CLOSED = 5
+
+
+class Footing(IntEnum):
+    """How far a feed's times can be relied on. A message has that of its best witness."""
+
+    BEHIND = 0  # lately, by more than intake could see
+    UNLEARNED = 1
+    STEADY = 2
 
 
 class Route(Row):
@@ -125,6 +135,7 @@ class Message(Row):
     overtaken: bool  # a message that arrived after it has a seq
     dissents: bool  # it does not simply continue the crowd's track
     backed: bool  # the crowd is behind it
+    footing: UInt8
     rank: Float64  # of the copy that gave `claim.time`; lower is better
     earliest: Float64  # time of sending that any copy has suggested
     first_seen: Float64  # the least `server_time` of its copies
@@ -245,11 +256,20 @@ class Aircraft(Row):
     recurred_since: Seldom[Float64]  # see `recurrence`
     recurred_until: Seldom[Float64]
     trail: Seldom[Trail]
+    waits: Seldom[Annotated[Rows[UInt8], 128]]  # by `seq`, in a ring: see `redating`
+    adrift_at: Seldom[Float64]  # of its last numbered message whose footing was not STEADY
+    behind_at: Seldom[Float64]  # and was BEHIND
 
 
 @inner
 def is_convicted(track: Track, time: float) -> bool:
     return time - track.convicted < _CONVICTION_S
+
+
+@inner
+def is_adrift(aircraft: Aircraft, time: float) -> bool:
+    """Whether its messages from about then may be `ADRIFT_S` out in time, one against another."""
+    return time < aircraft.adrift_at + ADRIFT_S
 
 
 @inner

@@ -14,6 +14,7 @@ from skywatch.core.engine.samples import Samples
 from skywatch.core.intake.records import BACKLOG, HEARSAY
 
 _FEWEST_AIRCRAFT: Final = 2  # one alone may be a replay, which only this receiver hears
+_LEAST_S: Final = 1.0
 _HELD_ROUNDS, _MOST_ROUNDS = 20, 120
 
 
@@ -30,6 +31,7 @@ def note_caught_up(rounds_left: Array, samples: Samples, radios: Array) -> None:
 
 def end_round(rounds_left: Array, stale: Array, radios: Array) -> None:
     """Each round that shows it makes it last longer, so one stall is soon forgotten."""
+    stale = stale.compress(stale["passed"] & (stale["age_s"] > _LEAST_S))
     pairs = np.unique(stale["receiver"].astype(np.int64) << 32 | stale["aircraft"])
     shown = np.bincount(pairs >> 32, minlength=len(radios)) >= _FEWEST_AIRCRAFT
     oldest_s = np.zeros(len(radios), np.float32)

@@ -7,7 +7,16 @@ from skywatch.base.records import join
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
 from skywatch.core.engine.judging.fingerprint.tally import TALLY
 from skywatch.core.engine.samples import OUTVOTED, STALE, Training
-from skywatch.core.learning.radios import behind, delays, gains, health, identity, steps, trials
+from skywatch.core.learning.radios import (
+    behind,
+    delays,
+    gains,
+    health,
+    identity,
+    steps,
+    trials,
+    zeros,
+)
 from skywatch.core.learning.rounding import round_radios
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model.cells import PLATEAUS
@@ -22,6 +31,7 @@ class RadioCalibrator:
         self._published = radios
         self._delays = delays.start(radios)
         self._behind = behind.start(radios)
+        self._misses_s = np.zeros(len(radios))
         self._gains = gains.start(radios)
         self._health = health.start(radios)
         self._identity = identity.start(sites.places[: len(radios)], radios)
@@ -42,6 +52,7 @@ class RadioCalibrator:
         self._radios = np.append(self._radios, added)
         self._delays = np.append(self._delays, delays.start(added))
         self._behind = np.append(self._behind, behind.start(added))
+        self._misses_s = np.append(self._misses_s, np.zeros(len(added)))
         self._gains = np.append(self._gains, gains.start(added))
         self._health = np.append(self._health, health.start(added))
         self._steps = np.append(self._steps, np.zeros(len(added), steps.STEP))
@@ -76,8 +87,9 @@ class RadioCalibrator:
         """Call this about once a second."""
         radios = self._radios
         delays.end_round(self._delays, radios)
-        behind.end_round(self._behind, join(self._stale, STALE), radios)
-        self._stale.clear()
+        stale, self._stale = join(self._stale, STALE), []
+        behind.end_round(self._behind, stale, radios)
+        zeros.end_round(self._misses_s, stale, radios, now)
         steps.end_round(self._steps)
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
         gains.shift(self._gains, stepped, self._steps["step_db"][stepped])
@@ -92,6 +104,7 @@ class RadioCalibrator:
         identity.end_round(self._identity, radios)
         radios["state"][self._on_probation] = RadioState.PROBATION
         published = radios.copy()
+        zeros.replace_delays(self._misses_s, published)
         round_radios(published, self._published)
         self._published = published
         return published

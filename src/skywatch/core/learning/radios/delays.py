@@ -4,12 +4,13 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Array, kernel
+from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake.records import BACKLOG, HEARSAY
 
 DELAY: Final = np.dtype(
     [(name, "f8") for name in ("delay_s", "spread_s", "copies", "rounds")]
-    + [(name, "f8") for name in ("new_copies", "new_error_s", "new_size_s")],
+    + [(name, "f8") for name in ("new_copies", "new_error_s", "new_size_s")]
+    + [("redated", "?")],
     align=True,
 )
 
@@ -32,6 +33,7 @@ def start(radios: Array) -> Array:
 def end_round(delays: Array, radios: Array) -> None:
     """Learn from the copies compared since the last round, and write the result to `radios`."""
     _step(delays)
+    delays["redated"] = radios["zero_until"] > 0.0
     known = (delays["copies"] >= _ENOUGH_COPIES) & (delays["rounds"] >= 2)
     known |= np.isfinite(radios["delay_spread_s"])
     if known.any():
@@ -50,19 +52,25 @@ def compare(delays: Array, messages: Array, copies: Array) -> None:
         total = weighted_s = 0.0
         for copy in own:
             feed = delays[copy.receiver]
-            weight = (not copy.flags & _UNUSABLE) / (feed.spread_s * feed.spread_s + 0.001)
+            weight = _teaches(copy, feed) / (feed.spread_s * feed.spread_s + 0.001)
             total += weight
             weighted_s += weight * (1e-3 * copy.late_ms - feed.delay_s)
         for copy in own:
             feed = delays[copy.receiver]
             others = 1 - 1 / (feed.spread_s * feed.spread_s + 0.001) / total
-            if others > 0.01 and not copy.flags & _UNUSABLE:
+            if others > 0.01 and _teaches(copy, feed):
                 error_s = 1e-3 * copy.late_ms - feed.delay_s - weighted_s / total
                 limit_s = 3 * feed.spread_s + 0.05  # a stall must not move the estimate far
                 error_s = min(max(error_s, -limit_s), limit_s)
                 feed.new_copies += 1
                 feed.new_error_s += error_s
                 feed.new_size_s += abs(error_s) / np.sqrt(others)
+
+
+@inner
+def _teaches(copy: Record, feed: Record) -> bool:
+    """A feed that is dated by the others' times would only hand their errors back."""
+    return not (copy.flags & _UNUSABLE or feed.redated)
 
 
 @kernel

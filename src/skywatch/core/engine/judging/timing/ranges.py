@@ -63,6 +63,7 @@ _WATCHED_S = 40.0
 """Longer after it was vouched for, a clock may have stepped, or strayed with its neighbours."""
 _ENOUGH_WATCHED = 4  # they place an aircraft by themselves, and coarse ranges would add only risk
 _STEP_SIGMAS = 4.0
+_OTHER_SENDING_M = 1e7  # beyond any baseline, and far short of the least time between messages
 
 
 @inner
@@ -98,7 +99,7 @@ def _load_island(
         if _can_time(clock, copy, time, issued, within_s):
             island = island if lead else clock.island
             lead += 1 if clock.island == island else -1
-    loaded, origin_m = 0, 0.0
+    loaded, origin_m, apart = 0, 0.0, False
     for copy in copies[: len(copies) if island else 0]:
         clock = clocks[copy.receiver]
         if loaded == MAX_RANGES:
@@ -111,8 +112,26 @@ def _load_island(
         entry.x, entry.y, entry.z, entry.range_m = clock.x, clock.y, clock.z, range_m - origin_m
         entry.variance_m2 = variance_m2(clock, time) + _FLOOR_M2
         entry.clock, entry.receiver = clock, copy.receiver
-        loaded += 1
-    return loaded
+        loaded, apart = loaded + 1, apart or abs(entry.range_m) > _OTHER_SENDING_M
+    return _keep_one_sending(ranges, loaded) if apart else loaded
+
+
+@inner
+def _keep_one_sending(ranges: Rows[Range], count: int) -> int:
+    """The commonest. Feeds that are behind mix up the copies of repeated bytes."""
+    most, middle_m = 0, 0.0
+    for entry in ranges[:count]:
+        near = 0
+        for other in ranges[:count]:
+            near += abs(entry.range_m - other.range_m) < _OTHER_SENDING_M
+        if near > most:
+            most, middle_m = near, entry.range_m
+    for index in range(count - 1, -1, -1):
+        ranges[index].range_m -= middle_m
+        if abs(ranges[index].range_m) >= _OTHER_SENDING_M:
+            count -= 1
+            swap(ranges, index, count)
+    return count
 
 
 @inner

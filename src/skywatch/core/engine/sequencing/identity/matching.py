@@ -12,7 +12,7 @@ import numpy as np
 from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
-from skywatch.core.engine.sequencing import precedence, tags
+from skywatch.core.engine.sequencing import precedence, redating, tags
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
 from skywatch.core.engine.sequencing.dating import Arrival
 from skywatch.core.engine.sequencing.history import chains
@@ -27,12 +27,13 @@ from skywatch.core.engine.sequencing.identity import (
 )
 from skywatch.core.engine.sequencing.identity.registers import Register
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
-from skywatch.core.engine.sequencing.identity.returning import AGAIN, BEHIND
+from skywatch.core.engine.sequencing.identity.returning import AGAIN, BEHIND, UNTOLD
 from skywatch.core.engine.sequencing.records import (
     NONE,
     SETTLE_S,
     UNKNOWN_AGE_S,
     Aircraft,
+    Footing,
     Message,
     bit_of,
 )
@@ -41,6 +42,7 @@ from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
 _MOST_RECALLED = memos.MOST_AT_ONCE // 3
+_GOING_ON_S = 1.0
 
 
 @inner
@@ -72,7 +74,7 @@ def match(
 
     For a new one, also its moment in a register or NONE, and whether it repeats another's bytes.
     """
-    (reception, sent, spread_s), repeating = arrival, tick.now < aircraft.registered_until
+    (reception, sent, _), repeating = arrival, tick.now < aircraft.registered_until
     key = chains.key_of(reception.head, reception.body)
     register = _register(sky, reception, tick.now)
     if not repeating or not registers.get(register, registers.SENDINGS):
@@ -92,19 +94,44 @@ def match(
                 if repeating:
                     _note_counter(register, reception)
                 return NONE, NONE, False
-            if plain and count == 1 and not recurrence.covers(aircraft, found[0].time):
-                latest = found[0].time if spread_s < UNKNOWN_AGE_S else sent
-                step = returning.weigh(aircraft, sky, arrival, latest, tick, work)
-                if step != AGAIN and (step == BEHIND or not _is_elsewhen(arrival, found[0])):
-                    if found[0].seq and found[0].seq == aircraft.last_seq:
-                        precedence.note_further_copy(aircraft, reception)
-                    if repeating or (resumed and found[0].time > aircraft.last_time - SETTLE_S):
-                        _note_counter(register, reception)
-                    return SURPLUS, NONE, False
+            once = plain and count == 1 and not recurrence.covers(aircraft, found[0].time)
+            if once and _is_further_copy(register, aircraft, sky, arrival, found[0], tick, work):
+                if found[0].seq and found[0].seq == aircraft.last_seq:
+                    precedence.note_further_copy(aircraft, reception)
+                if repeating or (resumed and found[0].time > aircraft.last_time - SETTLE_S):
+                    _note_counter(register, reception)
+                return SURPLUS, NONE, False
             repeats.begin_with_closed(register, found[:count])
     aircraft.registered_until = int(tick.now) + memos.KEPT_S
     index, moment = repeats.assign(register, aircraft, sky, arrival, tick, work)
     return index, moment, index == NONE and registers.get(register, registers.SENDINGS) > 1
+
+
+@inner
+def _is_further_copy(
+    register: Register,
+    aircraft: Aircraft,
+    sky: Sky,
+    arrival: Arrival,
+    entry: Entry,
+    tick: Tick,
+    work: Work,
+) -> bool:
+    """Of the one closed message that had its bytes. If so, learning may be told."""
+    reception, sent, spread_s = arrival
+    step = UNTOLD
+    if spread_s < UNKNOWN_AGE_S:
+        step = returning.weigh(aircraft, sky, arrival, entry.time, tick, work)
+    if step != AGAIN and entry.seq and reception.receiver < len(tick.feeds):
+        passed = _is_passed(aircraft, arrival, entry, step)
+        if passed or tick.feeds[reception.receiver].footing == Footing.BEHIND.value:
+            waited_s = redating.waited_s(aircraft, entry.seq)
+            redating.report(arrival, entry.time, waited_s, passed, tick.now, work.stale)
+    if step == AGAIN or (step == UNTOLD and _is_elsewhen(arrival, entry)):
+        if not redating.may_be_misdated(aircraft, sent, entry.time):
+            return False
+        _note_counter(register, reception)  # so that a loop shows in its next lap
+    return True
 
 
 @inner
@@ -117,6 +144,14 @@ def _register(sky: Sky, reception: Record, now: float) -> Register:
 def _is_repeated(reception: Record) -> bool:
     """Whether its connection has counted a repeat."""
     return reception.flags >= TURN and not reception.flags & HEARSAY
+
+
+@inner
+def _is_passed(aircraft: Aircraft, arrival: Arrival, entry: Entry, step: int) -> bool:
+    """Whether other feeds have the aircraft well beyond this message."""
+    going_on = arrival.reception.server_time < aircraft.latest_seen + _GOING_ON_S
+    beyond = aircraft.last_seq > entry.seq + 1 and arrival.spread_s < UNKNOWN_AGE_S
+    return bool(beyond and (going_on or step == BEHIND))
 
 
 @inner
@@ -141,7 +176,7 @@ def _note_counter(register: Register, reception: Record) -> None:
 @inner
 def _other_counter(register: Register, aircraft: Aircraft, reception: Record) -> int:
     """At which this receiver heard these bytes before, or 0."""
-    noted = aircraft.registered_until or not aircraft.generations
+    noted = aircraft.registered_until or aircraft.behind_at or not aircraft.generations
     if reception.flags & HEARSAY or not reception.clock or not noted:
         return 0
     return registers.other_counter(register, reception)

@@ -17,6 +17,7 @@ from skywatch.base.geo import distance_m, to_point
 from skywatch.base.jit import Array, Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
+from skywatch.core.engine.sequencing import redating
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick, Work
 from skywatch.core.engine.sequencing.dating import Arrival
 from skywatch.core.engine.sequencing.history import chains
@@ -62,7 +63,7 @@ def weigh(
         step = AGAIN
     if step == UNTOLD and _has_come_back(aircraft, sky, arrival, latest, work):
         step = AGAIN
-    if step == AGAIN:
+    if step == AGAIN and not redating.may_be_misdated(aircraft, sent, latest):
         recurrence.extend(aircraft, latest, sent)
     return AGAIN if step == UNTOLD and recurrence.covers(aircraft, latest) else step
 
@@ -92,10 +93,6 @@ def _is_behind(
             rivalled |= abs(later_s) < _AT_ONCE_S
     if rivalled or _was_rivalled(aircraft, sky, reception, latest, work):
         memos.write(sky.memos, sky.spare_memos, key, 1, tick.now)
-        if row < len(feeds):
-            stale = work.stale[key % len(work.stale)]
-            stale.receiver, stale.aircraft = row, reception.head & 0xFFFFFF
-            stale.age_s = sent - latest
     untimed = row >= len(feeds) or feeds[row].spread_s >= UNKNOWN_SPREAD_S
     untimed = (
         not recurrence.covers(aircraft, latest)

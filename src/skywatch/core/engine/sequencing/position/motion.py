@@ -5,6 +5,7 @@ import math
 from skywatch.base.geo import Point, dot, minus, moved
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float64, Row
+from skywatch.core.physics import FASTEST_M_S, HARDEST_TURN_M_S2
 
 
 class Motion(Row):
@@ -62,6 +63,16 @@ def prediction_m2(motion: Motion, time: float) -> float:
 def miss_m(motion: Motion, point: Point, time: float) -> float:
     """How far a claim is from the prediction, over the ground."""
     return level_m(minus(point, predict(motion, time)), point)
+
+
+@inner
+def is_on_path(motion: Motion, point: Point, within_s: float) -> bool:
+    """Whether the aircraft may have been at this point, or may come to it, within so long."""
+    speed, step = velocity(motion), minus(point, (motion.x, motion.y, motion.z))
+    ahead_s = dot(step, speed) / (dot(speed, speed) + 1.0)
+    bend_m = 0.5 * HARDEST_TURN_M_S2 * min(ahead_s * ahead_s, within_s * within_s)
+    aside_m = miss_m(motion, point, motion.time + ahead_s)
+    return level_m(step, point) < FASTEST_M_S * within_s and aside_m < _HONEST_STEP_M + bend_m
 
 
 @inner
