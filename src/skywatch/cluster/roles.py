@@ -2,8 +2,10 @@
 
 import fcntl
 import functools
+import gc
 import importlib
 import inspect
+import os
 import sys
 from pathlib import Path
 from types import ModuleType
@@ -78,4 +80,6 @@ def do_compile_job(name: str) -> None:
 
 
 if __name__ == "__main__":
+    gc.set_threshold(50_000)
     do_compile_job(sys.argv[1])
+    os._exit(0)  # the cache is written, and freeing the compiler's objects is slow
