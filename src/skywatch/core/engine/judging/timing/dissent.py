@@ -10,6 +10,7 @@ from skywatch.base.jit import inner
 from skywatch.base.rows import Float64, Int32, Row, Rows
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.honest import FREE_M2
+from skywatch.core.engine.judging.timing.misfit import GROSS_M
 from skywatch.core.engine.judging.timing.ranges import Range
 
 _REMEMBERED = 4
@@ -63,10 +64,13 @@ def backers(ranges: Rows[Range], count: int, radius_m: float) -> int:
 
 @inner
 def _agree(a: Range, b: Range, radius_m: float) -> bool:
-    """Whether two ranges differ by no more than noise and an offset of `radius_m` would explain."""
+    """Whether two ranges differ by no more than noise and an offset of `radius_m` would explain.
+
+    A vague clock that is kilometres from the rest does not contradict them, but nor does it agree.
+    """
     east, north, apart_m = a.east - b.east, a.north - b.north, a.residual_m - b.residual_m
-    noise_m2, offset_m2 = rg.apart_m2(a, b), radius_m * radius_m
-    return apart_m * apart_m < 9.0 * noise_m2 + offset_m2 * (east * east + north * north)
+    excused_m2, offset_m2 = min(9.0 * rg.apart_m2(a, b), GROSS_M * GROSS_M), radius_m * radius_m
+    return apart_m * apart_m < excused_m2 + offset_m2 * (east * east + north * north)
 
 
 @inner

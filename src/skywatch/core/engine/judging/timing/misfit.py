@@ -64,6 +64,7 @@ _ASTRAY = 3  # messages that outweigh one, since bad clocks often agree by chanc
 _CURVED_M = 10_000.0  # a wider gap may be a place that no straight line finds
 _PATIENCE_S, _LONG_PATIENCE_S = 1.3, 5.0
 _TIME_ERROR_S = 0.2
+_SHARP_CHI2 = 25.0
 
 
 @inner
@@ -122,6 +123,18 @@ def _note_wide(run: Misfit, gap_m: float) -> None:
         repeats = max(repeats, 2 if share < _VERY_ALIKE else int(share < _ALIKE))
         run.wide_m[place], newer_m = newer_m, earlier_m
     run.wide = min(run.wide + repeats, _REPEATS + 1)
+
+
+@inner
+def is_blind_to(run: Misfit, ranges: Rows[Range]) -> bool:
+    """Whether no two of these ranges are sharp enough to show the run's gap, if it is still there.
+
+    That they fit is then no word for the claim.
+    """
+    sharp = 0
+    for entry in ranges[: len(ranges) if run.since else 0]:
+        sharp += run.peak_m * run.peak_m * entry.weight > _SHARP_CHI2
+    return run.since > 0.0 and run.peak_m > GROSS_M and sharp < 2
 
 
 @inner

@@ -100,8 +100,11 @@ def weigh(
     blind_m = seams.allow_for_clocks(ranges, timed)
     disc, sums = honest.disc_of(track, place), rg.total(ranges, count)[0]
     east_m, north_m, chi2 = honest.best_in(disc, sums)
+    contradicts = misfit.contradicts(sums, chi2)
+    if not contradicts and misfit.is_blind_to(track.misfit, ranges[:count]):
+        return Reason.NONE.value
     step_s = max(time - track.window.time, 0.0)
-    window.absorb(track.window, ranges, count, time, chi2, blind_m)
+    window.absorb(track.window, ranges[:count], time, disc, chi2, blind_m)
     near = window.with_blindness(track.window, honest.near_claim(track, place))
     # With those who dissent, since the first to see a drag-off is often alone in it.
     speed = honest.level_velocity(track, place)
@@ -109,7 +112,6 @@ def weigh(
     track.growing = growth.is_parting(track.growth, time)
     dragged = _dragged(track, near, time, grounds) if not shared else Reason.NONE.value
     together = _assess(track, disc, near, time)
-    contradicts = misfit.contradicts(sums, chi2)
     if not contradicts:
         misfit.shorten(track.misfit, step_s, count > 3 or together < window.WAVERING)
     else:

@@ -53,9 +53,15 @@ _CLOSE_M = 200.0
 
 @inner
 def absorb(
-    window: Window, ranges: Rows[Range], count: int, time: float, honest_chi2: float, blind_m: float
+    window: Window,
+    ranges: Rows[Range],
+    time: float,
+    disc: honest.Disc,
+    honest_chi2: float,
+    blind_m: float,
 ) -> None:
-    """Add a message, which leaves `honest_chi2` at the honest place that fits it best."""
+    """Add a message, which leaves `honest_chi2` at the place in `disc` that fits it best."""
+    count = len(ranges)
     sums, centre = rg.total(ranges, count)
     step_s, fits = max(time - window.time, 0.0), honest_chi2 < 8.0 + 3.0 * sums[6]
     fade = 1.0 / (1.0 + step_s / (2.0 * MEMORY_S))
@@ -70,7 +76,7 @@ def absorb(
         for column in range(7):
             window.sums[row, column] *= fade
     mirror.note(window.layout, ranges, count, newness)
-    loudness = min(1.0, _LOUDEST_CHI2 * sums[6] / (max(honest_chi2, 0.0) + 1e-9))
+    loudness = _loudness(sums, honest_chi2)
     _add(window, 0, sums, loudness)
     taken = 0
     for index in range(min(count, _LINKS)):
@@ -80,7 +86,16 @@ def absorb(
             window.backs_s[row] = _BACKING_S
         if fits and honest_chi2 * count < _CLOSE_M * _CLOSE_M * centre[0]:
             window.agreed[row, 0], window.agreed[row, 1] = ranges[index].east, ranges[index].north
-        _add(window, row, rg.share(ranges, index, centre), loudness)
+        share = rg.share(ranges, index, centre)
+        _add(window, row, share, loudness)
+        if loudness < 1.0 and count > 2:  # without a receiver, its misfit hushes no other's
+            rest = rg.add(sums, share, -1.0)
+            _add_chi2(window, row, rest, loudness - _loudness(rest, honest.best_in(disc, rest)[2]))
+
+
+@inner
+def _loudness(sums: rg.Sums, honest_chi2: float) -> float:
+    return min(1.0, _LOUDEST_CHI2 * sums[6] / (max(honest_chi2, 0.0) + 1e-9))
 
 
 @inner
@@ -264,6 +279,12 @@ def _row(window: Window, row: int) -> rg.Sums:
 
 @inner
 def _add(window: Window, row: int, sums: rg.Sums, loudness: float) -> None:
+    _add_chi2(window, row, sums, loudness)
+    window.sums[row, 6] += sums[6]
+
+
+@inner
+def _add_chi2(window: Window, row: int, sums: rg.Sums, loudness: float) -> None:
+    """All but the degrees of freedom."""
     for column in range(6):
         window.sums[row, column] += loudness * sums[column]
-    window.sums[row, 6] += sums[6]
