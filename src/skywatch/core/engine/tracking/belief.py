@@ -30,6 +30,7 @@ _DECISIVE_CHI2 = 25.0
 _WINNING_LEAD, _LEAD_KEPT = 3.0, 0.97  # in frames; from each to the next
 _PROBATION = 10  # checks
 _LEAST_CHECKS = 2
+_IMAGE_RADII = 4.0  # a nearer image is not told from the flight
 
 _WEATHER_M, _WEATHER_SHARE = 100.0, 0.03  # one sigma between pressure altitude and height
 _WEATHER_M2_S = 20.0
@@ -63,13 +64,38 @@ def doubt_altitude(belief: Belief) -> None:
 
 
 @inner
+def keep_near(belief: Belief, known: Point, radius_m: float, time: float) -> None:
+    """Other evidence has it over this circle. If just one flight is there, that is the one.
+
+    Its hearers may never tell it from its image, but it cannot leap from one to the other.
+    """
+    first, second = belief.flights[0], belief.flights[1]
+    if not first.time:
+        return
+    if second.time:
+        is_first = _is_near(first, known, radius_m, time)
+        if is_first == _is_near(second, known, radius_m, time):
+            return
+        belief.flights[0] = belief.flights[0 if is_first else 1]
+        second.time = 0.0
+    if belief.image_m > _IMAGE_RADII * radius_m and _is_near(first, known, radius_m, time):
+        belief.knows_side = True
+
+
+@inner
+def _is_near(flight: Flight, known: Point, radius_m: float, time: float) -> bool:
+    reach_m = 2.0 * (radius_m + _radius_m(flight, 0.0)) + FASTEST_M_S * abs(time - flight.time)
+    return distance_m(flights.place(flight), known) < reach_m + flight.height_m
+
+
+@inner
 def place_at(belief: Belief, time: float) -> tuple[Point, float]:
     """Where it is at a time near that of its last frame, and a 95% radius, which may be endless."""
     flight, rival = belief.flights[0], belief.flights[1]
     place, step_s = flights.place(flight), time - flight.time
     if not flight.time or belief.checks < _LEAST_CHECKS:
         return place, math.inf
-    radius_m = _radius_m(flight, abs(step_s)) + belief.image_m
+    radius_m = _radius_m(flight, abs(step_s)) + belief.image_m * (not belief.knows_side)
     if rival.time:
         apart_m = distance_m(place, flights.place(rival))
         radius_m = max(radius_m, apart_m + _radius_m(rival, abs(step_s)))
@@ -126,7 +152,7 @@ def _begin(belief: Belief, count: int, time: float, tick: Tick) -> None:
         rg.swap(ranges, int(1e3 * time) % count, count - 1)  # another each time
         count -= 1
         finding.find(belief, ranges, count, height_m, sigma_m, time)
-    belief.checks, belief.refusals, belief.lead = 0, 0.0, 0.0
+    belief.checks, belief.refusals, belief.lead, belief.knows_side = 0, 0.0, 0.0, False
     if belief.flights[0].time:
         _follow(belief, count, time, tick)
 
@@ -172,6 +198,8 @@ def _check(belief: Belief, count: int, tick: Tick) -> None:
     rg.aim(tick.ranges, count, flights.place(flight), 0.0)
     mirror.note(belief.layout, tick.ranges, count, 1.0 / min(belief.checks, _PROBATION))
     belief.image_m = mirror.image_m(belief.layout, 0.0, 0.0)
+    if belief.image_m and belief.image_m < _IMAGE_RADII * _radius_m(flight, 0.0):
+        belief.knows_side = False  # it may be crossing their line
 
 
 @inner

@@ -90,6 +90,7 @@ class Belief(Row):
     altitude_time: Float64  # of the last pressure altitude that it gave; 0 if it has given none
     altitude_m: Float64
     has_false_altitude: bool
+    knows_side: bool  # other evidence has ruled out its mirror image
     refusals: Float64  # a fading count of the frames that did not fit
     lead: Float64  # of the first flight, in frames that fitted only one of the two
     searched: Float64  # the time of the last frame that places were sought for

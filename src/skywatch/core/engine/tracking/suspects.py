@@ -13,6 +13,7 @@ from skywatch.core.engine.tracking.records import LOST_M, Pursuit, Tick
 from skywatch.core.intake.records import BACKLOG, HEARSAY
 
 _MISDATED_S = 0.25  # its own frame may be dated this much later here
+_SURE_M = 10_000.0
 
 
 @inner
@@ -24,15 +25,17 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, aircraft: Aircraft, sky: Sky, 
     if aircraft.incident.reason == Reason.HEIGHT.value:
         belief.doubt_altitude(pursuit.belief)
     believed = pursuing.belief_at(pursuit, verdict.time + _MISDATED_S, tick)
+    judged, judged_m = (0.0, 0.0, 0.0), 1e3 * verdict.true_radius_km
+    if not math.isnan(judged_m):
+        judged = to_point(float(verdict.true_lat), float(verdict.true_lon), 0.0)
+    if judged_m < _SURE_M:
+        belief.keep_near(pursuit.belief, judged, judged_m, verdict.time)
     place, radius_m = belief.place_at(believed, verdict.time)
-    judged_m = 1e3 * verdict.true_radius_km
     if not radius_m < LOST_M or 2.0 * judged_m < radius_m:
         return
     lat, lon = to_lat_lon(place)
-    if not math.isnan(judged_m):
-        judged = to_point(float(verdict.true_lat), float(verdict.true_lon), 0.0)
-        if distance_m(judged, to_point(lat, lon, 0.0)) > 2.0 * (judged_m + radius_m):
-            return
+    if distance_m(judged, to_point(lat, lon, 0.0)) > 2.0 * (judged_m + radius_m):
+        return
     verdict.true_lat, verdict.true_lon, verdict.true_radius_km = lat, lon, 1e-3 * radius_m
 
 

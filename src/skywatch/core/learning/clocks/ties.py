@@ -73,13 +73,18 @@ def begin(ties: Ties, site: Point) -> None:
 
 
 @inner
-def note(tracks: Array, witnesses: Array) -> None:
-    """Tie together the clocks that `confirm` one honest claim."""
+def note(tracks: Array, witnesses: Array, honest: bool) -> None:
+    """Tie together the clocks that `confirm` one claim.
+
+    Unless it is `honest`, a gap between two groups can pass for its error. So an aircraft that the
+    clocks have placed themselves makes no new tie, and only keeps up those that hold.
+    """
     for witness in witnesses:
         word, bit = tile_bit(tracks[witness.receiver].ties.tile)
         for other in witnesses:
             if witness.confirms and other.confirms and other.receiver != witness.receiver:
-                tracks[other.receiver].ties.met[word] |= bit
+                ties = tracks[other.receiver].ties
+                ties.met[word] |= bit if honest else bit & ties.held[word]
 
 
 @inner

@@ -151,8 +151,8 @@ def _judge(
                 _loosen_if_stepped(track)
         _sound_alarm(track, message.time)
     link(tracks, witnesses)
-    if not fit.loose:  # else a gap between two groups can pass for an error of the claim
-        ties.note(tracks, witnesses)
+    if not fit.loose or message.basis == Basis.LOCATED.value:
+        ties.note(tracks, witnesses, not fit.loose)
     vantage.note(tracks, witnesses, fit.sent_m, not fit.loose)
 
 
