@@ -42,6 +42,7 @@ _HEIGHT_MEMORIES: Final = 4.0  # few aircraft pass steeply overhead
 _ANY_HEIGHT_M, _USUAL_HEIGHT_M = 3000.0, 500.0  # the second is what one message shows
 _LEVEL: Final = 0.7  # a steeper line of sight says little of the site
 _UNNOTICED_M: Final = 150.0  # a misfit between aircraft that passes for their own errors
+_LEAST_UNNOTICED_M, _BEYOND_MISFIT = 90.0, 1.5  # if they are seen to agree better
 _UNNOTICED_SIGMAS: Final = 2.0  # and one that was learned as noise
 _USUAL_MISFIT_M: Final = 250.0  # beyond which an offset is already showing
 _MISFIT_GAIN: Final = 2.0
@@ -108,8 +109,8 @@ def _height_sums(tracks: Array, witnesses: Array, sent_m: float) -> tuple[float,
 
 @inner
 def _sector_bit(witness: Record) -> int:
-    turns = math.atan2(witness.east, witness.north) / math.tau
-    return 1 << math.floor(turns * SECTORS + 0.5) % SECTORS
+    circles = math.atan2(witness.east, witness.north) / math.tau
+    return 1 << math.floor(circles * SECTORS + 0.5) % SECTORS
 
 
 @inner
@@ -131,8 +132,10 @@ def describe(vantage: Record, noise_m: float, clock: Record) -> None:
     clock.untried = ~(vantage.sectors[0] | vantage.sectors[1]) & (1 << SECTORS) - 1
     clock.taught_east, clock.taught_north = vantage.east, vantage.north
     clock.taught_up, clock.sunk_m = vantage.up, vantage.ur / (vantage.uu + _ANY_HEIGHT_M**-2)
-    unnoticed_m = math.hypot(_UNNOTICED_M, _UNNOTICED_SIGMAS * noise_m)
-    unnoticed_m += _MISFIT_GAIN * max(math.sqrt(vantage.misfit_m2) - _USUAL_MISFIT_M, 0.0)
+    misfit_m = math.sqrt(vantage.misfit_m2)
+    passes_m = min(max(_BEYOND_MISFIT * misfit_m, _LEAST_UNNOTICED_M), _UNNOTICED_M)
+    unnoticed_m = math.hypot(passes_m, _UNNOTICED_SIGMAS * noise_m)
+    unnoticed_m += _MISFIT_GAIN * max(misfit_m - _USUAL_MISFIT_M, 0.0)
     spread = _least_spread(vantage.ee, vantage.en, vantage.nn)
     clock.hidden_m = min(unnoticed_m / spread, _MOST_HIDDEN_M)
 

@@ -14,6 +14,7 @@ from skywatch.core.model.clocks import are_tied
 
 _SEAM_M = 6000.0  # one sigma, between clocks that are joined only through others
 _WELL_TAUGHT_M = 1500.0  # a smaller hidden offset is mostly the teachers' own honest errors
+_WORSE_SHARE = 0.25
 
 
 @inner
@@ -41,6 +42,9 @@ def allow_for_clocks(ranges: Rows[Range], count: int) -> float:
         seen, taught = seen + e * e + n * n, taught + te * te + tn * tn
         # Away from the teachers, their offset no longer looks like any offset of this aircraft.
         doubt_m2 = bent_m * bent_m * min(square(te, tn), square(te - e, tn - n))
+        # Better taught neighbours make `hidden_m` small, and do not straighten this clock.
+        worse_m = max(min(clock.hidden_m, _SEAM_M) - max(hidden_m, _WELL_TAUGHT_M), 0.0)
+        doubt_m2 += _WORSE_SHARE * _WORSE_SHARE * worse_m * worse_m
         if not joined >> index & 1:
             doubt_m2 += _SEAM_M * _SEAM_M
         entry.weight = 1.0 / (1.0 / entry.weight + LASTING * doubt_m2)
