@@ -34,8 +34,7 @@ def allow_for_clocks(ranges: Rows[Range], count: int) -> float:
         )
     hidden_m = math.sqrt(count / sharpness)
     bent_m, seen, taught = 0.5 * max(hidden_m - _WELL_TAUGHT_M, 0.0), 1e-15, 0.0
-    joined = _joined(ranges[:count])
-    for index, entry in enumerate(ranges[:count]):
+    for entry in ranges[:count]:
         clock = entry.clock
         e, n = entry.east - east / count, entry.north - north / count
         te, tn = clock.taught_east - taught_east / count, clock.taught_north - taught_north / count
@@ -45,38 +44,18 @@ def allow_for_clocks(ranges: Rows[Range], count: int) -> float:
         # Better taught neighbours make `hidden_m` small, and do not straighten this clock.
         worse_m = max(min(clock.hidden_m, _SEAM_M) - max(hidden_m, _WELL_TAUGHT_M), 0.0)
         doubt_m2 += _WORSE_SHARE * _WORSE_SHARE * worse_m * worse_m
-        if not joined >> index & 1:
+        if not _is_tied_to_most(entry, ranges[:count]):
             doubt_m2 += _SEAM_M * _SEAM_M
         entry.weight = 1.0 / (1.0 / entry.weight + LASTING * doubt_m2)
     return hidden_m * math.sqrt(min(taught / seen, 1.0))
 
 
 @inner
-def _joined(ranges: Rows[Range]) -> int:
-    """A bit for each clock of a group in which all are tied to most, so that no one joins them.
-
-    The least tied are left out one by one, since a stranger that hears too unties nobody.
-    """
-    group = (1 << len(ranges)) - 1
-    for size in range(len(ranges), 1, -1):
-        loosest, fewest = -1, (size + 1) // 2
-        for index in range(len(ranges)):
-            ties = _ties(ranges, index, group, fewest) if group >> index & 1 else fewest
-            if ties < fewest:
-                loosest, fewest = index, ties
-        if loosest < 0:
-            return group
-        group ^= 1 << loosest
-    return 0
-
-
-@inner
-def _ties(ranges: Rows[Range], own: int, group: int, enough: int) -> int:
-    """To how many others of the group a clock is tied, up to `enough`."""
-    ties = 0
-    for index, other in enumerate(ranges):
-        if ties >= enough:
-            break
-        if index != own and group >> index & 1:
-            ties += are_tied(ranges[own].clock, other.clock)
-    return ties
+def _is_tied_to_most(entry: Range, ranges: Rows[Range]) -> bool:
+    """Clocks that are each tied to most of the others are joined by no one receiver."""
+    tied = 0
+    for other in ranges:
+        tied += other.receiver != entry.receiver and are_tied(entry.clock, other.clock)
+        if 2 * tied >= len(ranges):
+            return True
+    return False

@@ -49,6 +49,7 @@ _SHIFTED_CHI2 = 14.0
 _STEADY_CHI2 = 5.0
 _WITHOUT_ONE_CHI2 = 0.2  # the least of ten estimates has a margin already
 _CLOSE_M = 200.0
+_FEW_HEARERS = 3
 
 
 @inner
@@ -78,6 +79,8 @@ def absorb(
     mirror.note(window.layout, ranges, count, newness)
     loudness = _loudness(sums, honest_chi2)
     _add(window, 0, sums, loudness)
+    # Without a receiver, its misfit should hush no other's. But of only three, two could feign it.
+    hushed = loudness < 1.0 and count > 2 and max(count, _present(window)) > _FEW_HEARERS
     taken = 0
     for index in range(min(count, _LINKS)):
         row = _row_for(window, ranges[index].receiver + 1, taken)
@@ -88,7 +91,7 @@ def absorb(
             window.agreed[row, 0], window.agreed[row, 1] = ranges[index].east, ranges[index].north
         share = rg.share(ranges, index, centre)
         _add(window, row, share, loudness)
-        if loudness < 1.0 and count > 2:  # without a receiver, its misfit hushes no other's
+        if hushed:
             rest = rg.add(sums, share, -1.0)
             _add_chi2(window, row, rest, loudness - _loudness(rest, honest.best_in(disc, rest)[2]))
 
@@ -184,6 +187,12 @@ def parting_m(window: Window, clocks: Array, claim: Point, rival: Point) -> floa
                 apart_m = _further_m(one, claim, rival) - _further_m(two, claim, rival)
                 most_m = max(most_m, abs(apart_m))
     return most_m
+
+
+@inner
+def _present(window: Window) -> int:
+    backers, others = sides(window)
+    return backers + others
 
 
 @inner
