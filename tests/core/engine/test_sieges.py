@@ -6,18 +6,29 @@ import pytest
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.offline.pipeline import Pipeline
+from skywatch.testbed.simulator.earth import apart_m
 from skywatch.testbed.simulator.scenario import SCENARIOS, Siege
 from skywatch.testbed.simulator.simulation import Simulation
 
-LOSES = pytest.mark.xfail(reason="besieged-coast-loses-clocks", strict=True)
+
+def error_km(verdict, sent):
+    own = sent[sent["aircraft"] == verdict["head"] & 0xFFFFFF]
+    true = own[np.abs(own["time"] - verdict["time"]).argmin()]
+    return (
+        apart_m(*(each[name] for each in (verdict, true) for name in ("true_lat", "true_lon")))
+        / 1e3
+    )
 
 
-@pytest.mark.parametrize("seed", [7, pytest.param(1005, marks=LOSES)])
+@pytest.mark.parametrize("seed", [7, 1005])
 def test_a_thin_coast_goes_on_placing_aircraft_while_all_of_them_are_spoofed(seed):
     coast = replace(SCENARIOS["siege"], receivers=8, seed=seed, world_seed=seed, other_frames=0.3)
     simulation = Simulation(replace(coast, quiet_s=200, duration_s=500, siege=Siege(radius_km=2e4)))
-    pipeline = Pipeline(Model.blank(make_sites(*simulation.listed)))
-    outcomes = pipeline.run(second.frames for second in simulation)
+    pipeline, seconds = Pipeline(Model.blank(make_sites(*simulation.listed))), list(simulation)
+    outcomes = pipeline.run(second.frames for second in seconds)
     verdicts = np.concatenate([outcome.verdicts for outcome in outcomes])
     last = verdicts[(verdicts["time"] > simulation.start + 440) & (verdicts["used"] >= 3)]
     assert np.nanmedian(last["true_radius_km"]) < 20
+    sent = np.concatenate([second.messages for second in seconds[430:]])
+    placed = last[np.isfinite(last["true_radius_km"])]
+    assert np.mean([error_km(each, sent) < each["true_radius_km"] for each in placed]) > 0.95
