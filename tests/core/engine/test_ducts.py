@@ -2,12 +2,9 @@
 
 import math
 
-import pytest
-
 from tests.support import skies as h
 
 
-@pytest.mark.xfail(reason="duct-with-clocks")
 def test_six_clocks_that_hear_through_a_duct_convict_only_a_false_claim():
     def far_off(number):
         east, north = 750 * math.cos(number / 40), 650 * math.sin(number / 40)

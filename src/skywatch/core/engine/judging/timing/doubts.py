@@ -7,7 +7,7 @@ aircraft that is being judged, so it is worked out here, for ranges that are alr
 import math
 
 from skywatch.base.exact import atan2_degrees
-from skywatch.base.geo import dot, minus
+from skywatch.base.geo import EQUATOR_RADIUS_M, dot, minus
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.judging.timing.ranges import Range, swap
@@ -16,6 +16,7 @@ from skywatch.core.model.clocks import BEARINGS, SECTORS, Proof, is_site_doubted
 _HALF_SECTOR = math.pi / SECTORS
 _TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
 _USUALLY_SUNK_M, _SUNK_GAIN = 400.0, 2.0  # the estimate falls short, as misfits pass for noise
+_FURTHEST_HORIZON_M, _MOST_DUCTED_M = 500e3, 250.0
 LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
 
 
@@ -31,6 +32,16 @@ def allow_for_sites(ranges: Rows[Range], count: int) -> None:
         line_m2 = clock.bias_m * clock.bias_m
         repeated_m2 = _echoes(entry, ranges[:count], town_m2) * (site_m2 + line_m2)
         entry.weight = 1.0 / (1.0 / entry.weight + LASTING * (site_m2 + repeated_m2))
+
+
+@inner
+def allow_for_ducts(ranges: Rows[Range], count: int) -> None:
+    """Lower the weights of ranges beyond any horizon. A duct would lead them round the Earth."""
+    for entry in ranges[:count]:
+        if entry.distance_m > _FURTHEST_HORIZON_M:
+            angle = entry.distance_m / EQUATOR_RADIUS_M
+            longer_m = min(entry.distance_m * angle * angle / 24.0, _MOST_DUCTED_M)
+            entry.weight = 1.0 / (1.0 / entry.weight + longer_m * longer_m)
 
 
 @inner

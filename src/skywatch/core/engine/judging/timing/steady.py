@@ -86,6 +86,7 @@ def weigh(
         honest.aim_within(ranges, count, place, height_m, honest.least_error_m(track.allowed_m))
         rg.loosen(ranges, count, track.allowed_m)
     doubts.allow_for_sites(ranges, count)
+    doubts.allow_for_ducts(ranges, count)
     if honest.is_barometric(body) and not track.allowed_m:
         too_high_m = height.weigh(track, ranges, doubts.known_sites_first(ranges, count), time)
     timed = count
