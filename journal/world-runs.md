@@ -64,3 +64,8 @@ In the 30 s before the streams left, p99 was 2.5 to 2.8 s, on 46 to 54 cores and
 The streams were away for 10 s. Of 2,000, 866 were current within 10 s of coming back, 1,208 within 30, and 1,526 within 60. 140 never were, though the load stopped at 60 s and they listened for 25 more.
 A fifth of the timed verdicts still took over 5 s at the end, with a p99 of 20 s, and five had not come. The scorers' traces blame none of their own stages, so the time went in gateways or clients. The busiest gateways took 0.8 cores.
 Ten of the 24 had a worldwide stream, which is the likely cause: one that is behind needs every tick of every shard, beside the live ones. At a twentieth of the size, on one machine, all 100 streams were current in 2.8 s.
+
+## The question for a second visit
+
+Second copies are now dropped at ingest, [streams are cheaper](worldwide-streams.md), and a returning data centre's archive refill is rationed. Each was measured at a third of the size or less.
+Whether the whole now catches up, and what crosses the links then, again needs the 24 machines. Six more hold the timed clients, and let us leave out the hosts that other tenants slow most.
