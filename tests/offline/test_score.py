@@ -3,6 +3,7 @@
 import json
 import multiprocessing
 import os
+import signal
 from collections import Counter
 
 import numpy as np
@@ -13,8 +14,9 @@ from click.testing import CliRunner
 
 from skywatch.cli import main
 from skywatch.core.model.model import Model
-from skywatch.offline import parallel
-from skywatch.offline.workers import Worker
+from skywatch.offline import parallel, results
+from skywatch.offline.pipeline import Pipeline
+from skywatch.offline.workers import Workers
 from skywatch.testbed.simulator.saving import read_truth
 from tests.support.data import real_data
 from tests.testbed.simulator.runs import skywatch
@@ -61,7 +63,7 @@ def test_spoofs_are_alerted_and_honest_traffic_is_clean(world):
 def test_a_large_network_gives_the_same_bits_on_any_cores_and_as_many_alerts(
     world, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(parallel, "_RECEIVERS_A_SHARD", 20)
+    monkeypatch.setattr(parallel, "_SMALL_NETWORK", 40)
     cores = os.sched_getaffinity(0)
     verdicts, alerts = score(world, tmp_path / "all", "--save-model", tmp_path / "model")
     os.sched_setaffinity(0, {min(cores)})
@@ -78,15 +80,56 @@ def test_a_large_network_gives_the_same_bits_on_any_cores_and_as_many_alerts(
     assert Model.load(tmp_path / "model").cells.outcomes.any()
 
 
-def test_a_killed_process_gives_a_plain_error_and_no_files(world, tmp_path, monkeypatch):
-    def killed(*arguments):
-        before = set(multiprocessing.active_children())
-        worker = Worker(*arguments)
-        (set(multiprocessing.active_children()) - before).pop().kill()
-        return worker
+def test_a_network_that_becomes_busy_carries_on_in_processes(world, tmp_path, monkeypatch):
+    def counted(pipeline, batch, now):
+        alone.append(now)
+        if len(alone) == 700:
+            monkeypatch.setattr(parallel, "_BUSY_FRAMES", 1)
+        return Pipeline.judge(pipeline, batch, now)
 
-    monkeypatch.setattr(parallel, "_RECEIVERS_A_SHARD", 20)
-    monkeypatch.setattr(parallel, "Worker", killed)
+    alone = []
+    monkeypatch.setattr(parallel, "_SMALL_NETWORK", 40)
+    monkeypatch.setattr(parallel, "_BUSY_FRAMES", 10**6)
+    monkeypatch.setattr(parallel.ParallelPipeline, "judge", counted)
+    verdicts, alerts = score(world, tmp_path)
+    assert 700 <= len(alone) < 720
+
+    def messages(table):
+        first = table.filter(pc.field("revision") == 0).select(["aircraft", "seq", "frame"])
+        return set(zip(*first.to_pydict().values(), strict=True))
+
+    def opened(table):
+        return sorted(table.filter(pc.field("state") == "opened")["aircraft"].to_pylist())
+
+    assert messages(verdicts) == messages(pq.read_table(world / "verdicts.parquet"))
+    assert opened(alerts) == opened(pq.read_table(world / "alerts.parquet"))
+    assert evaluate(world, tmp_path)["honest"]["well_covered_clean_share"] >= 0.98
+
+
+def test_sigterm_leaves_no_file_and_no_process(world, tmp_path, monkeypatch):
+    def stop(*_):
+        assert list(tmp_path.iterdir())
+        signal.raise_signal(signal.SIGTERM)
+
+    monkeypatch.setattr(parallel, "_SMALL_NETWORK", 40)
+    monkeypatch.setattr(results, "_GROUP_TICKS", 50)
+    monkeypatch.setattr(results.Totals, "count", stop)
+    before = set(multiprocessing.active_children())
+    options = ["--receivers", world / "receivers.csv", "--out", tmp_path]
+    result = CliRunner().invoke(main, [*map(str, ["score", world / "recording.parquet", *options])])
+    assert result.exit_code == 128 + signal.SIGTERM and not list(tmp_path.iterdir())
+    assert set(multiprocessing.active_children()) <= before
+
+
+def test_a_killed_process_gives_a_plain_error_and_no_files(world, tmp_path, monkeypatch):
+    def killed(count):
+        before = set(multiprocessing.active_children())
+        workers = Workers(count)
+        min(set(multiprocessing.active_children()) - before, key=lambda each: each.pid).kill()
+        return workers
+
+    monkeypatch.setattr(parallel, "_SMALL_NETWORK", 40)
+    monkeypatch.setattr(parallel, "Workers", killed)
     options = ["--receivers", world / "receivers.csv", "--out", tmp_path]
     result = CliRunner().invoke(main, [*map(str, ["score", world / "recording.parquet", *options])])
     assert "short of memory" in result.output and not list(tmp_path.iterdir())
@@ -107,7 +150,7 @@ def test_a_large_network_takes_second_looks(tmp_path, monkeypatch):
         return afterwards, {each["aircraft"] for each in alerts}
 
     afterwards_alone, _ = alerted()
-    monkeypatch.setattr(parallel, "_RECEIVERS_A_SHARD", 20)
+    monkeypatch.setattr(parallel, "_SMALL_NETWORK", 40)
     afterwards, all_sharded = alerted()
     assert len(afterwards_alone) >= 3 and afterwards and afterwards_alone <= all_sharded
     assert all_sharded <= {f"{each.aircraft:06x}" for each in read_truth(world).episodes}

@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-import ctypes
 import tempfile
 from collections.abc import AsyncIterator
 from functools import partial
@@ -11,6 +10,7 @@ import click
 import pyarrow as pa
 
 from skywatch.base.errors import InputError
+from skywatch.cli._bulk import bulk_work
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import FILE
 from skywatch.cli._progress import progress_bar
@@ -30,9 +30,6 @@ from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, Selection
 from skywatch.offline.files.writer import recording_writer, table_writer
 from skywatch.storage.log import Store
-
-_MALLOC = {-1: 1 << 30, -2: 64 << 20, -3: 32 << 20}
-"""glibc's M_TRIM_THRESHOLD, M_TOP_PAD and M_MMAP_THRESHOLD. Fresh pages are slow to get."""
 
 
 def _prepared(_context: click.Context, _option: click.Parameter, out: Path) -> Path:
@@ -55,8 +52,7 @@ _operator_option = click.option(
 @click.group()
 def command() -> None:
     """Copy a cluster's data to a file. A cluster on several machines must be running."""
-    for setting, size in _MALLOC.items():
-        ctypes.CDLL(None).mallopt(setting, size)
+    click.get_current_context().with_resource(bulk_work())
 
 
 @command.command()

@@ -4,6 +4,7 @@ from pathlib import Path
 import click
 
 from skywatch.base.jit import Array
+from skywatch.cli._bulk import bulk_work
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.core.model.sites import make_sites
 from skywatch.offline.files.receivers import Receivers, write_receivers
@@ -30,6 +31,7 @@ _start_option = click.option(
 @click.group()
 def command() -> None:
     """Turn other formats into a recording that `score` can read."""
+    click.get_current_context().with_resource(bulk_work())
 
 
 @command.command()

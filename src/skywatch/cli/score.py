@@ -1,14 +1,13 @@
 import asyncio
 from collections.abc import Iterator
-from concurrent.futures import BrokenExecutor
 from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import click
 
-from skywatch.base.errors import SkywatchError
 from skywatch.base.jit import Array, is_compiled
+from skywatch.cli._bulk import bulk_work
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cli._progress import progress_bar
 from skywatch.core.engine.visit import visit
@@ -23,6 +22,7 @@ from skywatch.offline.parallel import pipeline_for
 from skywatch.offline.results import Totals, write_results
 
 _NAMED = 5
+_CHUNKS_AHEAD = 8
 
 
 @click.command()
@@ -50,19 +50,15 @@ def command(
         save_model.mkdir(parents=True, exist_ok=True)  # fail now, not after the run
     if not is_compiled(visit):
         _compile()
-    try:
-        with closing(pipeline_for(start)) as pipeline:
-            totals = write_results(pipeline.run(_frames(recordings, sites.ids)), out, regions)
-            if save_model:
-                pipeline.final_model().save(save_model)
-    except BrokenExecutor as error:
-        raise SkywatchError(
-            "a scoring process was killed, as when the machine is short of memory"
-        ) from error
+    with bulk_work(), closing(pipeline_for(start)) as pipeline:
+        totals = write_results(pipeline.run(_frames(recordings, sites.ids)), out, regions)
+        if save_model:
+            pipeline.final_model().save(save_model)
+        quarantined = pipeline.quarantined()
     click.echo(_summary(totals, out))
     for line in describe_set_aside(sites.ids, pipeline.model.radios):
         click.echo(line)
-    for line in _quarantines(pipeline.intake.quarantined(), sites.ids):
+    for line in _quarantines(quarantined, sites.ids):
         click.echo(line)
 
 
@@ -111,6 +107,6 @@ def _quarantines(reasons: dict[int, Reason], ids: list[str]) -> Iterator[str]:
 def _frames(recordings: tuple[Path, ...], ids: list[str]) -> Iterator[Array]:
     with progress_bar() as bar:
         task = bar.add_task("Scoring", total=count_rows(recordings))
-        for frames in ahead(read_frames(recordings, ids)):
+        for frames in ahead(read_frames(recordings, ids), _CHUNKS_AHEAD):
             yield frames
             bar.update(task, completed=int(frames["id"][-1]))

@@ -7,6 +7,7 @@ from typing import TypeVar
 import click
 import numpy as np
 
+from skywatch.cli._bulk import bulk_work
 from skywatch.cli._paths import FOLDER
 from skywatch.cli._progress import progress_bar
 from skywatch.offline.files.writer import recording_writer
@@ -85,6 +86,7 @@ def command(
 def _record(simulation: Simulation, out: Path) -> None:
     count = 0
     with (
+        bulk_work(),
         recording_writer(out / "recording.parquet", simulation.ids) as record,
         truth_writer(out, simulation) as tell,
         in_background(record) as record_soon,

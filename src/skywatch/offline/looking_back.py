@@ -93,13 +93,13 @@ class Reviewed(Engine):
 class LookingBack(Reviewed):
     def __init__(self) -> None:
         super().__init__()
-        self._looks = Looks()
+        self.looks = Looks()
 
     def tick(
         self, batch: Batch, model: Model, now: float, issued: float, review: Review | None = None
     ) -> tuple[Outcome, Training]:
         outcome, training = super().tick(batch, model, now, issued, review)
-        self._looks.keep(now, batch, outcome)
+        self.looks.keep(now, batch, outcome)
         if len(owed := self.owed_looks()):
-            self.review = Review(now, asyncio.run(self._looks.take(owed, model)))
+            self.review = Review(now, asyncio.run(self.looks.take(owed, model)))
         return outcome, training

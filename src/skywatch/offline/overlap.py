@@ -1,6 +1,7 @@
 """Lets reading and writing use spare cores. Arrow and compiled code both release the GIL."""
 
 import os
+from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -8,13 +9,16 @@ from typing import TypeVar
 _T = TypeVar("_T")
 
 
-def ahead(items: Iterator[_T]) -> Iterator[_T]:
-    """The same items, each made in another thread while the one before is in use."""
+def ahead(items: Iterator[_T], count: int = 1) -> Iterator[_T]:
+    """The same items, which another thread makes up to this many ahead of the one in use."""
     if len(os.sched_getaffinity(0)) == 1:  # two threads would only spoil each other's cache
         yield from items
         return
-    with ThreadPoolExecutor(1) as thread:
-        coming = thread.submit(next, items, None)
-        while (item := coming.result()) is not None:
-            coming = thread.submit(next, items, None)
+    thread = ThreadPoolExecutor(1)
+    try:
+        coming = deque(thread.submit(next, items, None) for _ in range(count))
+        while (item := coming.popleft().result()) is not None:
+            coming.append(thread.submit(next, items, None))
             yield item
+    finally:
+        thread.shutdown(cancel_futures=True)

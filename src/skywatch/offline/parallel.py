@@ -1,216 +1,217 @@
-"""The pipeline of a large network, in processes. They are those of a cluster.
+"""A pipeline that moves into processes, like a cluster's, once a large network is busy.
 
-Shards share out the aircraft, and take a second at a time. The teachers work beside them. What
-runs, and when each model takes effect, depends only on the input. So the cores change nothing but
-the time that it takes. See journal/score-in-parallel.md.
+The work goes through `stages` a second at a time. It is ordered several seconds ahead, and each
+stage waits only for its own input. What runs, and when each model takes effect, depends only on the
+recording. So the cores change nothing but the time taken. See journal/score-in-parallel.md.
 """
 
-import asyncio
 import math
 from collections import deque
-from collections.abc import Iterator
-from concurrent.futures import Future
-from itertools import groupby
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain, groupby
 from typing import Any, Final, NamedTuple, TypeAlias
 
 import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.base.records import join
-from skywatch.core.engine import samples
 from skywatch.core.engine.backlogs import NO_REVIEW, Review
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.engine.samples import Training
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.intake.records import Batch
-from skywatch.core.learning.teacher import CALIBRATE_EVERY_S, Calibrator, Learner
+from skywatch.core.engine.snapshot import Snapshot
+from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.quarantine import Reason
+from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.model import Model
-from skywatch.offline.looking_back import Looks, Reviewed
-from skywatch.offline.overlap import ahead
-from skywatch.offline.pipeline import Pipeline, Run
-from skywatch.offline.workers import Parcel, Worker
+from skywatch.offline.looking_back import LookingBack, Looks
+from skywatch.offline.pipeline import NO_FRAMES, Pipeline
+from skywatch.offline.stages import (
+    Dealer,
+    Frames,
+    Gatherer,
+    Holder,
+    Lesson,
+    Outcomes,
+    Parts,
+    Shard,
+    Standing,
+    Teacher,
+    Ticks,
+    take_in,
+)
+from skywatch.offline.workers import Parcel, Worker, Workers
 
-_RECEIVERS_A_SHARD: Final = 700
-_MOST_SHARDS: Final = 6  # with more, intake and the calibrator set the pace
-_TAKES_S: Final = {Calibrator: 1.0, Learner: 5.0}  # of the recording's time, to publish
+_SMALL_NETWORK: Final = 700  # receivers, whose ticks are too short to be worth handing over
+_BUSY_FRAMES: Final = 15  # in a second, for each of that many receivers
+_MOST_SHARDS: Final = 8  # with more, the clocks' calibrator sets the pace
+_TEACHERS: Final = {
+    frozenset({"clocks"}): 1.0,
+    frozenset({"radios", "zones"}): 1.0,
+    frozenset({"cells"}): 5.0,
+}
+"""The parts that each learns, and how much of the recording's time it takes to publish them."""
+_OTHER_STAGES: Final = 3 + len(_TEACHERS)
+_SECONDS_AHEAD: Final = 5
+_BRIDGED_TICKS: Final = 50
 
-_Ticks: TypeAlias = list[tuple[float, Batch]]
-_Parts: TypeAlias = Parcel[dict[str, Any]]
-"""New parts for the model."""
-_Lesson: TypeAlias = Parcel[tuple[Training, Array]]
-"""A shard's samples, and who was listening."""
-
-
-def pipeline_for(model: Model) -> Run:
-    """A small network's ticks are too short to be worth handing over."""
-    shards = min(math.ceil(len(model.sites.ids) / _RECEIVERS_A_SHARD), _MOST_SHARDS)
-    return ParallelPipeline(model, shards) if shards > 1 else Pipeline(model)
-
-
-class _Standing(NamedTuple):
-    due: float = math.inf
-    unsettled: int = 0
-    owed: Array | None = None
-
-
-class _Judging(NamedTuple):
-    """One shard's work on some ticks."""
-
-    standing: Future[_Standing]
-    outcomes: Parcel[list[Outcome]]
-    lesson: _Lesson
+_Second: TypeAlias = list[tuple[float, Array]]
 
 
-class _Holder:
-    """Of a model that is kept the same in every process."""
-
-    def __init__(self, model: Parcel[Model]) -> None:
-        self.model = model.get()
-
-    def adopt(self, news: list[_Parts]) -> None:
-        for parts in news:
-            self.model = self.model.with_parts(**parts.get())
+def pipeline_for(model: Model) -> Pipeline:
+    if (receivers := len(model.sites.ids)) <= _SMALL_NETWORK:
+        return Pipeline(model)
+    return ParallelPipeline(model, min(2 * receivers // _SMALL_NETWORK, _MOST_SHARDS))
 
 
-class _Shard(_Holder):
-    def __init__(self, model: Parcel[Model], index: int, count: int) -> None:
-        super().__init__(model)
-        self._engine, self._index, self._count = Reviewed(), index, count
-
-    def judge(
-        self,
-        ticks: Parcel[_Ticks],
-        review: Review,
-        outcomes: Parcel[list[Outcome]],
-        lesson: _Lesson,
-    ) -> _Standing:
-        engine, engine.review = self._engine, review
-        results = [engine.tick(b.only(self._own), self.model, now, now) for now, b in ticks.get()]
-        outcomes.put([outcome for outcome, _ in results])
-        lesson.put((samples.joined([training for _, training in results]), engine.listening.spans))
-        owed = engine.owed_looks()
-        return _Standing(engine.due, engine.unsettled, owed if len(owed) else None)
-
-    def _own(self, addresses: Array) -> Array:
-        return np.asarray(shard_of(addresses, self._count) == self._index)
-
-
-class _Teacher(_Holder):
-    def __init__(self, model: Parcel[Model], kind: type[Calibrator | Learner]) -> None:
-        super().__init__(model)
-        self._teacher = kind(self.model)
-
-    def study(self, lessons: list[_Lesson], now: float, last: bool, parts: _Parts) -> bool:
-        """Returns whether it has published."""
-        if lessons:
-            trainings, spans = zip(*(lesson.get() for lesson in lessons), strict=True)
-            self._teacher.observe(samples.joined(trainings), spans[-1], self.model)
-        if publishes := last or now >= self._teacher.due:
-            parts.put(self._teacher.publish(now))
-        return publishes
-
-
-class ParallelPipeline(Run):
+class ParallelPipeline(Pipeline):
     def __init__(self, model: Model, shards: int) -> None:
+        self._workers, self._shards = Workers(shards + _OTHER_STAGES), shards
+        self._line: _Line | None = None
         super().__init__(model)
-        first = Parcel[Model]().put(model)
-        self._shards = [Worker(_Shard, first, index, shards) for index in range(shards)]
-        self._teachers = [(Worker(_Teacher, first, kind), s) for kind, s in _TAKES_S.items()]
-        self._standings, self._reviews = [_Standing()] * shards, [NO_REVIEW] * shards
-        self._looks, self._lessons, self._lesson_due = Looks(), list[_Lesson](), 0.0
-        self._coming = [deque[tuple[float, Future[bool], _Parts]]() for _ in self._teachers]
 
     def final_model(self) -> Model:
-        self._teach(self._now, last=True)
-        self._adopt(math.inf)
-        return self.model
+        return self._line.final_model(self._now) if self._line else super().final_model()
+
+    def quarantined(self) -> dict[int, Reason]:
+        return self._line.intake.call(Intake.quarantined)() if self._line else super().quarantined()
 
     def close(self) -> None:
-        for worker in self._workers:
-            worker.close()
-
-    @property
-    def _workers(self) -> list[Worker[Any]]:
-        return [*self._shards, *(teacher for teacher, _ in self._teachers)]
+        self._workers.close()
 
     @property
     def _due(self) -> float:
+        return self._line.due if self._line else super()._due
+
+    @property
+    def _is_settled(self) -> bool:
+        return self._line.is_settled if self._line else super()._is_settled
+
+    def _ticks_of(self, chunks: Iterable[Array]) -> Iterator[tuple[int, Array]]:
+        """Running through a short silence is quicker than stopping to ask what is due in it."""
+        last = -1
+        for tick, frames in super()._ticks_of(chunks):
+            if self._line and tick - last <= _BRIDGED_TICKS:
+                yield from ((idle, NO_FRAMES) for idle in range(last + 1, tick))
+            yield (last := tick), frames
+
+    def _judge_all(self, ticks: Iterable[tuple[float, Array]]) -> Iterator[Outcome]:
+        seconds = (list(second) for _, second in groupby(ticks, lambda tick: math.ceil(tick[0])))
+        for second in seconds:
+            is_busy = sum(len(frames) for _, frames in second) > _BUSY_FRAMES * _SMALL_NETWORK
+            if is_busy and not (self._line or self._engine.review.looked):
+                self._study()
+                model = self.model.with_parts(**self._published)
+                state = self.intake, self._engine, self._calibrator, self._learner
+                self._line = _Line(self._workers, self._shards, model, *state)
+            if self._line:
+                yield from self._line.judge_all(chain([second], seconds))
+                self.model = self._line.holder.model
+            else:
+                yield from super()._judge_all(second)
+
+
+class _Begun(NamedTuple):
+    now: float
+    news: list[Parts]
+    standings: list[Callable[[], Standing]]
+    gathered: Callable[[], None]
+    outcomes: Outcomes
+
+
+class _Line:
+    """The stages, which carry on from where one thread has got to."""
+
+    def __init__(
+        self,
+        workers: Workers,
+        shards: int,
+        model: Model,
+        intake: Intake,
+        engine: LookingBack,
+        calibrator: Calibrator,
+        learner: Learner,
+    ) -> None:
+        first, snapshot = Parcel[Model]().put(model), Parcel[Snapshot]().put(engine.snapshot())
+        self._shards = [workers.house(Shard, first, snapshot, i, shards) for i in range(shards)]
+        self.intake = workers.house(Parcel[Intake]().put(intake).get)
+        self._dealer = workers.house(Dealer, Parcel[Looks]().put(engine.looks))
+        self._gatherer = workers.house(Gatherer)
+        states = [Parcel[Calibrator | Learner]().put(each) for each in (calibrator, learner)]
+        self._teachers = [
+            workers.house(Teacher, first, states["cells" in parts], parts) for parts in _TEACHERS
+        ]
+        self.holder = Holder(first)
+        self._standings, self._reviews = [Standing()] * shards, [NO_REVIEW] * shards
+        self._coming = list[tuple[float, Parts]]()
+
+    @property
+    def due(self) -> float:
         is_reviewed = any(review.looked for review in self._reviews)
         return 0.0 if is_reviewed else min(standing.due for standing in self._standings)
 
     @property
-    def _is_settled(self) -> bool:
+    def is_settled(self) -> bool:
         return not any(standing.unsettled for standing in self._standings)
 
-    def _judge_all(self, ticks: Iterator[tuple[float, Batch]]) -> Iterator[Outcome]:
-        """Intake and writing go on while the shards work."""
-        seconds = (list(second) for _, second in groupby(ticks, lambda tick: math.ceil(tick[0])))
-        parcels = ahead((second, Parcel[_Ticks]().put(second)) for second in seconds)
-        coming, judged = next(parcels, None), iter(list[Outcome]())
-        while coming:
-            second, work = coming[0], self._begin(coming[1], coming[0][0][0])
-            yield from judged
-            coming = next(parcels, None)
-            self._await(now := second[-1][0], work)
-            judged = self._collect(second, work)
-            if any(standing.owed is not None for standing in self._standings):
-                yield from judged
-                self._look(now)
-        yield from judged
+    def final_model(self, now: float) -> Model:
+        model = self.holder.model
+        for parts in [teacher.call(Teacher.publish, now) for teacher in self._teachers]:
+            model = model.with_parts(**parts())
+        return model
 
-    def _begin(self, ticks: Parcel[_Ticks], now: float) -> list[_Judging]:
-        self._adopt(now)
-        reviews, self._reviews = self._reviews, [NO_REVIEW] * len(self._shards)
-        begun = []
-        for shard, review in zip(self._shards, reviews, strict=True):
-            outcomes, lesson = Parcel[list[Outcome]](), _Lesson()
-            standing = shard.call(_Shard.judge, ticks, review, outcomes, lesson)
-            begun.append(_Judging(standing, outcomes, lesson))
-        return begun
+    def judge_all(self, seconds: Iterable[_Second]) -> Iterator[Outcome]:
+        begun = deque[_Begun]()
+        for second in seconds:
+            begun.append(self._begin(second))
+            yield from self._collect(begun, _SECONDS_AHEAD)
+        yield from self._collect(begun, 0)
 
-    def _await(self, now: float, work: list[_Judging]) -> None:
-        self._standings = [each.standing.result() for each in work]
-        self._lessons += [each.lesson for each in work]
-        if now >= self._lesson_due:
-            self._lesson_due = math.floor(now) + CALIBRATE_EVERY_S
-            self._teach(now)
+    def _begin(self, second: _Second) -> _Begun:
+        news, now = self._news(second[0][0]), second[-1][0]
+        self.intake.call(take_in, Frames("frames").put(second), ticks := Ticks("ticks"))
+        shares = [Ticks("share") for _ in self._shards]
+        judged, samples = [Outcomes("judged") for _ in shares], [Lesson("samples") for _ in shares]
+        self._dealer.call(Dealer.deal, ticks, shares)
+        reviews, self._reviews = self._reviews, [NO_REVIEW] * len(shares)
+        standings = [
+            shard.call(Shard.judge, shares[i], reviews[i], judged[i], samples[i])
+            for i, shard in enumerate(self._shards)
+        ]
+        self._gatherer.call(Gatherer.lessons, samples, lesson := Lesson("lesson"))
+        gathered = self._gatherer.call(Gatherer.outcomes, judged, outcomes := Outcomes("outcomes"))
+        for teacher, takes_s in zip(self._teachers, _TEACHERS.values(), strict=True):
+            teacher.call(Teacher.study, lesson, now, parts := Parts("parts"))
+            self._coming.append((now + takes_s, parts))
+        return _Begun(now, news, standings, gathered, outcomes)
 
-    def _collect(self, ticks: _Ticks, work: list[_Judging]) -> Iterator[Outcome]:
-        for (now, batch), *outcomes in zip(ticks, *(w.outcomes.get() for w in work), strict=True):
-            self._looks.keep(now, batch, outcome := _joined(outcomes))
-            yield outcome
+    def _news(self, now: float) -> list[Parts]:
+        news = [parts for ready, parts in self._coming if ready <= now]
+        self._coming = [each for each in self._coming if each[0] > now]
+        holders: list[Worker[Any]] = [*self._shards, *self._teachers]
+        for holder in holders if news else ():
+            holder.call(Holder.adopt, news)
+        return news
 
-    def _look(self, now: float) -> None:
+    def _collect(self, begun: deque[_Begun], leaving: int) -> Iterator[Outcome]:
+        """Leaves none if a second look is owed, as that is taken while the shards stand still."""
+        while len(begun) > leaving or (begun and self._owed()):
+            now, news, standings, gathered, outcomes = begun.popleft()
+            self._standings = [standing() for standing in standings]
+            gathered()
+            self._dealer.call(Dealer.keep, outcomes)
+            self.holder.adopt(news)
+            yield from outcomes.get()
+            if not begun and (owed := self._owed()):
+                self._look(owed, now)
+
+    def _owed(self) -> dict[int, Array]:
+        return {i: each.owed for i, each in enumerate(self._standings) if each.owed is not None}
+
+    def _look(self, owed: dict[int, Array], now: float) -> None:
         """One look serves all the shards, since their aircraft share hearers."""
-        owing = {i: each.owed for i, each in enumerate(self._standings) if each.owed is not None}
-        alerts = asyncio.run(self._looks.take(join([*owing.values()]), self.model))
+        model = Parcel[Model]().put(self.holder.model)
+        alerts = self._dealer.call(Dealer.look, join([*owed.values()]), model)()
         addresses = np.array([int(each.aircraft, 16) for each in alerts], np.uint32)
         shards = shard_of(addresses, len(self._shards))
-        for index in owing:
+        for index in owed:
             self._reviews[index] = Review(now, [alerts[i] for i in np.flatnonzero(shards == index)])
-
-    def _teach(self, now: float, last: bool = False) -> None:
-        lessons, self._lessons = self._lessons, []
-        for (teacher, takes_s), coming in zip(self._teachers, self._coming, strict=True):
-            published = teacher.call(_Teacher.study, lessons, now, last, parts := _Parts())
-            coming.append((now + takes_s, published, parts))
-
-    def _adopt(self, now: float) -> None:
-        news = []
-        for coming in self._coming:
-            while coming and coming[0][0] <= now:
-                _, published, parts = coming.popleft()
-                news += [parts] if published.result() else []
-        for worker in self._workers if news else ():
-            worker.call(_Holder.adopt, news)
-        for parts in news:
-            self.model = self.model.with_parts(**parts.get())
-
-
-def _joined(outcomes: list[Outcome]) -> Outcome:
-    """Of one tick."""
-    first = outcomes[0]
-    names = [n for n in first.__struct_fields__ if isinstance(getattr(first, n), np.ndarray)]
-    rows = {name: join([getattr(each, name) for each in outcomes]) for name in names}
-    incidents = [change for each in outcomes for change in each.incidents]
-    return Outcome(first.issued, first.model, incidents=incidents, **rows)

@@ -1,7 +1,6 @@
 """Intake, engine and learning in one loop, on the recording's own clock."""
 
 import math
-from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
 from itertools import chain, groupby, starmap
 from operator import itemgetter
@@ -14,48 +13,53 @@ from skywatch.base.records import join
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.quarantine import Reason
 from skywatch.core.intake.records import FRAME, TICK_S, Batch
 from skywatch.core.learning.teacher import Calibrator, Learner
 from skywatch.core.model.model import Model
 from skywatch.offline.looking_back import LookingBack
 
-_NO_FRAMES = np.zeros(0, FRAME)
+NO_FRAMES = np.zeros(0, FRAME)
 
 
-class Run(ABC):
-    """Cuts frames into ticks and takes them in. Its subclasses judge and learn."""
+class Pipeline:
+    """All in this thread."""
 
     def __init__(self, model: Model) -> None:
-        self.model, self.intake, self._tick = model, Intake(), -1
+        self.model, self.intake, self._engine, self._tick = model, Intake(), LookingBack(), -1
+        self._calibrator, self._learner = Calibrator(model), Learner(model)
+        self._unstudied: list[Training] = []
+        self._published: dict[str, Any] = {}
 
     def run(self, chunks: Iterable[Array]) -> Iterator[Outcome]:
         """Judge frames, given in the order that the server saw them, until nothing is left."""
-        for burst in _bursts(_by_tick(chunks)):
+        for burst in _bursts(self._ticks_of(chunks)):
             first = next(burst)
             while (idle := self._next_idle_tick()) < first[0]:
-                yield from self._steps([(int(idle), _NO_FRAMES)])
+                yield from self._steps([(int(idle), NO_FRAMES)])
             yield from self._steps(chain([first], burst))
         while not self._is_settled:
-            yield from self._steps([(self._tick + 1, _NO_FRAMES)])
+            yield from self._steps([(self._tick + 1, NO_FRAMES)])
 
-    @abstractmethod
     def final_model(self) -> Model:
         """With all that has been learned, whether it was due or not."""
+        parts = self._calibrate(self._now) | self._learner.publish(self._now)
+        return self.model.with_parts(**parts)
 
-    def close(self) -> None:  # noqa: B027
+    def quarantined(self) -> dict[int, Reason]:
+        return self.intake.quarantined()
+
+    def close(self) -> None:
         """Ends any processes."""
 
-    @abstractmethod
-    def _judge_all(self, ticks: Iterator[tuple[float, Batch]]) -> Iterator[Outcome]: ...
-
     @property
-    @abstractmethod
     def _due(self) -> float:
         """The next time at which a tick with no input could have something to say."""
+        return self._engine.due
 
     @property
-    @abstractmethod
-    def _is_settled(self) -> bool: ...
+    def _is_settled(self) -> bool:
+        return not self._engine.unsettled
 
     @property
     def _now(self) -> float:
@@ -66,38 +70,18 @@ class Run(ABC):
         due = self._due
         return max(self._tick + 1, math.ceil(due / TICK_S)) if due < math.inf else math.inf
 
+    def _ticks_of(self, chunks: Iterable[Array]) -> Iterator[tuple[int, Array]]:
+        return _by_tick(chunks)
+
     def _steps(self, ticks: Iterable[tuple[int, Array]]) -> Iterator[Outcome]:
-        return self._judge_all(starmap(self._take_in, ticks))
+        return self._judge_all(starmap(self._reach, ticks))
 
-    def _take_in(self, tick: int, frames: Array) -> tuple[float, Batch]:
+    def _reach(self, tick: int, frames: Array) -> tuple[float, Array]:
         self._tick = tick
-        return self._now, self.intake.take(frames, self._now)
+        return self._now, frames
 
-
-class Pipeline(Run):
-    """All in this thread."""
-
-    def __init__(self, model: Model) -> None:
-        super().__init__(model)
-        self._engine = LookingBack()
-        self._calibrator, self._learner = Calibrator(model), Learner(model)
-        self._unstudied: list[Training] = []
-        self._published: dict[str, Any] = {}
-
-    def final_model(self) -> Model:
-        parts = self._calibrate(self._now) | self._learner.publish(self._now)
-        return self.model.with_parts(**parts)
-
-    def _judge_all(self, ticks: Iterator[tuple[float, Batch]]) -> Iterator[Outcome]:
-        return (self.judge(batch, now) for now, batch in ticks)
-
-    @property
-    def _due(self) -> float:
-        return self._engine.due
-
-    @property
-    def _is_settled(self) -> bool:
-        return not self._engine.unsettled
+    def _judge_all(self, ticks: Iterable[tuple[float, Array]]) -> Iterator[Outcome]:
+        return (self.judge(self.intake.take(frames, now), now) for now, frames in ticks)
 
     def judge(self, batch: Batch, now: float) -> Outcome:
         """One tick of the engine and of learning."""
@@ -114,11 +98,14 @@ class Pipeline(Run):
         return outcome
 
     def _calibrate(self, now: float) -> dict[str, Any]:
+        self._study()
+        return self._calibrator.publish(now)
+
+    def _study(self) -> None:
         """A second's samples are studied together, while the calibrator's tables are in cache."""
         for training in self._unstudied:
             self._calibrator.observe(training, self._engine.listening.spans, self.model)
         self._unstudied.clear()
-        return self._calibrator.publish(now)
 
 
 def _bursts(ticks: Iterable[tuple[int, Array]]) -> Iterator[Iterator[tuple[int, Array]]]:

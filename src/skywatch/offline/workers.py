@@ -1,75 +1,159 @@
 """Objects that live in processes of their own, and the large values that pass between them."""
 
+import contextlib
+import gc
 import os
 import pickle
+import resource
+import select
 import signal
+import traceback
 import weakref
-from collections import deque
-from collections.abc import Callable
-from concurrent.futures import Future, ProcessPoolExecutor
-from multiprocessing import get_context
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from multiprocessing import connection, get_context
 from pathlib import Path
-from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from typing import Any, Concatenate, Final, Generic, ParamSpec, Self, TypeVar
 
 from skywatch.base.children import die_with
+from skywatch.base.errors import SkywatchError
 
 _T = TypeVar("_T")
 _R = TypeVar("_R")
 _P = ParamSpec("_P")
-_resident: Any = None  # in a worker's process
+_STOPS: Final = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_spare: Final = defaultdict[str, list[tuple[int, int, int]]](list)
+"""The descriptors of parcels that have gone, by purpose. Fresh pages are slow to get."""
 
 
 class Parcel(Generic[_T]):
-    """A value in shared memory. It is written once, and any worker reads it in its own
-    time. It lasts as long as the object does in the process that made it."""
+    """A value in shared memory, which any worker may put, once. Getting it waits for that.
 
-    def __init__(self) -> None:
-        descriptor = os.memfd_create("parcel")
-        self._path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
-        weakref.finalize(self, os.close, descriptor)
+    It lasts as long as the object does in the process that made it. Then the next with the same
+    `purpose` takes over its memory.
+    """
 
-    def put(self, value: _T) -> "Parcel[_T]":
-        with self._path.open("wb") as file:
+    def __init__(self, purpose: str = "") -> None:
+        try:
+            descriptors = _spare[purpose].pop()
+        except IndexError:
+            descriptors = os.memfd_create("parcel"), *os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self._value, self._bell, _ = (Path(f"/proc/{os.getpid()}/fd/{n}") for n in descriptors)
+        weakref.finalize(self, _put_by, purpose, descriptors)
+
+    def put(self, value: _T) -> Self:
+        with self._value.open("r+b") as file:
             pickle.dump(value, file, pickle.HIGHEST_PROTOCOL)
+            file.truncate()
+        self._bell.write_bytes(b"!")
         return self
 
     def get(self) -> _T:
-        with self._path.open("rb") as file:
+        with self._bell.open("rb", 0) as bell:
+            (waiting := select.poll()).register(bell, select.POLLIN)
+            waiting.poll()
+        with self._value.open("rb") as file:
             value: _T = pickle.load(file)
         return value
 
 
-class Worker(Generic[_T]):
-    """Calls run in order. Its process ends with the thread that made it, if not closed before."""
+def _put_by(purpose: str, descriptors: tuple[int, int, int]) -> None:
+    with contextlib.suppress(BlockingIOError):
+        os.read(descriptors[1], 1)
+    if not purpose:
+        os.ftruncate(descriptors[0], 0)
+    _spare[purpose].append(descriptors)
 
-    def __init__(self, make: Callable[_P, _T], *args: _P.args, **kwargs: _P.kwargs) -> None:
-        self._process = ProcessPoolExecutor(1, get_context("spawn"))
-        # Ctrl-C is for the parent. The process inherits this mask, so it holds from its start.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+
+class Workers:
+    """They are forked at once, so make them before any thread. Signals are left to the parent."""
+
+    def __init__(self, count: int) -> None:
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # three a parcel
+        context, self._processes = get_context("fork"), []
+        self._calls: dict[Any, deque[tuple[list[Any], object]]] = {}  # by line, until answered
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _STOPS)
         try:
-            made = self._process.submit(_move_in, os.getpid(), make, args, kwargs)
+            for _ in range(count):
+                line, far_end = context.Pipe()
+                process = context.Process(target=_serve, args=(os.getpid(), far_end), daemon=True)
+                with far_end:
+                    process.start()
+                self._processes.append(process)
+                self._calls[line] = deque()
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-        self._calls = deque[Future[Any]]([made])
+        self._vacant = iter(self._calls)
 
-    def call(
-        self, method: Callable[Concatenate[_T, _P], _R], *args: _P.args, **kwargs: _P.kwargs
-    ) -> Future[_R]:
-        """The parcels among the arguments last until it has returned. Raises earlier errors."""
-        while self._calls and self._calls[0].done():
-            self._calls.popleft().result()
-        self._calls.append(result := self._process.submit(_call, method, args, kwargs))
+    def house(self, make: Callable[_P, _T], *args: _P.args, **kwargs: _P.kwargs) -> "Worker[_T]":
+        """Make an object in the next process that has none."""
+        self.send(line := next(self._vacant), (make, args, kwargs))
+        return Worker(self, line)
+
+    def send(self, line: Any, call: object) -> Callable[[], Any]:
+        self._calls[line].append((answer := list[Any](), call))
+        with _noticing_deaths():
+            line.send(call)
+
+        def result() -> Any:
+            while not answer:
+                self._listen()
+            return answer[0]
+
         return result
 
     def close(self) -> None:
-        self._process.shutdown(cancel_futures=True)
+        for process in self._processes:
+            process.kill()
+        for process in self._processes:
+            process.join()
+
+    def _listen(self) -> None:
+        """To all of them, since any may be waiting for the parcel of one that has failed."""
+        lines: list[Any] = connection.wait(self._calls)
+        for line in lines:
+            with _noticing_deaths():
+                answer = line.recv()
+            if isinstance(answer, Exception):
+                raise answer
+            self._calls[line].popleft()[0].append(answer)
 
 
-def _move_in(parent: int, make: Callable[..., Any], args: Any, kwargs: Any) -> None:
-    global _resident
+class Worker(Generic[_T]):
+    def __init__(self, workers: Workers, line: Any) -> None:
+        self._workers, self._line = workers, line
+
+    def call(
+        self, method: Callable[Concatenate[_T, _P], _R], *args: _P.args, **kwargs: _P.kwargs
+    ) -> Callable[[], _R]:
+        """Gives a function that waits for the result, and raises any worker's error meanwhile.
+
+        Calls run in order. The parcels among the arguments last until this one has returned.
+        """
+        return self._workers.send(self._line, (method, args, kwargs))
+
+
+@contextlib.contextmanager
+def _noticing_deaths() -> Iterator[None]:
+    try:
+        yield
+    except (EOFError, OSError) as error:
+        cause = "a scoring process was killed, as when the machine is short of memory"
+        raise SkywatchError(cause) from error
+
+
+def _serve(parent: int, line: Any) -> None:
     die_with(parent)
-    _resident = make(*args, **kwargs)
-
-
-def _call(method: Callable[..., _R], args: Any, kwargs: Any) -> _R:
-    return method(_resident, *args, **kwargs)
+    gc.freeze()
+    resident: list[Any] = []
+    while True:
+        function, args, kwargs = line.recv()
+        try:
+            answer = function(*resident, *args, **kwargs)
+            if not resident:
+                resident, answer = [answer], None
+        except Exception as error:
+            error.add_note(traceback.format_exc())
+            answer = error
+        line.send(answer)

@@ -43,6 +43,8 @@ class Calibrator:
         self.auditions = auditions or Auditions(np.zeros(0, np.int64))
         self.auditions.rows = on_probation(model.radios)
         self.due = 0.0
+        self.parts = frozenset({"clocks", "radios", "zones"})
+        """That it learns. None depends on another's state, so copies can share them out."""
 
     def resume(self, made: float, now: float) -> None:
         """Go on from the model's clocks and zones too, unless it was `made` at quite another time.
@@ -66,21 +68,28 @@ class Calibrator:
     def observe(self, training: Training, spans: Array, model: Model) -> None:
         """Writes its doubts into `training`."""
         training = self.auditions.take_out(training, model)
-        self._zones.observe(training.prompt, model.sites)
+        if "zones" in self.parts:
+            self._zones.observe(training.prompt, model.sites)
         for samples in (training.prompt, training.settled):
             screen_claims(samples.messages, model.zones)
         screen_tallies(training.tallies, model.zones, model.sites.places)
         self._radios.unlearn(self._company.screen(training.tallies, model.sites.places))
-        self._clocks.observe(training)
-        self._radios.observe(training, spans, model)
+        if "clocks" in self.parts:
+            self._clocks.observe(training)
+        if "radios" in self.parts:
+            self._radios.observe(training, spans, model)
 
     def publish(self, now: float) -> dict[str, Any]:
         self.due = (math.floor(now / CALIBRATE_EVERY_S + 0.01) + 1) * CALIBRATE_EVERY_S
-        return {
-            "clocks": self.auditions.with_shares(self._clocks.publish(now)),
-            "radios": self._radios.publish(now),
-            "zones": self._zones.publish(now),
+        teachers: dict[str, Any] = {
+            "clocks": self._clocks,
+            "radios": self._radios,
+            "zones": self._zones,
         }
+        parts = {name: teachers[name].publish(now) for name in sorted(self.parts)}
+        if "clocks" in parts:
+            parts["clocks"] = self.auditions.with_shares(parts["clocks"])
+        return parts
 
 
 class Learner:

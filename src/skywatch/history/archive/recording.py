@@ -16,7 +16,7 @@ import numpy as np
 import pyarrow as pa
 
 from skywatch.base.jit import Array, kernel
-from skywatch.base.records import join, stable_order
+from skywatch.base.records import dealt, join, stable_order
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.frames import frame_bytes
 from skywatch.core.intake.records import FRAME, RECEPTION
@@ -113,12 +113,8 @@ class _Spread:
     def flush(self) -> None:
         held, self._held, self._rows = self._held, [], 0
         records = held[0] if len(held) == 1 else join(held, self._dtype)
-        words = records.view(np.uint32).reshape(-1, self._dtype.itemsize // 4)
-        pieces = self._piece_of(records).astype(np.int64)
-        counts = np.bincount(pieces)
-        ends, ordered = counts.cumsum() - counts, np.empty_like(words)
-        _deal(words, pieces, ends, ordered)
-        for piece, rows in enumerate(np.split(ordered, ends[:-1])):
+        pieces = self._piece_of(records)
+        for piece, rows in enumerate(dealt(records, pieces, int(pieces.max(initial=0)) + 1)):
             if len(rows):
                 with (self._folder / str(piece)).open("ab") as file:
                     file.write(rows.data)
@@ -128,15 +124,6 @@ class _Spread:
         records = np.fromfile(path, self._dtype) if path.exists() else np.zeros(0, self._dtype)
         path.unlink(missing_ok=True)
         return records
-
-
-@kernel
-def _deal(rows: Array, pieces: Array, ends: Array, dealt: Array) -> None:
-    for row in range(len(rows)):
-        place = ends[pieces[row]]
-        ends[pieces[row]] += 1
-        for word in range(rows.shape[1]):
-            dealt[place, word] = rows[row, word]
 
 
 def _as_frames(receptions: Array) -> Array:

@@ -1,0 +1,25 @@
+"""What the commands that write large files have in common."""
+
+import contextlib
+import ctypes
+import signal
+import sys
+import threading
+from collections.abc import Iterator
+
+_MALLOC = {-1: 1 << 30, -2: 64 << 20, -3: 32 << 20}
+"""glibc's M_TRIM_THRESHOLD, M_TOP_PAD and M_MMAP_THRESHOLD. Fresh pages are slow to get."""
+
+
+@contextlib.contextmanager
+def bulk_work() -> Iterator[None]:
+    """Freed memory is kept, and SIGTERM unwinds as Ctrl-C does, which deletes unfinished files."""
+    for setting, size in _MALLOC.items():
+        ctypes.CDLL(None).mallopt(setting, size)
+    with contextlib.ExitStack() as stack:
+        if threading.current_thread() is threading.main_thread():
+            for number in (signal.SIGTERM, signal.SIGHUP):
+                if signal.getsignal(number) is signal.SIG_DFL:
+                    signal.signal(number, lambda number, _frame: sys.exit(128 + number))
+                    stack.callback(signal.signal, number, signal.SIG_DFL)
+        yield
