@@ -66,7 +66,16 @@ def _cached(function: _F, **options: bool) -> _F:
     return cast(_F, compiled)
 
 
+class _Saved(caching.CompileResultCacheImpl):  # type: ignore[misc]
+    def reduce(self, compiled: Any) -> Any:
+        """Loading imports each module that the code came from, and this one would import SciPy."""
+        *rest, sources = super().reduce(compiled)
+        return *rest, [s for s in sources if s.globals["__name__"] != "numba.np.arraymath"]
+
+
 class _Cache(caching.FunctionCache):  # type: ignore[misc]
+    _impl_class = _Saved
+
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
         self._cache_file.__class__ = _SealedFiles
