@@ -12,6 +12,7 @@ from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster.config import Config
 from skywatch.cluster.supervision.stopped import reading
 from skywatch.core.model.model import ENGINE_VERSION
+from skywatch.history.archive.opening import THREADS
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.verdicts import NOT_IN_API
 from skywatch.history.replay import choosing
@@ -56,6 +57,7 @@ async def _replay(
     async with contextlib.AsyncExitStack() as stack:
         config, store, _ = await stack.enter_async_context(reading(config))
         history, counts = History(config, store), config.layout.shard_counts
+        history.archive.threads = THREADS
         if sample:
             used = await choosing.engines_used(history, counts)
         else:

@@ -31,7 +31,7 @@ OTHER_FRAMES: Final = ("squitters", "unplaced")
 
 _TRAFFIC: Final = ("entries", "receptions", "verdicts")
 _MIXED: Final = ("traffic", "receptions", "verdicts")  # the kinds of part that have either
-_THREADS: Final = min(len(os.sched_getaffinity(0)), 6)  # each needs up to 0.4 GB
+THREADS: Final = min(len(os.sched_getaffinity(0)), 6)  # each needs up to 0.4 GB
 _SEGMENTS_AHEAD: Final = 4
 _OPEN_QUERIES: Final = 32
 _OPEN_SEGMENTS: Final = 4  # for each query; readers of several logs move through the same few
@@ -97,6 +97,8 @@ class Opened:
 class Archive:
     def __init__(self, store: Store, sources: Sources) -> None:
         self._store, self._sources = store, sources
+        self.threads = 1
+        """For the parts of a segment that is `read`. A node has better uses for its cores."""
         self._segments = {0: Segment()}  # a listed segment never changes
         self._open: dict[Query, dict[int, asyncio.Task[Opened]]] = {}  # the last used is last
 
@@ -109,8 +111,9 @@ class Archive:
             segment = await self._segment(number := number + 1)
             if (end := min(segment.ends.get(log, 0), last)) >= first:
                 task = self._opening(segment, query)
-                if end < last:
-                    self._opening(await self._segment(number + 1), query)
+                for further in range(1, 2 + (self.threads > 1)):
+                    if segment.ends.get(log, 0) < last:
+                        self._opening(segment := await self._segment(number + further), query)
                 yield await asyncio.shield(task), range(first, end + 1)
                 first = end + 1
 
@@ -133,7 +136,7 @@ class Archive:
                     while fetched:
                         yield asyncio.to_thread(decode, fetched.pop(0))
 
-        async with aclosing(_ahead(parts(), _THREADS)) as decoding:
+        async with aclosing(_ahead(parts(), THREADS)) as decoding:
             async for decoded in decoding:
                 yield decoded
 
@@ -212,7 +215,7 @@ class Archive:
             task = asyncio.create_task(self._load(segment, query))
             task.add_done_callback(forget_failure)
         recent[segment.number] = task
-        if len(recent) > _OPEN_SEGMENTS:
+        if len(recent) > _OPEN_SEGMENTS + (self.threads > 1):
             del recent[next(iter(recent))]
         return task
 
@@ -224,8 +227,12 @@ class Archive:
                 return Contents(verdicts=decode_verdicts(each, query.aircraft, query.lists))
             return decode_part(each, query.aircraft)
 
-        parts = [await asyncio.to_thread(decode, each) for each in fetched]
-        return await asyncio.to_thread(Opened, parts)
+        async def jobs() -> AsyncGenerator[Awaitable[Contents], None]:
+            for each in fetched:
+                yield asyncio.to_thread(decode, each)
+
+        async with aclosing(_ahead(jobs(), self.threads)) as decoding:
+            return await asyncio.to_thread(Opened, [part async for part in decoding])
 
 
 async def _ahead(jobs: AsyncGenerator[Awaitable[_T], None], count: int) -> AsyncGenerator[_T, None]:

@@ -164,12 +164,12 @@ class Past:
                 is_tick = isinstance(found, tuple)
                 ticks += [found] if is_tick else []
                 if ticks and (not is_tick or len(ticks) == _TICKS_A_TABLE):
-                    yield table_of(ticks)
+                    yield await asyncio.to_thread(table_of, ticks)
                     ticks = []
                 if not is_tick:
                     yield found
         if ticks:
-            yield table_of(ticks)
+            yield await asyncio.to_thread(table_of, ticks)
 
     async def first_issued(self, issued: float) -> int:
         """A shard log's first entry that was issued at this time or later."""

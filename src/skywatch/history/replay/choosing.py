@@ -89,10 +89,11 @@ async def sample(
     pool: list[tuple[Shard, pa.Table]] = []
     count = 0
     while stretches and (count < size or len(pool) < min(size, STRETCHES)):
-        shard, first, last = stretches.pop()
-        if verdicts := await _replayable(history, shard, first, last):
-            pool.append((shard, verdicts))
-            count += len(verdicts)
+        lacking = min(max(min(size, STRETCHES) - len(pool), 1), _SEARCHES, len(stretches))
+        drawn = [stretches.pop() for _ in range(lacking)]
+        tables = await asyncio.gather(*(_replayable(history, *each) for each in drawn))
+        pool += [(each[0], table) for each, table in zip(drawn, tables, strict=True) if table]
+        count = sum(len(verdicts) for _, verdicts in pool)
     # From all at once. Equal shares would favour quiet stretches, such as a feed's first second.
     rows = np.random.default_rng().choice(count, min(size, count), replace=False)
     chosen: list[Stored] = []

@@ -11,8 +11,9 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from contextlib import aclosing
 from itertools import groupby
 from operator import itemgetter
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, Final, NamedTuple, TypeAlias
 
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from skywatch.cluster.logs import Shard
@@ -31,6 +32,7 @@ from skywatch.history.replay.old_release import OldRelease, OldRun
 from skywatch.history.replay.tape import Tape
 from skywatch.storage.log import Trimmed
 
+_TICKS_A_TABLE: Final = 100  # since even a table of one row takes a millisecond
 _Timed: TypeAlias = tuple[float, list[Stored]]
 """A run, and when its first tick was issued."""
 
@@ -42,6 +44,11 @@ class Replayed(NamedTuple):
     @property
     def identical(self) -> bool:
         return self.computed is not None and self.stored.items() <= self.computed.items()
+
+
+class _Tick(NamedTuple):
+    wanted: list[Stored]
+    outcome: Outcome
 
 
 class _Run:
@@ -76,12 +83,16 @@ async def replay(
         async with aclosing(Tape(history, aircraft)) as tape:
             steps = [_steps(history, tape, run, old) for _, run in together]
             waiting = [(start, place) for place, (start, _) in enumerate(together)]
+            ticks: list[_Tick] = []
             while waiting:
                 _, place = heapq.heappop(waiting)
                 if step := await anext(steps[place], None):
                     heapq.heappush(waiting, (step[0], place))
-                    for result in step[1]:
+                    ticks += [step[1]] if step[1].wanted else []
+                if len(ticks) == _TICKS_A_TABLE or not waiting:
+                    for result in _compare(ticks):
                         yield result
+                    ticks.clear()
 
 
 def _overlapping(runs: list[_Timed]) -> list[list[_Timed]]:
@@ -98,8 +109,8 @@ def _overlapping(runs: list[_Timed]) -> list[list[_Timed]]:
 
 async def _steps(
     history: History, tape: Tape, verdicts: list[Stored], old: Mapping[str, OldRelease]
-) -> AsyncIterator[tuple[float, list[Replayed]]]:
-    """Each tick's time of issue, with the wanted verdicts that it gave."""
+) -> AsyncIterator[tuple[float, _Tick]]:
+    """Each tick's time of issue, and what it gave."""
     shard, bookmark = verdicts[0].shard, verdicts[0].checkpoint
     log = await history.log(shard.log)
     aircraft = frozenset(stored.aircraft for stored in verdicts)
@@ -116,7 +127,7 @@ async def _steps(
         reached = {ingest: read.number for ingest, read in summary.progress.consumed.items()}
         batch = joined(await tape.taken(consumed, reached)).only(among(aircraft))
         outcome, consumed = await run.tick(batch, summary), reached
-        yield summary.progress.issued, _compare(wanted.get(summary.number, []), outcome)
+        yield summary.progress.issued, _Tick(wanted.get(summary.number, []), outcome)
 
 
 async def _kept_checkpoint(history: History, shard: Shard, bookmark: Bookmark) -> Bookmark:
@@ -151,10 +162,10 @@ def _runs(verdicts: Sequence[Stored]) -> Iterator[list[Stored]]:
         yield run
 
 
-def _compare(wanted: list[Stored], outcome: Outcome) -> list[Replayed]:
-    if not wanted:
-        return []
-    rows = ticks_table([(wanted[0].tick, outcome)])
-    rows = rows.filter(pc.field("id").isin([each.verdict["id"] for each in wanted]))
-    computed = {row["id"]: row for row in rows.to_pylist()}
-    return [Replayed(each.verdict, computed.get(each.verdict["id"])) for each in wanted]
+def _compare(ticks: list[_Tick]) -> list[Replayed]:
+    wanted = [each for tick in ticks for each in tick.wanted]
+    rows = ticks_table([(tick.wanted[0].tick, tick.outcome) for tick in ticks])
+    ids = pa.array([each.verdict["id"] for each in wanted], pa.string())
+    found = rows.filter(pc.is_in(rows["id"], ids)).to_pylist()
+    computed = {(row["tick"], row["id"]): row for row in found}
+    return [Replayed(s.verdict, computed.get((s.tick, s.verdict["id"]))) for s in wanted]
