@@ -7,8 +7,11 @@ import sys
 import threading
 from collections.abc import Iterator
 
-_MALLOC = {-1: 1 << 30, -2: 64 << 20, -3: 32 << 20}
-"""glibc's M_TRIM_THRESHOLD, M_TOP_PAD and M_MMAP_THRESHOLD. Fresh pages are slow to get."""
+import pyarrow as pa
+
+_MALLOC = {-1: (1 << 31) - 1, -2: 64 << 20, -4: 0, -8: 1}
+"""glibc's M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_MAX and M_ARENA_MAX. Fresh pages are slow to get, so
+all threads share one heap, which keeps what is freed."""
 
 
 @contextlib.contextmanager
@@ -16,6 +19,7 @@ def bulk_work() -> Iterator[None]:
     """Freed memory is kept, and SIGTERM unwinds as Ctrl-C does, which deletes unfinished files."""
     for setting, size in _MALLOC.items():
         ctypes.CDLL(None).mallopt(setting, size)
+    pa.set_memory_pool(pa.system_memory_pool())
     with contextlib.ExitStack() as stack:
         if threading.current_thread() is threading.main_thread():
             for number in (signal.SIGTERM, signal.SIGHUP):

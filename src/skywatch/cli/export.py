@@ -70,8 +70,8 @@ def receptions(config: Config, out: Path, wanted: Wanted, all_frames: bool) -> N
 
     --since and --until go by when a frame was sent.
     """
-    with tempfile.TemporaryDirectory(prefix=f"{out.name}.", dir=out.parent) as scratch:
-        recording, ids = asyncio.run(_gather(config, Path(scratch), wanted, all_frames))
+    with contextlib.ExitStack() as stack:
+        recording, ids = asyncio.run(_gather(config, out, wanted, all_frames, stack))
         count = others = 0
         with recording_writer(out, ids, with_id=True) as write:
             for frames in recording.frames():
@@ -186,7 +186,7 @@ async def _last_step(config: Config, store: Store) -> int:
 
 
 async def _gather(
-    config: Config, scratch: Path, wanted: Wanted, all_frames: bool
+    config: Config, out: Path, wanted: Wanted, all_frames: bool, stack: contextlib.ExitStack
 ) -> tuple[Recording, list[str]]:
     async with _stored(config, wanted, None) as (history, extent, selection, registry):
         if selection.areas:
@@ -196,7 +196,9 @@ async def _gather(
             history.store, extent, selection.sent_within.widened(NEAR_S)
         )
         ids = [receiver.id for receiver in registry.receivers]
-        recording = Recording(scratch, rows, ids, selection)
+        scratch = tempfile.TemporaryDirectory(prefix=f"{out.name}.", dir=out.parent)
+        recording = Recording(Path(stack.enter_context(scratch)), rows, ids, selection)
+        stack.callback(recording.close)
         with progress_bar() as bar:
             task = bar.add_task("Reading", total=None if selection.spells else rows)
             advance = partial(bar.advance, task)

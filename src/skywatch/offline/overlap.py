@@ -1,9 +1,10 @@
 """Lets reading and writing use spare cores. Arrow and compiled code both release the GIL."""
 
+import contextlib
 import os
 from collections import deque
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 _T = TypeVar("_T")
@@ -22,3 +23,19 @@ def ahead(items: Iterator[_T], count: int = 1) -> Iterator[_T]:
             yield item
     finally:
         thread.shutdown(cancel_futures=True)
+
+
+@contextlib.contextmanager
+def in_background(write: Callable[[_T], None], behind: int = 4) -> Iterator[Callable[[_T], None]]:
+    """Another thread makes the calls, in order and at most this many behind."""
+    calls: deque[Future[None]] = deque()
+
+    def soon(item: _T) -> None:
+        calls.append(thread.submit(write, item))
+        if len(calls) > behind:
+            calls.popleft().result()
+
+    with ThreadPoolExecutor(1) as thread:
+        yield soon
+        for call in calls:
+            call.result()

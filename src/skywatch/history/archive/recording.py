@@ -6,7 +6,8 @@ grow with the archive.
 """
 
 import math
-from collections import deque
+import os
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -28,7 +29,7 @@ from skywatch.history.archive.twins import once
 
 PIECE_ROWS: Final = 1_000_000
 _MOST_PIECES: Final = 1 << 16
-_THREADS: Final = 3
+_THREADS: Final = min(len(os.sched_getaffinity(0)), 8)  # each needs up to 0.4 GB
 _T = TypeVar("_T")
 
 
@@ -47,6 +48,8 @@ class Recording:
         self._pieces = min(max(math.ceil(rows / PIECE_ROWS), 1), _MOST_PIECES)
         self._receptions = _Spread(folder / "receptions", RECEPTION, self._by_aircraft)
         self._named = _Spread(folder / "named", NAMED, self._by_aircraft)
+        self._timed = _Spread(folder / "merged", RECEPTION, self._by_time)
+        self._edges = np.zeros(0)  # of its pieces
         self._times = [np.zeros(1)]  # a sample, which is never empty
 
     def add(self, heard: Heard) -> None:
@@ -62,18 +65,18 @@ class Recording:
     def frames(self) -> Iterator[Array]:
         """FRAME arrays, in order."""
         times = np.sort(np.concatenate(self._times))
-        edges = times[np.arange(1, self._pieces) * len(times) // self._pieces]
-        by_time = _Spread(
-            self._folder / "merged",
-            RECEPTION,
-            lambda rows: np.searchsorted(edges, rows["server_time"], "right"),
-        )
+        self._edges = times[np.arange(1, self._pieces) * len(times) // self._pieces]
         self._receptions.flush()
         self._named.flush()
         for merged in self._each(self._merged):
-            by_time.add(merged)
-        by_time.flush()
-        yield from self._each(lambda piece: _as_frames(by_time.take(piece)))
+            self._timed.add(merged)
+        self._timed.flush()
+        yield from self._each(lambda piece: _as_frames(self._timed.take(piece)))
+
+    def close(self) -> None:
+        """After this, nothing more is written to the folder."""
+        for spread in (self._receptions, self._named, self._timed):
+            spread.close()
 
     def _merged(self, piece: int) -> Array:
         merged = once(self._receptions.take(piece), self._named.take(piece)["id"])
@@ -84,6 +87,9 @@ class Recording:
 
     def _by_aircraft(self, records: Array) -> Array:
         return shard_of(records["head"], self._pieces)
+
+    def _by_time(self, records: Array) -> Array:
+        return np.searchsorted(self._edges, records["server_time"], "right")
 
     def _each(self, work: Callable[[int], _T]) -> Iterator[_T]:
         with ThreadPoolExecutor(_THREADS) as threads:
@@ -96,34 +102,53 @@ class Recording:
 
 
 class _Spread:
-    """Records in a file for each piece."""
+    """Records in a file for each piece, in the order given. Threads deal and write them."""
 
     def __init__(self, folder: Path, dtype: np.dtype[np.void], piece_of: Callable[[Array], Array]):
         folder.mkdir()
         self._folder, self._dtype, self._piece_of = folder, dtype, piece_of
         self._held: list[Array] = []
-        self._rows = 0
+        self._rows, self._sizes = 0, Counter[int]()
+        self._threads = ThreadPoolExecutor(_THREADS)
+        self._dealing, self._writing = deque[Future[list[Array]]](), deque[Future[None]]()
 
     def add(self, records: Array) -> None:
         self._held.append(records)
         self._rows += len(records)
-        if self._rows >= PIECE_ROWS:
-            self.flush()
+        if self._rows >= PIECE_ROWS // 2:
+            self.flush(leaving=_THREADS // 2)
 
-    def flush(self) -> None:
-        held, self._held, self._rows = self._held, [], 0
-        records = held[0] if len(held) == 1 else join(held, self._dtype)
-        pieces = self._piece_of(records)
-        for piece, rows in enumerate(dealt(records, pieces, int(pieces.max(initial=0)) + 1)):
-            if len(rows):
-                with (self._folder / str(piece)).open("ab") as file:
-                    file.write(rows.data)
+    def flush(self, leaving: int = 0) -> None:
+        self._dealing.append(self._threads.submit(self._deal, self._held))
+        self._held, self._rows = [], 0
+        while len(self._dealing) > leaving:
+            pieces = self._dealing.popleft().result()
+            self._writing.append(self._threads.submit(self._write, pieces, self._sizes.copy()))
+            self._sizes.update({piece: rows.nbytes for piece, rows in enumerate(pieces)})
+        while len(self._writing) > leaving:
+            self._writing.popleft().result()
 
     def take(self, piece: int) -> Array:
         path = self._folder / str(piece)
         records = np.fromfile(path, self._dtype) if path.exists() else np.zeros(0, self._dtype)
         path.unlink(missing_ok=True)
         return records
+
+    def close(self) -> None:
+        self._threads.shutdown(cancel_futures=True)
+
+    def _deal(self, held: list[Array]) -> list[Array]:
+        records = held[0] if len(held) == 1 else join(held, self._dtype)
+        pieces = self._piece_of(records)
+        return dealt(records, pieces, int(pieces.max(initial=0)) + 1)
+
+    def _write(self, pieces: list[Array], starts: Counter[int]) -> None:
+        for piece, rows in enumerate(pieces):
+            if len(rows):
+                (path := self._folder / str(piece)).touch()
+                with path.open("r+b") as file:
+                    file.seek(starts[piece])
+                    file.write(rows.data)
 
 
 def _as_frames(receptions: Array) -> Array:

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import FRAME
+from skywatch.offline.overlap import in_background
 
 _GROUP_ROWS = 1 << 19
 
@@ -40,14 +41,14 @@ def table_writer(path: Path, schema: pa.Schema) -> Iterator[Callable[[pa.Table],
         held.append(_for_spreadsheets(table) if is_csv else table)
         rows += len(table)
         if rows >= _GROUP_ROWS:
-            writer.write_table(pa.concat_tables(held))
+            write_group(pa.concat_tables(held))
             held.clear()
             rows = 0
 
     try:
-        with writer:
+        with writer, in_background(writer.write_table, 2) as write_group:
             yield write
-            writer.write_table(pa.concat_tables([schema.empty_table(), *held]))
+            write_group(pa.concat_tables([schema.empty_table(), *held]))
         unfinished.replace(path)
     finally:
         unfinished.unlink(missing_ok=True)

@@ -57,7 +57,11 @@ def align(paths: Sequence[Path], captures: Iterable[Iterable[Array]]) -> list[Sh
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MOST_THREADS)) as threads:
         stretches, messages = _stretches([*threads.map(_squitters, captures)])
     anchors = sorted(range(len(stretches)), key=lambda row: -len(stretches[row].times))
-    tries = [_lay(stretches, messages, anchor) for anchor in anchors[:_ANCHORS_TRIED]]
+    tries = []
+    for anchor in anchors[:_ANCHORS_TRIED]:
+        tries.append(laid := _lay(stretches, messages, anchor))
+        if len(laid) == len(stretches) and not _skips(laid):
+            break
     laid = min(tries, key=lambda laid: (-len(laid), _skips(laid)), default={})
     shifts = []
     for capture, path in enumerate(paths):

@@ -2,9 +2,7 @@
 
 import contextlib
 import json
-from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,7 +21,6 @@ from skywatch.testbed.simulator.faults import FAULT
 from skywatch.testbed.simulator.flight import MESSAGE
 from skywatch.testbed.simulator.simulation import Simulation
 
-_MOST_BEHIND = 4  # seconds. A writer holds several, and then writes them all at once.
 _FORMAT = "truth/2"
 _ADDED = {"truth/1": ("mishap", "forgery"), _FORMAT: ()}
 """The columns that each readable format lacks, and that are all zero in it."""
@@ -84,22 +81,6 @@ def truth_writer(folder: Path, simulation: Simulation) -> Iterator[Callable[[Arr
         _FORMAT, truth.trained, truth.episodes, repr(simulation.scenario), simulation.outages
     )
     (folder / "run.json").write_bytes(msgspec.json.encode(run))
-
-
-@contextlib.contextmanager
-def in_background(write: Callable[[Array], None]) -> Iterator[Callable[[Array], None]]:
-    """Another thread makes the calls, in order and at most a few behind."""
-    calls: deque[Future[None]] = deque()
-
-    def soon(rows: Array) -> None:
-        calls.append(thread.submit(write, rows))
-        if len(calls) > _MOST_BEHIND:
-            calls.popleft().result()
-
-    with ThreadPoolExecutor(1) as thread:
-        yield soon
-        for call in calls:
-            call.result()
 
 
 def read_truth(folder: Path) -> Truth:

@@ -2,7 +2,7 @@
 
 import math
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, Final, NamedTuple
@@ -11,6 +11,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import FRAME
+from skywatch.offline.overlap import ahead
 from skywatch.testbed.simulator import feeds
 from skywatch.testbed.simulator.attacks import Episode, Outage, Spoofer
 from skywatch.testbed.simulator.crowd import Flaw, make_crowd, place
@@ -67,6 +68,7 @@ class Simulation:
         bands = np.array_split(self._rows, 1 + (threads - 1) * _BANDS_A_THREAD)
         self._channels = [Channel(self._radios, rows, scenario.fading_db) for rows in bands]
         self._map = ThreadPoolExecutor(threads).map if threads > 1 else map
+        self._ahead: Callable[[Iterator[Any]], Iterator[Any]] = ahead if threads > 1 else iter
         self._traffic = Traffic(scenario, self._world)
         self._spoofer = Spoofer(scenario, self._world, self._traffic)
         self._mishaps = Mishaps(scenario, self._traffic)
@@ -117,10 +119,10 @@ class Simulation:
 
     def __iter__(self) -> Iterator[Second]:
         waiting = nothing = np.zeros(0, FRAME)
-        given = 0
+        given, sent = 0, self._ahead(map(self._send, range(self.scenario.duration_s)))
         for from_s in range(self.scenario.duration_s + DRAIN_S):
             if from_s < self.scenario.duration_s:
-                messages, fresh = self._send(from_s)
+                messages, fresh = self._hear(from_s, *next(sent))
             elif len(waiting):
                 messages, fresh = np.zeros(0, MESSAGE), nothing
                 self.sent = messages
@@ -133,18 +135,20 @@ class Simulation:
             messages["first_seen"] += self.start
             yield Second(self.start + from_s + 1, frames, messages)
 
-    def _send(self, from_s: int) -> tuple[Array, Array]:
-        scenario, radios = self.scenario, self._radios
-        if len(self._moving):  # round a ring road, at 15 m/s
-            centres = radios["lat"][self._moving], radios["lon"][self._moving]
-            place(radios, self._moving, *towards(*centres, from_s / 600 % math.tau, 9000.0))
+    def _send(self, from_s: int) -> tuple[Array, Sky]:
+        """This depends on nothing that is heard, so it can run ahead."""
         self._spoofer.second(from_s)
         self._traffic.replace_landed(from_s)
-        if scenario.siege:
-            self._spoofer.besiege(scenario.siege, from_s)
+        if self.scenario.siege:
+            self._spoofer.besiege(self.scenario.siege, from_s)
         self._mishaps.second(from_s)
-        messages = self._traffic.second(from_s)
-        report = partial(self._report, messages, sky_of(messages), from_s)
+        return (messages := self._traffic.second(from_s)), sky_of(messages)
+
+    def _hear(self, from_s: int, messages: Array, sky: Sky) -> tuple[Array, Array]:
+        if len(self._moving):  # round a ring road, at 15 m/s
+            centres = self._radios["lat"][self._moving], self._radios["lon"][self._moving]
+            place(self._radios, self._moving, *towards(*centres, from_s / 600 % math.tau, 9000.0))
+        report = partial(self._report, messages, sky, from_s)
         bands = [band.view(np.uint8) for band in self._map(report, self._channels)]  # for speed
         frames = (np.concatenate(bands) if len(bands) > 1 else bands[0]).view(FRAME)
         feeds.count_copies(frames, messages)
