@@ -3,6 +3,7 @@
 import asyncio
 import csv
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -13,9 +14,13 @@ from skywatch.base.errors import InputError
 from skywatch.core.intake.records import CLOCKED, FRAME, RECEPTION
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Jam, Notice
 from skywatch.formats.steps import Position, Step, encode_step
-from skywatch.history.archive import episodes, export, heard
+from skywatch.history.archive import blocks, episodes, export, heard
+from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.manifest import Part
+from skywatch.history.archive.opening import Archive, Query
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, Box, Period, Selection, Spells
+from skywatch.history.archive.sources import Unavailable
 from skywatch.history.archive.tables.contents import sent
 from skywatch.offline.files.recordings import read_frames
 from skywatch.offline.files.writer import recording_writer, table_writer
@@ -41,11 +46,14 @@ def test_a_box_may_cross_the_antimeridian_and_takes_either_position():
     assert Box(-170, 0, 170, 2).has(table).tolist() == [0, 0, 1, 1, 0]
 
 
-def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(run, tmp_path):
+def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(run, tmp_path, monkeypatch):
+    monkeypatch.setattr(blocks, "BLOCK", 1)
+
     async def story(rig):
         await asyncio.sleep(140)
         rig.pipeline.kill()
         extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
+        assert (await (await Catalogue.open(rig.store)).newest()).earliest > START - 60
         period, one = Period(START + 50, START + 135), int(AIRCRAFT[0])
         selection = Selection(period, (Spells([(one, ALWAYS)]),), (Box(0, -90, 180, 90),))
         made = by_aircraft([rig.written_verdicts(f"shard-0-{i}") for i in range(2)])
@@ -70,6 +78,50 @@ def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(run, tmp_path
         assert sorted(np.concatenate([*recording.frames()])["id"]) == rows["id"].tolist() != []
 
     run(story, shards=2)
+
+
+@pytest.mark.parametrize("count", [60, 600])
+def test_an_old_period_is_sought_only_in_the_blocks_that_reach_back_to_it(monkeypatch, count):
+    """Segment 31 has a backlog of that time, and the manifest of 47 could not be read."""
+    listed, opened = [Segment()], []
+
+    class Listed(Catalogue):
+        async def count(self):
+            return len(listed) - 1
+
+        async def get(self, number):
+            return listed[number]
+
+        async def read(self, first, last):
+            for segment in listed[first : last + 1]:
+                yield segment
+
+        async def bisect(self, count, reached):
+            return next(filter(reached, listed[1:])).number
+
+    async def manifest(segment):
+        if segment.number == 47:
+            raise Unavailable(segment.name)
+        times = (295.0 if segment.number == 31 else segment.time - 30, segment.time)
+        return SimpleNamespace(parts=[Part("traffic", {}, times=times)])
+
+    async def fetch(segment, _tables_of):
+        opened.append(segment.number)
+        return []
+
+    async def story():
+        sources = SimpleNamespace(manifest=manifest, fetch=fetch)
+        for n in range(1, count + 1):
+            archived = max(n - 2, 0)
+            earliest = await blocks.earliest_after(listed[-1], archived, Listed(None), sources)
+            listed.append(Segment(n, time=30.0 * n, archived=archived, earliest=earliest))
+        query = Query("both", since=290, until=299)
+        assert not [each async for each in Archive(None, sources).scan(count - 2, query, None)]
+
+    monkeypatch.setattr(blocks, "BLOCK", 4)
+    monkeypatch.setattr(Catalogue, "open", lambda _store: asyncio.sleep(0, Listed(None)))
+    asyncio.run(story())
+    assert opened == [9, 10, *range(31, 35), *range(47, 51)]
 
 
 @pytest.mark.parametrize(("judged_at", "ids", "reads"), [(100, [], 3), (400, [1], 1)])

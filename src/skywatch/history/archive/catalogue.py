@@ -4,6 +4,7 @@ A segment's ranges are listed before anybody writes it. So any archiver can writ
 attempt is the same work under the same name.
 """
 
+import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing
@@ -39,6 +40,7 @@ class Segment(msgspec.Struct, frozen=True):
     archived: int = 0  # the segments up to this one had been synced on two machines
     next_ids: dict[str, int] = {}  # by reception log: the id that follows `ends`, if it is known
     most_ticks: int = 0  # that would fill the next segment at this one's rate, if it is known
+    earliest: float = -math.inf  # see `blocks`
     suspects: list[int] = []  # in the first format; now they are in the manifest
 
     def ranges(self, before: "Segment") -> dict[str, tuple[int, int]]:

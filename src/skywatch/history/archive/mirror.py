@@ -35,7 +35,7 @@ class Mirror:
         self._node, self._folder, self._catalogue, self._backlog = node, folder, catalogue, backlog
         self._uploader = uploader = Uploader(node, folder, catalogue, backlog)
         self._released = 0  # as the uploader last said
-        self._for_new = Sources.of_archiver(node, folder, lambda: uploader.bucket, 1.0)
+        self.for_new = Sources.of_archiver(node, folder, lambda: uploader.bucket, 1.0)
         self._for_old = Sources.of_archiver(
             node, folder, lambda: uploader.bucket, _REFILL_PATIENCE_S
         )
@@ -80,7 +80,7 @@ class Mirror:
         """A new segment. Raises Unavailable or OSError."""
         async with self.lock(segment):
             if await asyncio.to_thread(self._folder.sound_bytes, segment.name) is None:
-                await self._for_new.copy(segment, self._folder)
+                await self.for_new.copy(segment, self._folder)
             if segment.number <= self._surveyed and not self._belongs_here(segment.number):
                 self._surplus.add(segment.number)
 
@@ -133,7 +133,7 @@ class Mirror:
             return True
         if segment.number > self._listed and segment.time > self._node.now() - _FRESH_S:
             with contextlib.suppress(Unavailable, OSError):
-                await self._for_new.copy(segment, self._folder, ration=self._ration)
+                await self.for_new.copy(segment, self._folder, ration=self._ration)
                 return True
         return False
 

@@ -13,11 +13,13 @@ import contextlib
 from collections.abc import Iterator
 from typing import Final
 
+from msgspec.structs import replace
 from prometheus_client import Summary
 
 from skywatch.cluster.node import Node
 from skywatch.history.archive import transfer
 from skywatch.history.archive.backlog import REPORT_S, Backlog
+from skywatch.history.archive.blocks import earliest_after
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.mirror import Mirror
@@ -112,7 +114,9 @@ class Archiver:
             looked = now
             with contextlib.suppress(Conflict, Trimmed):  # another archiver was first
                 if segment := await planner.plan(now, node.name, backlog.archived):
-                    await self._catalogue.add(segment)
+                    sources, catalogue = self._mirror.for_new, self._catalogue
+                    earliest = await earliest_after(before, segment.archived, catalogue, sources)
+                    await catalogue.add(replace(segment, earliest=earliest))
                     looked = 0.0
                     while backlog.newest.number < segment.number:
                         await backlog.news()

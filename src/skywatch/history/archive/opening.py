@@ -15,6 +15,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, SQUITTER, UPTIME, Batch
+from skywatch.history.archive.blocks import reaching_before
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.manifest import Part
 from skywatch.history.archive.sources import Fetched, Sources
@@ -125,10 +126,12 @@ class Archive:
         async def segments() -> AsyncGenerator[Awaitable[list[Fetched]], None]:
             catalogue = await Catalogue.open(self._store)
             first = await catalogue.bisect(last, lambda segment: segment.time >= query.since)
-            async for segment in catalogue.read(max(first - 1, 1), last):  # see `Segment.time`
-                yield self._sources.fetch(segment, query.tables_of)
-                if segment.through >= query.issued_before:
-                    return
+            first = max(first - 1, 1)  # see `Segment.time`
+            for numbers in await reaching_before(catalogue, query.until, first, last):
+                async for segment in catalogue.read(numbers.start, numbers.stop - 1):
+                    yield self._sources.fetch(segment, query.tables_of)
+                    if segment.through >= query.issued_before:
+                        return
 
         async def parts() -> AsyncGenerator[Awaitable[_T], None]:
             async with aclosing(_ahead(segments(), _SEGMENTS_AHEAD)) as fetching:

@@ -147,10 +147,8 @@ class Planner:
             while progress:
                 bookmark = progress.checkpoint
                 numbers |= {bookmark.number} if bookmark.fresh else set()
-                if bookmark.tick <= self._end(
-                    shard.log
-                ):  # earlier ones were named by earlier ticks
-                    break
+                if bookmark.tick <= self._end(shard.log):
+                    break  # earlier ones were named by earlier ticks
                 progress = await self._progress(shard.log, bookmark.tick)
             if new := sorted(n for n in numbers if n > self._end(shard.checkpoints)):
                 kept[shard.checkpoints] = new
