@@ -15,9 +15,9 @@ from skywatch.core.intake.quarantine import ADVICE, Reason
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import describe_set_aside
 from skywatch.live.delivery.regions import Regions
+from skywatch.offline.files.overlap import ahead
 from skywatch.offline.files.receivers import read_receivers
 from skywatch.offline.files.recordings import count_rows, read_frames
-from skywatch.offline.overlap import ahead
 from skywatch.offline.parallel import pipeline_for
 from skywatch.offline.results import Totals, write_results
 

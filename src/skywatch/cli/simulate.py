@@ -10,8 +10,8 @@ import numpy as np
 from skywatch.cli._bulk import bulk_work
 from skywatch.cli._paths import FOLDER
 from skywatch.cli._progress import progress_bar
+from skywatch.offline.files.overlap import in_background
 from skywatch.offline.files.writer import recording_writer
-from skywatch.offline.overlap import in_background
 from skywatch.testbed.simulator.live import Route, feed
 from skywatch.testbed.simulator.saving import truth_writer, write_world
 from skywatch.testbed.simulator.scenario import SCENARIOS, changed

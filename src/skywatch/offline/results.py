@@ -15,7 +15,7 @@ from skywatch.formats.alerts import alert_table, event_table
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.jamming import JamWatch
 from skywatch.live.delivery.regions import Regions
-from skywatch.offline.overlap import ahead
+from skywatch.offline.files.overlap import ahead
 
 _GROUP_ROWS = 1 << 17
 _GROUP_TICKS = 3000

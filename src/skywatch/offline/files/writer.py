@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import FRAME
-from skywatch.offline.overlap import in_background
+from skywatch.offline.files.overlap import in_background
 
 _GROUP_ROWS = 1 << 19
 

@@ -10,8 +10,8 @@ from skywatch.base.errors import InputError
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.intake.records import FRAME
+from skywatch.offline.files.overlap import ahead
 from skywatch.offline.importers.aligning import align, positions
-from skywatch.offline.overlap import ahead
 
 
 def merge_captures(

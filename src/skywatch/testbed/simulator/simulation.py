@@ -11,7 +11,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import FRAME
-from skywatch.offline.overlap import ahead
+from skywatch.offline.files.overlap import ahead
 from skywatch.testbed.simulator import feeds
 from skywatch.testbed.simulator.attacks import Episode, Outage, Spoofer
 from skywatch.testbed.simulator.crowd import Flaw, make_crowd, place
