@@ -11,8 +11,6 @@ from tests.core.engine.stage import T0, Stage, cruise, late
 from tests.core.engine.test_late import hold
 from tests.core.engine.test_repeats import assert_alike, without_counters
 
-BY_PLACE = pytest.mark.xfail(reason="after-seq-by-place", strict=True)
-
 
 def far(t):
     return cruise(t, north_km=900)
@@ -41,12 +39,7 @@ def test_a_far_late_claim_reaches_its_operator_though_one_pair_does_not_prove_it
 def test_a_place_that_is_claimed_twice_gives_no_wrong_after_seq(flight, how):
     counts = thinly_heard(0, flight, how)
     assert counts["late"] > 100 and counts["wrong"] == 0
-    assert counts["too_early"] == 0 or (flight, how) == (retracing, "undated")  # the next test
-
-
-@BY_PLACE
-def test_no_undated_message_of_a_retraced_path_is_dated_too_early():
-    assert thinly_heard(0, retracing, "undated")["too_early"] == 0
+    assert counts["too_early"] == 0 or (flight, how) == (retracing, "undated")  # a limit, below
 
 
 def undated_backlog(claims):
@@ -72,17 +65,24 @@ def test_an_undated_backlog_that_begins_with_a_step_back_is_dated_too_early_and_
     assert told == [(22, "insufficient_coverage"), (23, "insufficient_coverage")]
 
 
-@BY_PLACE
 def test_an_undated_backlog_that_begins_with_a_step_back_gets_no_wrong_after_seq():
     stage = undated_backlog([(30, 22), (31, 23)]).fly(25, 26, by=[0, 1], clocked=False)
     assert {verdict["after_seq"] for verdict in late(without_counters(stage).run())} <= {42, None}
 
 
-@pytest.mark.parametrize(("how", "told"), [("counted", 0.99), ("slow", 0.7), ("undated", 0.9)])
+@pytest.mark.parametrize(("how", "told"), [("counted", 0.99), ("slow", 0.7)])
 def test_a_straight_flights_late_messages_are_still_placed(how, told):
     counts = thinly_heard(0, straight, how)
     assert counts["wrong"] == 0 and counts["told"] > told * counts["late"]
     assert counts["decoded"] > 0.9 * counts["late"]
+
+
+def test_an_undated_backlog_is_decoded_but_has_an_after_seq_only_if_no_later_gap_has_room():
+    counts = thinly_heard(0, straight, "undated")
+    assert counts["wrong"] == 0 and counts["decoded"] > 0.9 * counts["late"]
+    stage = undated_backlog([(22, 22), (23, 23), (30, 30), (31, 31)])
+    verdicts = late(without_counters(stage.fly(25, 26, by=[0, 1], clocked=False)).run())
+    assert [verdict["after_seq"] for verdict in verdicts] == [None, None, 42, 42]
 
 
 @pytest.mark.parametrize(("timed", "alerted"), [(True, False), (False, True)])

@@ -66,6 +66,9 @@ BREACHES = {
         having count(distinct coalesce(seq::text, v.id)) > 1 and count(distinct used) > 1""",
     "held too long": f"from paired where issued > given + {LONGEST_HOLD_S}",
 }
+TOLD = "select avg((after_seq is not null)::int) from verdicts where seq is null"
+PLACED = "select avg((abs(time - sent) < 0.5)::int) from paired where seq is null"
+"""An undated message's place gives its likeliest time, but proves no `after_seq`."""
 
 
 @pytest.fixture(scope="module", params=[(name, seed) for name in WORLDS for seed in SEEDS], ids=str)
@@ -85,5 +88,5 @@ def test_every_message_gets_one_verdict_in_a_lawful_order(world, fault, both):
     if fault is healthy or both:
         assert numbered >= 0.999 * judged
     elif fault in (frozen, cut_off):
-        told = db.sql("select avg((after_seq is not null)::int) from verdicts where seq is null")
+        told = db.sql(TOLD if world.frames["clock"].any() or fault is cut_off else PLACED)
         assert numbered < judged - 100 and told.fetchall()[0][0] > 0.8

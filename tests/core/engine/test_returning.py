@@ -114,7 +114,6 @@ def test_feeds_that_are_steadily_behind_give_no_second_verdict(start_s, slow, sp
     assert set(judged((stage if clocked else without_counters(stage)).run()).values()) == {1}
 
 
-@pytest.mark.xfail(reason="slow-feed-second-seq", strict=True)
 def test_slow_feeds_whose_calibrated_clocks_show_their_delay_give_no_second_verdict():
     stage = Stage().fly(0, 30, by=range(3)).fly(30.5, 40, by=range(3))
     assert set(judged(behind(stage, 25, 40, [5, 6, 7]).run()).values()) == {1}

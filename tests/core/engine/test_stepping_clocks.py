@@ -15,7 +15,6 @@ from tests.core.engine.worlds import FROZEN, World
 OPEN = pytest.mark.xfail(reason="clock-step-second-seq", strict=True)
 
 
-@OPEN
 def test_a_step_back_into_a_spell_of_hovering_gives_later_bytes_no_second_verdict():
     def pausing(t):
         return cruise(min(t, 10) + max(t - 20, 0))

@@ -85,6 +85,7 @@ class Stale(Row):
     age_s: Float32  # by how much the copy was dated too late
     waited_s: Float32  # from the message's time until its first copy came
     passed: bool  # other feeds had the aircraft further on
+    queued: bool  # it came seconds late, but together with another receiver's
     told: bool  # false in an empty row
 
 

@@ -16,7 +16,7 @@ from skywatch.core.engine.judging.issuing import judge
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.judging.settling import settle
 from skywatch.core.engine.judging.warming import warm_visits
-from skywatch.core.engine.sequencing import ordering, outvoting, pools, precedence, triage
+from skywatch.core.engine.sequencing import ordering, outvoting, pools, precedence, redating, triage
 from skywatch.core.engine.sequencing.context import BLOCK
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import attribution
@@ -96,6 +96,7 @@ def _judge_if_next(
             aside.outvote_before(sky, slot, line, message, open_, tick, work, out)
         time = message.claim.time
         ordering.fix_time(sky, aircraft, message, open_, tick)
+        redating.note_numbered(aircraft, message, tick.now)
         if message.claim.time != time:
             tracking.fit(tracks, message)
         if tracking.place(aircraft, tracks, sky.messages, index, open_, tick, work):

@@ -19,7 +19,14 @@ from skywatch.core.engine.judging.timing.ranges import Range
 from skywatch.core.engine.sequencing.grouping import gather
 from skywatch.core.engine.sequencing.position import cpr, motion
 from skywatch.core.engine.sequencing.position import tracks as tracking
-from skywatch.core.engine.sequencing.records import NONE, UNKNOWN_AGE_S, Message, is_convicted
+from skywatch.core.engine.sequencing.records import (
+    NONE,
+    UNKNOWN_AGE_S,
+    Message,
+    is_adrift,
+    is_convicted,
+    is_led_by_slow_feeds,
+)
 from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 
 _YOUNG_S = 4.0
@@ -73,9 +80,13 @@ def grounds(track: Track, warned: bool, heard_at: Range, time: float, zones: Arr
 
 @inner
 def is_shared(aircraft: Aircraft, track: Track, other: Track, time: float) -> bool:
-    """Whether the address has other claims at the same time as this track's."""
+    """Whether the address has other claims at the same time as this track's, or may seem to.
+
+    It may while slow feeds lead, whose clocks the calibrator seldom sees.
+    """
     meanwhile = other.corroborated and other.motion.time > max(track.began, track.misfit.since)
-    return meanwhile or kinematics.is_shared(aircraft, time)
+    slow = is_adrift(aircraft, time) and is_led_by_slow_feeds(aircraft, time)
+    return meanwhile or slow or kinematics.is_shared(aircraft, time)
 
 
 @inner

@@ -11,7 +11,7 @@ from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.outcome import UNTOLD, Verdict
 from skywatch.core.engine.sequencing.history import chains, hindsight
-from skywatch.core.engine.sequencing.records import Message, Role, is_adrift
+from skywatch.core.engine.sequencing.records import Message, Role
 
 
 @inner
@@ -25,7 +25,7 @@ def issue_late(
     gap = hindsight.in_stream_order(gap, aircraft.trail, message, tick.now)
     lat, lon = hindsight.decode(gap, message.body)
     misdated = math.isnan(lat) and not message.corroborated and hindsight.is_placed(gap)
-    misdated |= is_adrift(aircraft, gap.time)
+    misdated |= hindsight.is_in_doubt(gap, aircraft, message)
     if gap.on_path or math.isnan(claim.lat):
         claim.lat, claim.lon = lat, lon
     kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan

@@ -27,6 +27,7 @@ from skywatch.core.engine.sequencing.records import (
 )
 from skywatch.core.engine.sequencing.warming import warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
+from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
 from skywatch.core.intake.repeats import SAME_S
 
@@ -59,9 +60,10 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         sent, spread_s = dating.sent_at(reception, feeds)
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
         (index, own), moment, repeat = plain_match(aircraft, sky, arrival, tick), NONE, False
-        if index != NONE and footing == Footing.BEHIND.value:
+        queued = reception.lag_s > LIVE_S and own == NONE
+        if index != NONE and (queued or footing == Footing.BEHIND.value):
             time, seen = sky.messages[index].claim.time, sky.messages[index].first_seen
-            redating.report(arrival, time, seen - time, False, tick.now, work.stale)
+            redating.report(arrival, time, seen - time, False, queued, tick.now, work.stale)
         if index == NONE:
             index, moment, repeat = match(aircraft, sky, arrival, tick, work)
             if index >= 0:

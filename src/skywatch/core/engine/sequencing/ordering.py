@@ -10,7 +10,7 @@ from typing import Final
 
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing import precedence, redating
+from skywatch.core.engine.sequencing import precedence
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick
 from skywatch.core.engine.sequencing.position.tracks import is_established
 from skywatch.core.engine.sequencing.records import (
@@ -21,6 +21,7 @@ from skywatch.core.engine.sequencing.records import (
     Message,
     Track,
     is_convicted,
+    is_led_by_slow_feeds,
 )
 
 AHEAD_S: Final = 1.0
@@ -71,6 +72,10 @@ def is_overtaken(
     passed = aircraft.latest_seen >= message.first_seen + precedence.TOGETHER_S
     if passed and message.spread_s >= UNKNOWN_AGE_S:
         return True
+    if passed and message.claim.time > aircraft.last_time + SETTLE_S:  # or it is misdated
+        slow = is_led_by_slow_feeds(aircraft, aircraft.last_time)
+        if message.lead_s < 0.0 or (slow and math.isnan(message.lead_s)):
+            return True
     found = False
     for index in open_:
         other = sky.messages[index]
@@ -138,7 +143,6 @@ def fix_time(sky: Sky, aircraft: Aircraft, message: Message, open_: Array, tick:
             elif rough:
                 claim.time = later.claim.time
     claim.time = max(claim.time, aircraft.last_time + 0.001)
-    redating.note_numbered(aircraft, message)
 
 
 @inner

@@ -256,9 +256,9 @@ class Aircraft(Row):
     recurred_since: Seldom[Float64]  # see `recurrence`
     recurred_until: Seldom[Float64]
     trail: Seldom[Trail]
-    waits: Seldom[Annotated[Rows[UInt8], 128]]  # by `seq`, in a ring: see `redating`
-    adrift_at: Seldom[Float64]  # of its last numbered message whose footing was not STEADY
-    behind_at: Seldom[Float64]  # and was BEHIND
+    waits: Seldom[Annotated[Rows[UInt16], 64]]  # by `seq`, in a ring: see `redating`
+    adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for both
+    behind_at: Seldom[Float64]
 
 
 @inner
@@ -270,6 +270,11 @@ def is_convicted(track: Track, time: float) -> bool:
 def is_adrift(aircraft: Aircraft, time: float) -> bool:
     """Whether its messages from about then may be `ADRIFT_S` out in time, one against another."""
     return time < aircraft.adrift_at + ADRIFT_S
+
+
+@inner
+def is_led_by_slow_feeds(aircraft: Aircraft, time: float) -> bool:
+    return time < aircraft.behind_at + ADRIFT_S
 
 
 @inner

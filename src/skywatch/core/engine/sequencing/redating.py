@@ -15,12 +15,20 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.samples import Stale
 from skywatch.core.engine.sequencing.dating import Arrival
-from skywatch.core.engine.sequencing.records import ADRIFT_S, NONE, Aircraft, Footing, Message
+from skywatch.core.engine.sequencing.outvoting import has_authority
+from skywatch.core.engine.sequencing.records import (
+    ADRIFT_S,
+    NONE,
+    Aircraft,
+    Footing,
+    Message,
+    is_led_by_slow_feeds,
+)
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
 
-_MOST_HIDDEN_S: Final = 150.0  # a counter that says more has restarted
+_MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
 _ROWS_EACH: Final = 8
 _WAIT_STEP_S: Final = 0.125
 
@@ -44,20 +52,39 @@ def redate_all(receptions: Array, radios: Array) -> None:
 
 
 @inner
-def note_numbered(aircraft: Aircraft, message: Message) -> None:
+def note_numbered(aircraft: Aircraft, message: Message, now: float) -> None:
     """Of the message that takes the next `seq`. History keeps its time, but not when it came."""
-    waited_s = min(max(message.first_seen - message.claim.time, 0.0), 255 * _WAIT_STEP_S)
-    aircraft.waits[aircraft.next_seq % len(aircraft.waits)] = math.ceil(waited_s / _WAIT_STEP_S)
-    if message.footing == Footing.BEHIND.value and message.witness != NONE:
-        aircraft.adrift_at = aircraft.behind_at = message.claim.time
-    elif message.footing == Footing.UNLEARNED.value and message.corroborated:
-        aircraft.adrift_at = message.claim.time  # a lone feed's delay may never be learned
+    time, wait_s = message.claim.time, max(message.first_seen - message.claim.time, 0.0)
+    # Its time leaps ahead of both its arrival and its place, if intake has given up on a queue.
+    leap_s = min(
+        time - aircraft.last_time - message.lead_s, waited_s(aircraft, aircraft.last_seq) - wait_s
+    )
+    steps = math.ceil(min(wait_s, _MOST_HIDDEN_S) / _WAIT_STEP_S)
+    aircraft.waits[aircraft.next_seq % len(aircraft.waits)] = steps
+    behind = message.footing == Footing.BEHIND.value and message.witness != NONE
+    behind |= leap_s > LIVE_S and not math.isnan(message.lead_s)
+    if behind:
+        aircraft.behind_at = time
+    # A lone feed's delay may never be learned, and one or two feeders must not blind a crowd.
+    unsure = behind or (message.footing == Footing.UNLEARNED.value and message.corroborated)
+    if unsure and (message.third != NONE or not has_authority(aircraft, now)):
+        aircraft.adrift_at = time
 
 
 @inner
 def may_be_misdated(aircraft: Aircraft, sent: float, known: float) -> bool:
     """Whether a copy may be of a message from another time, since slow feeds are in the lead."""
-    return abs(sent - known) < ADRIFT_S and known < aircraft.behind_at + ADRIFT_S
+    return abs(sent - known) < ADRIFT_S and is_led_by_slow_feeds(aircraft, known)
+
+
+@inner
+def came_together(arrival: Arrival, time: float, seen: float) -> bool:
+    """With the first copy of a message that has quite another time.
+
+    One of their lags is then wrong, since a true backlog would seldom come just now.
+    """
+    apart_s = abs(arrival.reception.server_time - seen)
+    return bool(apart_s < LIVE_S and abs(arrival.sent - time) > apart_s + LIVE_S)
 
 
 @inner
@@ -68,7 +95,13 @@ def waited_s(aircraft: Aircraft, seq: int) -> float:
 
 @inner
 def report(
-    arrival: Arrival, time: float, waited_s: float, passed: bool, now: float, table: Rows[Stale]
+    arrival: Arrival,
+    time: float,
+    waited_s: float,
+    passed: bool,
+    queued: bool,
+    now: float,
+    table: Rows[Stale],
 ) -> None:
     """Tell learning that this is a copy of a message that was sent at `time`.
 
@@ -82,5 +115,6 @@ def report(
         stale = table[(first + aircraft % _ROWS_EACH) % len(table)]
         stale.receiver, stale.aircraft, stale.passed = receiver, aircraft & 0xFFFFFF, passed
         stale.age_s, stale.waited_s, stale.told = arrival.sent - time, waited_s, True
+        stale.queued = queued
         reading_s = clock_seconds(reception.clock, reception.flags | CLOCKED)
         stale.zero_at = time - reading_s if reception.clock else math.nan

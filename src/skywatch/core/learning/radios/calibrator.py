@@ -31,7 +31,7 @@ class RadioCalibrator:
         self._published = radios
         self._delays = delays.start(radios)
         self._behind = behind.start(radios)
-        self._misses_s = np.zeros(len(radios))
+        self._zeros = np.zeros(len(radios), zeros.ZERO)
         self._gains = gains.start(radios)
         self._health = health.start(radios)
         self._identity = identity.start(sites.places[: len(radios)], radios)
@@ -52,7 +52,7 @@ class RadioCalibrator:
         self._radios = np.append(self._radios, added)
         self._delays = np.append(self._delays, delays.start(added))
         self._behind = np.append(self._behind, behind.start(added))
-        self._misses_s = np.append(self._misses_s, np.zeros(len(added)))
+        self._zeros = np.append(self._zeros, np.zeros(len(added), zeros.ZERO))
         self._gains = np.append(self._gains, gains.start(added))
         self._health = np.append(self._health, health.start(added))
         self._steps = np.append(self._steps, np.zeros(len(added), steps.STEP))
@@ -89,7 +89,7 @@ class RadioCalibrator:
         delays.end_round(self._delays, radios)
         stale, self._stale = join(self._stale, STALE), []
         behind.end_round(self._behind, stale, radios)
-        zeros.end_round(self._misses_s, stale, radios, now)
+        zeros.end_round(self._zeros, stale, radios, now)
         steps.end_round(self._steps)
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
         gains.shift(self._gains, stepped, self._steps["step_db"][stepped])
@@ -104,7 +104,7 @@ class RadioCalibrator:
         identity.end_round(self._identity, radios)
         radios["state"][self._on_probation] = RadioState.PROBATION
         published = radios.copy()
-        zeros.replace_delays(self._misses_s, published)
+        zeros.replace_delays(self._zeros, published)
         round_radios(published, self._published)
         self._published = published
         return published

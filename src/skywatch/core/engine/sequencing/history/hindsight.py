@@ -16,8 +16,11 @@ from skywatch.core.engine.sequencing.records import (
     SETTLE_S,
     UNKNOWN_AGE_S,
     Aircraft,
+    Footing,
     Message,
     Trail,
+    is_adrift,
+    is_led_by_slow_feeds,
 )
 from skywatch.core.physics import FASTEST_M_S
 
@@ -115,6 +118,19 @@ def after_seq(gap: Gap) -> int:
         return UNTOLD
     earlier = gap.entries[gap.after - 1].seq if gap.after else 0
     return int(earlier) if gap.entries[gap.after].seq == earlier + 1 else UNTOLD
+
+
+@inner
+def is_in_doubt(gap: Gap, aircraft: Aircraft, message: Message) -> bool:
+    """It or those around it may be misdated. Or it has no time, and a later gap has room for it.
+
+    It may then be a claim that had stepped back along the path.
+    """
+    if is_adrift(aircraft, gap.time) or is_led_by_slow_feeds(aircraft, gap.time):
+        return True
+    undated = gap.on_path and message.spread_s >= UNKNOWN_AGE_S
+    unsteady = message.footing != Footing.STEADY.value
+    return unsteady or (undated and _doubt_s(gap, message.claim.time) > 0.0)
 
 
 @inner

@@ -119,16 +119,16 @@ def _is_further_copy(
 ) -> bool:
     """Of the one closed message that had its bytes. If so, learning may be told."""
     reception, sent, spread_s = arrival
-    step = UNTOLD
-    if spread_s < UNKNOWN_AGE_S:
+    step, waited_s = UNTOLD, redating.waited_s(aircraft, entry.seq) * (entry.seq != 0)
+    together = entry.seq != 0 and redating.came_together(arrival, entry.time, entry.time + waited_s)
+    if spread_s < UNKNOWN_AGE_S and not together:
         step = returning.weigh(aircraft, sky, arrival, entry.time, tick, work)
     if step != AGAIN and entry.seq and reception.receiver < len(tick.feeds):
         passed = _is_passed(aircraft, arrival, entry, step)
         if passed or tick.feeds[reception.receiver].footing == Footing.BEHIND.value:
-            waited_s = redating.waited_s(aircraft, entry.seq)
-            redating.report(arrival, entry.time, waited_s, passed, tick.now, work.stale)
-    if step == AGAIN or (step == UNTOLD and _is_elsewhen(arrival, entry)):
-        if not redating.may_be_misdated(aircraft, sent, entry.time):
+            redating.report(arrival, entry.time, waited_s, passed, False, tick.now, work.stale)
+    if together or step == AGAIN or (step == UNTOLD and _is_elsewhen(arrival, entry)):
+        if not (together or redating.may_be_misdated(aircraft, sent, entry.time)):
             return False
         _note_counter(register, reception)  # so that a loop shows in its next lap
     return True
@@ -205,6 +205,11 @@ def _is_copy(
     if own != NONE:
         return not _shows_two(sky.copies[own], reception)
     if abs(sent - message.claim.time) < SAME_S or max(spread_s, message.spread_s) >= UNKNOWN_AGE_S:
+        return True
+    time = message.claim.time
+    if redating.came_together(arrival, time, message.first_seen) and not recurrence.covers(
+        aircraft, time
+    ):
         return True
     repeating = tick.now < aircraft.registered_until
     apart_s = timings.apart_s(message, sky.copies, reception, sent, tick, repeating)

@@ -54,6 +54,8 @@ def weigh(
         return BEHIND
     last_copies = aircraft.last_copies[: aircraft.last_count]
     if _was_heard_at(latest, last_copies, reception, tick.clocks):
+        if sent > aircraft.last_time + SETTLE_S:  # so its next new message may take a `seq`
+            aircraft.behind_at = sent
         return BEHIND
     step = _step(last_copies, reception, tick.clocks)
     # After a silence nothing can be in step, so a steady counter is believed about the last bytes.
