@@ -259,4 +259,5 @@ def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
     start = Progress(0.0, 0.0, {}, 0, Bookmark(0, 0))
     entry = encode_checkpoint(Checkpoint(0, start, snapshot, joined([])))
     assert sorted(decode_checkpoint(entry).snapshot.memos.tolist()) == sorted(kept.tolist())
-    assert len(entry) < 10_000 + 6 * count
+    empty = encode_checkpoint(Checkpoint(0, start, Engine().snapshot(), joined([])))
+    assert len(entry) - len(empty) < 100 + 6 * count
