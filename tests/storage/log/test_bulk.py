@@ -72,9 +72,9 @@ async def test_an_answer_comes_from_the_answerers_own_server_while_it_runs(serve
 
     async def came_through_b(store):
         client = store.links.all["b"].client
-        before = client.stats["in_bytes"] if client else 0
+        before = client.bytes_read if client else 0
         assert await ask_until_answered(store) == ENTRY
-        return client and client.stats["in_bytes"] - before >= len(ENTRY)
+        return client and client.bytes_read - before >= len(ENTRY)
 
     await servers.healthy()
     async with (

@@ -22,7 +22,7 @@ from tests.storage.log.test_placement import Keeper
 class Connected:
     is_connected, is_mid_message = True, False
 
-    async def publish(self, *_):
+    def publish(self, *_):
         pass
 
 

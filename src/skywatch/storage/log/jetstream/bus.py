@@ -7,13 +7,11 @@ from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 
-from nats.aio.msg import Msg
-
 from skywatch.storage.log.access import Server
 from skywatch.storage.log.bus import Bus, Inbox, Message
-from skywatch.storage.log.jetstream.link import status_of
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.traffic import BUS_RECEIVED, BUS_SENT
+from skywatch.storage.log.jetstream.wire import Received
 
 _LATELY_PROBES = 20
 _KNOCK_S = 0.4
@@ -74,7 +72,7 @@ class NatsBus(Bus):
         async with asyncio.timeout(timeout_s):
             if (link := self._links.all.get(at)) and link.responsive:
                 replies = await link.ask(subject, data, 2 * timeout_s)
-                if replies and not status_of(replies[0]):
+                if replies and not replies[0].status:
                     return replies[0].data
                 if self._is_lost(link.server.datacenter):
                     raise TimeoutError
@@ -88,8 +86,8 @@ class NatsBus(Bus):
     async def subscribe(self, subject: str, *, redundant: bool = False) -> AsyncIterator[Inbox]:
         inbox = Inbox()
 
-        async def deliver(message: Msg) -> None:
-            if not status_of(message):
+        def deliver(message: Received) -> None:
+            if not message.status:
                 if not subject.startswith("reply."):  # those count under their request's topic
                     BUS_RECEIVED.count(len(message.data), _topic(subject))
                 inbox.put(Message(message.subject, message.data, message.reply))

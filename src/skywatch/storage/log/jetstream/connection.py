@@ -1,14 +1,13 @@
-"""One nats-py connection that can always be cancelled, and always closes."""
+"""A nats-py connection, to look after servers. It can be cancelled, and always closes."""
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from typing import Final
 
 import nats.errors
 from nats.aio.client import Client
-from nats.protocol.parser import Parser
 
 from skywatch.storage.log.access import Access, Server, address, user_of
 
@@ -22,22 +21,10 @@ _CLOSE_S: Final = 0.1
 logging.getLogger("asyncio").addFilter(lambda record: "eof_received" not in str(record.msg))
 
 
-class _Parser(Parser):
-    async def parse(self, data: bytes = b"") -> None:
-        await super().parse(data)
-        if self.buf:
-            self.nc.on_part()
-
-
 class Connection(Client):
     def __init__(self, broken: asyncio.Event) -> None:
         super().__init__()
-        self.broken, self._ps = broken, _Parser(self)
-        self.on_part: Callable[[], None] = lambda: None  # of a message, with more to come
-
-    @property
-    def is_mid_message(self) -> bool:
-        return bool(self._ps.buf)
+        self.broken = broken
 
     def say(self, command: bytes) -> None:
         """At once, and with no wait for an answer."""

@@ -10,13 +10,13 @@ from typing import Any, Final
 
 import msgspec
 import structlog
-from nats.aio.msg import Msg
 
 from skywatch.storage.log.access import REPLICAS, machine_tag
 from skywatch.storage.log.hedging import first_answer
-from skywatch.storage.log.jetstream.link import Link, status_of
+from skywatch.storage.log.jetstream.link import Link
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.traffic import LOG_READ, LOG_WRITTEN
+from skywatch.storage.log.jetstream.wire import Received
 from skywatch.storage.log.lane import Lane, Raw, backoff
 
 BATCH_BYTES: Final = 4 << 20
@@ -30,7 +30,7 @@ _MEMORY_S: Final = 10.0  # for detours and strangers, and between reports of the
 _WRONG_SEQUENCE: Final = (10071, 10164)
 _NO_SUITABLE_PEERS: Final = 10005
 _BEYOND_ALL: Final = 1 << 62
-_NO_RESPONDERS: Final = "503"
+_NO_RESPONDERS: Final = 503
 
 _log = structlog.get_logger()
 
@@ -43,7 +43,7 @@ async def call(
 
     async def ask(machine: str) -> dict[str, Any] | None:
         replies = await links.all[machine].ask(f"$JS.API.{endpoint}", data, timeout_s)
-        if not replies or status_of(replies[0]):
+        if not replies or replies[0].status:
             return None
         return msgspec.json.decode(replies[0].data, type=dict)
 
@@ -143,11 +143,11 @@ class NatsLane(Lane):
         if not (usable := self._ways_in()):
             return False
         link = usable[self._detour % len(usable)]
-        condition = {"Nats-Expected-Last-Sequence": str(after)}
+        condition = b"Nats-Expected-Last-Sequence: %d" % after
         detour, self._detour = self._detour, self._detour + 1
         LOG_WRITTEN.count(len(raw), self._log_name)
         replies = await link.ask(f"lane.{self.name}", raw, _ACK_S + self.commit_s, condition)
-        if not replies or status_of(replies[0]):
+        if not replies or replies[0].status:
             return False
         self._detour = detour
         answer = msgspec.json.decode(replies[0].data)
@@ -192,11 +192,11 @@ class NatsLane(Lane):
             f"$JS.API.DIRECT.GET.{self.name}",
             msgspec.json.encode(request),
             _READ_S,
-            is_last=lambda message: start is None or status_of(message) is not None,
+            is_last=lambda message: start is None or message.status > 0,
         )
         if not replies:
             return None
-        if status_of(replies[0]) == _NO_RESPONDERS:
+        if replies[0].status == _NO_RESPONDERS:
             self._holders.discard(replica)
             self._strangers.add(replica)
             return None
@@ -206,9 +206,9 @@ class NatsLane(Lane):
         LOG_READ.count(sum(len(message.data) for message in replies), self._log_name, source)
         found = []
         for message in replies:
-            if message.headers and not status_of(message):
-                position = int(message.headers["Nats-Sequence"])
-                self.announce(position + int(message.headers.get("Nats-Num-Pending", 0)))
+            if message.headers and not message.status:
+                position = message.number(b"Nats-Sequence")
+                self.announce(position + message.number(b"Nats-Num-Pending"))
                 found.append((position, message.data))
         return found
 
@@ -248,6 +248,5 @@ class NatsLane(Lane):
         """Where the leader announces each new record. The name is fixed in stored streams."""
         return f"bell.{self.name}"
 
-    async def _on_notice(self, message: Msg) -> None:
-        if message.headers:
-            self.announce(int(message.headers["Nats-Sequence"]))
+    def _on_notice(self, message: Received) -> None:
+        self.announce(message.number(b"Nats-Sequence"))

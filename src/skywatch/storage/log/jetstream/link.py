@@ -2,17 +2,14 @@
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from typing import Final
+from collections.abc import Callable
+from typing import Final, NamedTuple
 
 import structlog
-from nats.aio.msg import Msg
-from nats.aio.subscription import Subscription
 
-from skywatch.storage.log.access import ACCOUNT, Access, Server
+from skywatch.storage.log.access import Access, Server
 from skywatch.storage.log.jetstream.chatter import BURST_BYTES, FAR_S, Chatter
-from skywatch.storage.log.jetstream.connection import BROKEN, Connection, connection
+from skywatch.storage.log.jetstream.wire import Handler, Received, Wire, wire_to
 
 DEAD_PROBES: Final = 50  # the connection is dropped and made anew
 PROBE_S: Final = 0.1
@@ -20,13 +17,17 @@ _SILENT_PROBES: Final = 4
 _PROBATION_PROBES: Final = 30  # a server that is back needs a moment for its routes and replicas
 _RECONNECT_S: Final = 0.25
 
-Handler = Callable[[Msg], Awaitable[None]]
 _log = structlog.get_logger()
 
 
-def status_of(message: Msg) -> str | None:
-    """Set on a message from the server itself, such as that nobody is there to answer."""
-    return (message.headers or {}).get("Status")
+class _Request(NamedTuple):
+    replies: list[Received]
+    is_last: Callable[[Received], bool]
+    ended: asyncio.Future[None]
+
+    def end(self) -> None:
+        if not self.ended.done():
+            self.ended.set_result(None)
 
 
 class Link:
@@ -34,16 +35,16 @@ class Link:
 
     def __init__(self, server: Server) -> None:
         self.server = server
-        self.client: Connection | None = None
+        self.client: Wire | None = None
         self.unheard = DEAD_PROBES  # probes since one came back through this server
         self.unlinked = DEAD_PROBES  # and since one passed between it and another server
-        self.distance_s = 0.0  # the round trip to its data centre
+        self.distance_s = 0.0
         self._broken = asyncio.Event()
         self._probation = 0  # probes until it is preferred again
         self._replies = f"reply.{secrets.token_hex(8)}"
         self._requests = 0
-        self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
-        self._subscribed: dict[Handler, Subscription] = {}
+        self._waiting: dict[str, _Request] = {}
+        self._subscribed: dict[Handler, int] = {}
         self._bursts = 0  # large requests that await their answers
         self._chatter = Chatter(self._ping, self._carries_a_burst)
 
@@ -52,9 +53,15 @@ class Link:
         return self.distance_s >= FAR_S
 
     @property
-    def _silent_probes(self) -> int:
+    def distance_s(self) -> float:
+        """The round trip to its data centre."""
+        return self._distance_s
+
+    @distance_s.setter
+    def distance_s(self, seconds: float) -> None:
         """A lost packet holds up those behind it for about two round trips."""
-        return _SILENT_PROBES + round(2 * self.distance_s / PROBE_S)
+        self._distance_s = seconds
+        self._silent_probes = _SILENT_PROBES + round(2 * seconds / PROBE_S)
 
     @property
     def responsive(self) -> bool:
@@ -79,15 +86,15 @@ class Link:
         while True:
             self._broken = asyncio.Event()
             try:
-                async with connection(access, self.server, ACCOUNT, self._broken) as client:
-                    await client.subscribe(f"{self._replies}.*", cb=self._on_reply)
+                async with wire_to(access, self.server, self._broken) as client:
+                    client.subscribe(f"{self._replies}.*", self._on_reply)
                     for subject, handler in subjects.items():
-                        await client.subscribe(subject, cb=handler)
+                        client.subscribe(subject, handler)
                     self.client, self.unheard, self._subscribed = client, self._silent_probes, {}
                     client.on_part = self._chatter.start
                     changed()
                     await self._broken.wait()
-            except BROKEN as error:
+            except OSError as error:
                 if "authorization" in str(error).lower():
                     _log.error("storage refuses our password", server=self.server.machine)
             finally:
@@ -106,55 +113,48 @@ class Link:
             self.client = None
             self._broken.set()
         if not self.responsive:
-            for replies in self._waiting.values():
-                replies.put_nowait(None)
+            for request in self._waiting.values():
+                request.end()
 
     async def publish(
-        self, subject: str, data: bytes, reply: str = "", headers: dict[str, str] | None = None
+        self, subject: str, data: bytes, reply: str = "", header: bytes = b""
     ) -> bool:
-        if self.client and self.client.is_connected:
-            with suppress(OSError, RuntimeError):
-                await self.client.publish(subject, data, reply, headers)
-                return True
-        return False
+        if not (self.client and self.client.is_connected):
+            return False
+        self.client.publish(subject, data, reply, header)
+        return True
 
     async def ask(
         self,
         subject: str,
         data: bytes,
         timeout_s: float,
-        headers: dict[str, str] | None = None,
-        is_last: Callable[[Msg], bool] = lambda _: True,
-    ) -> list[Msg]:
+        header: bytes = b"",
+        is_last: Callable[[Received], bool] = lambda _: True,
+    ) -> list[Received]:
         """The replies up to the last, or until time is up or the server falls silent."""
         self._requests += 1
-        reply = f"{self._replies}.{self._requests}"
-        replies = self._waiting[reply] = asyncio.Queue()
-        answer, is_burst = [], len(data) >= BURST_BYTES
+        reply, loop = f"{self._replies}.{self._requests}", asyncio.get_running_loop()
+        if not await self.publish(subject, data, reply, header):
+            return []
+        request = self._waiting[reply] = _Request([], is_last, loop.create_future())
+        timer, is_burst = loop.call_later(timeout_s, request.end), len(data) >= BURST_BYTES
         self._bursts += is_burst
         try:
-            async with asyncio.timeout(timeout_s):
-                sent = await self.publish(subject, data, reply, headers)
-                self._chatter.start()
-                while sent and (message := await replies.get()):
-                    answer.append(message)
-                    if is_last(message):
-                        break
-        except TimeoutError:
-            pass
+            self._chatter.start()
+            await request.ended
         finally:
+            timer.cancel()
             del self._waiting[reply]
             self._bursts -= is_burst
-        return answer
+        return request.replies
 
-    async def subscribe_to(self, wanted: dict[Handler, str]) -> None:
-        client, subscribed = self.client, self._subscribed
-        with suppress(*BROKEN):
-            for handler in subscribed.keys() - wanted.keys():
-                await subscribed.pop(handler).unsubscribe()
-            for handler in wanted.keys() - subscribed.keys():
-                if client:
-                    subscribed[handler] = await client.subscribe(wanted[handler], cb=handler)
+    def subscribe_to(self, wanted: dict[Handler, str]) -> None:
+        if client := self.client:
+            for handler in self._subscribed.keys() - wanted.keys():
+                client.unsubscribe(self._subscribed.pop(handler))
+            for handler in wanted.keys() - self._subscribed.keys():
+                self._subscribed[handler] = client.subscribe(wanted[handler], handler)
 
     def _carries_a_burst(self) -> bool:
         client = self.client
@@ -165,7 +165,9 @@ class Link:
         if self.client:
             self.client.say(b"PING\r\n")
 
-    async def _on_reply(self, message: Msg) -> None:
+    def _on_reply(self, message: Received) -> None:
         self.unheard = 0
-        if replies := self._waiting.get(message.subject):
-            replies.put_nowait(message)
+        if (request := self._waiting.get(message.subject)) and not request.ended.done():
+            request.replies.append(message)
+            if request.is_last(message):
+                request.end()

@@ -15,12 +15,12 @@ from collections.abc import Iterable
 from typing import Final
 
 import msgspec
-from nats.aio.msg import Msg
 
 from skywatch.base.spreading import interleaved
 from skywatch.storage.log.access import REPLICAS, Access, Server
 from skywatch.storage.log.jetstream.distances import LONGEST_ROUND_TRIP_S, remeasured
-from skywatch.storage.log.jetstream.link import PROBE_S, Handler, Link
+from skywatch.storage.log.jetstream.link import PROBE_S, Link
+from skywatch.storage.log.jetstream.wire import Handler, Received
 
 _DOUBTED_PROBES: Final = 2  # unheard for this many, and probes go out through every server
 _REPORT_S: Final = 0.2
@@ -54,7 +54,6 @@ class Links:
         self._overdue: asyncio.TimerHandle | None = None
         self._in_doubt = asyncio.Event()
         self._subjects: dict[Handler, tuple[str, int]] = {}
-        self._subscribing = asyncio.Lock()
 
     @property
     def is_calm(self) -> bool:
@@ -94,7 +93,7 @@ class Links:
     async def subscribe(self, handler: Handler, subject: str, servers: int) -> None:
         """Through that many of the best servers, whichever they are at the time."""
         self._subjects[handler] = subject, servers
-        await self._resubscribe()
+        self._resubscribe()
 
     def unsubscribe(self, handler: Handler) -> None:
         del self._subjects[handler]
@@ -110,7 +109,7 @@ class Links:
                         maintained[link] = tasks.create_task(self._maintain(link))
                 for link in maintained.keys() - self.all.values():
                     maintained.pop(link).cancel()
-                await self._resubscribe()
+                self._resubscribe()
                 if self._is_vouched_for():
                     await self._in_doubt.wait()
                     continue
@@ -136,7 +135,7 @@ class Links:
             await asyncio.sleep(_REPORT_S - PROBE_S)
 
     async def _maintain(self, link: Link) -> None:
-        async def on_probe(message: Msg) -> None:
+        def on_probe(message: Received) -> None:
             link.unheard = 0
             through, sent = msgspec.msgpack.decode(message.data)
             if through in (self._nearest, name := link.server.machine):  # else it went round
@@ -173,7 +172,7 @@ class Links:
             far_s = 0.0 if link.server.place == own else distances_s.get(link.server.place, 0.0)
             link.distance_s = min(far_s, LONGEST_ROUND_TRIP_S)
 
-    async def _on_report(self, message: Msg) -> None:
+    def _on_report(self, message: Received) -> None:
         if self.is_prober:
             return
         if self._overdue:
@@ -201,10 +200,9 @@ class Links:
             )
         )
 
-    async def _resubscribe(self) -> None:
-        async with self._subscribing:
-            for place, link in enumerate(self.usable(apart=True)):
-                subjects = self._subjects.items()
-                await link.subscribe_to(
-                    {handler: subject for handler, (subject, count) in subjects if place < count}
-                )
+    def _resubscribe(self) -> None:
+        subjects = self._subjects.items()
+        for place, link in enumerate(self.usable(apart=True)):
+            link.subscribe_to(
+                {handler: subject for handler, (subject, count) in subjects if place < count}
+            )
