@@ -22,6 +22,8 @@ RECEIVERS_PER_NEXT_NODE: Final = 2100
 MOST_RECEIVERS_PER_NODE: Final = 4500
 """Then every machine gets another. Each log sends each shard messages, so few is best."""
 MOST_PER_MACHINE: Final = 3
+USUAL_SHARDS_PER_MACHINE: Final = 2
+"""At most. Every scorer follows every log and the whole model, however few its aircraft."""
 MOST_SHARDS_PER_MACHINE: Final = 8
 """That may be asked for. Each takes two processes and its own logs, even when idle."""
 
@@ -31,7 +33,8 @@ _PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
 def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
     """Lay out a new cluster. Every job has a second node on another machine."""
     count = len(machines)
-    ingests, shards = max(_needed(receivers, count), 2), shards or _needed(receivers, count)
+    ingests = max(needed := _needed(receivers, count), 2)
+    shards = shards or min(needed, USUAL_SHARDS_PER_MACHINE * count)
     return _lay_out(machines, ingests, ingests, [within_limit(shards, count)])
 
 
