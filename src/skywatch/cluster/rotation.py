@@ -66,12 +66,17 @@ class Rotation:
             await self._ask(machine, Step(certificate=certificates[machine.name], use=password))
         await asyncio.sleep(_RELOAD_S)
         self._say("Every machine uses them.")
-        # Connections that were made with the old are closed and made again, so one at a time.
+        # A refusal closes connections. Passwords go first, one server at a time, so that no node
+        # loses two at once. Its new ones have its new key, so an old key then closes only routes.
         for machine in self._machines:
             await self._ask(machine, Step(use=password, only=authority.pem))
+            await asyncio.sleep(_RELOAD_S)
+            await self._until_ready()
+            self._say(f"{machine.name} refuses the old password.")
+        for machine in self._machines:
             await self._admit({machine.name: [new[machine.name]]})
             await self._until_ready()
-            self._say(f"The old key of {machine.name} is refused, and it refuses the old password.")
+            self._say(f"The old key of {machine.name} is refused.")
 
     async def _admit(self, keys: Mapping[str, list[str]]) -> None:
         """Returns once every machine's storage admits these, and no others of those machines."""

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.lib.recfunctions import structured_to_unstructured
 
 from skywatch.base.jit import Array
 from skywatch.base.records import join
@@ -16,6 +17,8 @@ from skywatch.core.second_look.reordering import within
 
 TEACHERS: Final = 24
 """Aircraft for each receiver. Three vouch for a clock, and a survey wants them on all sides."""
+TAUGHT: Final = 10
+"""An aircraft's best hearers, for which teachers are found. Its others hear many of the same."""
 MOST_RECEPTIONS: Final = 5_000_000
 """In one party, unless a single aircraft needs more. It bounds a look's memory."""
 
@@ -48,21 +51,35 @@ class Company:
         # All receivers rank the aircraft alike, so that neighbours choose the same teachers.
         order = np.lexsort((aircraft * _MIXER & 0xFFFF_FFFF, counts < _OFTEN, receivers))
         self._receivers, self._aircraft, self._counts = receivers, aircraft[order], counts[order]
-        self._teaches = np.arange(len(pairs)) - receivers.searchsorted(receivers) < TEACHERS
-        self._lons = sites.places["lon"].take(receivers, mode="clip")
+        self._teaches = _ranks(receivers) < TEACHERS
+        best_first = np.lexsort((-self._counts, self._aircraft))
+        self._taught = best_first[_ranks(self._aircraft[best_first]) < TAUGHT]
+        places = structured_to_unstructured(sites.places[["x", "y", "z"]])
+        self._heard, first, rows = np.unique(self._aircraft, return_index=True, return_inverse=True)
+        self._sizes = _SAMPLED_EVERY * np.bincount(rows, self._counts)
+        self._near = places.take(receivers[first], axis=0, mode="clip")  # one hearer of each
 
     def parties(self, wanted: Iterable[int]) -> list[Party]:
-        """One party, or if that is too large, several from west to east."""
-        lons = dict(zip(self._aircraft.tolist(), self._lons.tolist(), strict=True))
-        return [*self._divided(sorted(wanted, key=lambda each: (lons.get(each, 0.0), each)))]
+        """One party, or if that is too large, several of neighbours."""
+        rows = np.flatnonzero(np.isin(self._heard, wanted := np.array([*wanted])))
+        first, *others = self._divided(rows)
+        unsampled = np.setdiff1d(wanted, self._heard).tolist()
+        return [Party(first.wanted.union(unsampled), first.everyone.union(unsampled)), *others]
 
-    def _divided(self, wanted: list[int]) -> Iterator[Party]:
-        own = np.isin(self._aircraft, wanted)
-        hears = np.isin(self._receivers, self._receivers[own])
+    def _divided(self, rows: Array) -> Iterator[Party]:
+        wanted, near = self._heard[rows], self._near[rows]
+        taught = self._taught[np.isin(self._aircraft[self._taught], wanted)]
+        hears = np.isin(self._receivers, self._receivers[taught])
         everyone = np.union1d(self._aircraft[hears & self._teaches], wanted)
-        size = _SAMPLED_EVERY * self._counts[np.isin(self._aircraft, everyone)].sum()
+        size = self._sizes[self._heard.searchsorted(everyone)].sum()
         if size <= MOST_RECEPTIONS or len(wanted) == 1:
-            yield Party(frozenset(wanted), frozenset(everyone.tolist()))
-        else:
-            yield from self._divided(wanted[: len(wanted) // 2])
-            yield from self._divided(wanted[len(wanted) // 2 :])
+            yield Party(frozenset(wanted.tolist()), frozenset(everyone.tolist()))
+            return
+        along_longest_side = rows[near[:, np.ptp(near, axis=0).argmax()].argsort(kind="stable")]
+        for half in np.array_split(along_longest_side, 2):
+            yield from self._divided(half)
+
+
+def _ranks(keys: Array) -> Array:
+    """Each row's place among those with its key, given that they are sorted."""
+    return np.asarray(np.arange(len(keys)) - keys.searchsorted(keys))

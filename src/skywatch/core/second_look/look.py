@@ -8,18 +8,19 @@ message has had its own. Only its incidents are, and the live engine decides whe
 import math
 from collections.abc import AsyncIterator, Callable
 from functools import partial
-from typing import Protocol, TypeVar
+from typing import Final, Protocol, TypeVar
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import zstandard
 from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import IncidentChange
 from skywatch.core.engine.sequencing.records import SETTLE_S
-from skywatch.core.intake.records import Batch
+from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
 from skywatch.core.second_look.case import (
@@ -31,12 +32,14 @@ from skywatch.core.second_look.case import (
     timeless,
     verdicts_of,
 )
-from skywatch.core.second_look.company import Company, sample
+from skywatch.core.second_look.company import Company, Party, sample
+from skywatch.core.second_look.district import District
 from skywatch.core.second_look.misdating import misdated
 from skywatch.core.second_look.planning import LEAD_S, Look
 from skywatch.core.second_look.reordering import in_order_of_sending, ticks, within
 from skywatch.core.second_look.telling import cause_of, is_news, was_told
 
+_PARTIES_A_READING: Final = 6
 _T = TypeVar("_T")
 
 
@@ -58,12 +61,16 @@ async def take(
 ) -> AsyncIterator[tuple[IncidentChange, Case]]:
     """The spoofs that the look finds and no verdict has told of, each with its case."""
     span, start = (look.since, look.until), timeless(model)
-    samples = [sample(batch, *span) async for batch in recorded.batches(None)]
+    samples, uptimes = [], []
+    async for batch in recorded.batches(None):
+        samples.append(sample(batch, *span))
+        uptimes.append(within(empty_batch()._replace(uptimes=batch.uptimes), *span))
+    listened = (await recorded.work(partial(in_order_of_sending, uptimes, look.since))).uptimes
     company = await recorded.work(partial(Company, samples, model.sites))
-    for party in await recorded.work(partial(company.parties, look.aircraft)):
-        batches = [within(batch, *span) async for batch in recorded.batches(party.everyone)]
-        study = await recorded.work(partial(_Study, look, batches, start))
-        del batches
+    del samples, uptimes
+    parties = await recorded.work(partial(company.parties, look.aircraft))
+    async for party, packed in _inputs(parties, look, recorded):
+        study = await recorded.work(partial(_Study, look, packed, listened, start))
         while await recorded.work(study.go_on):
             pass
         if suspects := party.wanted.intersection(study.suspects):
@@ -73,29 +80,51 @@ async def take(
                     yield found
 
 
-class _Study:
-    """Judges a party's traffic, and learns from it."""
+async def _inputs(
+    parties: list[Party], look: Look, recorded: Recorded
+) -> AsyncIterator[tuple[Party, list[bytes]]]:
+    """Each party's copies, compressed, so that one reading of the record serves several."""
+    for first in range(0, len(parties), _PARTIES_A_READING):
+        group = parties[first : first + _PARTIES_A_READING]
+        members = [np.array([*party.everyone]) for party in group]
+        packed: list[list[bytes]] = [[] for _ in group]
+        async for batch in recorded.batches(frozenset(np.concatenate(members).tolist())):
+            copies = within(batch, look.since, look.until).receptions
+            heard, rows = np.unique(copies["head"] & 0xFFFFFF, return_inverse=True)
+            for own, addresses in zip(packed, members, strict=True):
+                ours = copies.compress(np.isin(heard, addresses)[rows])
+                own.append(zstandard.compress(ours.tobytes(), 1))
+        for party in group:
+            yield party, packed.pop(0)
 
-    def __init__(self, look: Look, batches: list[Batch], start: Model) -> None:
-        self._look, self._start, self._model = look, start, start
-        self._input = in_order_of_sending(batches, look.since)
+
+class _Study:
+    """Judges a party's traffic, and learns from it, in a network of only its hearers."""
+
+    def __init__(self, look: Look, packed: list[bytes], uptimes: Array, start: Model) -> None:
+        self._look, self._start = look, start
+        parts = (np.frombuffer(zstandard.decompress(each), RECEPTION) for each in packed)
+        ordered = in_order_of_sending((Batch(each, uptimes[:0]) for each in parts), look.since)
+        self._input = ordered._replace(uptimes=uptimes)
         self._ticks = ticks(self._input, look.since, look.until + math.ceil(SETTLE_S))
         self._hearers = np.flatnonzero(self._copies_by_receiver(self._input))
-        self._engine, self._calibrator = Engine(), Calibrator(start)
+        self._district = District(start, self._hearers)
+        self._model = self._district.model
+        self._engine, self._calibrator = Engine(), Calibrator(self._model)
         self._lessons: list[Lesson] = []
         self.suspects: dict[int, dict[str, IncidentChange]] = {}  # each incident's last alert
 
     def go_on(self) -> bool:
         """Take the next second, unless none is left."""
         for now, batch in self._ticks:
-            outcome, training = self._engine.tick(batch, self._model, now, now)
+            outcome, training = self._engine.tick(self._district.own(batch), self._model, now, now)
             self._calibrator.observe(training, self._engine.listening.spans, self._model)
             for alert in (each for each in outcome.incidents if each.state != "closed"):
                 self.suspects.setdefault(int(alert.aircraft, 16), {})[alert.incident] = alert
             if now.is_integer():
-                self._model = self._model.with_parts(**self._calibrator.publish(now))
-                lesson = Lesson(self._model.clocks, self._model.radios, self._model.zones)
-                self._lessons.append(lesson.only(self._hearers))
+                learned = self._calibrator.publish(now)
+                self._model = self._model.with_parts(**learned)
+                self._lessons.append(Lesson(**learned))
                 return True
         return False
 

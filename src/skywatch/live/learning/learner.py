@@ -51,7 +51,7 @@ async def run(node: Node) -> None:
             node.facts["duty"] = "active"
             last = await Versions(node.store, CELLS).at(writer.last)
             try:
-                await _Turn(node, writer, last).run()
+                await _Tenure(node, writer, last).run()
             except* Trimmed:  # we were away so long that the logs have moved on
                 node.log.warning("fell behind the calibration log")
 
@@ -70,7 +70,7 @@ def next_cells(last: Version, sites: Sites, cells: Cells, now: float) -> tuple[V
     return next_version(last, cell_arrays(sites, cells), WHOLE_EVERY, now)
 
 
-class _Turn:
+class _Tenure:
     def __init__(self, node: Node, writer: Writer, last: Version) -> None:
         self._node, self._writer, self._last = node, writer, last
         self._models = Models(node.store)

@@ -1,0 +1,45 @@
+"""A look costs in proportion to its aircraft, and finds the same however it is divided."""
+
+import numpy as np
+import pytest
+
+from skywatch.core.model.sites import make_sites
+from skywatch.core.second_look import company
+from skywatch.core.second_look.company import TAUGHT, TEACHERS, Company
+from tests.core.engine.stage import HEAD, Stage, cruise
+from tests.core.engine.test_late import ASIDE, hold
+
+
+def company_of(hearers, lats):
+    """`hearers` has each aircraft's receivers, once for each sample."""
+    pairs = [receiver << 24 | aircraft for aircraft in hearers for receiver in hearers[aircraft]]
+    return Company([np.array(pairs)], make_sites([*map(str, lats)], lats, 8.0, 0.0))
+
+
+@pytest.mark.parametrize("most", [company.MOST_RECEPTIONS, 1], ids=["one party", "eight"])
+def test_every_spoof_is_found_among_only_some_of_the_receivers(most, monkeypatch):
+    monkeypatch.setattr(company, "MOST_RECEPTIONS", most)
+    stage, spoofed = Stage(), {HEAD, HEAD + 3, HEAD + 7}
+    for head in range(HEAD, HEAD + 8):
+        how = {"by": [1, 3, 4, 6, 7], "head": head}
+        stage.fly(0, 10, **how).fly(30, 70, **how)
+        hold(stage, 10, 30, 40, ASIDE if head in spoofed else cruise, **how)
+    stage.run()
+    assert {int(each.aircraft, 16) for each in stage.incidents} == {h & 0xFFFFFF for h in spoofed}
+
+
+def test_an_aircraft_with_hundreds_of_hearers_brings_only_its_best_hearers_teachers():
+    others = {1000 * (1 + r) + k: [r] for r in range(300) for k in range(TEACHERS + 5)}
+    best = range(100, 100 + TAUGHT)
+    (party,) = company_of({1: [*range(300), *best], **others}, np.linspace(50, 51, 300)).parties(
+        [1]
+    )
+    assert sorted(others[each][0] for each in party.everyone - {1}) == sorted([*best] * TEACHERS)
+
+
+def test_parties_are_of_neighbours_and_leave_no_aircraft_out(monkeypatch):
+    monkeypatch.setattr(company, "MOST_RECEPTIONS", 30)
+    heard = company_of({1: [0], 2: [1], 3: [2], 4: [3]}, [10.0, 60.0, 11.0, 61.0])
+    parties = heard.parties([1, 2, 3, 4, 5])
+    assert sorted(sorted(party.wanted - {5}) for party in parties) == [[1, 3], [2, 4]]
+    assert sum(5 in party.wanted & party.everyone for party in parties) == 1
