@@ -36,7 +36,7 @@ from skywatch.core.second_look.company import Company, Party, sample
 from skywatch.core.second_look.district import District
 from skywatch.core.second_look.misdating import misdated
 from skywatch.core.second_look.planning import LEAD_S, Look
-from skywatch.core.second_look.reordering import in_order_of_sending, ticks, within
+from skywatch.core.second_look.reordering import in_order_of_sending, redated, ticks, within
 from skywatch.core.second_look.telling import cause_of, is_news, was_told
 
 _PARTIES_A_READING: Final = 6
@@ -69,7 +69,7 @@ async def take(
     company = await recorded.work(partial(Company, samples, model.sites))
     del samples, uptimes
     parties = await recorded.work(partial(company.parties, look.aircraft))
-    async for party, packed in _inputs(parties, look, recorded):
+    async for party, packed in _inputs(parties, look, recorded, start):
         study = await recorded.work(partial(_Study, look, packed, listened, start))
         while await recorded.work(study.go_on):
             pass
@@ -81,7 +81,7 @@ async def take(
 
 
 async def _inputs(
-    parties: list[Party], look: Look, recorded: Recorded
+    parties: list[Party], look: Look, recorded: Recorded, start: Model
 ) -> AsyncIterator[tuple[Party, list[bytes]]]:
     """Each party's copies, compressed, so that one reading of the record serves several."""
     for first in range(0, len(parties), _PARTIES_A_READING):
@@ -89,7 +89,7 @@ async def _inputs(
         members = [np.array([*party.everyone]) for party in group]
         packed: list[list[bytes]] = [[] for _ in group]
         async for batch in recorded.batches(frozenset(np.concatenate(members).tolist())):
-            copies = within(batch, look.since, look.until).receptions
+            copies = within(redated(batch, start), look.since, look.until).receptions
             heard, rows = np.unique(copies["head"] & 0xFFFFFF, return_inverse=True)
             for own, addresses in zip(packed, members, strict=True):
                 ours = copies.compress(np.isin(heard, addresses)[rows])

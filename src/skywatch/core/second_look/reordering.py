@@ -6,11 +6,21 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.engine.sequencing.redating import redate_all
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, Batch, joined
+from skywatch.core.model.model import Model
 
 TICKS_PER_S: Final = 2
 _JUST_AFTER_S: Final = 1e-3
+
+
+def redated(batch: Batch, model: Model) -> Batch:
+    """With the lags that intake could not see."""
+    receptions = join([batch.receptions])
+    redate_all(receptions, model.radios)
+    return batch._replace(receptions=receptions)
 
 
 def within(batch: Batch, since: int, until: int) -> Batch:

@@ -8,7 +8,7 @@ from skywatch.cluster.logs import Shard, reception_log
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.core.second_look.case import decode_case, hear, timeless
-from skywatch.core.second_look.reordering import in_order_of_sending, within
+from skywatch.core.second_look.reordering import in_order_of_sending, redated, within
 from skywatch.formats.tick import Finding
 from skywatch.history.archive.afterwards import opened_afterwards
 from skywatch.history.archive.past import History
@@ -43,7 +43,7 @@ async def is_found_again(history: History, finding: Finding) -> bool:
     for ingest, (first, last) in finding.entries.items():
         log = await history.log(reception_log(ingest))
         async for batch in log.batches(first, last, aircraft):
-            batches.append(within(batch, case.since, case.until))
+            batches.append(within(redated(batch, start), case.since, case.until))
     episodes = hear(case, in_order_of_sending(batches, case.since), start)
     alert = finding.alert
     return any(episode.alert(alert.verdict_id, alert.time) == alert for episode in episodes)
