@@ -31,10 +31,10 @@ def test_every_spoof_is_found_among_only_some_of_the_receivers(most, monkeypatch
 def test_an_aircraft_with_hundreds_of_hearers_brings_only_its_best_hearers_teachers():
     others = {1000 * (1 + r) + k: [r] for r in range(300) for k in range(TEACHERS + 5)}
     best = range(100, 100 + TAUGHT)
-    (party,) = company_of({1: [*range(300), *best], **others}, np.linspace(50, 51, 300)).parties(
-        [1]
-    )
-    assert sorted(others[each][0] for each in party.everyone - {1}) == sorted([*best] * TEACHERS)
+    heard = company_of({1: [*range(300), *best, *best], **others}, np.linspace(50, 51, 300))
+    (party,) = heard.parties([1])
+    taught = sorted(others[each][0] for each in party.everyone - {1})
+    assert taught == sorted([*best] * (TEACHERS - 1))  # it is one of their teachers itself
 
 
 def test_parties_are_of_neighbours_and_leave_no_aircraft_out(monkeypatch):
