@@ -71,3 +71,38 @@ whenever its writer is slow, so being idle does not show that it would do better
 Keepers now hurry an election at once if no member knows of a leader. In one more run the longest wait fell from 71.2 to 67.8 s, but `delayed` again ended at 19.6 s. Going in order alone takes 11 s, so 5 s cannot be met while the outage's messages are to be checked.
 
 On the same cores, `bench peak --route twice --fault freeze` had a longest wait of 3.6 s and was never `delayed`. `partial` lasted 8.4 s after the thaw, where the aim is 5.
+
+## Where lateness still made work dearer
+
+`skywatch bench peak --scale 0.5 --fault overload` gives the cluster half of what it was using. We noted each process's cores every 10 s. Each column is one run on four busy cores, and adds to the one before.
+
+| | before | standbys rest; no local checkpoints while late | entries that are mostly live are never put off |
+| --- | --- | --- | --- |
+| verdicts meanwhile, of the usual rate | 43% | 46% | 46% |
+| late verdicts, of the whole run's | 1.9% | 2.3% | 0.03% |
+| `clean` meanwhile | 77% | 74% | 85% |
+| shards that changed hands | 2 of 2, and back | none | not noted |
+| `delayed`; `partial` after the repair, s | 6.7; 9.9 | 6.7; 10.3 | 5.2; 0 |
+| the learner's cores 20 s after it | 0.8 | 0.7 to 1.0 | under 0.1 |
+
+**The pacer put off live input.** Two stalls had left 54,000 old receptions, which then trickled into the logs. Every entry meanwhile said that its log had a backlog, and a late shard took such entries only every 2 s.
+So whole logs were passed over, their messages got late verdicts, and those were owed second looks. An entry now counts as a backlog only if most of it is old.
+
+**Starved standbys took over from starved writers.** A standby now compares its engine's time with the writer's time between ticks. If that is over a quarter, and a writer on its own machine is late, it relieves nobody.
+If its shard is also 2 s late, it rests. The price is a slower failover during an overload: it must load a checkpoint, and run up to a minute of input again.
+
+We had expected resting to give three quarters of the usual rate. But of 0.69 cores, writers got only 0.16. Ingest and storage must take all the input whatever happens, and gateways and keepers cost nearly as much idle as busy.
+
+## Why `world` did not get over its repair
+
+These were found by reading, after [that run](world-runs.md).
+
+| cause | cure |
+| --- | --- |
+| A gateway claimed the right of way whenever any shard was late. So one slow shard halved the copying of replicas, and returned standbys' catching up, on every machine. | It claims it only if its own newest tick is old. |
+| Backlogs were paced by a shard's lag behind the clock. Between data centres, distance alone kept that near the least pace. | The lag counts from when input usually falls due. That cannot rise during a backlog, which might be the cause. |
+| The slowest shard set every backlog's pace. | The slowest eighth are not waited for. |
+| After its first minute, a standby fetched each model version only once a tick needed it. It also loaded the whole model with each checkpoint. | It follows the log, and keeps its model. |
+
+The second has a price, since what is on its way cannot be called back. In the closed loop of tests/live/ingest/test_headroom.py, with 0.9 s of distance, backlogs get over 80% of the spare time.
+But an engine of only 150,000 receptions a second then falls up to 2.3 s behind on their logs, against 1.3 with no distance.
