@@ -4,6 +4,8 @@ A frame's `receiver` numbers its feed. In a recording that is the receiver itsel
 gives each connection a feed of its own.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from skywatch.base.jit import Array, Record
@@ -16,6 +18,7 @@ from skywatch.core.intake.records import (
     SQUITTER,
     UPTIME,
     Batch,
+    joined,
 )
 from skywatch.core.intake.steadiness import find_steady
 
@@ -35,11 +38,22 @@ class Intake:
 
     def take(self, frames: Array, now: float) -> Batch:
         """Take the FRAMEs that the server saw since the last call, in order, up to `now`."""
+        return self.take_parts([frames], now)
+
+    def take_parts(self, parts: Iterable[Array], now: float) -> Batch:
+        """The same, but in parts that share no feed. Each may overwrite the one before."""
+        batches = [self._pick(frames, now) for frames in parts]
+        uptimes = np.zeros(len(self._feeds), UPTIME)
+        told = passes.tell_spans(self._feeds, float(now), uptimes)
+        batch = batches[0] if len(batches) == 1 else joined(batches)
+        return batch._replace(uptimes=uptimes[:told].copy())
+
+    def _pick(self, frames: Array, now: float) -> Batch:
         notes = np.empty(len(frames), passes.NOTE)
         feeds, positions, identifications, others = passes.classify(frames, notes, self._fixes)
         self._make_room(feeds)
         receptions, squitters = np.zeros(positions, RECEPTION), np.zeros(identifications, SQUITTER)
-        uptimes, unplaced = np.zeros(len(self._feeds), UPTIME), np.zeros(others, RECEPTION)
+        unplaced = np.zeros(others, RECEPTION)
         # Two passes, since the last frame of a flush shows how long the first one waited.
         for start in range(0, len(frames), _FRAMES_AT_ONCE):
             part, sightings = slice(start, start + _FRAMES_AT_ONCE), self._sightings
@@ -53,8 +67,7 @@ class Intake:
         )
         unplaced["id"] = 0
         stations.note_clocks(self._feeds, receptions)
-        told = passes.tell_spans(self._feeds, float(now), uptimes)
-        return Batch(receptions, uptimes[:told].copy(), squitters[:named], unplaced[:kept].copy())
+        return Batch(receptions, np.zeros(0, UPTIME), squitters[:named], unplaced[:kept].copy())
 
     def reconnected(self, feed: int, now: float) -> None:
         """Start a new span. The clock is kept until it proves new, so a resent backlog shows."""

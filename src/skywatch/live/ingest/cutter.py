@@ -3,7 +3,8 @@
 import math
 import operator
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import Final
 
 import numpy as np
@@ -65,9 +66,13 @@ class Cutter:
         if now - self._time > LIVE_S and self._time > 0.0:
             self._frozen, self._thawed, self._calm_sweeps = self._time, now, 0
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
-        frames = self._parse(sweep)
+        self.dropped, self._unsure = [], []
+        # Those that have closed go first, so that the feeds which they leave go to open ones.
+        changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
+        pieces = [piece for each in changed for piece in self._pieces_of(each)]
+        frames = self._parse_pieces(pieces)
         self.quarantines.spread(self._time)
-        batch = self.intake.take(frames, self._time)
+        batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)
         for copies in filter(len, (batch.receptions, batch.unplaced)):
             self._date(copies)
             copies["connection"] = self.feeds.table["connection"][copies["receiver"]]
@@ -111,16 +116,16 @@ class Cutter:
         )
         return batch._replace(uptimes=uptimes, squitters=squitters)
 
-    def _parse(self, sweep: Sweep) -> Array:
-        """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""
-        self.dropped, self._unsure = [], []
-        # Those that have closed go first, so that the feeds which they leave go to open ones.
-        changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
-        pieces = [piece for each in changed for piece in self._pieces_of(each)]
-        self._parser.begin(int(sweep.reads.sizes.clip(0).sum()) + sum(len(p.data) for p in pieces))
+    def _parse_reads(self, sweep: Sweep) -> Iterator[Array]:
         feeds = np.fromiter(map(_FEED, sweep.plain), np.int64, len(sweep.plain))
-        for index, rest in self._parser.parse_reads(sweep.reads, feeds, self._time):
-            sweep.plain[index].unread = rest
+        for frames, unfinished in self._parser.parse_reads(sweep.reads, feeds, self._time):
+            for index, rest in unfinished:
+                sweep.plain[index].unread = rest
+            FRAMES.inc(len(frames))
+            yield frames
+
+    def _parse_pieces(self, pieces: list[Piece]) -> Array:
+        """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""
         has_hubs = False
         for connection, rest, source, frames in self._parser.parse_pieces(pieces):
             if connection.is_hub:

@@ -1,6 +1,7 @@
-"""Parses all that a sweep has read into one array of frames."""
+"""Parses all that a sweep has read into frames."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ _CHUNK = np.dtype([("time", "f8"), *((name, "i8") for name in _INTEGERS)], align
 """Bytes from one connection. Parsing fills in the last three, and moves `source` on."""
 
 _LEAST_ROOM = 1 << 16
+_BYTES_AT_ONCE = 192 << 10  # so that their frames stay in the processor's cache for every pass
 
 
 class Piece(NamedTuple):
@@ -36,24 +38,31 @@ class Parser:
     def frames(self) -> Array:
         return self._room[: self._count]
 
-    def begin(self, size: int) -> None:
+    def _begin(self, size: int) -> None:
         """Start again, with room for the frames in this many bytes."""
         needed = max(size // SHORTEST_FRAME_BYTES + 1, _LEAST_ROOM)
         if not needed <= len(self._room) <= 8 * needed:
             self._room = np.zeros(2 * needed, FRAME)
         self._count = 0
 
-    def parse_reads(self, reads: Reads, feeds: Array, time: float) -> Iterator[tuple[int, bytes]]:
-        """Yields the index of each read that ends in an unfinished frame, and those bytes."""
+    def parse_reads(
+        self, reads: Reads, feeds: Array, time: float
+    ) -> Iterator[tuple[Array, list[tuple[int, bytes]]]]:
+        """Yields a few reads' frames at a time, and the index and bytes of each unfinished one."""
         chunks = np.zeros(len(feeds), _CHUNK)
         chunks["start"], chunks["length"] = reads.starts, reads.sizes.clip(0)
         chunks["feed"], chunks["time"] = feeds, time
-        self._count = _parse_chunks(reads.data, chunks, self._room, self._count)
-        for index in np.flatnonzero(chunks["used"] < chunks["length"]).tolist():
-            yield index, reads.of(index)[chunks["used"][index] :]
+        firsts = np.flatnonzero(np.diff(reads.starts // _BYTES_AT_ONCE, prepend=-1)).tolist()
+        for first, end in pairwise([*firsts, len(chunks)]):
+            some = chunks[first:end]
+            self._begin(int(some["length"].sum()))
+            self._count = _parse_chunks(reads.data, some, self._room)
+            cut = (first + np.flatnonzero(some["used"] < some["length"])).tolist()
+            yield self.frames, [(index, reads.of(index)[chunks["used"][index] :]) for index in cut]
 
     def parse_pieces(self, pieces: list[Piece]) -> Iterator[tuple[Connection, bytes, int, Array]]:
         """Yields each stream with its unfinished frame, its last receiver id, and its frames."""
+        self._begin(sum(len(piece.data) for piece in pieces))
         if not pieces:
             return
         chunks = np.zeros(len(pieces), _CHUNK)
@@ -62,7 +71,7 @@ class Parser:
         chunks["start"] = chunks["length"].cumsum() - chunks["length"]
         chunks["source"] = [stream.source if stream else 0 for stream in streams]
         data = np.frombuffer(bytearray().join(parts), np.uint8)
-        self._count = _parse_chunks(data, chunks, self._room, self._count)
+        self._count = _parse_chunks(data, chunks, self._room)
         for index, stream in enumerate(streams):
             if stream:
                 *_, source, used, first, end = chunks[index].item()
@@ -70,7 +79,8 @@ class Parser:
 
 
 @kernel
-def _parse_chunks(data: Array, chunks: Array, frames: Array, count: int) -> int:
+def _parse_chunks(data: Array, chunks: Array, frames: Array) -> int:
+    count = 0
     for chunk in chunks:
         own = data[chunk.start : chunk.start + chunk.length]
         found, chunk.used, chunk.source = parse_into(own, frames[count:], chunk.source)
