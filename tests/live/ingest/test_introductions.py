@@ -13,7 +13,8 @@ RECEIVER = 7
 
 
 def lags_s(cutter, heard, delay_s, clock):
-    feed = cutter._feed(SimpleNamespace(feeds={}, relay=None), RECEIVER, heard[0] + delay_s)
+    connection = SimpleNamespace(feeds={}, relay=None, waited_s=0.0)
+    feed = cutter._feed(connection, RECEIVER, heard[0] + delay_s)
     frames = frames_of(heard + delay_s, clock, receiver=feed)
     batches = (
         cutter.intake.take(part, part["server_time"][-1]) for part in np.array_split(frames, 100)
