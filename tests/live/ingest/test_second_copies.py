@@ -6,13 +6,22 @@ import numpy as np
 import pytest
 
 from skywatch.base.records import join
-from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, RECEPTION, TURN, UPTIME, Batch
+from skywatch.core.intake.records import (
+    BACKLOG,
+    CLOCKED,
+    EXCESS,
+    RECEPTION,
+    TURN,
+    UPTIME,
+    Batch,
+    empty_batch,
+)
 from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry
 from skywatch.live.ingest import holding
 from skywatch.live.ingest import recorder as recording
 from skywatch.live.ingest.courier import Courier
 from skywatch.live.ingest.peers import Report, as_bits
-from skywatch.live.ingest.receipts import FIRST, receipts_for
+from skywatch.live.ingest.receipts import FIRST, KEPT_MINUTES, receipts_for
 from skywatch.live.ingest.recorder import Outlet, Recorder
 from skywatch.live.ingest.sieve import Sieve
 from tests.storage.log.fake import MACHINES, now, simulate
@@ -231,6 +240,14 @@ def test_a_receipt_needs_a_counter_and_serves_one_receiver_once():
     assert [*map(len, sieve_with_receipt(run).sift_backlog([neighbours, run, run]))] == [5, 0, 5]
     run["flags"] = 0
     assert len(sieve_with_receipt(run).sift_backlog([run])[0]) == 5
+
+
+@pytest.mark.parametrize(("minutes", "left"), [(KEPT_MINUTES, 0), (2 * KEPT_MINUTES, 5)])
+def test_an_unused_receipt_is_forgotten(minutes, left):
+    sieve = sieve_with_receipt(run_of_five())
+    for minute in range(minutes + 1):
+        sieve.sift(empty_batch(), START + 60 * minute, 0.2, NOBODY)
+    assert len(sieve.sift_backlog([run_of_five()])[0]) == left
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
 
 KEPT_MINUTES: Final = 12
-"""For a node that is cut off, and again by that node, until its backlog gets to them."""
+"""For a node that is cut off, and at least as long by that node, until its backlog gets to them."""
 MOST_KEPT: Final = 8_000_000
 """Receipts (400 MB) that have yet to find their runs."""
 
@@ -30,7 +30,7 @@ RECEIPT = np.dtype(
         ("receiver", "i4"),
         ("count", "i2"),  # 0 once it is used
         ("rank", "u1"),
-        ("minutes", "u1"),  # for which it has been kept
+        ("age", "u1"),  # see `Receipts.age`
     ],
     align=True,
 )
@@ -87,13 +87,14 @@ class Receipts:
         _match(receptions, self._table, *matches)
         return matches
 
-    def pass_a_minute(self) -> None:
-        self._table["minutes"] += 1
+    def age(self) -> None:
+        """Forget those that came before the last call."""
+        self._table["age"] += 1
         self._rebuild(0)
 
     def _rebuild(self, more: int) -> None:
         table = self._table
-        kept = table.compress((table["count"] > 0) & (table["minutes"] <= KEPT_MINUTES))
+        kept = table.compress((table["count"] > 0) & (table["age"] < 2))
         size = max(2 << (len(kept) + more).bit_length(), _SMALLEST_TABLE)
         self._table, self._filled = np.zeros(size, RECEIPT), len(kept)
         keyed.move(kept, self._table)
@@ -119,7 +120,7 @@ def _make(receptions: Array, wanted: Array, latest: Array, receipts: Array) -> i
         if not goes_on or receipts[place].count == _LONGEST_RUN:
             place, new, count = count, receipts[count], count + 1
             new.key, new.receiver = key, copy.receiver
-            new.sum = new.count = new.rank = new.minutes = 0
+            new.sum = new.count = new.rank = new.age = 0
         receipt = receipts[place]
         receipt.sum = (receipt.sum + key) & _KEY_BITS
         receipt.count += 1

@@ -14,6 +14,7 @@ from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.records import join
 from skywatch.core.intake.records import BACKLOG, RECEPTION, Batch
 from skywatch.live.ingest.receipts import (
+    KEPT_MINUTES,
     SECOND,
     UNWELL,
     Matches,
@@ -64,8 +65,8 @@ class Sieve:
 
         Nothing waits of the `hurried` receivers, or with None of any.
         """
-        if through // 60 > self._through // 60:
-            self._receipts.pass_a_minute()
+        if through // (60 * KEPT_MINUTES) > self._through // (60 * KEPT_MINUTES) and self._ticks:
+            self._receipts.age()
         if through <= self._through:  # its clock has stepped back, so no wait would end
             hurried = None
         self._through, self._ticks = through, self._ticks + 1
