@@ -41,6 +41,16 @@ settings at once, so that they shared the noise:
 
 We took two and not one, so that a copy of a replica cannot hold up live writes.
 
+## Storage at peak
+
+Under load 56% of its time is in the kernel, spread over sockets, file writes and waking threads, so no setting of ours stands out. One run each of `bench peak`, for 100 s on six cores:
+
+| Go's collector | storage's cores | GiB |
+| --- | --- | --- |
+| `GOGC=40`, which stays | 0.41 | 0.56 |
+| `GOGC=15`, in a run where the other roles took a tenth less | 0.42 | 0.47 |
+| `GOMEMLIMIT=120MiB` | 2.15 | 0.29 |
+
 ## One prober a machine
 
 Every process probed every server ten times a second: 13,000 deliveries a second on twelve machines. Sharing the keeper's

@@ -90,7 +90,7 @@ Timing each step of the writer's loop did.
 
 A machine's healing was watched for its first 108 s, on 16 cores and before these cures. Gateways were at most 2.3 s behind, mostly while its standby loaded those checkpoints. Its return was not run.
 
-**Not cured.** When lanes leap, 6 to 12 s after a fault, the election can leave a reception log's leaders both on the far side. Each entry then crosses 80 ms twice, takes 1 s, and so grows,
+**Cured [later](failing-over-far-apart.md).** When lanes leap, 6 to 12 s after a fault, the election can leave a reception log's leaders both on the far side. Each entry then crosses 80 ms twice, takes 1 s, and so grows,
 until the writer may move a leader 8 s later. That is most of the `delayed` from 7 to 14 s. Having the old leader win its own leap would avoid it.
 
 **What we lost.** The checker and three exports at once ran that machine out of memory and disk, so only waits, statuses and alerts were checked. The rig now exports two stretches of 100 s at a time.
@@ -100,3 +100,4 @@ A third cluster, started to trace a stall, disturbed both runs for 6 s.
 
 One host cannot cut the power, and nine machines at peak, with their load and the check of every promise, do not fit in its memory.
 Does each loss keep every promise when the machines are real and have cores of their own, and does `delayed` still follow a repair there? That takes the nine, four for the feeders, and one for the operators.
+[The answer](failing-over-far-apart.md) has a page of its own.

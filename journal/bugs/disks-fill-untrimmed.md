@@ -7,7 +7,7 @@ catalogue and the gateways' index are never trimmed.
 
 **Cause.** Logs are trimmed only behind a segment that two machines hold.
 
-**Open.** Trimming with one archiver would leave recorded receptions on one disk, so that one more failure
+**A limit, and not cured.** Trimming with one archiver would leave recorded receptions on one disk, so that one more failure
 lost them. No other design bounds the growth: nothing may be deleted and each reception must be on two disks, so a second machine has to keep
 something for each one, and with its archiver gone that is its log. It also takes two failures to get there, since supervisors restart archivers. `status` fails, and says why, after 5 minutes. Alerts are
 promised for ever, at about 240 MB of index for 100,000 incidents. Whether one archiver keeps up on 24
@@ -19,7 +19,7 @@ machines was not measured again.
 | Put the lone archiver's files in a replicated log, and trim behind that | It still grows without bound. A reception takes about 10 bytes in its log and 8 in a segment, so only verdicts and checkpoints would shrink. |
 | Have another process of the second machine keep the copy | That is an archiver, which the supervisor already restarts. If its disk is full or gone, neither can write. |
 
-With no retention, which is the default, a healthy cluster fills its disks too, and the same alarm gives seven days' notice of both.
+With no retention, which is the default, a healthy cluster fills its disks too. `init` says so, and the same alarm gives seven days' notice of both.
 
 **Tests.** `test_the_logs_stay_bounded_with_one_archiver_left` in tests/history/archive/test_faults.py is
 expected to fail. `test_it_carries_on_with_one_archiver_dead_and_trims_nothing_with_two` shows what it buys:

@@ -7,7 +7,7 @@ Found by a review of the gate.
 
 **Cause.** A crashed disk and an old copy of one can be the same, bit for bit.
 
-**Open.** Letting it in could vote saved alerts away, so the wait is the safe answer. [Two kinds of further
+**A limit, and not cured.** Letting it in could vote saved alerts away, so the wait is the safe answer. [Two kinds of further
 evidence](../old-and-damaged-disks.md) were tried and failed. No rule that asks only the two that are there can tell these apart:
 
 | | what happened after C fell silent for A, and A and B committed entry 10 |
@@ -17,6 +17,7 @@ evidence](../old-and-damaged-disks.md) were tried and failed. No rule that asks 
 
 In both, A's disk and memory and B's disk are the same. Keeping B's routes from C until B has caught up, which the gate [can now do](gate-votes-away-writes.md) for groups, does not help:
 A and B would write another entry 11. A cure needs a witness outside the three disks, which is a fourth machine.
+That witness would have to learn of every commit before it is acknowledged, or agree to shut C out first. In three data centres it would itself be lost one time in three, so none was built.
 
 **The same wait with every node up.** If a move of a replica is interrupted twice, or once with an old disk, the furthest log can name four members while others
 name three. It then needs two more to join, and those two would be a majority by their own logs. That happened in 18 of 8,000 [modelled runs](moved-replica-lets-old-disk-in.md) with
@@ -26,6 +27,7 @@ was never acknowledged. That rule was not tried: a mistake in it loses data, whe
 **The way out works with lanes withheld.** Three real servers came back each ahead in one lane, and one died while another still had lanes withheld. That one waited until it was given `--trust-disk`.
 Every lane then took writes, and nothing was missing, in three runs of three. In a first try the server died while it held the only whole copy of a lane, and that lane waited for it in spite of the option.
 
-**Tests.** `test_a_server_that_restarts_while_another_is_down_needs_no_administrator` in
+**Tests.** `test_the_wait_for_a_dead_peer_saves_writes_that_the_other_two_cannot_know_of` builds both worlds. Their reports are equal, the gate waits and names the peer, and going on loses a write in one.
+`test_a_server_that_restarts_while_another_is_down_needs_no_administrator` in
 tests/storage/log/test_admission.py, and `test_every_server_gets_in_however_often_a_move_was_interrupted` in test_admission_moving.py, are expected to fail.
 test_withholding.py has the way out.

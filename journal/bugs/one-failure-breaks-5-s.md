@@ -7,4 +7,7 @@ waited 3 s for the dead log at its next takeover, and a late shard went on waiti
 On three machines only a single freeze has been run again, and its longest wait was 3.6 s. It needs the peak's load, and tests are not
 timed, so only `python -m tests.faults` at peak shows it.
 
+Between three data centres, [five waits in series](../failing-over-far-apart.md) have since been shortened. In 18 losses at peak, 31 deliveries were then over 5 s, among those of 57 million messages. The longest took 5.6 s.
+A feed's delay and the engine's hold take up to 3.5 s with no fault, so a failover of 2 s cannot always fit.
+
 Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.
