@@ -96,7 +96,7 @@ def _judge_if_next(
             aside.outvote_before(sky, slot, line, message, open_, tick, work, out)
         time = message.claim.time
         ordering.fix_time(sky, aircraft, message, open_, tick)
-        redating.note_numbered(aircraft, message, tick.now)
+        redating.note_numbered(aircraft, message)
         if message.claim.time != time:
             tracking.fit(tracks, message)
         if tracking.place(aircraft, tracks, sky.messages, index, open_, tick, work):

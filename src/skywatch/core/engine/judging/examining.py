@@ -80,13 +80,16 @@ def grounds(track: Track, warned: bool, heard_at: Range, time: float, zones: Arr
 
 @inner
 def is_shared(aircraft: Aircraft, track: Track, other: Track, time: float) -> bool:
-    """Whether the address has other claims at the same time as this track's, or may seem to.
-
-    It may while slow feeds lead, whose clocks the calibrator seldom sees.
-    """
+    """Whether the address has other claims at the same time as this track's."""
     meanwhile = other.corroborated and other.motion.time > max(track.began, track.misfit.since)
+    return meanwhile or kinematics.is_shared(aircraft, time)
+
+
+@inner
+def is_excused(reason: int, aircraft: Aircraft, time: float) -> bool:
+    """Slow feeds bend the times that growth is measured by, and their clocks are less watched."""
     slow = is_adrift(aircraft, time) and is_led_by_slow_feeds(aircraft, time)
-    return meanwhile or slow or kinematics.is_shared(aircraft, time)
+    return slow and reason == Reason.GROWTH_FEW_CLOCKS.value
 
 
 @inner
@@ -132,7 +135,7 @@ def _preview(sky: Sky, slot: int, judged: Message, count: int, tick: Tick, work:
         reason = found or reason
     if trial.timing_against >= 1.0:
         track.timing_against = trial.timing_against
-    if reason:
+    if reason and not is_excused(reason, sky.aircraft[slot], time):
         track.truth, track.misfit_m = trial.truth, trial.misfit_m
         standing.convict(track, reason, time, trial.misfit.since or time)
     confirmed = not trial.misfit.since and trial.window.time > time - _FRESH_S

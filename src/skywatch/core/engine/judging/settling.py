@@ -39,7 +39,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
             grounds = examining.grounds(track, warned, work.ranges[0], claim.time, tick.zones)
             shared = examining.is_shared(aircraft, track, tracks[1 - which], claim.time)
             found = steady.weigh(track, claim, message.body, work.ranges, timed, grounds, shared)
-            if found:
+            if found and not examining.is_excused(found, aircraft, claim.time):
                 standing.convict(track, found, claim.time, track.misfit.since or claim.time)
         _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
     if message.count > message.count_judged:

@@ -257,8 +257,9 @@ class Aircraft(Row):
     recurred_until: Seldom[Float64]
     trail: Seldom[Trail]
     waits: Seldom[Annotated[Rows[UInt16], 64]]  # by `seq`, in a ring: see `redating`
-    adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for both
+    adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
+    steady_at: Seldom[Float64]
 
 
 @inner

@@ -15,7 +15,6 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.samples import Stale
 from skywatch.core.engine.sequencing.dating import Arrival
-from skywatch.core.engine.sequencing.outvoting import has_authority
 from skywatch.core.engine.sequencing.records import (
     ADRIFT_S,
     NONE,
@@ -52,7 +51,7 @@ def redate_all(receptions: Array, radios: Array) -> None:
 
 
 @inner
-def note_numbered(aircraft: Aircraft, message: Message, now: float) -> None:
+def note_numbered(aircraft: Aircraft, message: Message) -> None:
     """Of the message that takes the next `seq`. History keeps its time, but not when it came."""
     time, wait_s = message.claim.time, max(message.first_seen - message.claim.time, 0.0)
     # Its time leaps ahead of both its arrival and its place, if intake has given up on a queue.
@@ -65,10 +64,12 @@ def note_numbered(aircraft: Aircraft, message: Message, now: float) -> None:
     behind |= leap_s > LIVE_S and not math.isnan(message.lead_s)
     if behind:
         aircraft.behind_at = time
-    # A lone feed's delay may never be learned, and one or two feeders must not blind a crowd.
+    # A lone feed's delay may never be learned, and one or two feeders must not blind the rest.
     unsure = behind or (message.footing == Footing.UNLEARNED.value and message.corroborated)
-    if unsure and (message.third != NONE or not has_authority(aircraft, now)):
+    if unsure and (message.third != NONE or time > aircraft.steady_at + LIVE_S):
         aircraft.adrift_at = time
+    if message.footing == Footing.STEADY.value:
+        aircraft.steady_at = time
 
 
 @inner
