@@ -16,6 +16,7 @@ import tempfile
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -38,17 +39,28 @@ def timed(name, *arguments, **environment):
 
 
 def make(folder, seed):
-    def captures():
+    """This also runs every command once, so that all is compiled."""
+
+    def recordings():
+        skywatch("simulate", *peak, folder / "peak")
+        skywatch("simulate", "mixed", "--set", "duration_s=20", "--out", folder / "short")
         script = Path(__file__).with_name("importing.py")
         command = [sys.executable, script, folder / "captures", "40", seed]
         (folder / "captures.txt").write_bytes(subprocess.check_output(command))
+        run(folder, files, range(16))
 
     peak = [*PEAK, "--set", f"seed={seed}", "--out"]
     with ThreadPoolExecutor() as threads:
-        threads.submit(skywatch, "simulate", *peak, folder / "peak")
-        threads.submit(captures)
+        made = threads.submit(recordings)
         skywatch("bench", *peak, folder / "live")
-    skywatch("simulate", "mixed", "--set", "duration_s=20", "--out", folder / "short")
+        run(folder, stored, range(16, 28))
+        made.result()
+
+
+def run(folder, group, cores):
+    os.sched_setaffinity(0, cores)
+    with tempfile.TemporaryDirectory(dir=folder) as out:
+        group(folder, Path(out))
 
 
 def scoring(world, out):
@@ -118,11 +130,6 @@ def evidence(where, api, alert):
 
 
 def main(folder, seed="1000"):
-    def run(group, cores):
-        os.sched_setaffinity(0, cores)
-        with tempfile.TemporaryDirectory(dir=folder) as out:
-            group(folder, Path(out))
-
     if not (folder := Path(folder)).exists():
         folder.mkdir(parents=True)
         make(folder, seed)
@@ -130,7 +137,7 @@ def main(folder, seed="1000"):
     groups = {files: range(16), stored: range(16, 28), first_use: range(28, 32)}
     try:
         with ThreadPoolExecutor() as threads:
-            list(threads.map(run, groups, groups.values()))
+            list(threads.map(partial(run, folder), groups, groups.values()))
     finally:
         for name, seconds in sorted(TIMES.items()):
             print(f"{name}: {seconds}")
