@@ -85,7 +85,37 @@ verdict, so it goes by the region of today.
 | evidence | 0.39 to 1.04 | 0.20 to 0.43 | 0.15 |
 
 The machine's load moved between 20 and 70, and the old and new stores were two runs of one scenario, so trust only
-large differences. No store ten times as long was timed.
+large differences.
+
+### A second pass
+
+On 16 million receptions and three busy cores, two fifths of an export's processor time was the kernel's, mostly in giving it fresh pages.
+
+| change, one after another | all receptions | the kernel's share, in seconds |
+| --- | --- | --- |
+| before | 14.2 s | 9.5 |
+| one heap for all threads and for Arrow, which never gives memory back | 11.3 | 5.5 |
+| threads deal and write the temporary files, and another compresses | 8.6, 8.2 | 3.0 |
+
+The files are equal row for row. Asking for huge pages for the whole heap gained nothing. One second's export took 3.8 s before and 2.9 to 5.0 after, and one aircraft's 2.4 and 2.1, so no gain shows through the noise.
+Their floor is 1.1 s of imports, 0.2 to connect, and 0.6 to decode a part, which is sorted by receiver and so must be read whole.
+
+Evidence took 0.23 to 0.4 s and was left alone. A fifth of it is Parquet, and most of the rest seems to be fetching and opening ticks that are not yet archived. Only an index of those by aircraft would halve it.
+
+### A long store
+
+A backlog can put a reception in any later segment, so a selection read the manifest of every one. We lengthened a real store with copies of a manifest, and timed the search for one second, from a local folder:
+
+| segments | every manifest | by blocks |
+| --- | --- | --- |
+| 9 | 0.08 to 0.11 s | 0.09 to 0.10 |
+| 70 | 0.12 to 0.14 | 0.11 to 0.13 |
+| 700 | 0.31 to 0.33 | 0.18 to 0.19 |
+| 7,000, or 2.4 days | 2.1 to 2.3 | 0.32 to 0.41 |
+
+Ten times the length hid the fault, but a month would have taken 25 s, and far longer from an object store. Stopping some hours after the period would lose late data without a word.
+So the catalogue notes the earliest time in each block of 128 segments, and a search reads one entry a block: 675 for a month. It still reads the manifests of up to two blocks, and of any with a backlog of its time.
+A block in which a manifest could not be read, or which an earlier release listed, is always searched.
 
 ## The writer's memory
 

@@ -69,3 +69,11 @@ exported the same rows in the same order. Export's memory rose from 0.9 to 1.4 G
 With the peak cluster stopped, so that the command starts the storage nodes itself, a sample of
 1,000 took 22 s. On a peak cluster that had run for ten minutes and was still loaded and trimming,
 it took 18 s, and a single verdict 6 s. Each of those is one run. Longer stores were not timed.
+
+## A second pass
+
+On 16 million receptions and three busy cores, one verdict took 3.8 s, and a sample of 1,000 took 13.5. Of the sample, the engine had 2.8 s, decoding parts 2.7,
+tabulating the sampled stretches 1.8, and making a table of each tick to compare it 1.4.
+
+Parts and stretches are now decoded side by side, and a hundred ticks make one table. Together that gave 12.1 s, and nothing for one verdict: most of it needs more than three cores to show.
+One verdict is 1.2 s of imports, 0.4 of loading compiled code, 1.1 of decoding and 1.0 of ticks and models. Its aim of 2 s would need a process that is already running.

@@ -1,8 +1,8 @@
 # Scoring on many cores, and the other slow commands
 
-`score` took 50 s for 150 s of peak, on one core. The aim was an eighth of that on sixteen. It now takes 20 to 25 s.
+`score` took 50 s for 150 s of peak, on one core. The aim was an eighth of that on sixteen. A first design took 20 to 25 s, and [a line of stages](#a-line-of-stages) replaced it.
 
-Runs are of 32 million receptions, pinned to 16 cores of an idle AMD EPYC machine, in turn with 9566138, on fresh seeds.
+These runs are of 32 million receptions, pinned to 16 cores of an idle AMD EPYC machine, in turn with 9566138, on fresh seeds.
 
 ## Where the time went
 
@@ -15,7 +15,7 @@ A profile on a busy host gave the engine 30 s, the calibrator 12, intake 7, the 
 | 9566138 | 48.5, 53.9, 50.6 | 57 to 63 |
 | six shards on threads, meeting at every tick (e8ac7b08) | 52.5, 65.9, 62.0 | 113 to 131 |
 | the same with three; with ten and a switch interval of 0.2 ms | 36.2; 66.9 | 98; 149 |
-| six shards in processes, a second at a time (chosen) | 25.0, 23.3, 20.3 | 109 to 127 |
+| six shards in processes, a second at a time | 25.0, 23.3, 20.3 | 109 to 127 |
 
 Threads were a wrong guess. The lock was held for only 12 s in all, but a tick releases it hundreds of times, and each return is a sleep and a wake-up. More threads were slower.
 
@@ -26,11 +26,38 @@ The processes pass their data in shared memory, written once. Nothing but paths 
 The number of shards follows from the receivers, and never from the cores. The teachers run beside the shards, and what they publish takes effect after a fixed time of the recording: 1 s for the calibrator, and 5 s for the learner.
 That delay is a cost. From a cold start, 83.5% of a peak's messages were clean, against 84.0% with the same engine on one thread.
 
-Up to 700 receivers there is one shard and no process, since a tick is too short to hand over. Very sparse traffic among more receivers is slower than it was, as each idle tick is a round trip: one recording took 21 s, and 6 s with 60 receivers listed.
+Up to 700 receivers there is one shard and no process, since a tick is too short to hand over.
 
-## What is left
+## A line of stages
 
-Intake is serial, since its limits on floods span feeds. It takes about 8 s, and the calibrator about as long. Starting nine processes takes 3 s. So this design ends near 11 s, and the rest is waiting at each second's end, which we did not profile.
+Running every worker's calls in one profiled thread showed what the first design spent, in seconds on a busy host:
+
+| shards | their input and output | calibrator | intake | learner | writing | reading |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40.5 | 8.6 | 12.3, of which clocks 8.0 | 7.6 | 6.3 | 5.4 | 2.8 |
+
+Every shard read the whole second, to keep a sixth of it. And one process read, took in, collected and wrote, under one lock, while it also had to hand each second from the shards to the teachers.
+
+Now intake, dealing, eight shards, gathering, clocks, radios and cells each have a process. A value in shared memory can be waited for, so the first process orders five seconds ahead and hands nothing over.
+The processes are forked, where each used to import everything again. Shared memory is used again, and the heap keeps what is freed. These were built and measured only together:
+on three cores, 35 s against 49, and 98 s of processor time against 128.
+
+The floor is the longest chain. We logged each process's processor time between its waits, and replayed that as if each had a core. On a host where the stages shared three cores' caches:
+
+| | seconds, less about 2 to start |
+| --- | --- |
+| intake; clocks; a shard; cells, each by itself | 10.6; 9.4; 7.3; 5.3 |
+| the whole line | 12.6 |
+| if clocks cost nothing; cells; intake | 10.8; 11.2; 12.5 |
+
+So no one stage is worth more than 2 s, and this design cannot reach an eighth. That needs both intake and the clocks' fit split by region. A longer delay for cells would gain 1.4 s, and cost verdicts at a cold start.
+
+### Sparse traffic
+
+In the first design each idle tick was a round trip. One aircraft for 20 minutes took 37 s with 1,000 receivers listed. It now takes 7.0 s, and 5.4 with 60 listed.
+
+Choosing by the start of the file would make early verdicts depend on later frames. So `score` stays in one thread until a second has 10,500 frames, and then hands its state over: the engine as a snapshot, as in resharding.
+That takes half a second. The processes are forked beforehand, because by then a reading thread may hold a lock. It never moves back, but it runs through silences of up to 5 s without asking what is due.
 
 ## The other commands
 
@@ -40,4 +67,12 @@ Intake is serial, since its limits on floods span feeds. It takes about 8 s, and
 | `import beast`, 40 files | 27.5, 24.2, 26.2 | 7.1, 5.7, 5.6 | Merging recopied all held frames for each chunk (13 s). Aligning sorted bytes and looped in Python (4 s). |
 | the first `score`, four cores | 115, 102 | 74, 81 | It compiles in several processes, as `up` does. |
 
-The first run's aim was 40 s. Compiling `visit` alone takes longer, and its profile is flat: two fifths LLVM, and the rest spread over Numba's passes. Only shipping compiled code would reach it.
+These came later. They were timed on three busy cores, in turn with the code before, and the files are the same byte for byte.
+
+| seconds | before | after | change |
+| --- | --- | --- | --- |
+| `--help` | 0.42 | 0.11, 0.16, 0.15 | Two commands are coroutines, which the search of the source missed. So they were imported, and `aiohttp` with them. |
+| `import beast` | 5.8, 6.5 | 5.4, 3.7 | It stops at the first anchor that lays every capture with no skip (0.6 s), and a thread compresses (1.2 s). |
+| `simulate` | 17.7 | 14.6 | The next second's flights are flown while this one is heard (4 s of one thread). Parquet's one thread needs 84 ns a row, or 2.7 s. |
+
+[The first compile](first-compile.md) has an entry of its own. `benchmarks/commands.py` times all of these.
