@@ -5,4 +5,4 @@ A tested limit, and no cure: the incident is [never confirmed](../confidence.md)
 Six receivers hear honest airliners 650 to 770 km away, and nothing times them. A spoofed aircraft near those receivers, claiming such a place, has the same hearers.
 Only that many aircraft are heard so at once tells a duct, and a regional attack has that too. Excusing it would hide the attack that matters most, so nothing was built.
 
-Test: `test_a_duct_convicts_nobody_with_clocks_and_confirms_nothing_without` in tests/core/engine/test_far_places.py.
+Test: `test_a_duct_convicts_nobody_with_clocks_and_confirms_nothing_without` in tests/core/engine/test_ducts.py.

@@ -11,4 +11,4 @@ same place was alerted in each. We did not need to model the curve.
 With no clocks a duct [still convicts](duct-without-clocks.md). Six receivers that hear a claim 700 km away, and nothing that times it, are then all the
 evidence that a real spoof would give. The false incidents under overload and at growth, which were never reproduced, were not looked into.
 
-Test: tests/core/engine/test_far_places.py.
+Test: tests/core/engine/test_ducts.py.

@@ -40,5 +40,6 @@ def test_a_running_node_is_reported_promptly():
 
 
 def test_a_node_that_cannot_be_launched_is_an_error():
-    with pytest.raises(web.HTTPConflict):
+    with pytest.raises(web.HTTPConflict) as refusal:
         start(pid=None, launch_s=math.inf)
+    assert "has not started in 20 s" in refusal.value.text

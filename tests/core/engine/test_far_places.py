@@ -3,10 +3,8 @@
 import math
 
 import numpy as np
-import pyarrow.parquet as pq
 import pytest
 
-from tests.core.engine import ducts
 from tests.support import skies as h
 
 
@@ -120,36 +118,6 @@ def test_a_town_does_not_put_a_distant_aircraft_at_its_own_edge():
         victim.claim, victim.alt_m = h.shifted(victim.course, offset), 1000
     inside = inside_radius(h.score(sky).of(*victims))
     assert len(inside) > 500 and np.mean(inside) >= 0.95
-
-
-@pytest.mark.parametrize("clocked", [True, False])
-def test_a_duct_convicts_nobody_with_clocks_and_confirms_nothing_without(tmp_path, clocked):
-    """The signal follows the Earth's curve, and so comes a few hundred metres late."""
-
-    def far_off(number):
-        east_m, north_m = 750e3 * math.cos(number / 40), 650e3 * math.sin(number / 40)
-        return lambda t: ducts.moved((48, 10, 10_000), east_m, north_m + 120 * (t - 300))
-
-    sky, duct = ducts.Sky(seed=1), ducts.Sky(seed=1)
-    claim = far_off(-4)
-    sky.flights.append(
-        ducts.Flight(0x4C0000, sky.route(60), lambda t: claim(t) if t > 120 else None)
-    )
-    duct.receivers = sorted(sky.receivers, key=lambda receiver: -receiver.place[1])[:6]
-    duct.flights = [ducts.Flight(0x4B0000 + number, far_off(number)) for number in range(20)]
-    copies = sky.copies(300)
-    for copy in duct.copies(300, heard=0.5, reach_m=2e6):
-        if copy.sent_s > 120:
-            ends = duct.flights[copy.frame[3]].true(copy.sent_s), copy.receiver.place
-            longer_m = math.dist(*map(ducts.point, ends)) ** 3 / 24 / 6.371e6**2
-            copies.append(copy._replace(clock=copy.clock + round(longer_m / 25)))
-    copies = [copy._replace(clock=copy.clock * clocked) for copy in copies]
-    recording = ducts.recording(sorted(copies, key=lambda copy: copy.seen_s))
-    opened = [alert["aircraft"] for alert in ducts.opened(tmp_path, sky, recording)]
-    assert opened == ["4c0000"] if clocked else "4c0000" in opened
-    (written,) = tmp_path.rglob("alerts.parquet")
-    ducted = [each for each in pq.read_table(written).to_pylist() if each["aircraft"] != "4c0000"]
-    assert all(a["confidence"] == "unconfirmed" and "duct" in a["evidence"] for a in ducted)
 
 
 @pytest.mark.parametrize("off_line_km", [0.1, 1.0])

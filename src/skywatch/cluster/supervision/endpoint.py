@@ -95,7 +95,9 @@ class _Handlers:
                     await asyncio.sleep(_POLL_S)
                     alive_s += _POLL_S if child.pid else 0.0
         if child.pid is None:
-            raise web.HTTPConflict(text=f"{name} did not start: see logs/{name}.log")
+            slow = f"has not started in {LAUNCH_S:g} s, but on a busy machine it still may"
+            what = slow if child.starts == starts else "did not start"
+            raise web.HTTPConflict(text=f"{name} {what}: see logs/{name}.log")
         outcome = "is running already" if child.starts == starts else "started"
         return web.Response(text=f"{name} {outcome}, pid {child.pid}")
 
