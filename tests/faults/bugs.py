@@ -29,8 +29,8 @@ BUGS = {
         "recorded once",
         "crash-two-replicas",
         "live/ingest/recorder.py",
-        "parcel.batch or await asyncio.to_thread(self._holding.read, number)",
-        "parcel.batch if parcel.is_fresh(self.through) else empty_batch()",
+        "batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)",
+        "batch = parcel.batch if parcel.is_fresh(self.through) else empty_batch()",
     ),
     "export keeps both connections' rows": Bug(
         "recorded once",
@@ -354,8 +354,8 @@ BUGS = {
         "bounded memory",
         "stalled-clients",
         "live/gateway/line.py",
-        "await self._response.write(events)",
-        "self._transport.set_write_buffer_limits(1 << 30); await self._response.write(events)",
+        "await self._response.write(",
+        "self._transport.set_write_buffer_limits(1 << 30); await self._response.write(",
     ),
 }
 
