@@ -1,5 +1,7 @@
 # Merging a receiver's two connections
 
+Second copies are now [dropped by receipts](second-copies.md). Readers still merge what is left.
+
 readsb takes minutes to leave a machine that has gone silent, and ultrafeeder passes on no second
 address at all. Nothing on our side can reach that, so a receiver now feeds two machines. Every
 reception then arrives twice. We built both ways of dealing with that.
