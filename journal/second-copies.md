@@ -64,7 +64,7 @@ sending 0.9 ms apart, were misordered, though the engine had the first copy of e
 | receipts, 4,096 at a time | 7.7 and 10.7 | 50 and 68 s |
 | 3 s of them at a time, and no room made for a new address in every frame | 8.1 | 19 s |
 | and a node that wakes takes them in before it reads | 6.3 | none |
-| and drops before it sorts, and [parses in parts](ingest-cost.md) | 5.1 | not checked |
+| and drops before it sorts, and [parses in parts](ingest-cost.md) | 5.1 | none |
 
 We had expected the pace of the backlog to be the limit. In fact the node ran ahead of its receipts, and recorded most of the backlog before they came. Those copies then called for a second look at nothing.
 Making room for addresses had taken ingest from 0.3 to 0.7 GiB. Of the last 5.1 s, the first sweep takes 1.8, and 2.8 are allowed for judging. In the run before, 45% of the node's time around the thaw went on fresh pages.

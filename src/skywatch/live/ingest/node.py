@@ -21,7 +21,7 @@ from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, RECEPTION, Batch, empty_batch
+from skywatch.core.intake.records import BACKLOG, FRAME, RECEPTION, Batch, empty_batch
 from skywatch.formats.receptions import (
     Header,
     decode_batch,
@@ -40,6 +40,7 @@ from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.lookouts import Lookouts
+from skywatch.live.ingest.parser import Parser, Piece
 from skywatch.live.ingest.patience import SLOW_SPENDING, patience_after
 from skywatch.live.ingest.ports import Ports
 from skywatch.live.ingest.receipts import RECEIPT, receipts_for
@@ -86,6 +87,11 @@ def warm() -> None:
     cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
     cutter.intake.reconnected(0, 1.0)
     cutter.intake.steady(1.0)
+    list(Parser().parse_pieces([Piece(0, 1.0, b"")]))
+    frames = np.zeros(1, FRAME)
+    for feed, time in enumerate((100.0, 200.0)):  # one feed has a layout of its own
+        frames["receiver"] = feed
+        cutter.intake.take(frames, time)
     cutter.intake.recall(0, cutter.intake.floors(np.zeros(1, int))[0])
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
