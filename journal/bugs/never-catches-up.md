@@ -37,4 +37,6 @@ With every shard about 1.1 s behind, backlogs get the least pace, so 11 million 
 It also broke [promises about the record](../../docs/guarantees.md#with-too-few-cores), which are untraced. With 16 cores, all eighteen losses of a data centre had caught up within 52 s.
 Not tried: counting the pace from the lag that distance alone causes, and taking a backlog as live when every log has one.
 
+Since those runs, ingest [drops second copies](../second-copies.md) before the log, a backlog's too, at a rate that does not depend on the shards. They have not been repeated.
+
 Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.
