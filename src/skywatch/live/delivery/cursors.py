@@ -18,11 +18,21 @@ class Cursors:
         self._ledger = ledger
         self._wanted: dict[str, int] = {}
         self._saved: dict[str, int] = {}
-        self._saving = asyncio.Lock()
+        self._saving, self._reading = asyncio.Lock(), asyncio.Lock()
+        self._reads_begun = 0
+        self._last_read = 0, dict[str, int]()  # which of those it was, and what it found
 
     async def get(self, name: str) -> int | None:
-        """Reflects every `advance` that has returned, on any node."""
-        return (await self._latest())[1].get(name)
+        """Reflects every `advance` that has returned, on any node.
+
+        A read costs a write, for which all nodes compete. So calls that queue share the next.
+        """
+        begun = self._reads_begun
+        async with self._reading:
+            if self._last_read[0] <= begun:
+                self._reads_begun += 1
+                self._last_read = self._reads_begun, (await self._latest())[1]
+        return self._last_read[1].get(name)
 
     def has_reached(self, name: str, seq: int) -> bool:
         """As far as this node knows."""
