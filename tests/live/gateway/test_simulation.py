@@ -20,7 +20,7 @@ from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
 from skywatch.formats.steps import decode_step
 from skywatch.formats.tick import decode_tick
-from skywatch.live.delivery import area_events, excerpts, publisher, saved, steps, turn
+from skywatch.live.delivery import area_events, excerpts, publisher, saved, steps, tenure
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.delivery import shards as shard_reader
 from skywatch.live.gateway import feed, pages, sending, streams, verdicts
@@ -49,10 +49,10 @@ RESHARD_S, TRAFFIC_S, RECOVERY_S = 14, 28, 120
 def short_memories(monkeypatch):
     """So that checkpoints, bisection and reading from the logs are all common."""
     monkeypatch.setattr(steps, "CHECKPOINT_STEPS", 8)
-    monkeypatch.setattr(turn, "CHECKPOINT_STEPS", 8)
+    monkeypatch.setattr(tenure, "CHECKPOINT_STEPS", 8)
     monkeypatch.setattr(saved, "RECENT_ALERTS", 3)
     monkeypatch.setattr(saved, "BATCH_ALERTS", 4)
-    monkeypatch.setattr(turn, "POSITION_STEP_S", 2.0)
+    monkeypatch.setattr(tenure, "POSITION_STEP_S", 2.0)
     monkeypatch.setattr(area_events, "QUIET_S", 6.0)
     monkeypatch.setattr(area_events, "SETTLE_S", 1.0)
     monkeypatch.setattr(feed, "SEND_S", 1.0)
