@@ -91,6 +91,9 @@ So whole logs were passed over, their messages got late verdicts, and those were
 **Starved standbys took over from starved writers.** A standby now compares its engine's time with the writer's time between ticks. If that is over a quarter, and a writer on its own machine is late, it relieves nobody.
 If its shard is also 2 s late, it rests. The price is a slower failover during an overload: it must load a checkpoint, and run up to a minute of input again.
 
+Two fresh seeds, 52117 and 52118, with rests of a minute in place of 20 s, gave 46 and 59% of the usual rate on half the cores. Both were 86% `clean` meanwhile, as usual, and `delayed` for 7.5 and 2.9 s after.
+The best rate that those cores could carry was not measured.
+
 We had expected resting to give three quarters of the usual rate. But of 0.69 cores, writers got only 0.16. Ingest and storage must take all the input whatever happens, and gateways and keepers cost nearly as much idle as busy.
 
 ## Why `world` did not get over its repair

@@ -58,3 +58,24 @@ A Huffman code for each plane gave 21.3 MB against 22.2, without memos, for 164 
 A machine now gets two shards at most, where it got three. So `growth` on three machines has 12 scorers in place of 18. Each is busier, and catches up more slowly.
 
 Not built: a standby that wakes for every third tick. Its readers fetch each entry as it is announced, so it would save only cold caches.
+
+## In all
+
+    skywatch bench growth --out growth --set seed=73519 --set duration_s=75 --set attack_s=10
+    skywatch bench peak --out peak --set seed=73519 --set other_frames=6 --set duration_s=70 --set attack_s=10
+
+The commits ran in turn on one idle 32-core machine, so this has every other role's changes too. What fewer shards gained by itself was not measured.
+
+| | `growth`, 11b6a3e0 | 7e3a6744 | `peak`, 11b6a3e0 | 7e3a6744 |
+| --- | --- | --- | --- | --- |
+| cores | 13.1, 12.5, 10.9 | 11.1, 9.4, 9.4 | 2.63 | 2.34 |
+| of them scorers | 5.3, 4.9, 4.3 | 4.5, 3.6, 3.6 | 1.11 | 0.97 |
+| ingest | 3.3, 3.2, 2.8 | 2.6, 2.2, 2.2 | 0.40 | 0.38 |
+| the learner | 0.8, 1.0, 1.0 | 0.7, 1.0, 1.0 | 0.07 | 0.06 |
+| GiB | 17.8, 17.3, 17.3 | 15.7, 16.9, 17.3 | 3.83 | 3.87 |
+| of them scorers' | 7.0, 6.5, 6.2 | 5.5, 5.3, 5.5 | 1.16 | 1.09 |
+| verdict p99, s | 1.69, 1.49, 1.29 | 1.45, 1.23, 1.21 | 1.96 | 1.84 |
+| honest verdicts clean | 98.7% | 98.7% | 85.7% | 85.8% |
+| time its CPUs waited for the host's, s | 142, 25, 3 | 166, 33, 4 | | |
+
+No answer was wrong. The runs were too short for any attack to begin, so they time no alert. **The aims are missed:** 8 cores at `growth`, 3 of them scorers', and 1.7 cores and 3.5 GiB at `peak`.
