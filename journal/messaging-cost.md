@@ -45,7 +45,7 @@ A checkpoint was masked, packed and joined as a whole, and then compressed row b
 **The aim of half the bytes is missed.** Of the 41.5 MB, tracks are 12.6, memos 11.2, history 8.9, and open messages and their copies 5.6. Tracks are floating point, and a memo's key is a hash.
 A Huffman code for each plane gave 21.3 MB against 22.2, without memos, for 164 ms against 102. Zstandard's level -1 gave 25.3 MB in 78 ms.
 
-**A change of engine still waits for its checkpoint.** Three cures were weighed, and none was built.
+**A change of engine still waits for its checkpoint.** On nine machines at peak, its three shards then fell 8.7, 6.1 and 5.6 s behind. Three cures were weighed, and none was built.
 
 | option | why not |
 | --- | --- |

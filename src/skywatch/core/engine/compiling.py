@@ -4,6 +4,7 @@ import numpy as np
 
 from skywatch.core.engine.carryover import CARRYOVER
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.sequencing.redating import redate_all
 from skywatch.core.intake.records import RECEPTION, UPTIME, Batch, empty_batch
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
@@ -19,6 +20,7 @@ def warm_the_rest() -> None:
     engine = Engine()
     engine.tick(Batch(np.zeros(1, RECEPTION), np.zeros(1, UPTIME)), _model(), -1.0, 1.0)
     Engine.restore([engine.snapshot()])
+    redate_all(np.zeros(1, RECEPTION), _model().radios)
 
 
 def _model() -> Model:
