@@ -1,5 +1,7 @@
 """What real receivers do wrong. In each test, every tenth receiver does it."""
 
+import copy
+
 import numpy as np
 import pytest
 
@@ -38,12 +40,23 @@ def test_a_jump_or_wrap_is_quarantined_at_once_and_soon_forgiven(world, step_s):
     assert world.errors()[0].max() < 250
 
 
+def test_a_jump_on_a_slow_feed_is_unseen_until_its_copies_come_and_then_blames_no_other(world):
+    world.slow[SICK] = True
+    world.run(10)
+    sound = copy.deepcopy(world)
+    world.counter_s[SICK] += 5e-6
+    watch(world, 2)
+    sound.run(2)
+    assert world.clocks.tobytes() == sound.clocks.tobytes()
+    assert not watch(world, 4).all(axis=0).any()
+
+
 @pytest.mark.xfail(reason="quarantine-slow-or-blind", strict=True)
-def test_a_jump_on_a_slow_feed_is_quarantined_within_two_seconds(world):
+def test_a_jump_on_a_slow_feed_is_quarantined_within_two_seconds_of_its_copies(world):
     world.slow[SICK] = True
     world.run(10)
     world.counter_s[SICK] += 5e-6
-    assert not watch(world, 2)[-1].any()
+    assert not watch(world, 4)[-1].any()
 
 
 def test_a_restart_may_change_the_rate_too(world):

@@ -72,6 +72,18 @@ def test_sites_that_such_a_spoof_does_unseat_are_named_and_call_no_false_claim_c
     assert false and not h.clean(false)
 
 
+def test_a_spoof_that_mirrors_all_traffic_as_a_lost_sign_would_is_never_clean():
+    """Honest aircraft at 15 W, over sites there that lack their sign, give the same receptions."""
+    sky = h.Sky(1, 40, 51.0, 15.0)
+    sky.add_receivers(16, 40)
+    greenwich_km = -15.0 * h.KM_PER_DEGREE * np.cos(np.radians(51.0))
+    for flight in sky.add_traffic(20, 100):
+        flight.claim = lambda t, at=flight.course: (2 * greenwich_km - at(t)[0], at(t)[1])
+    result = h.score(sky)
+    assert "16 of 16 receivers set aside" in " ".join(result.output.split())
+    assert result.verdicts and not h.clean(result.verdicts)
+
+
 def test_a_site_that_was_saved_as_trusted_stays_settled_after_a_restart(tmp_path):
     """From no model and with no clocks, this spoof unseats every site."""
     world, model = ((51.0, 15.0), (-2100, 0)), str(tmp_path / "model")
