@@ -28,7 +28,7 @@ _WORLDS = {  # of each case of detection.py
 }
 
 
-def commands(recording: Path, seed: int) -> dict[str, list[object]]:
+def commands(recording: Path, folder: Path, seed: int) -> dict[str, list[object]]:
     def seeds(count: int) -> list[object]:
         return ["--seeds", seed, seed + count - 1, "--jobs", 1]
 
@@ -36,7 +36,16 @@ def commands(recording: Path, seed: int) -> dict[str, list[object]]:
         "real-timing": ["benchmarks/real_timing.py", recording.resolve(), *seeds(96)],
         "fingerprint-odds": ["-m", "benchmarks.fingerprint_odds", *seeds(2)],
         "survey": ["benchmarks/survey.py", "careless", "--seeds", seed, seed],
-        **{name: ["benchmarks/detection.py", name, *seeds(n)] for name, n in _WORLDS.items()},
+        **{
+            name: [
+                "benchmarks/detection.py",
+                name,
+                *seeds(count),
+                "--json",
+                folder / f"{name}.json",
+            ]
+            for name, count in _WORLDS.items()
+        },
     }
 
 
@@ -55,7 +64,7 @@ def main(recording: Path, folder: Path, seed: int, jobs: int) -> None:
         return report
 
     folder.mkdir(parents=True, exist_ok=True)
-    wanted = commands(recording, seed)
+    wanted = commands(recording, folder.resolve(), seed)
     with ThreadPoolExecutor(jobs) as workers:
         for report in workers.map(run, wanted, wanted.values()):
             click.echo(report)

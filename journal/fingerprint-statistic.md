@@ -89,3 +89,18 @@ an address, it passes at most 0.05%.
 
 It is modelled just as levels are, each feed weighted by its own learned jitter. That jitter is 15 to 150 ms against
 at most 1 ms of geometry, and it changed no rate of alerts in the measurements in docs/fingerprint.md.
+
+## What each kind of evidence added
+
+`python benchmarks/fingerprint.py`: one simulated world of 400 receivers and 1,500 aircraft, with no usable clock and
+20 minutes of training. About 190 well-covered spoofs at each offset last two minutes and have no jump to see. Every row
+uses the least margin, 1.5. It was measured on engine 2, whose bars for clean were lower.
+
+| evidence | well-covered honest messages clean | spoofed messages clean | alerted, 100 km out | alerted, 200 km out | median error of the true position |
+| --- | --- | --- | --- | --- | --- |
+| server order alone | 0% | 0% | 0% | 0% | |
+| strength alone | 64.1% | 0.11% | 15% | 36% | 44 km |
+| heard set alone | 98.6% | 0.47% | 78% | 97% | 23 km |
+| heard set and strength | 99.4% | 0.45% | 91% | 99% | 19 km |
+| all three | 99.4% | 0.45% | 91% | 99% | 19 km |
+| all three, with physics in place of learned cells | 83.8% | 0.31% | 20% | 89% | 33 km |

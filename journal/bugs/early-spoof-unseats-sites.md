@@ -53,8 +53,11 @@ takes three. Calling the claims false at once did much the same when a third wer
 | the same, with four sites and six aircraft | 5 | 5, 0, 0 | not run |
 | all aircraft, by just the shift that a swap makes | 40 | 39, 40, 38 | not run |
 
-Without clocks no detector can tell such a spoof from a list that is wholly swapped, since each receiver hears the same claims at the same levels in both. These cases give the safe answer, which a test holds:
-no false claim is clean, and the sites are named.
+We had said that no detector could tell these from a list that is wholly swapped. That holds only for a spoof that reflects each aircraft as the slip does the sites. Sound sites at 15 E, whose traffic all claims its image at 15 W,
+give the same receptions as sites at 15 W that lack their sign, under honest traffic, with clocks or without. That is a limit.
+
+The spoofs in the table are shifts. Without clocks, levels could in principle tell a shift from a reflection, since different receivers are nearest. That was not built, so they stay open.
+Both kinds give the safe answer, which tests hold: no false claim is clean, and the sites are named.
 
 **Far images.** At 51 N, 15 E, with all 40 aircraft 2,100 km west from the start, none was alerted. 4e097ac alerted all, and convicted every aircraft if the sign really was missing. Trials first cleared far images too, and alerted it. But an independent test showed
 that this also cleared sites that were both slipped and a little misplaced, and a swapped list near Greenwich, which has two images. They convicted every aircraft, and the `swapped` benchmark had

@@ -11,4 +11,5 @@ within 2 s of their copies coming. Such a feed is sampled a fifth as often. Samp
 Never quarantined: one UUID at two stations with no counters, radios that are merged within 2.5 s of each other, and most invented signal
 levels. Those were not worked on.
 
-Test: `test_a_jump_on_a_slow_feed_is_quarantined_within_two_seconds` in tests/core/learning/clocks/test_faults.py, expected to fail.
+Tests: tests/core/learning/clocks/test_faults.py. One holds the limit: the two worlds publish the same bytes for 2 s, and then each sick clock is set aside, and no sound one.
+That all ten are out within 2 s of their copies is expected to fail.

@@ -18,4 +18,6 @@ so the case that may convict is 1 to 5, against a bar of 7. Giving crowds of any
 Drag-offs in a jam are alerted later than in 4e097ac: on seed 1000 of `jamming-drag`, 67% in 5 s and 86% in 30 s, against 78 and 88%. An [earlier study](../cost-of-the-fixes.md) traced nearly all
 of that to [the margin at 680 m](error-under-680-m.md), without which honest errors of 650 m are convicted. It stays, and a [test of growth](../drag-offs.md) has since won most of that time back.
 
+With clocks, [two more causes](../uneven-hearers.md) were found in real timing, and cured. Neither bears on the clockless test.
+
 Tests: tests/core/engine/fingerprint/test_limits.py. That the aircraft which are missed are never clean must pass. That all are alerted in 30 s is expected to fail.

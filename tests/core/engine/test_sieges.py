@@ -20,15 +20,16 @@ def error_km(verdict, sent):
     )
 
 
-@pytest.mark.parametrize("seed", [7, 1005])
-def test_a_thin_coast_goes_on_placing_aircraft_while_all_of_them_are_spoofed(seed):
+@pytest.mark.parametrize(("seed", "radius_km"), [(7, 20), (1005, 20), (1006, 500)])
+def test_a_thin_coast_goes_on_placing_aircraft_while_all_of_them_are_spoofed(seed, radius_km):
+    """In the last world no message has four hearers, so the radius can only be honest."""
     coast = replace(SCENARIOS["siege"], receivers=8, seed=seed, world_seed=seed, other_frames=0.3)
     simulation = Simulation(replace(coast, quiet_s=200, duration_s=500, siege=Siege(radius_km=2e4)))
     pipeline, seconds = Pipeline(Model.blank(make_sites(*simulation.listed))), list(simulation)
     outcomes = pipeline.run(second.frames for second in seconds)
     verdicts = np.concatenate([outcome.verdicts for outcome in outcomes])
     last = verdicts[(verdicts["time"] > simulation.start + 440) & (verdicts["used"] >= 3)]
-    assert np.nanmedian(last["true_radius_km"]) < 20
+    assert np.nanmedian(last["true_radius_km"]) < radius_km
     sent = np.concatenate([second.messages for second in seconds[430:]])
     placed = last[np.isfinite(last["true_radius_km"])]
     assert np.mean([error_km(each, sent) < each["true_radius_km"] for each in placed]) > 0.95

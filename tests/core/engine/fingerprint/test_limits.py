@@ -5,9 +5,12 @@ import pytest
 
 from tests.support import skies as h
 
+SHADOWS_FAVOUR = pytest.mark.xfail(reason="shadows-favour-far-claim", strict=True)
 
-def test_at_most_1_in_10000_is_clean_100_km_out_though_every_link_is_shadowed_for_good():
-    sky = h.Sky(101, 300)
+
+@pytest.mark.parametrize("seed", [101, pytest.param(6000, marks=SHADOWS_FAVOUR)])
+def test_at_most_1_in_10000_is_clean_100_km_out_though_every_link_is_shadowed_for_good(seed):
+    sky = h.Sky(seed, 300)
     sky.add_receivers(30, 300)
     sky.remove_clocks()
     honest, victims = sky.add_traffic(50, 280, shadow_db=4), sky.add_traffic(25, 250, shadow_db=4)
