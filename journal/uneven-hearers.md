@@ -34,6 +34,23 @@ These are spoofs alerted in 5 s; 30 s, on real seeds 0 to 63. A replay uses the 
 Leaving untied clocks out was wrong in every form that we tried: one by one, only strangers, and only if three or a majority remain. Each trusted a pair that was 952 m apart to 169 m, in the test where a ninth of the aircraft teach.
 So the old rule came back (b3ba0a18).
 
+## On fresh seeds
+
+This is 6063c00d on seeds from 6000, with no false incident in 7,475 flight-hours. The one in `forgers` comes without these changes too.
+
+| alerted in 5 s; 30 s | episodes | now | b376461b, on seeds from 5000 | aim |
+| --- | --- | --- | --- | --- |
+| `everyday` | 1,912 | 94.2; 98.3 | 94.1; 97.9 | 94; 98 |
+| coasts | 883 | 72; 88 | 70.1; 88.5 | 66; 85 |
+| `jamming-drag` | 814 | 76; 90 | 77.8; 90.1 | 70; 88 |
+| rounded or careless sites, surveyed | 319 | 92; 98 | 94; 98 | near `everyday`, which has 93; 98 on that seed |
+| real: jumps of 2 km | 125 | 94.4; 96.8 | 96.7; 97.2 | 97 in 30 s |
+| real: drags | 131 | 71.8; 93.1 | 55.3; 91.3 | 60; 90 |
+| real: entering 200 km out | 137 | 73.7; 94.9 | 59.3; 91.0 | 95 in 30 s |
+
+Jumps and entering spoofs each miss by one episode. The old code was not run on these seeds, and they are probably kind ones: on the same tuning seeds, drags rose only from 57 to 59% in 5 s, and entering spoofs from 91 to 92% in 30 s.
+The one large gain that both sets show is in entering spoofs in 5 s.
+
 ## What was not built
 
 **Clocks that no aircraft has taught.** A new clock has an offset and a rate, which take up nearly all that a false track does to 30 s of ranges. Only the curvature is left. We reckon that at 20 m or so, which is a receiver's noise.

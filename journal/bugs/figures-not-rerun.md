@@ -10,4 +10,7 @@ Found by a review of the documents.
 on the detection page. The shares moved by two points at most, except that `stalls` with useless clocks has fewer clean than on engine 2. The page names the commit of each. Pages say which figures
 are of engine 2: the other physics without clocks, the plot of offsets, the cluster's faults, and growth.
 
+**Cured for detection, the fingerprint and calibration.** `benchmarks/figures.py` measures every figure of those pages, and did so at 6063c00d. The plot of offsets, the other physics and the table of poisoning were cut.
+Their benchmarks remain.
+
 **Test.** tests/test_figures.py. It is expected to fail while any page says so.
