@@ -15,3 +15,8 @@ So the cluster alerted all eight that `score` did, and one more. Neither opened 
 alert's verdict replayed exactly. Why the cluster did better on two slow ones was not traced.
 
 Times are to an alert's `issued`, so delivery is not in them. One connection a receiver was not run.
+
+## Again, on 23c767cf
+
+With seed 1001 and seven losses, on cores that other clusters filled, it passed. The cluster alerted the nine well-heard spoofs that `score` did: eight within 0.1 s of its time, and one 2 s later. Both missed the tenth, a jump of 2 km.
+An earlier try on 11b6a3e0 alerted the same nine, but the rig gave up after two losses: `skywatch start` said that a node "did not start", and it loaded 24 s after it was asked. The message now says that it still may.

@@ -130,15 +130,17 @@ class Door:
         return True
 
     async def _greet(self, link: socket.socket, peer: str) -> None:
-        data = b""
+        data, deadline = b"", asyncio.get_running_loop().time() + HANDSHAKE_S
         try:
-            async with asyncio.timeout(HANDSHAKE_S):
-                while self._proxy_protocol and not (header := split_proxy_header(data)):
-                    data += await _more(link, data)
-                if self._proxy_protocol and header:
-                    peer, data = header[0] or peer, header[1]
-                while not (connection := await self._greeter(link, data)):
-                    data += await _more(link, data)
+            while self._proxy_protocol and not (header := split_proxy_header(data)):
+                data += await _more(link, data, deadline)
+            if self._proxy_protocol and header:
+                peer, data = header[0] or peer, header[1]
+            while True:
+                async with asyncio.timeout(HANDSHAKE_S):
+                    if connection := await self._greeter(link, data):
+                        break
+                data += await _more(link, data, deadline)
         except (RefusedError, OSError) as error:
             link.close()
             if data:  # else it was a load balancer's health check
@@ -180,8 +182,9 @@ def ignore_new_connections(listener: socket.socket) -> None:
     listener.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
 
 
-async def _more(link: socket.socket, data: bytes) -> bytes:
-    """Over TLS, reading also makes the handshake."""
+async def _more(link: socket.socket, data: bytes, deadline: float) -> bytes:
+    """Over TLS, reading also makes the handshake. What has come is read even after the deadline,
+    since it may be this node that was late."""
     loop, readable = asyncio.get_running_loop(), asyncio.Event()
     while len(data) < HANDSHAKE_BYTES:
         try:
@@ -189,10 +192,14 @@ async def _more(link: socket.socket, data: bytes) -> bytes:
                 return more
             break
         except (BlockingIOError, ssl.SSLWantReadError):
+            if loop.time() >= deadline:
+                break
             readable.clear()
             loop.add_reader(link.fileno(), readable.set)
             try:
-                await readable.wait()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout_at(deadline):
+                        await readable.wait()
             finally:
                 loop.remove_reader(link.fileno())
     raise RefusedError(why_unnamed(data))
