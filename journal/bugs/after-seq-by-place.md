@@ -1,6 +1,6 @@
 # A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 
-Open for a backlog with no counter, and otherwise cured. Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
+Cured. An undated message's `time` is a tested limit. Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
 
 **Cause.** `hindsight.find_gap` let a message's place overrule its time. Such a spoof claims each place twice, and the wrong pass was taken.
 
@@ -20,11 +20,12 @@ Open for a backlog with no counter, and otherwise cured. Found by an independent
 **Second fix.** A connection's frames are in order. So once the places in an undated backlog step back, they no longer date it, and its `after_seq` is null.
 On the test's seed, of 994 late verdicts, the one wrong `after_seq` went, and 103 times that were over 3 s early became 26 or fewer.
 
-**Open.** A backlog with no counter that begins after the claim has stepped back, into a stretch that nobody else heard, sends what an honest flight heard that much sooner would.
-The engine answers for the honest flight, so in the other world `time` is too early, and `after_seq` can be too low. That is not the safe answer, which is never to date by place alone.
-But that would take the `after_seq`, position and `clean` from every honest backlog with no counter, as in the last row. A `clean` is safe in both worlds, as its resolution
-grows by all that could have been flown meanwhile. The one circling case was not traced.
+**Two worlds.** A backlog with no counter that begins after the claim has stepped back, into a stretch that nobody else heard, sends what an honest flight heard that much sooner would.
+The engine answered for the honest flight, so in the other world `after_seq` was too low. No rule can tell them apart, as their input is equal.
 
-No rule can be narrower, as the two worlds' input is equal. So the choice is between this bug and `test_a_straight_flights_late_messages_are_still_placed`, which wants nine in ten of an honest backlog placed.
+**Third fix.** An undated message's `after_seq` is null if any later gap has room for it. That is dear: of an honest counterless backlog, 3 to 14% keep one, where over 80% did.
+Its position and its `clean` stay. A `clean` is safe in both worlds, as its resolution grows by all that could have been flown meanwhile.
 
-Tests: tests/core/engine/test_guesses.py stages both worlds. The early `time` and the low `after_seq` are expected failures there.
+**The limit.** `time` cannot be null, and is promised only as best known. It stays the honest flight's, which is too early in the other world. The one circling case was not traced.
+
+Tests: tests/core/engine/test_guesses.py stages both worlds.

@@ -19,8 +19,9 @@ With a clock fault a minute (`benchmarks.repeats`, seed 401), 41 frames of 34,69
 
 - One's times were half a second late for 4 s, with no lag to show it. [Half of its spare verdicts are cured](../first-sendings.md#taking-back-most-of-that-price).
 - One's counter stepped back 6.5 s, so its prompt copies passed for a backlog from when those aircraft had repeated themselves.
+  That is cured: a copy that arrives together with a message's first is of that message, whatever its lag. It leaves 33 of the 41.
 
-Not tried: doubting a feed for some seconds once it has brought such copies of two aircraft, as is done for [slow feeds](slow-feed-second-seq.md). The expected failures are in tests/core/engine/test_stepping_clocks.py.
+Not tried: doubting a feed for some seconds once it has brought such copies of two aircraft, as is done for [slow feeds](slow-feed-second-seq.md). The expected failure is in tests/core/engine/test_stepping_clocks.py.
 
 Tests: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` and `test_a_clock_that_steps_on_adds_a_verdict_only_if_a_repeat_would_read_the_same` in tests/core/engine/test_repeats.py.
 The test after those stages the repeat, and checks that both worlds' receptions are equal.

@@ -1,6 +1,6 @@
 # A feed that is steadily seconds behind gave messages a second `seq`
 
-Open where calibrated clocks could show the delay. A tested limit where, without them, slow feeds look like a replay. Otherwise cured. Found by an independent test of detection. Of about 13,000 messages, one feed 20 s behind gave 23 to 46 a second `seq`. Three of six gave 1,600 to 2,000,
+Open for a few messages while most feeds are behind. A tested limit where slow feeds look like a replay. Otherwise cured. Found by an independent test of detection. Of about 13,000 messages, one feed 20 s behind gave 23 to 46 a second `seq`. Three of six gave 1,600 to 2,000,
 and up to 14 false incidents.
 
 **Cause.** Intake measures lag from a feed's own fastest frame, so a standing delay looks like none. A message that the slow feed alone had heard took a `seq`, and then
@@ -39,13 +39,17 @@ An independent test in `score` also had 150 verdicts too many for looping aircra
 **When no feed was ever prompt,** that limit is everywhere. We held 50 feeds 5 to 11 s behind from their first frames, in two honest worlds of 34,000 messages.
 All behind together gave 1 to 3 spare verdicts. Each wandering by itself gave 118 and 180, and up to 808 when they also came in bursts. None of 22 such runs had an incident.
 In those that we traced, a slow feed had itself brought the last numbered message, so it seemed in step, and one mistake then began a span of recurrence.
-These are not all beyond telling, since calibrated clocks show such feeds' delays. Dating copies by those clocks has not been tried.
+These are not all beyond telling, since calibrated clocks show such feeds' delays.
 A cluster whose load ran 7 to 9 s late from its start did alert 26 honest aircraft. Its records were not kept, and these runs did not reproduce it.
 
 It can be worse. Steady delays of 0 to 10 s gave 640 spare verdicts in 26,666, and two connections each, swinging between 2 and 16 s, up to 1,903 in 24,857.
 [Asking the counters](late-second-connection-doubles.md) hardly helps there. Delays that swung between 5 and 40 s so fast as to reorder a feed's frames, which TCP cannot, more than doubled the verdicts, and left up to 18 frames short.
-Also untried: one floor for all of a receiver's connections. test_late_starts.py has two expected failures.
+
+**Third fix.** Such feeds' copies are now [dated by their counters](../dating-slow-feeds.md). In the worst of five fresh runs, 36,790 spare verdicts in 623,000 became 9.
+
+**Open.** Up to 1 in 10,000 are still judged twice, mostly in the seconds before zeros are learned, and 7 in 10,000 with no counters. Repeated bytes get spare verdicts too, and a few pairs are out of order.
+Feeds that all stall for 40 s and then keep exactly that delay pass for paused clocks before any has a zero: 14 spares, and 483 wrong `after_seq`. Untried: a zero for every receiver, at all times.
 
 Tests: tests/core/engine/test_returning.py, which holds the limit to spare verdicts and no incident, and tests/core/learning/radios/test_behind.py.
 `test_a_replay_that_reads_like_slow_feeds_with_counters_is_judged` checks that both worlds' receptions are equal. They are so only while those feeds' clocks are not calibrated.
-With calibrated clocks the same flight still gets 19 spare verdicts for 80 messages, which is an expected failure there.
+With calibrated clocks the same flight gets no spare verdict. What is open is an expected failure in test_late_starts.py.

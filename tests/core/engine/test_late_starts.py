@@ -48,3 +48,14 @@ def test_feeds_that_all_start_late_by_different_times_add_no_verdict(world):
     world.frames = frames = world.frames.copy()
     frames["server_time"] += np.random.default_rng(1).uniform(0, 10, 1000)[frames["receiver"]]
     assert wrong(run(world, healthy, both=False)) == (0, 0, 0)
+
+
+@pytest.mark.xfail(reason="slow-feed-second-seq", strict=True, raises=AssertionError)
+def test_counterless_feeds_that_all_start_late_judge_no_unrepeated_bytes_twice(world):
+    world = copy.copy(world)
+    world.frames = frames = world.frames[world.frames["server_time"] < START + 60]
+    frames["server_time"] += np.random.default_rng(1).uniform(0, 10, 1000)[frames["receiver"]]
+    frames["clock"], world.times = 0, world.times[:800]
+    assert (
+        not run(world, healthy, False).sql("from counts where sent = 1 and judged > 1").fetchall()
+    )

@@ -70,7 +70,8 @@ def is_on_path(motion: Motion, point: Point, within_s: float) -> bool:
     """Whether the aircraft may have been at this point, or may come to it, within so long."""
     speed, step = velocity(motion), minus(point, (motion.x, motion.y, motion.z))
     ahead_s = dot(step, speed) / (dot(speed, speed) + 1.0)
-    bend_m = 0.5 * HARDEST_TURN_M_S2 * min(ahead_s * ahead_s, within_s * within_s)
+    flown_s = min(2.0 * abs(ahead_s), within_s)  # feeds that catch up can double its seeming speed
+    bend_m = 0.5 * HARDEST_TURN_M_S2 * flown_s * flown_s
     aside_m = miss_m(motion, point, motion.time + ahead_s)
     return level_m(step, point) < FASTEST_M_S * within_s and aside_m < _HONEST_STEP_M + bend_m
 
