@@ -58,3 +58,5 @@ The fourth gave the alert that got through, so it is no longer fresh for that. W
 - With prompt feeds, little. On seeds 1000 and 1001, `everyday` alerted 74% of 637 jumps within 2 s, against 75%, and as many in the end. The three `coasts` lost one spoof
   from each of the thinnest one's two tables. Neither had a false incident.
 - `benchmarks/scorer.py peak` gave 777 ns a reception in the engine, against 855. That is one run each on busy cores, so the cost is lost in the noise.
+
+These runs came from a throwaway script. `python -m benchmarks.late_feeds 1 3` stages like delays in a smaller sky.
