@@ -13,6 +13,10 @@ That was too many: it failed scripts that then held on quieter cores.
 
 The project's own copies of their rigs are gone, but for the skies in tests/support. Moving one scene to those [showed a false incident](bugs/duct-with-clocks.md).
 
+## Twofold for a minute
+
+On 24f0e394, `overload-shards` with two connections kept all 32 promises that it tried, on both seeds that we ran (8320 and 8321; 396,000 messages). The longest wait was 8.6 s.
+
 ## Overload that takes in the feeders
 
 `overload-with-feeders` halves the cores of a cluster and its feeders for a minute. We ran it on `crowded`, but on shared cores, so these runs were starved from start to end.
