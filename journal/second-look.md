@@ -85,5 +85,35 @@ of 160 s. In worlds that are stalled most of the time, `score` takes four times 
 it takes with no stall, late verdicts included. In one profile, 60% of the looks' time was running each
 suspect alone, which is the price of replay.
 
-Tests: tests/core/engine/test_late.py, test_looks_owed.py and test_bad_fixes_in_backlogs.py;
+## In a large network
+
+At `growth` the learner took a whole core with no fault, and in `world` it reached 6.1 GB. We first suspected the cells, but they rest ten times as long as they work. Its log showed a look.
+In a new cluster's first 15 s, up to nine feeds at a time send bursts that no counter dates yet, and no verdict is fine yet either. At a fifth of `growth`, 108 aircraft were thus owed 161 s.
+
+That look took 7 s, but the cost grew with the square of the network. Each party read the whole record again, and calibrated all 50,000 receivers every second. Each aircraft brought about 150 teachers.
+On 24 s of `growth`, we stopped a look at 300 random aircraft after nine minutes, compiling included. Looks lapse after ten.
+
+| 300 aircraft, in 47 million receptions | parties | receptions judged, millions |
+| --- | --- | --- |
+| strips from west to east | 31 | 114 |
+| halves along the longest side | 23 | 108 |
+| those, with 10 teachers a receiver for 24; not kept | 21 | 87 |
+| those, with teachers only for an aircraft's 16 best hearers | 12 | 46 |
+| **its 10 best** | 11 | 38 |
+| its 6 best; not kept, since some have no clock | 9 | 28 |
+
+A party is now also judged in a network of only its hearers, and six parties share one reading of the record. A suspect's case is still heard in the whole network, so replay is as it was.
+
+| 40 aircraft, a span of 160 s with traffic in its last 24; one run each, on a busy machine | processor seconds | the process's peak, GiB |
+| --- | --- | --- |
+| before | 86 | 2.8 |
+| halves, districts and shared readings, which were not timed apart | 61 | 3.3 |
+| and the 10 best hearers | 29 | 2.7 |
+
+Detection is unchanged on seeds 1006 to 1008: 528 of 530 spoofs, 371 of 529 with useless clocks, and 554 of 563 with `receivers=600 aircraft=300`, with no false incident. Those worlds are one party, and got no quicker: the last took 118 s for 103.
+
+**It was not enough.** The look of a cold start still holds 0.7 to 1.0 cores through a short `bench growth`. A look at every aircraft of `world` would take far longer than its span.
+Not tried: owing no look for copies that nothing dates, or where a dozen prompt hearers remain; and sharing the parties among machines.
+
+Tests: tests/core/engine/test_late.py, test_looks_owed.py, test_look_parties.py and test_bad_fixes_in_backlogs.py;
 tests/live/scoring/test_second_looks.py, under simulated faults; and tests/cluster/test_second_look.py, on real processes.
