@@ -39,7 +39,8 @@ def test_a_far_late_claim_reaches_its_operator_though_one_pair_does_not_prove_it
 def test_a_place_that_is_claimed_twice_gives_no_wrong_after_seq(flight, how):
     counts = thinly_heard(0, flight, how)
     assert counts["late"] > 100 and counts["wrong"] == 0
-    assert counts["too_early"] == 0 or (flight, how) == (retracing, "undated")  # a limit, below
+    is_ambiguous = (flight, how) == (retracing, "undated")  # a limit, below
+    assert counts["too_early"] <= 0.03 * counts["late"] * is_ambiguous
 
 
 def undated_backlog(claims):

@@ -46,8 +46,11 @@ def test_a_box_may_cross_the_antimeridian_and_takes_either_position():
     assert Box(-170, 0, 170, 2).has(table).tolist() == [0, 0, 1, 1, 0]
 
 
-def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(run, tmp_path, monkeypatch):
-    monkeypatch.setattr(blocks, "BLOCK", 1)
+@pytest.mark.parametrize("block", [blocks.BLOCK, 1])
+def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(
+    run, tmp_path, monkeypatch, block
+):
+    monkeypatch.setattr(blocks, "BLOCK", block)
 
     async def story(rig):
         await asyncio.sleep(140)

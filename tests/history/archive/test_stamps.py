@@ -21,6 +21,7 @@ PLANS = {
     "a slow one moves to a paused node": [(0, 30, 2, 0), (30, 99, 0, 41)],
     "a visit to a paused node": [(0, 20, 0, 0), (20, 30, 0, 45), (30, 99, 0, 0)],
 }
+CASES = [*((name, True) for name in PLANS), ("the second is to a paused node", False)]
 
 
 def stamped(rows, opened=np.inf):
@@ -51,17 +52,21 @@ def seldom_heard(random, receiver, aircraft, level_db):
     return rows[spell if receiver % 2 else np.sort(random.choice(len(rows), count, replace=False))]
 
 
-def errors(plan, aircraft, level_db, seed=1, hear=heard, first_opened=0):
-    """How many receptions are dropped, how many doubled, and how many there are."""
+def errors(plan, aircraft, level_db, seed=1, hear=heard, first_opened=0, aged=True):
+    """How many receptions are dropped, how many doubled, and how many there are.
+
+    Unless `aged`, a paused node's connections seem to open as it reads them, as in older archives.
+    """
     random, parts, truth, total = np.random.default_rng(seed), [], [], 0
     for receiver in range(RECEIVERS):
         rows = hear(random, receiver, aircraft, level_db)
         for connection, (since, until, slower_s, read) in enumerate(plan, 1):
             carried = (rows["server_time"] >= since) & (rows["server_time"] < until)
             part, times = rows[carried], rows["server_time"][carried]
-            part["connection"], part["flags"] = connection, (BACKLOG | YOUNG) * (times < read)
+            flags, opened = (BACKLOG | YOUNG, since + LIVE_S) if aged else (BACKLOG, read)
+            part["connection"], part["flags"] = connection, flags * (times < read)
             part["server_time"] = np.maximum(times + slower_s + 0.01 * connection, read)
-            parts.append(stamped(part, since + LIVE_S if read else since or first_opened))
+            parts.append(stamped(part, opened if read else since or first_opened))
             truth.append(total + np.flatnonzero(carried))
         total += len(rows)
     rows, truth = np.concatenate(parts), np.concatenate(truth)
@@ -71,21 +76,23 @@ def errors(plan, aircraft, level_db, seed=1, hear=heard, first_opened=0):
 
 
 @pytest.mark.parametrize(("aircraft", "level_db"), [(40, 0.5), (40, 0.0), (2, 0.5)])
-@pytest.mark.parametrize("name", PLANS)
-def test_none_is_dropped_and_only_a_quiet_feeds_first_rows_are_doubled(name, aircraft, level_db):
-    dropped, doubled, _ = errors(PLANS[name], aircraft, level_db)
+@pytest.mark.parametrize(("name", "aged"), CASES)
+def test_none_is_dropped_and_only_a_quiet_feeds_first_rows_are_doubled(
+    name, aged, aircraft, level_db
+):
+    dropped, doubled, _ = errors(PLANS[name], aircraft, level_db, aged=aged)
     times_help = name not in ("one is 7 s slower", "the second is to a paused node")
     assert dropped == 0
     assert doubled <= (YOUNG_ROWS * RECEIVERS if aircraft < 10 and not times_help else 0)
 
 
 @pytest.mark.parametrize(("aircraft", "level_db"), [(1, 0.5), (1, 0.0), (4, 0.5)])
-@pytest.mark.parametrize("name", PLANS)
+@pytest.mark.parametrize(("name", "aged"), CASES)
 def test_a_sparse_feed_loses_nothing_and_is_doubled_only_by_dialling_a_paused_node(
-    name, aircraft, level_db
+    name, aged, aircraft, level_db
 ):
     for seed in range(20):
-        dropped, doubled, _ = errors(PLANS[name], aircraft, level_db, seed, seldom_heard, -30)
+        dropped, doubled, _ = errors(PLANS[name], aircraft, level_db, seed, seldom_heard, -30, aged)
         assert dropped == 0
         assert doubled == 0 or name == "the second is to a paused node"
 
