@@ -8,4 +8,4 @@ and differs between receivers. Timing allows a range 20 m for refraction, howeve
 
 **Cure.** A range of over 500 km is doubted by that much more, up to 250 m. No horizon is so far, so no ordinary range is touched. A false claim at that distance misfits by kilometres.
 
-Test: tests/core/engine/test_ducts.py.
+Test: tests/core/engine/test_ducts.py. With clocks it also passes on seeds 2 to 4.

@@ -26,5 +26,6 @@ A replayed track in a backlog gets late verdicts of its own, and was still alert
 
 The cures cost nothing that we could measure: `benchmarks.repeats` on seed 811 (sick, looping, wobbling) gave the same totals, and `second_look.py` on seeds 2006 and 2007 alerted 239 of 354 flickering spoofs either way.
 None of these runs lost a verdict. The 33 were not traced. The 15 that a steady 3 s gave went once such copies were [dated by their counters](../dating-slow-feeds.md).
+After that, the test's scene on seeds 72 to 74, swinging from 15, 40 or 60 s late, had no spare verdict, missing verdict or alert in nine runs.
 
 Tests: tests/core/engine/test_late_starts.py. `skywatch bench world` counts it as `messages_judged_twice`.
