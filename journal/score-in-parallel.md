@@ -76,3 +76,24 @@ These came later. They were timed on three busy cores, in turn with the code bef
 | `simulate` | 17.7 | 14.6 | The next second's flights are flown while this one is heard (4 s of one thread). Parquet's one thread needs 84 ns a row, or 2.7 s. |
 
 [The first compile](first-compile.md) has an entry of its own. `benchmarks/commands.py` times all of these.
+
+## All of them, against 9566138
+
+Seconds, with seed 4711, in turn on one idle 32-core machine. Three groups of commands ran at once, and the cluster had just started.
+
+| command | 9566138 | f5e99b95 |
+| --- | --- | --- |
+| `score` | 57.2, 50.1, 63.0 | 19.8, 16.0, 19.7 |
+| `export receptions` | 23.9, 21.6, 26.7 | 13.9, 13.5, 16.0 |
+| one second of them | 18.1, 14.3, 18.8 | 7.5, 6.2, 7.5 |
+| one aircraft's; one incident's | not possible | 4.5, 3.4, 4.5; 3.7, 3.5, 4.8 |
+| `export alerts` | 1.1, 1.0, 1.1 | 1.5, 1.5, 1.9 |
+| evidence | 0.80, 0.73, 1.07 | 0.47, 0.40, 0.53 |
+| `replay` of one | 2.9, 3.2, 4.4 | 3.7, 3.5, 4.8 |
+| `replay` of 1,000 | 13.9, 13.0, 18.7 | 12.0, 9.7, 13.2 |
+| `import beast` | 27.4, 25.7, 36.6 | 5.4, 3.4, 5.1 |
+| `simulate` | 34.1, 30.4, 37.9 | 10.4, 9.0, 12.6 |
+| `--help` | 1.53, 1.30, 1.28 | 0.17, 0.14, 0.19 |
+| the first `score`, four cores | 108, 99, 132 | 70, 63, 88 |
+
+Only `--help` and `import beast` reach their aims. `export alerts` and the replay of one verdict have become slower, by about half a second.
