@@ -8,4 +8,4 @@ incident stays open for 30. The wait is at most 3 s, so a shard that cannot be r
 
 **Limit.** While one shard's scorers are stalled, the others' alerts go out, so its incidents can still miss their event.
 
-Test: tests/live/delivery/test_turn.py.
+Test: tests/live/delivery/test_tenure.py.

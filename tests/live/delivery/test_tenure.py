@@ -2,7 +2,7 @@ import asyncio
 import time
 
 from skywatch.cluster.logs import ALERTS
-from skywatch.live.delivery import turn
+from skywatch.live.delivery import tenure
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
 from tests.live.delivery.outcomes import WEST, change, outcome
@@ -17,7 +17,7 @@ async def test_an_attack_stays_one_event_though_one_shard_is_caught_up_on_sooner
             await asyncio.sleep(2)
         return await read(reader, query)
 
-    monkeypatch.setattr(turn, "ABREAST_S", 30, raising=False)
+    monkeypatch.setattr(tenure, "ABREAST_S", 30)
     monkeypatch.setattr(ShardReader, "read", slow_to_start)
     for kind, later in ((Rig, "start_dispatcher"), (Shard, "say")):
         monkeypatch.setattr(kind, later, lambda *_: asyncio.sleep(0))
