@@ -6,10 +6,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skywatch.core.intake.records import TICK_S
+from skywatch.core.intake.records import TICK_S, joined
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import START
-from tests.core.engine.failures import healthy, run
+from tests.core.engine.failures import cut_off, healthy, run
 from tests.core.engine.test_promises import SMALL
 from tests.core.engine.worlds import World
 
@@ -59,3 +59,22 @@ def test_counterless_feeds_that_all_start_late_judge_no_unrepeated_bytes_twice(w
     assert (
         not run(world, healthy, False).sql("from counts where sent = 1 and judged > 1").fetchall()
     )
+
+
+_OPEN = pytest.mark.xfail(reason="slower-path-misorders", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("slower_s", [0.3, pytest.param(0.7, marks=_OPEN)])
+def test_a_slower_second_path_keeps_the_order_while_the_first_is_cut_off(world, slower_s):
+    def with_second_path(world, frames):
+        slow = frames.copy()
+        slow["server_time"] += slower_s
+        slow["id"] += len(world.frames)
+        paths = cut_off(world, frames), world.take_in(slow, connection=2)
+        return [*map(joined, zip(*paths, strict=True))]
+
+    db = run(world, with_second_path, both=False)
+    assert not db.sql("""
+        select a.id from paired a join paired b using (aircraft)
+        where b.seq < a.seq and b.sent > a.sent and b.seen >= a.seen + 0.1""").fetchall()
+    assert wrong(db) == (0, 0, 0)

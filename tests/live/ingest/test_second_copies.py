@@ -173,6 +173,24 @@ def test_no_fault_loses_a_reception(seed):
     simulate(scenario, seed, spread=seed % 2 == 1)
 
 
+@pytest.mark.xfail(reason="waiting-copy-lost", strict=True, raises=AssertionError)
+def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought():
+    lost_s = []
+
+    async def scenario(world):
+        crowd = Crowd(world, 10, 0.6)
+        await asyncio.sleep(6)
+        crowd.delays_s[0], parted = np.inf, crowd.time()  # its connections bring nothing more
+        await asyncio.sleep(1.3)
+        crowd.nodes[1].kill()
+        ages_s = crowd.time() - crowd.delays_s[1] - crowd.heard["server_time"]
+        await asyncio.sleep(9)
+        lost_s.extend(ages_s[(crowd.copies() == 0) & (crowd.heard["server_time"] > parted)])
+
+    simulate(scenario, 0)
+    assert max(lost_s) <= 1
+
+
 def test_a_late_connection_adds_almost_nothing():
     async def scenario(world):
         crowd = Crowd(world, 30, 0.6)
