@@ -150,7 +150,9 @@ async def follow_slices(
             return None
         request = msgspec.msgpack.encode(_Request(first, shard, shards, most_bytes))
         try:
-            data = await store.bus.request(_subject(ingest), request, PATIENCE_S, at=machine)
+            data = await store.bus.request(
+                _subject(ingest), request, PATIENCE_S, at=machine, insist=True
+            )
         except TimeoutError:
             return None
         answer = msgspec.msgpack.decode(data, type=_Answer)

@@ -95,11 +95,14 @@ class Bus(ABC):
     ) -> AbstractAsyncContextManager[Inbox]:
         """In a subject, `*` stands for one word between dots, and a final `>` for any number."""
 
-    async def request(self, subject: str, data: bytes, timeout_s: float, at: str = "") -> bytes:
+    async def request(
+        self, subject: str, data: bytes, timeout_s: float, at: str = "", *, insist: bool = False
+    ) -> bytes:
         """The first answer. Raises TimeoutError if there is none.
 
         Name the answerer's machine as `at` to keep a bulky answer off the routes between servers.
         The wait then also ends as soon as its whole data centre falls silent.
+        With `insist` it is repeated if a broken connection may have lost it, or its answer.
         """
         reply = f"reply.{secrets.token_hex(8)}"
         async with asyncio.timeout(timeout_s), self.subscribe(reply) as inbox:

@@ -30,6 +30,10 @@ async def first_answer(
                 if (answer := task.result()) is not None:
                     return answer
     finally:
-        for task in running:
-            if not task.cancel() and not task.cancelled():
-                task.exception()  # it lost the race, so its failure is of no interest
+        abandon(running)
+
+
+def abandon(attempts: Iterable[asyncio.Task[_T]]) -> None:
+    for task in attempts:
+        if not task.cancel() and not task.cancelled():
+            task.exception()  # it lost the race, so its failure is of no interest

@@ -3,18 +3,22 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor
 from contextlib import asynccontextmanager
+from functools import partial
 
 from skywatch.storage.log.access import Server
 from skywatch.storage.log.bus import Bus, Inbox, Message
+from skywatch.storage.log.hedging import abandon
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.traffic import BUS_RECEIVED, BUS_SENT
 from skywatch.storage.log.jetstream.wire import Received
 
 _LATELY_PROBES = 20
 _KNOCK_S = 0.4
+_REPEAT_S, _MOST_TRIES = 0.3, 4
+_SETTLING_S = 0.5  # within which all processes notice the same change
 _KNOCKERS = ThreadPoolExecutor(32)  # of their own, so that no write to a disk waits behind them
 
 
@@ -63,12 +67,40 @@ class NatsBus(Bus):
             BUS_SENT.count(len(data), _topic(subject))
             await link.publish(subject, data, reply)
 
-    async def request(self, subject: str, data: bytes, timeout_s: float, at: str = "") -> bytes:
-        answer = await self._request(subject, data, timeout_s, at)
+    async def request(
+        self, subject: str, data: bytes, timeout_s: float, at: str = "", *, insist: bool = False
+    ) -> bytes:
+        answer = await (self._insist if insist else self._request)(subject, data, timeout_s, at)
         BUS_RECEIVED.count(len(answer), _topic(subject))
         return answer
 
-    async def _request(self, subject: str, data: bytes, timeout_s: float, at: str) -> bytes:
+    async def _insist(self, subject: str, data: bytes, timeout_s: float, at: str) -> bytes:
+        """Only a sign of loss repeats it, since lateness must not make more traffic."""
+        clock, failed = asyncio.get_running_loop().time, asyncio.Event()
+        ask = partial(self._request, subject, data, 2 * timeout_s, at, failed.set)
+        sent_at, tries = clock(), [asyncio.create_task(ask())]
+        try:
+            async with asyncio.timeout(timeout_s):
+                while True:
+                    wait_s = _REPEAT_S + self.round_trip_s if len(tries) < _MOST_TRIES else None
+                    done, _ = await asyncio.wait(tries, timeout=wait_s, return_when=FIRST_COMPLETED)
+                    if done:
+                        return done.pop().result()
+                    if failed.is_set() or self._links.changed_at > sent_at - _SETTLING_S:
+                        failed.clear()
+                        sent_at = clock()
+                        tries.append(asyncio.create_task(ask()))
+        finally:
+            abandon(tries)
+
+    async def _request(
+        self,
+        subject: str,
+        data: bytes,
+        timeout_s: float,
+        at: str,
+        on_detour: Callable[[], None] = lambda: None,
+    ) -> bytes:
         async with asyncio.timeout(timeout_s):
             if (link := self._links.all.get(at)) and link.responsive:
                 replies = await link.ask(subject, data, 2 * timeout_s)
@@ -76,6 +108,7 @@ class NatsBus(Bus):
                     return replies[0].data
                 if self._is_lost(link.server.datacenter):
                     raise TimeoutError
+                on_detour()
             return await super().request(subject, data, timeout_s)
 
     def _is_lost(self, datacenter: str | None) -> bool:

@@ -9,6 +9,7 @@ of those probes for itself whenever a report is overdue, or leaves any server in
 """
 
 import asyncio
+import math
 import secrets
 from collections import defaultdict, deque
 from collections.abc import Iterable
@@ -47,6 +48,10 @@ class Links:
         self.round_trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_TIMED_PROBES))
         """Of the latest probes, by the server that they came back through."""
         self.distances_s: dict[str, float] = {}  # the round trip to each data centre
+        self.changed_at = -math.inf
+        """When a server was last reached or lost, or its probation began or ended. About then,
+        other processes move their subscriptions too."""
+        self._standings: dict[Link, bool] = {}
         self._probes = f"probe.{secrets.token_hex(8)}"
         self._nearest = nearest_first[0].machine
         self._reports = f"links.{self._nearest}"
@@ -110,6 +115,7 @@ class Links:
                 for link in maintained.keys() - self.all.values():
                     maintained.pop(link).cancel()
                 self._resubscribe()
+                self._note_changes()
                 if self._is_vouched_for():
                     await self._in_doubt.wait()
                     continue
@@ -199,6 +205,11 @@ class Links:
                 for name, link in self.all.items()
             )
         )
+
+    def _note_changes(self) -> None:
+        standings = {link: link.steady for link in self.all.values() if link.client}
+        if standings != self._standings:
+            self._standings, self.changed_at = standings, asyncio.get_running_loop().time()
 
     def _resubscribe(self) -> None:
         subjects = self._subjects.items()
