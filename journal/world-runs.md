@@ -69,3 +69,49 @@ Ten of the 24 had a worldwide stream, which is the likely cause: one that is beh
 
 Second copies are now dropped at ingest, [streams are cheaper](worldwide-streams.md), and a returning data centre's archive refill is rationed. Each was measured at a third of the size or less.
 Whether the whole now catches up, and what crosses the links then, again needs the 24 machines. Six more hold the timed clients, and let us leave out the hosts that other tenants slow most.
+
+## The second visit
+
+    skywatch bench world --near --set seed=3201 --set quiet_s=50 --set duration_s=160 --fault reconnect --fault-after 50
+    skywatch bench world --near --set seed=3202 --set quiet_s=60 --fault cut-off --fault-after 60
+    skywatch bench world --near --set seed=3203 --set quiet_s=50 --set duration_s=450 --fault reconnect --fault-after 30
+
+One run each, in 192 core-hours, with links as before. The first two were b548d205 with 12 shards, and [the manual](../docs/performance.md#world) has their figures. The cut began 0.7 s before its spoofs.
+The third had 24 shards, the two changes below, and a cut of 160 s that began 51 s after the streams came back.
+
+The tunnel stayed at or under 0.7 cores, and was not the limit. Hosts were: from the cut's sixth minute, two survivors lost 25 to 45% of their time. Choosing the best 24 of 30 at the start did not foresee that.
+
+**Twelve shards are cheaper.** With no fault, scorers took 7.5 cores against 9.9, and gateways 6.3 against 7.3. But as the streams came back, writers reached 0.7 cores, and at least four of the twelve handed over.
+With one run of each, the default stays one shard a machine.
+
+**The slow streams were alert streams.** We had blamed worldwide ones, but on the five gateways that we looked at, every verdict stream was current in 18 s. An alert stream with no id reads its
+operator's acknowledgement. A sure read writes a fence, and hundreds competed for one ledger, 80 ms away. Calls that queue now share one read. That took the p99 from 37.5 to 10.2 s.
+
+### What crosses the links
+
+Gbit/s, by the role that dialled. Storage's routes carry Raft and the bus.
+
+| | storage | archivers | gateways | scorers |
+| --- | --- | --- | --- | --- |
+| the first run, on all six links | 0.98 | 0.72 | 0.65 | 0.44 |
+| into the returned data centre, 20 to 30 s after the repair | 4.8 | 2.3 | 4.6 | 0.4 |
+| the same, 80 to 90 s after | 0.7 | 1.3 | 0.6 | 0.2 |
+
+I had guessed that the archive's refill was the largest, and rationed it to 1.2 Gbit/s. It was third, and was done in 150 s. New segments come on top of that ration.
+JetStream's copy has no limit on its rate. The peak is higher than the first visit's, probably because late shards no longer hold that copy back.
+
+**Gateways were the surprise.** With `--near`, a cut-off gateway's streams know no other address, and so are ten minutes behind at the repair. Each of the eight gateways then read every shard's whole log, from far replicas.
+Together they read 1.1 GB/s, of logs that grow by 10 MB/s, while their streams hardly moved. Each page of a backlog starts a new read, which seeks by downloading entries, and drops what it has fetched ahead. Ten minutes on they still read 200 MB/s.
+Clients with a second address would have moved, and owed nothing.
+
+The third run kept those reads open from page to page, and rationed far bytes to 16 MB/s for a backlog of over 128 ticks. Gateways read 300 to 400 MB/s, and nearly stopped crossing after 20 s.
+But for those 20 s they still took 4.3 to 4.9 Gbit/s, so the ration did not hold, and we did not find why. That cut was also shorter, so the two runs prove little. The change is not in the product.
+
+### Still wrong
+
+- **Spare verdicts.** 793 came from the returned backlogs, over ten minutes after their messages, which is as long as the engine remembers. Two more were of messages sent 30 and 37 s after the repair, and came about four minutes late. We did not keep their receptions.
+- **An ingest node needs half a core, and has one thread.** On the two starved hosts it fell behind. One still held 37 million receptions at the end, which kept `delayed` and `partial` on.
+- **`delayed` has little room.** Lag is 1.1 to 1.7 s with no fault, against a limit of 1.75.
+- **The learner is never idle.** A second look began 15 s after a cold start, and the learner held about a core in all three runs.
+- **Archivers read too much:** twice the reception logs, and four times the shards'. The likely cause is the planner, whose every `get` seeks by downloading entries. That stays inside a data centre.
+- **Ingest is the largest cost.** `Intake._pick` is 30% of it, and reading sockets 20%. Compressing excerpts is 13% of the scorers'.

@@ -5,6 +5,9 @@ Open. Found by the growth runs: 0, 5 and 51 of 480,000 took over 5 s. It is untr
 On one machine it did not show: none of 266,000 took over 3.9 s. In three runs of `peak` and `world` with no storage fault or overload, every verdict that spent over 5 s in one stage spent it in `feed`.
 The benchmark counts a frame as sent once its feeder's kernel has it. So a likely cause is a connection that the tunnel stalled, since TCP's doubling waits add up to 51 and then 102 s. That is a guess.
 
+On [24 machines at `world`](../world-runs.md#the-second-visit), none of about 200,000 timed verdicts took over 5 s while there was no fault. But that is only three minutes, too few to call it cured.
+The one long straggler, of 87 s, came after a repair. Only the two ingest nodes whose hosts were starved had heard it, and both had backlogs. So a starved host is a second likely cause.
+
 It has shown only on many machines at that load, so no test here shows it. See [the runs](../growth-runs.md).
 
 Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.

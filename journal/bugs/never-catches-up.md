@@ -39,5 +39,6 @@ The pace now leaves out distance and the slowest shards, and a late shard no lon
 Not tried: taking a backlog as live when every log has one.
 
 Since those runs, ingest [drops second copies](../second-copies.md) before the log, a backlog's too, at a rate that does not depend on the shards. They have not been repeated.
+At [`world`](../world-runs.md#the-second-visit), a returned data centre's backlogs were then recorded in 440 s. An ingest node on a starved host had not caught up after ten minutes.
 
 Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.
