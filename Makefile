@@ -28,7 +28,7 @@ quick: install
 
 test: install
 	$(BIN)/pytest -q -m "not cluster" -n $$(nproc) --maxprocesses 8 --dist loadfile
-	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 5) / 6 )) --dist loadfile
+	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 6) / 7 )) --dist loadfile
 
 faults: install
 	$(BIN)/python -m tests.faults local --out run/faults --jobs $(JOBS)

@@ -18,7 +18,7 @@ counts on, and compares sums. One rule then serves a prompt connection, a late o
 
 - **No loss.** A receipt is made after the commit, is used once, and is the only reason to drop. Nodes need agree on nothing: if both wait, both give up and record.
   Keys have 61 bits, and only one receiver's receipts can be mistaken for each other.
-- **No long wait.** A copy is in an entry at most 1.2 s after it was heard, or 2 s in the largest clusters. That is the delay that any feed is allowed.
+- **No long wait.** A copy is in an entry at most 0.8 s after it was heard. It was 1.2 to 2 s in the runs below, until that [lost receptions](bugs/waiting-copy-lost.md).
   After one miss, a node stops waiting for that receiver until a receipt comes in time again.
 - **Replay.** What is dropped never reaches a log. No stored format changed, nor the engine.
 - **Silence.** A node tells no uptime over copies that it dropped, since a shard may have passed over the log that has them.

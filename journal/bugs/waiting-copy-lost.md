@@ -1,15 +1,15 @@
 # A crash can cost more than the last second of what one connection alone brought
 
-Open. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers left a tenth of their writes out of each connection, as readsb does on a full socket.
+Cured. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers left a tenth of their writes out of each connection, as readsb does on a full socket.
 Two receptions, which had gone to one node only, were lost although they were written 1.06 s before it was killed.
 
 **Cause.** The second node lets a copy [wait for a receipt](../second-copies.md), in memory, for up to 1.2 s, or 2 s in the largest clusters. No receipt comes for a frame that the first node never got.
 The same holds just after a receiver's other connection has ended. A frame that reached both nodes is safe from the crash of either.
 
-**Untried.**
+**Options.**
 
 - End a copy's wait once a later one of its stream has a receipt. That covers left-out frames, but not a connection that has ended.
 - Hold waiting copies on the disk after 0.6 s, as slow parcels are. That covers both, but in large clusters ordinary waits may be that long.
-- Wait less. Fewer second copies would be dropped between distant data centres.
+- **Wait less.** Chosen, and the only one tried: a copy is in an entry that ends within 0.8 s of its hearing. That costs nothing where entries end every 0.2 s, but [the largest clusters pay](long-entries-keep-twins.md).
 
-Test: tests/live/ingest/test_second_copies.py, expected to fail. It loses receptions that were 1.2 s old.
+Test: tests/live/ingest/test_second_copies.py. It used to lose receptions that were 1.2 s old.

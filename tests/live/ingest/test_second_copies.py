@@ -28,6 +28,8 @@ from tests.storage.log.fake import MACHINES, now, simulate
 
 RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
 NOBODY = np.zeros(0, np.int64)
+TOO_LONG = pytest.mark.xfail(reason="long-entries-keep-twins", strict=True, raises=AssertionError)
+EVERY_S = [0.2, pytest.param(0.6, marks=TOO_LONG)]
 
 
 class Disk(holding.Holding):
@@ -120,7 +122,9 @@ class Crowd:
             recorder.add(recorder.sieve.sift(batch, through, self.every_s, NOBODY), through, False)
 
 
-@pytest.mark.parametrize(("every_s", "spread"), [(0.2, False), (0.2, True), (0.6, True)])
+@pytest.mark.parametrize(
+    ("every_s", "spread"), [(0.2, False), (0.2, True), pytest.param(0.6, True, marks=TOO_LONG)]
+)
 def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spread):
     async def scenario(world):
         crowd = Crowd(world, 20, every_s)
@@ -140,7 +144,7 @@ def test_when_a_node_fails_the_other_records_within_the_delay_allowed_to_feeds(e
         await asyncio.sleep(world.random.uniform(6, 7))
         crowd.nodes[seed].kill()
         await asyncio.sleep(9)
-        assert 0.8 < np.max(crowd.recorded_at - crowd.heard["server_time"]) <= 0.8 + 2 * every_s
+        assert 0.6 < np.max(crowd.recorded_at - crowd.heard["server_time"]) <= 1
         for index in {0, 1, 2} - {seed}:
             assert_in_order_and_uptimes_true(crowd, index)
 
@@ -173,12 +177,12 @@ def test_no_fault_loses_a_reception(seed):
     simulate(scenario, seed, spread=seed % 2 == 1)
 
 
-@pytest.mark.xfail(reason="waiting-copy-lost", strict=True, raises=AssertionError)
-def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought():
+@pytest.mark.parametrize("every_s", [0.2, 0.4, 0.6])
+def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought(every_s):
     lost_s = []
 
     async def scenario(world):
-        crowd = Crowd(world, 10, 0.6)
+        crowd = Crowd(world, 10, every_s)
         await asyncio.sleep(6)
         crowd.delays_s[0], parted = np.inf, crowd.time()  # its connections bring nothing more
         await asyncio.sleep(1.3)
@@ -191,9 +195,10 @@ def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought
     assert max(lost_s) <= 1
 
 
-def test_a_late_connection_adds_almost_nothing():
+@pytest.mark.parametrize("every_s", EVERY_S)
+def test_a_late_connection_adds_almost_nothing(every_s):
     async def scenario(world):
-        crowd = Crowd(world, 30, 0.6)
+        crowd = Crowd(world, 30, every_s)
         crowd.delays_s[0] = 8.0
         await asyncio.sleep(45)
         assert crowd.copies().min() == 1
@@ -203,13 +208,14 @@ def test_a_late_connection_adds_almost_nothing():
 
 
 @pytest.mark.parametrize(("loss", "most_copies"), [(0, 1.06), (0.005, 1.15)])
-def test_a_node_that_was_cut_off_drops_most_of_its_backlog(monkeypatch, loss, most_copies):
+@pytest.mark.parametrize("every_s", EVERY_S)
+def test_a_node_that_was_cut_off_drops_most_of_its_backlog(every_s, monkeypatch, loss, most_copies):
     """Both record at the start and the return. A frame that either lacks spoils a whole run."""
     monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)  # so all of it would take six minutes
     monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 200)
 
     async def scenario(world):
-        crowd = Crowd(world, 100, 0.6)
+        crowd = Crowd(world, 100, every_s)
         crowd.loss = loss
         await asyncio.sleep(5)
         world.isolate("a")

@@ -23,9 +23,9 @@ from skywatch.live.ingest.receipts import (
     end_of_connection,
 )
 
-PATIENCE_S: Final = 0.8
-"""A copy goes into the first entry that ends this long, and one entry more, after it was heard.
-That is within the 2 s by which any feed may be late."""
+LONGEST_WAIT_S: Final = 0.8
+"""From when a copy was heard to the end of its entry. It waits in memory, and a crash may cost a
+feeder only its last second."""
 WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies pass straight through."""
 
@@ -81,7 +81,7 @@ class Sieve:
         if 2 * np.count_nonzero(copies["flags"] & BACKLOG) > len(copies):  # too many to sort
             copies = copies.compress(self._are_needed(copies))
         chosen = watched[copies["receiver"]]
-        overdue = ((through + 0.01) // every_s - 1) * every_s - PATIENCE_S
+        overdue = ((through + 0.01) // every_s + 1) * every_s - LONGEST_WAIT_S
         passed = self._pass_on(copies.compress(chosen), patient, overdue)
         withheld = self._receivers["awaited"] & patient
         withheld[self._recent["receiver"][self._waiting]] = True
