@@ -16,8 +16,12 @@ from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.cluster.node import Node
 from skywatch.core.coverage.roll import Roll
 from skywatch.core.engine.samples import Training
+from skywatch.core.learning.aircraft import new_table
 from skywatch.core.learning.auditions import Auditions
+from skywatch.core.learning.clocks.offsets import corrections, differences
 from skywatch.core.learning.clocks.sites import warm_fits
+from skywatch.core.learning.clocks.tracks import new_tracks
+from skywatch.core.learning.clocks.window import empty_window
 from skywatch.core.learning.teacher import Calibrator, on_probation
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState, describe_set_aside
@@ -36,7 +40,18 @@ _GATHER_S: Final = 0.1  # for the other shards' samples of the same second
 def warm() -> None:
     learner.warm(Calibrator)
     warm_fits()
+    surveyor.warm()
+    _warm_offsets()
     Calibrator(Model.blank(make_sites(["warm"], [0.0], [0.0], [0.0]))).resume(1.0, 1.0)
+
+
+def _warm_offsets() -> None:
+    table = new_table(corrections.CORRECTION, 1)
+    tracks = new_tracks(make_sites(["warm"], [0.0], [0.0], [0.0]).places, 0)
+    corrections.note(table, np.ones(1, np.int64), np.zeros((1, 2)), 1.0)
+    corrections.apply(table, empty_window(1), tracks, np.arange(1), 1.0, False)
+    thinned = np.zeros(4, np.int64)[::2]  # as a large district's members are
+    differences.observed(empty_window(1), tracks, thinned, 1.0)
 
 
 async def run(node: Node) -> None:

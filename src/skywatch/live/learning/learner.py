@@ -34,9 +34,10 @@ _STUDY_EVERY_S: Final = 1.0
 
 
 def warm(teacher: type[Calibrator | Learner] = Learner) -> None:
-    model = Model.blank(make_sites(["warm"], [0.0], [0.0], [0.0]))
+    """With two receivers, since a column of one row is contiguous, and so of another type."""
+    model = Model.blank(make_sites(["one", "two"], [0.0, 0.1], [0.0, 0.0], [0.0, 0.0]))
     warming = teacher(model)
-    warming.observe(no_training(), np.zeros(1, SPAN), model)
+    warming.observe(no_training(), np.zeros(2, SPAN), model)
     warming.publish(1.0)
 
 
