@@ -30,7 +30,7 @@ A server has one password for a user, so each password gets its own user. A rout
 guarded nothing, since it lay beside the key. The clients' password is kept, and rotates with the keys.
 
 The last step closes connections that were made with the old key or password. Done everywhere at once it would cut every route together, so it is done
-one machine at a time, and is then a short fault of one machine.
+one machine at a time, and is then a short fault of one machine. All the old passwords go first, and then the old keys. The next table is from before that split.
 
 Three machines as processes shared three cores with their load, over TLS. The 400 receivers each had one plain connection, and sent 8,900 receptions a second. That cluster was made by 9566138, and upgraded.
 
@@ -41,7 +41,11 @@ Three machines as processes shared three cores with their load, over TLS. The 40
 | second | 13 s | 1.61; 2.76 s | none |
 | third | 10 s | 1.58; 2.31 s | none |
 
-None of 750,986 receptions was missing. It has not been run at peak, or between data centres.
+None of 750,986 receptions was missing. It has not been run at peak.
+
+On six machines in three data centres, every rotation showed `partial`, and the longest verdict took 4.7-5.6 s. The split was a guess at a cure, and failed.
+The cause was [a lost request for slices](bugs/rotation-shows-partial.md). With that repeated, four rotations of four showed no flag. They took 29-31 s, with a p99 of 1.39-1.56 s and a longest verdict of 2.5 s.
+The split stays, though it costs about 5 s: the single loop showed `partial` once in four with a first form of the cure, and was not run with the last.
 
 A webhook's new secret was refused by its handler until the operator had installed it. So the former one now signs too for a day, as Standard Webhooks allows.
 

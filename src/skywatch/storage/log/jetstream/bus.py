@@ -17,8 +17,8 @@ from skywatch.storage.log.jetstream.wire import Received
 
 _LATELY_PROBES = 20
 _KNOCK_S = 0.4
-_REPEAT_S, _MOST_TRIES = 0.3, 4
-_SETTLING_S = 0.5  # within which all processes notice the same change
+_REPEAT_S = 0.3  # and that much longer after each repeat
+_SETTLING_S = 4.0  # each process moves its subscriptions in its own time, up to a probation later
 _KNOCKERS = ThreadPoolExecutor(32)  # of their own, so that no write to a disk waits behind them
 
 
@@ -82,7 +82,7 @@ class NatsBus(Bus):
         try:
             async with asyncio.timeout(timeout_s):
                 while True:
-                    wait_s = _REPEAT_S + self.round_trip_s if len(tries) < _MOST_TRIES else None
+                    wait_s = len(tries) * _REPEAT_S + self.round_trip_s
                     done, _ = await asyncio.wait(tries, timeout=wait_s, return_when=FIRST_COMPLETED)
                     if done:
                         return done.pop().result()
