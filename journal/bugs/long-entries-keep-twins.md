@@ -1,13 +1,20 @@
-# The largest clusters record both connections' copies
+# Large clusters record both connections' copies
 
 Open. It costs bytes and cores, and no answer.
 
-**Cause.** A receipt comes once the first node's entry has ended and is committed. With over 200 pairs of ingest node and shard, entries end every 0.6 s. A second copy may wait only 0.8 s, since
-[a longer wait lost receptions](waiting-copy-lost.md). So most copies are in an entry before their receipt comes. Backlogs are still dropped.
+**Cause.** A receipt comes once the first node's entry has ended and is committed. With over 16 pairs of ingest node and shard, entries end every 0.4 s, and with over 200 every 0.6 s. A second copy may wait only 0.8 s, since
+[a longer wait lost receptions](waiting-copy-lost.md). So many copies, or all, are in an entry before their receipt comes. Backlogs are still dropped.
 
-In the seeded simulation, with no fault, a reception is recorded 2.0 times with entries of 0.6 s, and under 1.02 times with 0.2 s. Entries of 0.4 s were not measured.
-[Dropping them](../second-copies.md) had saved 43% of the logs' bytes, and 3% of the cores, at a quarter of `world`. The full-size runs of b548d205 still had that saving.
+How often a reception is recorded in the tests' simulation (20 s; seeds 0, 101 and 102):
+
+| entries | no fault, in one data centre or three | one node's connections 8 s late | either, with the old wait |
+|-|-|-|-|
+| 0.2 s | 1.00 | 1.00 | 1.00 |
+| 0.4 s | 1.40 to 1.46 | 1.23 to 1.26 | 1.00 |
+| 0.6 s | 2.00 | 1.57 to 1.62 | 1.00 |
+
+[Dropping second copies](../second-copies.md) had saved 43% of the logs' bytes, and 3% of the cores, at a quarter of `world`. The full-size runs of b548d205 still had that saving.
 
 **Untried.** Hold waiting copies on the node's disk, and wait as long as before. Or let the second node's entries end half an entry after the first's.
 
-Tests: tests/live/ingest/test_second_copies.py, expected to fail with entries of 0.6 s.
+Tests: tests/live/ingest/test_second_copies.py, where only the count of copies is expected to fail, with entries of 0.4 and 0.6 s.

@@ -1,6 +1,8 @@
 """Three nodes' recorders, sieves and couriers, on simulated storage and time."""
 
 import asyncio
+from functools import partial, update_wrapper
+from itertools import product
 
 import numpy as np
 import pytest
@@ -29,7 +31,7 @@ from tests.storage.log.fake import MACHINES, now, simulate
 RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
 NOBODY = np.zeros(0, np.int64)
 TOO_LONG = pytest.mark.xfail(reason="long-entries-keep-twins", strict=True, raises=AssertionError)
-EVERY_S = [0.2, pytest.param(0.6, marks=TOO_LONG)]
+NOT_HELD = pytest.mark.xfail(reason="waiting-copy-lost", strict=True, raises=AssertionError)
 
 
 class Disk(holding.Holding):
@@ -122,16 +124,28 @@ class Crowd:
             recorder.add(recorder.sieve.sift(batch, through, self.every_s, NOBODY), through, False)
 
 
+@pytest.fixture
+def assert_few(request, every_s):
+    """A test's last check. It alone may fail with long entries, so that it hides no loss."""
+
+    def check(copies, most):
+        if every_s > TICK_S:
+            request.applymarker(TOO_LONG)
+        assert copies.mean() < most
+
+    return check
+
+
 @pytest.mark.parametrize(
-    ("every_s", "spread"), [(0.2, False), (0.2, True), pytest.param(0.6, True, marks=TOO_LONG)]
+    ("every_s", "spread"), [(0.2, False), (0.2, True), (0.4, True), (0.6, True)]
 )
-def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spread):
+def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spread, assert_few):
     async def scenario(world):
         crowd = Crowd(world, 20, every_s)
         await asyncio.sleep(25)
         assert crowd.copies().min() == 1
-        assert crowd.copies()[3 * PER_S :].mean() < 1.02
         assert np.max(crowd.recorded_at - crowd.heard["server_time"]) < every_s + 0.1 + 0.4 * spread
+        assert_few(crowd.copies()[3 * PER_S :], 1.02)
 
     simulate(scenario, 0, spread)
 
@@ -177,39 +191,54 @@ def test_no_fault_loses_a_reception(seed):
     simulate(scenario, seed, spread=seed % 2 == 1)
 
 
-@pytest.mark.parametrize("every_s", [0.2, 0.4, 0.6])
-def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought(every_s):
+@pytest.mark.parametrize(
+    ("every_s", "cut_off"),
+    [
+        *((every_s, False) for every_s in (0.2, 0.4, 0.6)),
+        *(pytest.param(every_s, True, marks=NOT_HELD) for every_s in (0.2, 0.4)),
+        (0.6, True),
+    ],
+)
+def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought(every_s, cut_off):
     lost_s = []
 
-    async def scenario(world):
+    async def scenario(parts_s, lives_s, world):
         crowd = Crowd(world, 10, every_s)
-        await asyncio.sleep(6)
+        await asyncio.sleep(parts_s)
         crowd.delays_s[0], parted = np.inf, crowd.time()  # its connections bring nothing more
-        await asyncio.sleep(1.3)
+        if cut_off:
+            world.isolate(MACHINES[1])
+        await asyncio.sleep(lives_s)
         crowd.nodes[1].kill()
         ages_s = crowd.time() - crowd.delays_s[1] - crowd.heard["server_time"]
         await asyncio.sleep(9)
-        lost_s.extend(ages_s[(crowd.copies() == 0) & (crowd.heard["server_time"] > parted)])
+        lost = (crowd.copies() == 0) & (crowd.heard["server_time"] > parted)
+        for held in crowd.disks[1].files.values():
+            lost[held.receptions["body"].astype(int)] = False
+        lost_s.extend(ages_s[lost])
 
-    simulate(scenario, 0)
+    for times_s in product((6, 6.01, 6.21), (1.18, 1.3)):  # on either side of a tick
+        simulate(update_wrapper(partial(scenario, *times_s), scenario), 0)
     assert max(lost_s) <= 1
 
 
-@pytest.mark.parametrize("every_s", EVERY_S)
-def test_a_late_connection_adds_almost_nothing(every_s):
+@pytest.mark.parametrize("every_s", [0.2, 0.6])
+def test_a_late_connection_adds_almost_nothing(every_s, assert_few):
     async def scenario(world):
         crowd = Crowd(world, 30, every_s)
         crowd.delays_s[0] = 8.0
         await asyncio.sleep(45)
         assert crowd.copies().min() == 1
-        assert crowd.copies()[3 * PER_S :].mean() < 1.02
+        assert_few(crowd.copies()[3 * PER_S :], 1.02)
 
     simulate(scenario, 0)
 
 
 @pytest.mark.parametrize(("loss", "most_copies"), [(0, 1.06), (0.005, 1.15)])
-@pytest.mark.parametrize("every_s", EVERY_S)
-def test_a_node_that_was_cut_off_drops_most_of_its_backlog(every_s, monkeypatch, loss, most_copies):
+@pytest.mark.parametrize("every_s", [0.2, 0.6])
+def test_a_node_that_was_cut_off_drops_most_of_its_backlog(
+    every_s, monkeypatch, loss, most_copies, assert_few
+):
     """Both record at the start and the return. A frame that either lacks spoils a whole run."""
     monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)  # so all of it would take six minutes
     monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 200)
@@ -225,7 +254,9 @@ def test_a_node_that_was_cut_off_drops_most_of_its_backlog(every_s, monkeypatch,
         assert not decode_header(world.entries("receptions-0")[-1]).backlog
         assert len(crowd.owed) > 99 * PER_S
         assert crowd.copies()[[*crowd.owed]].min() == 1
-        assert crowd.copies().mean() < most_copies
+        heard_s, is_its_own = crowd.heard["server_time"] - START, crowd.heard["receiver"] % 3 != 0
+        assert crowd.copies()[is_its_own & (heard_s > 5) & (heard_s < 65)].mean() < most_copies
+        assert_few(crowd.copies(), most_copies)
 
     simulate(scenario, 0, spread=True)
 
