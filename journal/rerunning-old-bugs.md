@@ -32,7 +32,7 @@ They are harsher than twofold for a minute, which on this code has not been show
 | spoofs whose alert's verdict is dated outside them | 6 | 70 | 14 |
 | receptions [not recorded](bugs/stall-drops-new-feeders.md) | 0 | 31,513 | 192,539 |
 
-In the first, the feeders fell 92 s behind, and nearly all spare verdicts came in the last half minute, when messages were dated 74 to 95 s late. Dating was mended before the other two, whose faults are not traced.
+In the first, the feeders fell 92 s behind, and nearly all spare verdicts came in the last half minute, when messages were dated 74 to 95 s late. Dating was mended before the other two, whose faults were [traced later](bugs/starved-feeders-misdate.md).
 Those also sent a few suspect verdicts to the wrong operators, and the last missed a spoof.
 
 The first exported 111 receptions twice, all with counters. For 110, verdicts named both connections' rows, and export keeps every id that is named. So they follow from spare verdicts, and export cannot cure them.

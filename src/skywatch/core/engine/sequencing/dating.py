@@ -13,6 +13,7 @@ from skywatch.core.intake.repeats import SAME_S
 LONGEST_BATCH_S: Final = 0.6
 """For which a decoder holds frames before it sends them."""
 
+_AGREED_SHARE = 0.2  # of a lag, so that even the rough times from zeros can bear out a long one
 _SECOND_HAND_S = 3.0
 _LAST_RESORT_S = 1e4
 
@@ -69,10 +70,11 @@ def date(message: Message, arrival: Arrival, flags: int) -> None:
     if SAME_S < sent - message.first_seen < UNKNOWN_AGE_S:
         spread_s = max(spread_s, sent - message.first_seen)
     rank = sent + lag_s + 2.0 * spread_s + (lag_s if lag_s > LONGEST_BATCH_S else 0.0)
-    agreed = abs(sent - message.earliest) + spread_s < SAME_S and flags & CLOCKED
-    if agreed and sent < message.claim.time - SAME_S:
+    near_s = max(SAME_S, _AGREED_SHARE * lag_s)
+    agreed = abs(sent - message.earliest) + spread_s < near_s and flags & CLOCKED
+    if agreed and sent < message.claim.time - near_s:
         rank = sent
-    elif agreed and abs(sent - message.claim.time) <= SAME_S and not flags & HEARSAY:
+    elif agreed and abs(sent - message.claim.time) <= near_s and not flags & HEARSAY:
         message.rank = min(message.rank, message.claim.time + LONGEST_BATCH_S + 2.0 * spread_s)
     if flags & HEARSAY:
         rank += _SECOND_HAND_S
