@@ -4,8 +4,6 @@ One file for each: how it showed, its cause, and what was tried.
 
 ## Open
 
-- [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
-- [besieged-coast-loses-clocks](besieged-coast-loses-clocks.md): A thin coast loses its clocks while every aircraft is spoofed
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
@@ -16,19 +14,22 @@ One file for each: how it showed, its cause, and what was tried.
 - [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
-- [late-second-connection-doubles](late-second-connection-doubles.md): A late second connection's copies got verdicts of their own, and opened incidents
+- [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
-- [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials shows `partial` for a few seconds
+- [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials may show `partial` for a few seconds
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
+- [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
+- [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
+- [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
 
 ## Cured, or stated as a limit
@@ -37,6 +38,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [acknowledged-jam-alarms](acknowledged-jam-alarms.md): An acknowledged jam kept alarming
 - [add-without-uuid-revokes](add-without-uuid-revokes.md): `receivers add` with no `uuid` column revoked the receivers
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
+- [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
 - [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
@@ -49,6 +51,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [bad-input-gives-500](bad-input-gives-500.md): Two kinds of bad request got 500
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file crashed a storage node for ever
 - [batched-feeds-hide-jumps](batched-feeds-hide-jumps.md): Without clocks, feeds that flush every 0.5 s hid one jump in seven
+- [besieged-coast-loses-clocks](besieged-coast-loses-clocks.md): A thin coast loses its clocks while every aircraft is spoofed
 - [blurred-towns-false-incidents](blurred-towns-false-incidents.md): Where receivers stand in a few towns, sites listed 200 m out opened incidents on honest aircraft
 - [broken-ipv6-stops-feeder](broken-ipv6-stops-feeder.md): `skywatch feed` never connected if a name's first address was silent
 - [calibrator-deaf-after-add](calibrator-deaf-after-add.md): A calibrator that missed `receivers add` never learned again
@@ -94,6 +97,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [doubted-for-ever](doubted-for-ever.md): Two honest receivers stayed doubted for good
 - [drag-off-stays-clean](drag-off-stays-clean.md): Without clocks, a drag-off stayed clean beyond its resolution
 - [dropped-minus-sign](dropped-minus-sign.md): Three neighbouring sites without their minus sign convicted every aircraft that they heard
+- [duct-with-clocks](duct-with-clocks.md): Six clocks convicted an honest aircraft that they heard through a duct
 - [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
 - [empty-operators-file-revokes](empty-operators-file-revokes.md): An operators' file that listed none revoked every token
@@ -166,6 +170,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [late-clients-fall-further-behind](late-clients-fall-further-behind.md): Clients circled the gateways while one shard was late
 - [late-feeder-moves](late-feeder-moves.md): Feeders that moved while they were behind had messages judged twice
 - [late-retrace-is-clean](late-retrace-is-clean.md): A late message that claimed its aircraft's own earlier path was `clean`
+- [late-second-connection-doubles](late-second-connection-doubles.md): A late second connection's copies got verdicts of their own, and opened incidents
 - [late-spoof-before-incident](late-spoof-before-incident.md): A spoof in a backlog opened no incident, if another followed within a minute
 - [late-suspects-put-off-closing](late-suspects-put-off-closing.md): Late suspect verdicts put off an incident's closing
 - [late-though-newest](late-though-newest.md): A message gets a late verdict though no later one has a seq
@@ -300,6 +305,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [stale-folder-balance](stale-folder-balance.md): From a folder that was not served, `machines balance` moved nothing
 - [stale-now](stale-now.md): "Now" showed a minute-old offset beside `clean`
 - [stale-timing-false-clean](stale-timing-false-clean.md): A frozen claim stayed clean beyond its resolution when its timing was interrupted
+- [stall-drops-new-feeders](stall-drops-new-feeders.md): A node that stalled while feeders were naming themselves closed them unread
 - [stall-ends-area-event](stall-ends-area-event.md): A stall ended an area event whose attack went on
 - [stall-hides-area-event](stall-hides-area-event.md): An attack inside a stall was never posted as an area event
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
@@ -343,6 +349,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [upgrade-check-excuses](upgrade-check-excuses.md): The upgrade check excused silence, second verdicts and order
 - [upgrade-leaves-incident-open](upgrade-leaves-incident-open.md): After an upgrade, an incident that was clearing stayed open
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
+- [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
 - [watch-skips-alerts-on-reconnect](watch-skips-alerts-on-reconnect.md): `watch` lost alerts if it reconnected before its first
 - [weak-transmitter-convicted](weak-transmitter-convicted.md): Without clocks, an honest aircraft with a weak transmitter got an incident
 - [webhook-added-again-posts-past](webhook-added-again-posts-past.md): A webhook that was removed and added again got the time between
