@@ -732,3 +732,42 @@ None of these runs had a false clean, a gap, or an alert lost or repeated.
 
 `python -m tests.faults bugs` caught all 41 bugs that were then planted.
 
+## An independent check of 4215cf8f
+
+Someone who wrote none of the code ran six machines in three data centres, on four cores that they filled by about 40%, with 300 receivers and 400 aircraft. The rig was changed in three ways, which were not kept:
+
+- Its steady listeners were `skywatch.client`.
+- Its feeders were *uneven*. A fifth had one connection, a fifth left a different tenth of their writes out of each of two, and a fifth had a second that was 0.3 to 1.4 s slower.
+  A reception was owed unless each node that it was written to crashed within a second. The usual rig writes the same bytes to both at the same moment, which hid both bugs below.
+- `replay` was also asked for every alert's verdict, 100 late verdicts and 100 revisions.
+
+| seed | feeders | faults, in turn |
+| --- | --- | --- |
+| 77301 | uneven | One ingest node frozen, a second killed and emptied as it thaws, and the first killed 3 s later. A data centre that cannot send loses its ingest node. Nine short freezes of ingest nodes. A cut of 20 s, and 6 s later another data centre loses its disks. The standby starved, and then the writer killed. Seven short cuts, each one way or both. |
+| 77302 | one connection, 80% to dc1 | dc1 cut off for 65 s. It cannot send for 55 s, and the writer and the learner are killed as it catches up, the latter during its look. Spoofs last 25 s. |
+| 77303 | uneven | One ingest node stopped while another is frozen, and then killed. Both scorers at 1.2% for 35 s, and the writer killed. An ingest node gets back its disk from the middle of a cut. All apart, and two ingest nodes killed. A data centre freezes, and loses power 1.2 s after its thaw. |
+
+| | 77301 | 77302 | 77303 |
+| --- | --- | --- | --- |
+| receptions; messages | 1,951,212; 229,856 | 1,518,165; 192,312 | 1,647,578; 197,053 |
+| owed and lost; exported twice | 2; 0 | 0; 0 | 5; 2 |
+| not recorded, and excused as sent to nobody or only to nodes that died | 2,189 | 0 | 50,381 |
+| frames with a verdict too few; too many | 0; 9 | 1; 1 | 0; 14 |
+| against both orders; out of true order; wrong `after_seq` | 22; 43; 1 | 0; 1; 0 | 0; 41; 0 |
+| incidents; verdicts replayed | 144; 863 | 115; 675 | 123; 786 |
+| promises held | 34 of 38 | 36 of 40 | 35 of 38 |
+
+No run had a false clean, a false incident, a gap, a replay that differed, or an alert lost or repeated. Nothing written to two nodes was lost, unless both were killed at once.
+
+- Each of the seven losses went to one node only, 1.00 to 1.06 s before it failed: [waiting-copy-lost](bugs/waiting-copy-lost.md).
+- With uneven feeders, each message that was against both orders, judged too often or exported twice had a hearer with a slower path: [slower-path-misorders](bugs/slower-path-misorders.md).
+- In 77302 one receiver heard a frozen frame 28 times, 18 of them in a backlog, and it got 27 verdicts. That looks like [stalled-laps-unjudged](bugs/stalled-laps-unjudged.md), but was not traced. Nor was that run's spare verdict.
+- Fourteen spoofs lay wholly inside its cuts, and had 20 messages that three receivers heard. All were alerted. Second looks opened 12 incidents, and all of those replayed.
+- That run also broke "a lost data centre delays few", which assumes two connections, and "lost follows a backlog". There 13 old verdicts had no `lost`, but each stood for at most 0.42 s.
+- Eight rows of 77303 seemed never to have been sent. Their receiver was going down, and the changed rig did not note what only its slower connection wrote.
+
+Two short runs with uneven feeders followed later changes, each with two of the faults that kill ingest nodes. Neither lost a reception that was owed, or had a silence, a false clean or a false incident.
+On 1d5abc70 (seed 77304, 597,314 receptions), nine messages were against both orders and two had a spare verdict. On 814d1948, which shortens the wait for receipts (seed 77305, 495,817),
+one had a spare verdict, 16 rows seemed never to have been sent, and a crash cost at most 0.64 s.
+
+Nothing showed whether a starved standby rested. The cluster had one shard, and its power losses dropped no unsynced writes. The rig checks no track, and allows a `resolution_km` of 100 where the interface says 50.
