@@ -37,3 +37,5 @@ Those also sent a few suspect verdicts to the wrong operators, and the last miss
 
 The first exported 111 receptions twice, all with counters. For 110, verdicts named both connections' rows, and export keeps every id that is named. So they follow from spare verdicts, and export cannot cure them.
 That probably explains the [24 of an earlier run](../docs/guarantees.md#with-too-few-cores), whose record is gone.
+
+The two live overload scripts, for late clients and for lagging shards, were run again on eight idle cores at c4c4fdb2. Both hold.

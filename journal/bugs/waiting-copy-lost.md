@@ -1,6 +1,6 @@
 # A crash can cost more than the last second of what one connection alone brought
 
-Cured while the node can commit. Open if it is cut off just before it crashes. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers left a tenth of their writes out of each connection, as readsb does on a full socket.
+Cured in simulation. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers left a tenth of their writes out of each connection, as readsb does on a full socket.
 Two receptions, which had gone to one node only, were lost although they were written 1.06 s before it was killed.
 
 **Cause.** The second node used to let a copy [wait for a receipt](../second-copies.md), in memory, for up to 1.2 s, or 2 s in the largest clusters. No receipt comes for a frame that the first node never got.
@@ -12,7 +12,7 @@ The same holds just after a receiver's other connection has ended. A frame that 
 - Hold waiting copies on the disk after 0.6 s, as slow parcels are. That covers both, but in large clusters ordinary waits may be that long.
 - **Wait less.** Chosen, and the only one tried: a copy is in an entry that ends within 0.8 s of its hearing. That costs nothing where entries end every 0.2 s, but [larger clusters pay](long-entries-keep-twins.md).
 
-**What is left.** The wait leaves 0.2 s to commit. If the log does not answer, a parcel goes to the disk 0.4 s after the sieve passed it, however long it had waited there.
+**That was not enough.** The wait leaves 0.2 s to commit. If the log did not answer, a parcel went to the disk 0.4 s after the sieve passed it, however long it had waited there.
 The greatest age of a copy that was in neither the log nor the disk, in the tests' simulation (three data centres; seeds 101 and 102):
 
 | entries | the log answers | the node is cut off |
@@ -22,6 +22,6 @@ The greatest age of a copy that was in neither the log nor the disk, in the test
 | 0.6 s | 0.62 s | 0.77 s |
 
 A late connection's copy waits up to 0.8 s from its reading, which may be a tick after it arrived. That leaves no time to commit, though no run has shown such a loss.
-Untried: hold a parcel by the age of its oldest copy.
+A parcel with a copy that has waited over 0.5 s now goes to the disk at once. What those writes cost a large cluster is not measured.
 
-Test: tests/live/ingest/test_second_copies.py. It used to lose receptions that were 1.2 s old. It is expected to fail for a node that is cut off, with entries of 0.2 and 0.4 s.
+Test: tests/live/ingest/test_second_copies.py. It used to lose receptions that were 1.2 s old. It also cuts the node off.

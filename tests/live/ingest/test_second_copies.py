@@ -31,7 +31,6 @@ from tests.storage.log.fake import MACHINES, now, simulate
 RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
 NOBODY = np.zeros(0, np.int64)
 TOO_LONG = pytest.mark.xfail(reason="long-entries-keep-twins", strict=True, raises=AssertionError)
-NOT_HELD = pytest.mark.xfail(reason="waiting-copy-lost", strict=True, raises=AssertionError)
 
 
 class Disk(holding.Holding):
@@ -191,14 +190,8 @@ def test_no_fault_loses_a_reception(seed):
     simulate(scenario, seed, spread=seed % 2 == 1)
 
 
-@pytest.mark.parametrize(
-    ("every_s", "cut_off"),
-    [
-        *((every_s, False) for every_s in (0.2, 0.4, 0.6)),
-        *(pytest.param(every_s, True, marks=NOT_HELD) for every_s in (0.2, 0.4)),
-        (0.6, True),
-    ],
-)
+@pytest.mark.parametrize("every_s", [0.2, 0.4, 0.6])
+@pytest.mark.parametrize("cut_off", [False, True])
 def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought(every_s, cut_off):
     lost_s = []
 

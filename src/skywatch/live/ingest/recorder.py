@@ -40,6 +40,8 @@ OLD_RECEPTIONS: Final = 7_000
 SIFTED_RECEPTIONS: Final = 400_000
 """More of a backlog, after each entry. It takes about a tenth of a second."""
 HOLD_AFTER_S: Final = 0.3
+URGENT_S: Final = 0.5
+"""What has waited longer in the sieve is held at once, since a crash may cost only a second."""
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
 MOST_IN_MEMORY: Final = 2_000_000
@@ -67,6 +69,7 @@ class _Parcel:
     backlog: bool = False
     held: bool = False
     sifted: bool = False
+    urgent: bool = False
 
     @classmethod
     def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
@@ -142,7 +145,8 @@ class Recorder:
         before = self.through
         self.through, self._more_to_come = max(through, self.through), more_to_come
         for part, backlog in _parcels_of(batch):
-            self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
+            parcel = self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
+            parcel.urgent = self.sieve.waited_s > URGENT_S
             self._next += 1
         stuck = through <= before  # its clock is behind its log
         if stuck or not self.every_s or self._period_of(through) > self._period_of(before):
@@ -236,7 +240,7 @@ class Recorder:
         due = [
             (number, parcel)
             for number, parcel in self._waiting.items()
-            if not parcel.held and (parcel.backlog or parcel.time < since)
+            if not parcel.held and (parcel.backlog or parcel.urgent or parcel.time < since)
         ]
         for start in range(0, len(due), _HELD_AT_ONCE):
             writes = (self._write(*each) for each in due[start : start + _HELD_AT_ONCE])

@@ -45,6 +45,7 @@ _UNKNOWN = np.array([(0, -np.inf, False)], _RECEIVER)
 class Sieve:
     def __init__(self) -> None:
         self.is_well = False  # shards take this node's entries promptly
+        self.waited_s = 0.0  # the longest, of the copies that the last `sift` passed on
         self._receipts = Receipts()
         self._receivers: Array = np.zeros(0, _RECEIVER)
         self._recent: Array = np.zeros(0, RECEPTION)  # watched copies that have had no receipt
@@ -69,7 +70,7 @@ class Sieve:
             self._receipts.age()
         if through <= self._through:  # its clock has stepped back, so no wait would end
             hurried = None
-        self._through, self._ticks = through, self._ticks + 1
+        self._through, self._ticks, self.waited_s = through, self._ticks + 1, 0.0
         if not (len(self._recent) or np.any(self._receivers["watched_until"] > self._ticks)):
             return batch
         self._make_room(batch.receptions, batch.uptimes)
@@ -83,6 +84,7 @@ class Sieve:
         chosen = watched[copies["receiver"]]
         overdue = ((through + 0.01) // every_s + 1) * every_s - LONGEST_WAIT_S
         passed = self._pass_on(copies.compress(chosen), patient, overdue)
+        self.waited_s = through - float(passed["server_time"].min(initial=through))
         withheld = self._receivers["awaited"] & patient
         withheld[self._recent["receiver"][self._waiting]] = True
         return batch._replace(
