@@ -79,3 +79,16 @@ The commits ran in turn on one idle 32-core machine, so this has every other rol
 | time its CPUs waited for the host's, s | 142, 25, 3 | 166, 33, 4 | | |
 
 No answer was wrong. The runs were too short for any attack to begin, so they time no alert. **The aims are missed:** 8 cores at `growth`, 3 of them scorers', and 1.7 cores and 3.5 GiB at `peak`.
+
+## Peak, against 9566138
+
+The one run of 2.3 cores flattered it. These are `bench peak --set seed=61877 --set other_frames=6 --set duration_s=100`, in turn on one idle 32-core machine. Nothing was wrong in any.
+
+| | 9566138 | 2040ec5f |
+| --- | --- | --- |
+| cores | 2.89, 2.58, 2.48 | 2.88, 2.69, 2.39 |
+| GiB | 3.71, 3.65, 3.72 | 3.61, 3.69, 3.70 |
+| verdict p50, s | 0.44, 0.42, 0.43 | 0.35, 0.34, 0.33 |
+| of 59 attacks, alerted in 5 s | 51, 53, 51 | 54, 54, 54 |
+
+So peak is no cheaper than it was. The aim is 1.7 cores.
