@@ -5,13 +5,14 @@
 No receiver has a counter, and each world starts from no model. The worlds come from the tests' own
 simulator, and are those in which the fingerprint does worst: claims just over 50 or 100 km out,
 fast drag-offs and mirror images, with up to 4 dB of loss on each link that never changes.
+Errors come an aircraft at a time, so aircraft are counted as well as messages.
 """
 
 import math
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from itertools import product
+from itertools import compress, product
 
 import click
 import numpy as np
@@ -66,6 +67,7 @@ WORLDS = {
     f"{make.__name__}, {db} dB": partial(make, db=db)
     for make, db in product((nudged, shifted, dragged, mirrored), (0, 2, 4))
 }
+MESSAGES, AIRCRAFT = "clean verdicts", "aircraft ever clean"
 GROUPS = (
     "50 to 56 km out",
     "100 km or more out",
@@ -74,17 +76,22 @@ GROUPS = (
 )
 
 
-def run(name: str, seed: int) -> Counter[tuple[str, bool]]:
-    """Verdicts, by their group and whether they are clean. Honest ones count after a minute."""
+def run(name: str, seed: int) -> Counter[tuple[str, str, bool]]:
+    """Counts by unit and group: of all, and of the clean. Honest ones count after a minute."""
     sky = WORLDS[name](seed)
     sky.remove_clocks()
-    counts: Counter[tuple[str, bool]] = Counter()
+    messages: Counter[tuple[str, str, bool]] = Counter()
     for row in h.score(sky).verdicts:
         sent = row["sent"]
         honest = not sent.flight.claim and sent.time > 60 and sent.hearers >= 4
         within = 50 <= sent.error_km < 56, sent.error_km >= 100, sent.error_km >= 200, honest
-        for group, member in zip(GROUPS, within, strict=True):
-            counts[group, row["verdict"] == "clean"] += member
+        for group in compress(GROUPS, within):
+            messages[row["aircraft"], group, False] += 1
+            messages[row["aircraft"], group, True] += row["verdict"] == "clean"
+    counts: Counter[tuple[str, str, bool]] = Counter()
+    for (_, group, clean), count in messages.items():
+        counts[MESSAGES, group, clean] += count
+        counts[AIRCRAFT, group, clean] += count > 0
     return counts
 
 
@@ -93,14 +100,16 @@ def run(name: str, seed: int) -> Counter[tuple[str, bool]]:
 @click.option("--jobs", default=2, help="Runs at once.")
 def main(seeds: tuple[int, int], jobs: int) -> None:
     names, numbers = zip(*product(WORLDS, range(seeds[0], seeds[1] + 1)), strict=True)
-    totals: dict[str, Counter[tuple[str, bool]]] = defaultdict(Counter)
+    totals: dict[str, Counter[tuple[str, str, bool]]] = defaultdict(Counter)
     with ProcessPoolExecutor(jobs) as workers:
         for name, counts in zip(names, workers.map(run, names, numbers), strict=True):
             totals[name] += counts
-    table = Table("clean verdicts", *GROUPS)
-    for name, n in [*totals.items(), ("all", sum(totals.values(), Counter()))]:
-        table.add_row(name, *(f"{n[g, True]:,} of {n[g, True] + n[g, False]:,}" for g in GROUPS))
-    Console(width=120).print(table)
+    totals["all"] = sum(totals.values(), Counter())
+    for unit in (MESSAGES, AIRCRAFT):
+        table = Table(unit, *GROUPS)
+        for name, n in totals.items():
+            table.add_row(name, *(f"{n[unit, g, True]:,} of {n[unit, g, False]:,}" for g in GROUPS))
+        Console(width=120).print(table)
 
 
 if __name__ == "__main__":

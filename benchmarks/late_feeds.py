@@ -35,6 +35,9 @@ DELAYS = {
     "swinging": (4, lambda random: _wandering(random, 20, 2)),
     "catching up": (3, lambda random: np.maximum(random.uniform(5, 40) - 0.3 * SECONDS, 0)),
     "queued": (4, lambda random: np.clip(1.15 * (SECONDS - 45), 0, 92) + random.uniform(0, 0.3)),
+    "half pace": (2, lambda random: SECONDS + random.uniform(0, 0.6, len(SECONDS))),
+    "slipping": (4, lambda random: SECONDS * random.uniform(0.1, 0.3)),
+    "starved": (4, lambda random: np.clip(SECONDS - 20, 0, 35 + _wandering(random, 20, 0.7))),
 }
 """How many groups there are, and one group's delay at each second."""
 COUNTS = {
@@ -44,6 +47,8 @@ COUNTS = {
     "repeats over": "from counts where sent > 1 and judged > sent",
     "order": BREACHES["after a message that was both sent and seen later"],
     "after_seq": f"select distinct id from ({BREACHES['a wrong after_seq']})",
+    "dated 5 s out": "from paired where abs(time - sent) > 5",
+    "late": "from verdicts where seq is null",
     "honest alerted": "select distinct aircraft from alerts",
 }
 

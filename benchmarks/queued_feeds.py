@@ -9,15 +9,8 @@ import numpy as np
 
 from skywatch.base.records import join
 from skywatch.core.intake.records import CLOCKED
-from tests.core.intake.streams import (
-    START,
-    counter,
-    flushed,
-    frames_of,
-    heard_times,
-    queued,
-    take_all,
-)
+from tests.core.intake.streams import START, counter, flushed, frames_of, queued, take_all
+from tests.core.intake.test_feeders import traffic
 
 FEEDS, SECONDS, STEP_AT_S = 200, 150, 50
 LINES = "steady", "swell", "walk", "uploads"
@@ -25,20 +18,20 @@ LINES = "steady", "swell", "walk", "uploads"
 
 def feed(seed, line, ppm, step_s):
     random = np.random.default_rng([seed, 1])
-    heard = heard_times(SECONDS, random.choice([3, 20, 150]), seed)
+    heard, addresses = traffic(SECONDS, random.choice([2, 15, 100]), seed)
     steady = flushed(heard, random.choice([0.05, 0.25, 0.5, 1.0]))
     clock = counter(heard, 5000 + step_s * (heard > START + STEP_AT_S), ppm)
-    return heard, steady if line == "steady" else queued(heard, line, seed), clock
+    return heard, steady if line == "steady" else queued(heard, line, seed), clock, addresses
 
 
 def measure(first_seed, line, ppm=40.0, step_s=0.0):
     """For each feed: its frames' seconds from the start, which were dated, and how far out."""
     feeds = [feed(first_seed + row, line, ppm, step_s) for row in range(FEEDS)]
-    frames = join([frames_of(*each[1:], receiver=row) for row, each in enumerate(feeds)])
+    frames = join([frames_of(*each[1:3], None, row, each[3]) for row, each in enumerate(feeds)])
     frames["id"] = range(len(frames))
     receptions = take_all(frames[np.argsort(frames["server_time"], kind="stable")]).receptions
     ends = np.cumsum([len(heard) for heard, *_ in feeds])
-    for (heard, seen, _), own in zip(feeds, np.split(receptions, ends[:-1]), strict=True):
+    for (heard, seen, *_), own in zip(feeds, np.split(receptions, ends[:-1]), strict=True):
         least_s = np.minimum.accumulate(seen - heard)  # nothing can show a delay that never eased
         error_s = own["server_time"] - own["lag_s"] - heard - least_s
         yield heard - START, own["flags"] & CLOCKED > 0, np.abs(error_s)

@@ -771,3 +771,55 @@ On 1d5abc70 (seed 77304, 597,314 receptions), nine messages were against both or
 one had a spare verdict, 16 rows seemed never to have been sent, and a crash cost at most 0.64 s.
 
 Nothing showed whether a starved standby rested. The cluster had one shard, and its power losses dropped no unsynced writes. The rig checks no track, and allows a `resolution_km` of 100 where the interface says 50.
+
+## An independent check of c0764216
+
+Someone who wrote none of the code ran eight clusters, three at a time on six or eight cores each, over TLS between network namespaces. Each had a world of its own, with 300 `--uneven` receivers and 800 aircraft.
+Four of five steady listeners were `skywatch.client`. `replay` was also asked for every verdict that opened an incident. The added faults and 23 added queries were not kept.
+
+| seed | cluster | faults, in turn | promises held |
+| --- | --- | --- | --- |
+| 55201 | six machines, three data centres | The writer's machine stopped. A new authority and `credentials rotate`. Each gateway killed. `dc2-is-cut-off`, `dc1-loses-disks`. | 38 of 41 |
+| 55204 | the same | `choke-feed-port`. The writer's machine stopped with its standby frozen. `dc3-loses-power`. | 37 of 38 |
+| 55202 | three machines | `choke-feed-port`, `cut-feeders`. Silent power loss, and empty disks. A rotation as above. The writer's machine stopped as its standby is killed. | 32 of 36 |
+| 55205 | the same | Ingest frozen for 25 s, and the writer stopped as the backlog comes. `unplug-machine`, `crash-ingest`. | 34 of 35 |
+| 55207 | the same | `choke-feed-port` twice, `cut-feeders` | 30 of 34 |
+| 55208 | the same | Scorers at a seventh of their processor time for 36 s, and then the writer killed. The writer's machine stopped. | 33 of 33 |
+| 55203 | the same, three shards | The calibrator killed, and later frozen. A writer stopped: alone, as its standby is killed, and with it frozen. Scorers at a quarter, and two writers killed. | 34 of 34 |
+| 55209 | the same, three shards | Scorers at a sixth, and a writer killed. The calibrator killed, and later frozen. | 32 of 32 |
+
+In all there were 15.3 million receptions, 2.3 million messages, 1,550 incidents and 132,218 track points. Four of the rig's 44 promises broke, and one of the interface's:
+
+| promise | what broke it | cause |
+| --- | --- | --- |
+| recorded once | Two receptions, with counters, were exported twice (55201). | Each was of bytes that were sent twice, 0.5 s apart, and only the cut-off data centre heard the first sending. A live verdict named one connection's copy of the second. The backlog's late verdict named the other's, and both ids were exported. |
+| | 99 were lost, all of one receiver with two connections (55202). | Its first was still 20 s behind, 40 s after the choke had ended, when its second was cut. The feeder then dropped them. |
+| | 23 were lost (55202, 55205, 55207). | Each went to one connection only, whose buffer filled within 7 s after a repair, and which the feeder gave up. The rig excuses that only before the repair. |
+| one failure delays nothing; delay is shown | 82; 91 deliveries, up to 26 s after their messages | Three are of the two late verdicts above. In 55202 the long waits were for that one receiver's slow connection. Those of 55207 also followed a choke, and were not traced. |
+| on time | `partial` outlasted two chokes of four by 24 and 28 s. One verdict took 6.3 s, 23 s after another. | In 55207, `ss` showed bytes waiting in feeders' own kernels, with resends up to 22 s apart, and three still queued 45 s after the repair. The node had little unread. The feeders used BBR. |
+| A track point goes to its incident's operators. | 419 deliveries were missed, in the seven runs that changed a writer. | This fits the last limit in [tracks.md](../docs/tracks.md#limits). An orderly stop and a hand-back do it too. No operator missed a point in its own region. |
+
+The rig excused another 18,448 receptions that were not recorded. Of its other promises, 37 held wherever they were tried. So there was no false clean, false incident, silence, spare verdict or gap in `seq`,
+no alert was lost or repeated, and all 4,058 replays agreed. Twelve messages were out of true order, which is within the allowance.
+
+| added check | result |
+| --- | --- |
+| Every `clean`, and nothing else, has a `basis`. None is further out than its `resolution_km`. | Held |
+| No aircraft that was never spoofed is `suspect`. | Held |
+| `confidence` comes with every incident, is the same for all clients, never falls, and is raised only by an `updated` that reaches them. | Held |
+| A point is issued within 5 s, comes once and in order, follows no `closed`, and is in `export tracks`. | Held |
+| Its radius holds the truth 95% of the time. | At least 99.4% in each run. Only 1,454 of 6,041 `no_fix` points had a truth to compare. |
+| `time` is within 2.5 s of the sending, which is not promised. | 67 were 2.5 s late, heard only by a slower path that was that slow. One late verdict was 11 s late, as its only copy was. |
+
+A stop of the writer or its machine kept verdicts within 2.7 s. With the standby killed or frozen too, they took up to 9.1 s, under `delayed`. Neither rotation showed `delayed` or `partial`,
+and the Python client changed gateway afterwards with no restart.
+
+A trial of the scripts on 11cb4ca2 (seed 55100, the small world) had three machines on one shared core. It broke "on time", "archive keeps up", and these two:
+
+- "No false incident": an unconfirmed one opened 13 s after [an unseen freeze ended](bugs/spoof-end-opens-incident.md).
+- "Status is true": after a rotation, a restarted storage node waited 108 s at its gate for two peers that were running. It was not traced. The same faults in 55202 were ready in 18 s.
+
+Seed 55206 was lost to a mistake in the added schedule, and 55208 replaced it.
+
+**Not tried:** "no majority, no pretence", "old alerts come at once" and "cut-off nodes send feeders on"; floods, so "bounded memory" saw only rotations; peak load, worlds with no clocks, old or damaged disks, and power loss that drops unsynced writes;
+a change of engine, and so a stopping writer's stay for one. Starved standbys were up to 53 ticks behind, but nothing outside shows whether one was resting when it took over.

@@ -73,3 +73,60 @@ Three pairs at once on one idle host, on ten cores each, with seeds 7701 to 7703
 | 84a110a | 3.02, 2.92, 3.01 | 3.2 to 3.5 | 0.43 s | 1.95 s | 1.82 to 1.86 s |
 
 Growth has not been run since repeats were counted.
+
+## What the manual said of engine 2
+
+Measured at or shortly before 4e097ac. The runs on many machines have not been repeated.
+
+The next table compares ways of feeding `peak`. The cluster and the load share one 8-core machine.
+Ranges cover three seeds, each on another machine.
+
+| each receiver feeds | onset to alert: median; in 5 s | verdict p50 | p99 | cores | GiB |
+| --- | --- | --- | --- | --- | --- |
+| one machine (each seed twice) | 1.8 to 1.9 s; 90 to 93% | 0.41 to 0.45 s | 2.0 s | 2.3 to 3.2 | 3.2 to 3.7 |
+| two machines | 1.9 to 2.1 s; 90 to 93% | 0.46 to 0.61 s | 2.0 to 2.2 s | 3.0 to 4.0 | 3.7 to 4.0 |
+| through `skywatch feed`, without TLS | 2.0 to 2.1 s; 89 to 94% | 0.54 to 0.60 s | 2.1 to 2.2 s | 2.7 to 3.5 | 3.2 to 3.4 |
+
+No verdict took over 3.3 s, none was missing or wrong, and no honest aircraft was alerted. About 1 in 20,000 was a late
+verdict, nearly all `insufficient_coverage`. The p99 is the engine's own wait for copies of a message that few
+receivers heard. Memory grows for the first ten minutes, with the engine's record of judged messages.
+
+With 100 receivers enrolled and none connected, a cluster takes 0.27 to 0.35 cores and 0.7 GiB. In its first minutes it
+writes at a rate of 2.4 to 2.7 GB a day.
+
+At `growth`, each of twelve machines gave Skywatch four cores. They had four more, since their tunnel alone takes 2.4 at this load.
+
+| three runs of 20 minutes | |
+| --- | --- |
+| onset to alert | median 2.0 to 2.1 s, and 98% in 5 s |
+| verdict p50; p99 | 0.75 to 0.83 s; 1.5 s |
+| p99 of the worst minute | 1.8, 1.9 and 2.2 s |
+| verdicts over 5 s, of about 480,000 timed | 0, 5 and 51; the longest took 82 s |
+| missing, wrong, or honest aircraft alerted | none |
+| cores, in two of the runs | 17.4 and 18.0; no process over 0.42 on average |
+| memory | 30 GiB |
+| busiest machine over the mean | 1.1 in traffic, and 1.15 to 1.24 in archive |
+
+One more run had three faults in turn. The killed machine stayed dead.
+
+| fault | verdict p99 |
+| --- | --- |
+| a machine killed | 2.0 s in the next 20 s, when alerts took a median of 2.2 s |
+| another at a third of its speed for a minute | at most 2.7 s in any 25 s |
+| all scorers paused for 30 s | 5.0 s from 15 to 40 s after their return, and then 1.8 s. One of 400,000 timed messages had no verdict. |
+
+Other sizes scale the network with `--set`. These are one run each, of 160 s from a cold start:
+
+| machines | receptions/s | cores for each million | verdict p99 | busiest process | busiest machine's traffic over the mean |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 1,030,000 | 8.2 | 1.6 s | 0.39 cores | 1.24 |
+| 24 | 3,570,000 | 9.9 | 2.1 s | 0.83 cores, the calibrator | 1.81 |
+
+On 24 machines, 3 timed messages had a second verdict, and `delayed` was shown a tenth of the time. The archivers there
+took no more cores than on twelve, so they were probably falling behind.
+
+| bytes for each reception at growth | measured | [roofline](lateness-and-traffic.md#the-roofline) |
+| --- | --- | --- |
+| sent between machines | 156 to 159 | 119 |
+| sent to operators | 22 to 25 | |
+| written | 157 | 134 |

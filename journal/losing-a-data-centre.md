@@ -76,7 +76,7 @@ It was mostly the host's. There a freeze and its return never took a gateway pas
 
 ## All eighteen at peak
 
-Two clusters ran side by side on an idle machine of 32 cores, at 6bda052d, after the [cure for stalled flows](bursts-on-long-links.md). [guarantees.md](../docs/guarantees.md#losing-a-data-centre) has the table.
+Two clusters ran side by side on an idle machine of 32 cores, at 6bda052d, after the [cure for stalled flows](bursts-on-long-links.md).
 One had its disks in memory, to see whether nine machines' sharing of one disk caused the remaining stalls. It was no better.
 
 | seen | cause | cure |
@@ -101,3 +101,16 @@ A third cluster, started to trace a stall, disturbed both runs for 6 s.
 One host cannot cut the power, and nine machines at peak, with their load and the check of every promise, do not fit in its memory.
 Does each loss keep every promise when the machines are real and have cores of their own, and does `delayed` still follow a repair there? That takes the nine, four for the feeders, and one for the operators.
 [The answer](failing-over-far-apart.md) has a page of its own.
+
+## With too few cores
+
+Every promise was checked in one run of four such faults (seed 9150), on eight cores that it filled. In the last fault other work took some of those, from the feeders too.
+None of 101 million receptions was lost. There was no false clean or false incident, no alert was lost or repeated, and 267 verdicts replayed. Of 40 promises, 25 held.
+
+| in 17 million messages | the first three faults | the last |
+| --- | --- | --- |
+| worst p99 of any 10 s; `delayed` after the repair | 4.2 to 6.6 s; 21 to 46 s | 138 s; 240 s |
+| receptions exported twice | 0 | 24 |
+| messages with a verdict too many; runs of repeats with one too few | 1; 0 | 122; 5 |
+| against both orders; with a wrong `after_seq` | 4; 0 | 67; 1,031 |
+| `lost` 0.2 s early; a verdict 5.5 s late under no status | 2; 1 | 0; 0 |

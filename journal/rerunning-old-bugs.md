@@ -20,7 +20,7 @@ On 24f0e394, `overload-shards` with two connections kept all 32 promises that it
 ## Overload that takes in the feeders
 
 `overload-with-feeders` halves the cores of a cluster and its feeders for a minute. We ran it on `crowded`, but on shared cores, so these runs were starved from start to end.
-They are harsher than twofold for a minute, which on this code has not been shown on five seeds. Three more runs never got as far as the fault.
+They are harsher than twofold for a minute, which was [shown later](starved-clusters.md). Three more runs never got as far as the fault.
 
 | seed; connections | 8300; two | 8311; two | 8312; one |
 | --- | --- | --- | --- |
@@ -36,6 +36,11 @@ In the first, the feeders fell 92 s behind, and nearly all spare verdicts came i
 Those also sent a few suspect verdicts to the wrong operators, and the last missed a spoof.
 
 The first exported 111 receptions twice, all with counters. For 110, verdicts named both connections' rows, and export keeps every id that is named. So they follow from spare verdicts, and export cannot cure them.
-That probably explains the [24 of an earlier run](../docs/guarantees.md#with-too-few-cores), whose record is gone.
+That probably explains the [24 of an earlier run](losing-a-data-centre.md#with-too-few-cores), whose record is gone.
 
 The two live overload scripts, for late clients and for lagging shards, were run again on eight idle cores at c4c4fdb2. Both hold.
+
+## After the last changes to the engine
+
+At 3fdc2e87 we ran 39 of the 127 again, once each, on two cores. All held. They were the 28 on verdicts, seven on data from the field, the two offline ones on overload,
+[restore-skips-alerts](bugs/restore-skips-alerts.md) and [undated-backlog-takes-seq](bugs/undated-backlog-takes-seq.md). The other 88 were not run on this commit.

@@ -68,4 +68,36 @@ The three changes of engine stopped their shards for 15, 13 and 11 s, and the wo
 
 With cores to spare, an ordinary checkpoint's append took 2 to 9 s between these data centres. So no tuning will do: the first tick must not wait for it.
 Sending a ledger's parts without waiting is unsafe. If one failed and a rival's mark took its position, the next would land after that fence.
-Not tried: saving the checkpoint before the takeover, and naming the ticks that followed it.
+
+## Saving ahead
+
+On nine machines of their own, the three changes of engine left streams 8.7, 6.1 and 5.6 s behind. These were weighed for taking the save off the path.
+
+| option | verdict |
+| --- | --- |
+| Tick at once, and save behind | Not built. It is the least code, but if the new writer died in those seconds, their verdicts could never be replayed. |
+| Save ahead, and name the ticks that followed | Not built. Replay would need those ticks whole, and the archive keeps no routes, `lost` or changes to incidents. |
+| Save only how the salvage was made | The same, for up to 43 minutes of ticks. |
+| Save ahead every minute, so that a crash gains too | Not built. Two appenders depose each other, and trimming needs each named checkpoint to be later than the last. |
+| When the writer is told to stop, save ahead, with the ticks that follow inside the same entry | Chosen. |
+
+The entry holds both of the salvage's engines, and grows by a tick at a time. A record already said how many parts its entry has, and readers only ever asked whether it was the last, so an open entry needed no new record.
+The old writer stays until it is fenced, and saves nothing more. Loading such a checkpoint gives an engine whose first ticks only follow the stored ones, so standbys, reshards and replay needed one line each.
+
+| at peak, on nine machines, one run each | before | saved ahead (a draft of b3aa2645) |
+| --- | --- | --- |
+| the most lag at each change of engine, s | 8.7, 6.1, 5.6 | 2.4, 2.8, 2.2 |
+| for how long a stream was `delayed` at each, s | not measured | 1.3, 1.2, 0.3 |
+| a writer's stay, s | 0 | 11.5, 10.4, 5.8 |
+
+The worst 10 s of the second run had a p99 of 3.8 s. Its longest stall was [no change of engine](failing-over-far-apart.md#the-answer). What is left of each change is 1.1 to 1.4 s from the fence to the first tick.
+Grouping the last 5 s of receptions and copying the evidence took 0.6 s of one core, measured apart.
+
+A writer that is stopped now also says so in a last beat. Its standby took over 0.25 and 0.31 s later, where it had waited out a second of silence, and neither restart showed `delayed`.
+
+**Found on the way.** A change of engine forgot how long each incident had been clean, so 18 stayed open too long in one small run. The salvage now counts that from the verdicts.
+Any that is not clean starts the count again, since it does not say which track it was on. So an incident can still close later than it would have, but never sooner.
+
+**Left.** A crash of the old writer still waits for the save. So does a stop in the seconds, every half hour, in which a standby makes its salvage anew.
+
+[guarantees.md](../docs/guarantees.md#with-uneven-feeders) has a later run, with its promises checked.

@@ -109,3 +109,25 @@ An antenna that drives at 20 m/s was proven within 22 s of a cold start, kilomet
 | **before six fits** | 0 | 0 |
 
 Fits add up, so the second lags behind the antenna and agrees with the first.
+
+## A misfit is no move
+
+Every test of attacks used 30 receivers and 100 aircraft. tests/core/learning/clocks/upheavals.py draws the crowd, the attack and a restart at random, and showed that the promise did not hold. A proof ended when the clock was noisy and the fit
+could not explain it, and then the search alone could move the site. We had thought those two independent. One spoof or forger causes both.
+The opposite fault was there too: three antennas of twenty that moved together passed for a spoof, and stayed proven at their old places.
+
+Now such sites are let loose in a second fit. A proof ends only if that explains the site at a place 200 m away, and leaves the others at peace. That replaced the rule for lifted heights, and the search's right to move a proven site that had lately moved.
+
+| the second fit | result on the worlds that we tuned on |
+| --- | --- |
+| for any clock in trouble | A drag moved an edge site by 503 m. |
+| only if the search disputes the site, or its line is lost | Among six receivers, an antenna that moved by 600 m stayed proven. Forgers still moved a site by 262 m. |
+| **for any, with three witnesses unless it is disputed or lost, and none that has lately moved** | None of those |
+
+| seeds 5000 to 5219 | 2335af33 | now |
+| --- | --- | --- |
+| of 99 spoofs, those that cost a site its proof; that moved one | 6; 3 | 0; 0 |
+| of 79 forgeries | 8; 7 | [3; 3](bugs/forgers-unseat-a-neighbour.md) |
+| 40 worlds with moved antennas: seconds in use as proven and 250 m out, the three worst | 56, 102, to the end | 37, 56, 102 |
+
+Half of 40 driving antennas are barred in 51 s, as before. On seed 2001, `everyday`, `rounded` and `careless` each alert 97% of 317 episodes in 5 s and 99% in 30 s from a cold start, before and after, with no false incident.

@@ -76,8 +76,20 @@ Whether the whole now catches up, and what crosses the links then, again needs t
     skywatch bench world --near --set seed=3202 --set quiet_s=60 --fault cut-off --fault-after 60
     skywatch bench world --near --set seed=3203 --set quiet_s=50 --set duration_s=450 --fault reconnect --fault-after 30
 
-One run each, in 192 core-hours, with links as before. The first two were b548d205 with 12 shards, and [the manual](../docs/performance.md#world) has their figures. The cut began 0.7 s before its spoofs.
+One run each, in 192 core-hours, with links as before. The first two were b548d205 with 12 shards, and the table has their figures. The cut began 0.7 s before its spoofs.
 The third had 24 shards, the two changes below, and a cut of 160 s that began 51 s after the streams came back.
+
+| | measured |
+| --- | --- |
+| with no fault, for a minute of each run | 35 to 39 cores, and 53 to 60 GiB. The p99 of each 10 s was 1.7 to 2.6 s, and the longest wait 3.6 s. |
+| by role, with the streams' return | ingest 10.3 cores, scorers 7.8, storage 7.3, gateways 7.1, archivers 4.2, and the rest 3.3. The learner took 0.95, and no other process over 0.6 on average. |
+| a data centre cut off for ten minutes | 35 to 45 cores. p99 2.6 s, and 4.2 in the worst 10 s. 96% of attacks were alerted in 5 s, with a median of 3.0 s. |
+| after its repair | p99 was 6 to 15 s for 110 s, and then under 5. Up to 63 cores and 97 GiB. Its backlogs were recorded in 440 s, but one of the two slowed machines still had one after ten minutes, and `delayed` still showed. |
+| the busiest link | 0.5 to 1.1 Gbit/s with no fault, and up to 1.6 in the cut. After the repair it was over 2 for 70 s, and reached 8.7. |
+| all streams reconnecting after 10 s away | 96% were current in 30 s, and all in 40 s |
+| wrong | Of 473,000 timed messages in the cut's run, 795 got a second, late verdict. All but two of those were over ten minutes late. None was missing, and no honest aircraft was alerted. |
+
+The third run had the default of 24 shards, which cost scorers 2.4 cores more, and today's way of opening alert streams. There 1,999 streams were current in 30 s, and a worldwide one took 51 s.
 
 The tunnel stayed at or under 0.7 cores, and was not the limit. Hosts were: from the cut's sixth minute, two survivors lost 25 to 45% of their time. Choosing the best 24 of 30 at the start did not foresee that.
 
@@ -115,3 +127,34 @@ But for those 20 s they still took 4.3 to 4.9 Gbit/s, so the ration did not hold
 - **The learner is never idle.** A second look began 15 s after a cold start, and the learner held about a core in all three runs.
 - **Archivers read too much:** twice the reception logs, and four times the shards'. The likely cause is the planner, whose every `get` seeks by downloading entries. That stays inside a data centre.
 - **Ingest is the largest cost.** `Intake._pick` is 30% of it, and reading sockets 20%. Compressing excerpts is 13% of the scorers'.
+
+## The question for a third visit
+
+Since the second, clusters of this size [record second copies again](bugs/long-entries-keep-twins.md). That begins at 200 pairs of ingest node and shard, which one machine cannot carry.
+What does it cost the whole, and does the whole still outlive the cut and catch up? One run on the same 24 machines answers that, with four small ones for the timed clients.
+
+## The third visit
+
+    skywatch bench world --near --set seed=48109 --set quiet_s=60 --fault cut-off --fault-after 60
+
+One run at c794dec1 with 12 shards, in about 110 core-hours. Links were as before, but with BBR. The cut began within 0.3 s of its spoofs, and also parted that data centre from the timed clients.
+[The manual](../docs/performance.md#world) has the figures.
+
+| | the second visit | the third |
+| --- | --- | --- |
+| cores with no fault | 35 to 39 | 44 to 47 |
+| over the cut's whole run: ingest, gateways, scorers, storage | 11.5, 8.8, 8.3, 7.9 | 12.9, 11.6, 9.9, 8.6 |
+| in the cut: p99; that of the worst 10 s | 2.6; 4.2 s | 6.5; 10.7 s |
+| the worst 10 s after the repair | 15.0 s | 9.6 s |
+| honest verdicts clean | 99.2% | 97.8% |
+| second verdicts; those under ten minutes late | 795; 2 | 2,270; 8 |
+
+**It is a fifth dearer.** The reception logs took 24 bytes a reception, so second copies were recorded. But the seed, the hosts and much other code differ too, and one run cannot share out the blame. Nor did we trace the fall in clean verdicts.
+
+**The cut's late spell was probably the hosts'.** It lasted from 220 to 310 s into the cut. In just that time two survivors lost 34 and 42% of their time to other tenants, against 4 and 6% before.
+
+**The return no longer makes two late minutes,** but nor does it end. `partial` first cleared 500 s after the repair, and then came and went. After the load, `status` failed only because the archive was 550 s behind.
+We did not record whether that was growing. The longest wait of all was 179 s.
+
+**Eight second verdicts are wrong.** All 2,270 were late verdicts of `insufficient_coverage`, with no `seq`. Copies over ten minutes late may get one. But six were of messages sent 7 to 23 s after the repair, and came 290 to 403 s late.
+Two were of messages sent 392 s into the cut, and came 512 s late. The second visit had two like the six. The cause is not traced, and no test shows it: we kept the verdicts, but not their receptions.

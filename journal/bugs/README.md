@@ -11,16 +11,16 @@ One file for each: how it showed, its cause, and what was tried.
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
-- [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
+- [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
+- [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
+- [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
-- [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
-- [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials may show `partial` for a few seconds
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
@@ -31,6 +31,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
+- [track-on-wrong-side](track-on-wrong-side.md): A low aircraft with three hearers was tracked 30 km out, with a radius of 2 km
+- [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
+- [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 
 ## Cured, or stated as a limit
 
@@ -47,6 +50,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [backlog-fills-wrong-gap](backlog-fills-wrong-gap.md): A backlog with no counter judged its last repeats twice, and not those that were missing
 - [backlog-ids-misorder](backlog-ids-misorder.md): After a large backlog, messages were numbered against both orders
 - [backlog-leap-convicts](backlog-leap-convicts.md): An honest aircraft that seemed to leap within a backlog got an incident
+- [backlog-misroutes-suspects](backlog-misroutes-suspects.md): In a tick that caught up, a suspect was not sent where its verdict put it
 - [backup-mixes-two-histories](backup-mixes-two-histories.md): After a folder was put back from a copy, `backup` kept the abandoned history
 - [bad-input-gives-500](bad-input-gives-500.md): Two kinds of bad request got 500
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file crashed a storage node for ever
@@ -122,12 +126,13 @@ One file for each: how it showed, its cause, and what was tried.
 - [feeder-clock-step](feeder-clock-step.md): A step of the feeder's clock turned its spool into a flood
 - [feeder-lookup-hangs](feeder-lookup-hangs.md): One name's lookup could hold `skywatch feed` from every node
 - [few-near-images-convict](few-near-images-convict.md): A few neighbours without their minus sign convict honest aircraft near Greenwich
+- [few-seats-overrule-crowd](few-seats-overrule-crowd.md): One drifting clock convicted an aircraft that a whole hub confirmed
+- [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
 - [first-repeat-takes-verdict](first-repeat-takes-verdict.md): With no counters, a first repeat took over the verdict of the sending before
 - [first-repeat-two-seqs](first-repeat-two-seqs.md): A first repeat took two `seq`s when its copies came out of order
 - [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
-- [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
 - [fresh-stream-starts-in-past](fresh-stream-starts-in-past.md): A new stream that was sent on started in the past
 - [frozen-backlog-stalls-shard](frozen-backlog-stalls-shard.md): Spools that held frozen aircraft stalled the whole shard
@@ -184,6 +189,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [limit-change-rewrites-verdicts](limit-change-rewrites-verdicts.md): A change of limit rewrote verdicts
 - [limit-ignored-in-evidence](limit-ignored-in-evidence.md): Evidence and replay ignored the operator's limit
 - [limit-late-after-pause](limit-late-after-pause.md): After a pause, verdicts were `clean` beyond a limit that was lowered during it
+- [local-checkpoint-skips-handover](local-checkpoint-skips-handover.md): After a change of engine, a scorer can restart from the old writer's state
 - [lone-frozen-backlog-unjudged](lone-frozen-backlog-unjudged.md): A frozen aircraft's backlog got no verdicts if its hearers heard no other
 - [long-entry-extra-verdict](long-entry-extra-verdict.md): A long entry of a reception log gave a repeat three verdicts
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood
@@ -218,12 +224,14 @@ One file for each: how it showed, its cause, and what was tried.
 - [old-spool-counts-as-full](old-spool-counts-as-full.md): An empty spool of 4e097ac counted as full
 - [one-bad-certificate-ends-watch](one-bad-certificate-ends-watch.md): One gateway's expired certificate ended `watch`
 - [one-cpr-zone-shift](one-cpr-zone-shift.md): A claim that jumped by one CPR zone was decoded to the true place
+- [one-drag-withholds-clocks](one-drag-withholds-clocks.md): One dragged aircraft had a district's clocks forgotten, and honest ones were alerted
 - [one-name-pins-feeder](one-name-pins-feeder.md): `skywatch feed` stayed on a frozen node if one name stood for several
 - [one-restart-for-each-lane](one-restart-for-each-lane.md): Damage in many lanes took a restart for each
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [one-wrong-site](one-wrong-site.md): One receiver listed 1.2 km from its site opened incidents on honest aircraft
 - [outage-hides-spoof](outage-hides-spoof.md): A spoof that came and went in a storage outage of over a minute was never alerted
 - [over-when-unheard](over-when-unheard.md): "Spoofing is over" when the aircraft had only gone unheard
+- [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
@@ -239,6 +247,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [quiet-sky-hides-gross-spoof](quiet-sky-hides-gross-spoof.md): In a nearly empty sky, an aircraft that entered 200 km out was not alerted
 - [read-only-backup](read-only-backup.md): A cluster restored from a read-only backup never started
 - [rebooted-decoder-goes-unread](rebooted-decoder-goes-unread.md): `skywatch feed` ignores a decoder for 150 s after its power cut
+- [receipts-delay-live-copies](receipts-delay-live-copies.md): A healthy node dropped live copies for a log that had a backlog
 - [reception-in-two-verdicts](reception-in-two-verdicts.md): With two connections and a paused node, one reception was named by two verdicts
 - [reconnect-ends-quarantine](reconnect-ends-quarantine.md): Reconnecting ended a quarantine
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
@@ -271,6 +280,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers
 - [revoked-token-works-after-freeze](revoked-token-works-after-freeze.md): A gateway that was paused served a revoked token
 - [revoked-token-works-when-cut-off](revoked-token-works-when-cut-off.md): A gateway that was cut off served a revoked token
+- [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials showed `partial` for a few seconds
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
@@ -320,7 +330,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [token-in-gateway-log](token-in-gateway-log.md): A token was written to the gateway's log
 - [torn-cache-crash-loop](torn-cache-crash-loop.md): An empty file in the compile cache crashed a node for ever
 - [town-clean-130-km-out](town-clean-130-km-out.md): Aircraft 130 km out were clean to 13 km, where all receivers stood in one town
-- [track-on-wrong-side](track-on-wrong-side.md): A low aircraft with three hearers was tracked 30 km out, with a radius of 2 km
 - [traffic-forgets-at-reshard](traffic-forgets-at-reshard.md): `/v1/traffic` left aircraft out after a reshard
 - [trim-forgets-acks](trim-forgets-acks.md): A stream that resumed by its acks could start again from alert 1
 - [trimmed-alert-renews](trimmed-alert-renews.md): An upgrade after a long stop could undo an acknowledgement
@@ -337,7 +346,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [two-feeders-hide-spoof](two-feeders-hide-spoof.md): Feeders that report false positions can hide a thinly heard jump
 - [two-stalls-undate-feeds](two-stalls-undate-feeds.md): After two stalls close together, feeds with no counter counted as a backlog for good
 - [two-streams-say-live](two-streams-say-live.md): A client that follows both streams says "live" while its alerts are stalled
-- [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [type-code-clears-incident](type-code-clears-incident.md): A few frames of type code 18 cleared a 5 km incident
 - [undated-backlog-takes-seq](undated-backlog-takes-seq.md): An undated backlog's old message took the next seq
 - [uneven-connections-double](uneven-connections-double.md): With no counter, a slower second connection doubled the receptions of repeated bytes

@@ -14,14 +14,18 @@ So an aircraft's first repeat must now be a whole interval after the message, wh
 **The limit.** A counter steps on by one interval while its copy is that much slower, or its receiver hears a real repeat. Both give the same row, as does a smaller step
 for an aircraft that already repeats itself. The safe answer is a spare verdict.
 
-**Open.** That limit is of one aircraft's rows. A counter that has stepped is out alike for every aircraft that it hears, which no repeat would be, and the engine does not use that.
-With a clock fault a minute (`benchmarks.repeats`, seed 401), 41 frames of 34,690 messages have a verdict too many. With an ingest node cut off too, one pair is out of order. Most come from two receivers:
+**Repeated bytes.** That limit is of one aircraft's rows. A counter that has stepped is out alike for every aircraft that it hears, which no repeat would be.
+With a clock fault a minute (`benchmarks.repeats`, seed 401), 41 frames of 34,690 messages had a verdict too many. With an ingest node cut off too, one pair was out of order. Most came from two receivers:
 
 - One's times were half a second late for 4 s, with no lag to show it. [Half of its spare verdicts are cured](../first-sendings.md#taking-back-most-of-that-price).
 - One's counter stepped back 6.5 s, so its prompt copies passed for a backlog from when those aircraft had repeated themselves.
   That is cured: a copy that arrives together with a message's first is of that message, whatever its lag. It leaves 33 of the 41.
 
-Not tried: doubting a feed for some seconds once it has brought such copies of two aircraft, as is done for [slow feeds](slow-feed-second-seq.md). The expected failure is in tests/core/engine/test_stepping_clocks.py.
+**Second fix**, in `repeats._may_be_mistimed`. The calibrator already sees a step in every aircraft, and unties that clock. So an untied clock's copy is no new sending within 0.7 s of one that tied clocks heard.
+Nor is a copy that arrives with a message, though its time is far from it. On seeds 401 and 402 each rule alone took 39 frames with a spare verdict to 24 and 27, and both to 12.
+Counting steps from 0.7 s, and not from 2.5 s, left 8. With [delays held only for their paths](slower-path-misorders.md) as well, seeds 401 to 404 went from 21 to 3, of 137,000 messages. Merged repeats rose from 86 to 90.
+
+**Open.** Those 3, which were not traced. The expected failure is in tests/core/engine/test_stepping_clocks.py.
 
 Tests: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` and `test_a_clock_that_steps_on_adds_a_verdict_only_if_a_repeat_would_read_the_same` in tests/core/engine/test_repeats.py.
 The test after those stages the repeat, and checks that both worlds' receptions are equal.

@@ -1,6 +1,6 @@
 # No status covered what a feeder's kernel held after a cut
 
-Open for `partial` that outlasts a repair by over 20 s. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
+Open for `partial` that outlasts a repair by over 20 s, and for a choked crowd with no counters. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
 doubling intervals, about 33 and 67 s after the cut began. Until then the ingest node is healthy and has nothing, so statuses said that all
 was on time: 87,212 deliveries at peak were late under them.
 
@@ -34,8 +34,22 @@ If most of those have answered nothing for 2.5 s, the wait above begins. The sam
 
 Both runs also broke "recorded once", by 5 and 9 receptions. Their feeders' buffers filled just after the repair, before their kernels resent, and they hung up. That is a stated limit of one connection, which the check excuses only during a fault.
 
-**What is left.** In the paused machine's run the last resend came 25 s after the repair, and `partial` lasted 28 s. No server can avoid that: the frames are in the feeder's kernel, and the status must be either late or false.
-A choked link gave no hidden delay in one run each of `choke-link` and `choke-machine` on the small world, but no rule covers it. Nor does any cover a virtual machine whose clock stands still while it is paused.
-A second connection, or `skywatch feed`, avoids the wait.
+**A choked link** had seemed harmless, since `choke-link` and `choke-machine` also hold up the node's log. `choke-feed-port` holds only its feeders, to about a third of what they need, for 25 s.
+Most still answer, so the lookouts see no cut. But their counters show the queue, and a node now counts as behind while over a quarter of those that it hears are 2.5 s late (live/ingest/congestion.py).
+A majority would be too slow a sign: of 24 feeders, 15 owed frames after 5 s, and only 3 had delivered late ones. One run each, on the small world:
 
-Tests: tests/live/ingest/test_resends.py, whose last is expected to fail, and `test_after_a_cut_the_log_says_that_more_is_to_come_until_a_silenced_feeder_resends` in tests/live/ingest/test_node.py.
+| after the queue has gone, silent feeders are waited for | seed | late under no status | the last late verdict; the end of `partial`, in seconds after the repair |
+| --- | --- | --- | --- |
+| no rule at all | 9406 | 115, by up to 40 s | 19.3; never shown |
+| 15 s, since they may be idle | 9407 | 6 | 20.1; 18.9 |
+| **the same, but busy ones as after a cut** | 9409 | 0 | 24.2; 26.0 |
+| | 9411 | 0 | 10.2; 20.3 |
+
+The rule never fired in ten minutes each of 18 scenarios, with 16 receivers to a node. It takes 64 µs a tick at peak, or 0.3% of the node's time. Two of the four runs lost two receptions, in the way just described.
+
+**A pause that stops the machine's clock** leaves no gap in its uptime or its kernel's timers. The only sign is the leap as it learns the time again, which now begins the same wait. That is tested with a stepped clock, and not on a real virtual machine.
+
+**What is left.** In one world a feeder's kernel holds frames for 25 s after the repair. In the other its radio has fallen idle. Both answer probes and send nothing, so the status must risk being either late or false, and `partial` stays on.
+A second connection, or `skywatch feed`, avoids the wait. No status covers a queue in front of receivers with no counters, or of under a quarter of a node's feeders. Those count as feed delay.
+
+Tests: tests/live/ingest/test_resends.py, whose last is expected to fail, test_congestion.py, and three in test_node.py. The choked crowd with no counters has none.

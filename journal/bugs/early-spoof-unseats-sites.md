@@ -1,6 +1,6 @@
 # A spoof that is under way at the start gets sound sites set aside
 
-Fixed where clocks can tell, and open in part. Found by an independent test of the [fix for one-sided traffic](spoof-unseats-sound-sites.md), which needs some honest flying first.
+Fixed where clocks or levels can tell, and open for sites that are few, or close together and without clocks. Found by an independent test of the [fix for one-sided traffic](spoof-unseats-sound-sites.md), which needs some honest flying first.
 
 **How it showed.** Sixteen sound receivers stand around 51 N, 1 E, and their traffic is to the west. Five of 40 aircraft claim to be 400 km further west from the start, and 27 more
 jump there within a minute. All 16 were set aside, and in three worlds 14, 13 and 11 of the 32 spoofs had an incident. On 4e097ac, which did not look for a
@@ -44,9 +44,9 @@ Forty aircraft and 16 sites, for 100 s. Each figure is the spoofs alerted in one
 So the image must also beat a spoof by that shift. Judging a clock by two messages of each aircraft let 5 µs of noise clear a swapped list, and all 70 honest aircraft were convicted. It now
 takes three. Calling the claims false at once did much the same when a third were spoofed, so that waits 6 s.
 
-**Open.** Reach decides where arrival times cannot.
+**What that left.** Reach decided where arrival times could not.
 
-| sites; spoof | spoofed | now | 4e097ac |
+| sites; spoof | spoofed | then | 4e097ac |
 | --- | --- | --- | --- |
 | towards the swapped sites, without clocks | 32 | 0, 0, 0 | 0, 0 |
 | the same with clocks, from the start, and all sites within 30 km | 36 | 0, 19, 26 | not run |
@@ -56,7 +56,7 @@ takes three. Calling the claims false at once did much the same when a third wer
 We had said that no detector could tell these from a list that is wholly swapped. That holds only for a spoof that reflects each aircraft as the slip does the sites. Sound sites at 15 E, whose traffic all claims its image at 15 W,
 give the same receptions as sites at 15 W that lack their sign, under honest traffic, with clocks or without. That is a limit.
 
-The spoofs in the table are shifts. Without clocks, levels could in principle tell a shift from a reflection, since different receivers are nearest. That was not built, so they stay open.
+The spoofs in the table are shifts. The last two sections take them up.
 Both kinds give the safe answer, which tests hold: no false claim is clean, and the sites are named.
 
 **Far images.** At 51 N, 15 E, with all 40 aircraft 2,100 km west from the start, none was alerted. 4e097ac alerted all, and convicted every aircraft if the sign really was missing. Trials first cleared far images too, and alerted it. But an independent test showed
@@ -77,4 +77,35 @@ We tried spoofs of 2,000, 2,100 and 3,300 km west and 2,200 km south, on three s
 
 In 36 worlds of slipped lists, misplaced by 0.5 to 10 km and some on a north-south line, it cleared no site and there was no incident.
 
-Tests: tests/core/learning/radios/test_trials.py. The swapped case of `test_nor_does_it_without_clocks` is expected to fail.
+**Sites that stand close together.** Their misfit never reached the 3 km that a trial asks for. A trial that has no finding after 6 s now searches for a shift too, and takes one that fits four times better than
+either site. In 72 worlds of slipped lists, misplaced by up to 3 km, as many sites were named as before, and there was no incident.
+
+**Without clocks,** `radios/loudness.py` asks the levels. With each message's power and each receiver's gain taken out, it fits what is left to the ranges from the listed sites and from their images, under the best shift for each.
+The danger is to clear a list that really is slipped, which convicts every aircraft. So each form was tried on such lists, with shaded antennas and lasting losses.
+
+| form | slipped lists cleared |
+| --- | --- |
+| Each receiver's gain in fit, against their scatter | None of 60, but few spoofs either: near receivers gain far more than others, which caps the score near 3. |
+| The gain against each receiver's own errors, over 3 | None of the first 60, and we nearly stopped there. **17 of the next 200.** |
+| Every image in reach, and errors no smaller than an aircraft's repeats make them | None. The highest score was 2.3. |
+| **The images may shift the claims too, and the bar is 2.5** | None. The highest was 1.4, and 1.9 in 312 fresh worlds. |
+
+A receiver gets twelve hearings, or a slipped list would be cleared by chance within days. In one world 14 sites were cleared and stayed `MISPLACED`: while they were set aside, the two that could reach the claims had outvoted them.
+A slipped site is no longer charged with that.
+
+Worlds of six, on fresh seeds, in which every spoof was alerted. Before is 2335af33.
+
+| sites; spoof | before | now |
+| --- | --- | --- |
+| towards the swapped sites, with clocks, from the start, and all sites within 30 km | 2 | 6 |
+| without clocks, within 80 km | 0 | 6 |
+| the same, from the start | 0 | 6 |
+| the same, within 240 km | 0 | 5, and the sixth is the world above |
+| without clocks, within 80 km, 2,100 km west | 0 | 5 |
+| **open:** without clocks, within 30 km | 0 | 0 |
+| **open:** four sites with clocks, and six aircraft | 5 | 5 |
+
+One world of the first row now has an unconfirmed false incident, from the fingerprint, on the recording's last message.
+In the open rows the evidence exists, and is too weak to tell from a slipped list's. They give the safe answer. Who heard, and hearings that add up over minutes, were not tried.
+
+Tests: tests/core/learning/radios/test_trials.py. One case of `test_nor_does_it_without_clocks` is expected to fail.

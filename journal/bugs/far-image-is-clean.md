@@ -21,7 +21,20 @@ lasts half of one, so the extra bar uses the lower of the two shares.
 We first let that early share replace the guess in every bar. Where it was higher, a cold start was slower to be clean. Where it was lower, tracks were clean sooner, rested longer between tallies and taught less, and
 one more spoof in 30 was late. Now it only withholds the last step to 50 km, and what teaches the model is unchanged.
 
-On fresh seeds, 5000 to 5007, none of 870,073 messages was clean 100 km out, and so none of the 193,953 from 200 km. That fits the stated odds, and is too few to prove them.
+On fresh seeds, 5000 to 5007, none of 870,073 messages was clean 100 km out, and so none of the 193,953 from 200 km. That was too few to prove the odds, and they did not hold.
 
-Test: `test_mirror_images_100_km_out_are_not_clean` in tests/core/engine/fingerprint/test_limits.py. On this seed it had been failing before it reached its check, since it asked 10% of honest messages to be clean, and 9.3% were.
+## Between the worlds that were tried
+
+In 150 strips with 2 dB, [a quicker rig](shadows-favour-far-claim.md#options) found two images that were clean, 290 and 390 km out. The extra bar counted only the share beyond 0.3, and theirs was 0.43.
+It now counts all of the share, and grows with the fourth power of the distance, up to 200 km. On the tallies of 372 strips, the old rule cleared 1 aircraft that far out, and 15 if every bar was eased by 1.5 nats.
+The new one cleared none, and 1. It costs strips with 2 dB 3 points of honest cleans, and those with none 1.
+
+## Why a tenth is not reached
+
+In strips with 4 dB, 26% of well-heard honest flying is within 50 km of the line, and a third of that is clean. Of the rest, 1% is. Among 3,800 images there, about 20 led their true place by 3 nats a tally, and 2 by 4.
+An honest aircraft that far from the line seldom leads by more. Four ways of sharpening the statistic moved this world by a point at most. Barring the spoofed from teaching, which needs the truth, gave 11% for 10%.
+
+Untried: comparing each link's level with its own of two minutes before, which cancels a lasting loss. It needs a second tally kept for each track.
+
+Test: `test_mirror_images_100_km_out_are_not_clean` in tests/core/engine/fingerprint/test_limits.py. On seed 2005 it had been failing before it reached its check, since it asked 10% of honest messages to be clean, and 9.3% were then.
 It asks 8% of that world, so that its check is reached. The 10% is kept there as an expected failure.

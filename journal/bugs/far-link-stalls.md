@@ -1,17 +1,18 @@
 # Between distant data centres, `delayed` still shows for a few seconds now and then
 
-**Open**, though three causes are traced and cured:
+**Open**, though four causes are traced and cured:
 
 - [BBR slowed one connection to a crawl](../bursts-on-long-links.md) after a lone retransmission.
 - A standby [kept the patience of an earlier tenure](../losing-a-data-centre.md#all-eighteen-at-peak).
 - Lanes [leapt while in use](../failing-over-far-apart.md#where-lanes-are-led-meanwhile), and could end up led from far away.
+- A writer [waited 1.5 s for a standby](../failing-over-far-apart.md#the-answer) that had called its takeover off.
 
-**What is left.** With no fault, a gateway is up to 1.2 s behind at peak, and `delayed` begins at 1.75 s. So two slow commits in a row show. On nine machines that happened in 3 losses of 18, and in the one healing:
+**What is left.** With no fault, a gateway is up to 1.2 s behind at peak, and `delayed` begins at 1.75 s. In [36 losses, a healing and an upgrade](../../docs/guarantees.md#losing-a-data-centre) on nine machines, these remained:
 
 | when | why, as far as is known | not tried |
 | --- | --- | --- |
-| twice, with only the two that are 80 ms apart left | In one, ticks of 700 KB took 0.6 s to commit, on the machine that holds every busy lane. | Spreading those lanes. Judging the next tick during a commit. |
-| 2 to 6 s after a return | The returned log's backlog goes in entries of 2 MB, through a far leader. | A limit on a far log's bytes a second, which would lengthen `partial`. |
-| twice, as replicas moved back to a healed machine | One was a handover, as a keeper restarted beside the writer. The other is not traced. | |
+| One cut of the middle data centre left streams 5.1 s behind, with a p99 of 5.2 s. | Its standby took over 3.9 s after the cut began. That cut took up to 3.1 s to reach every machine, so the writer may have been heard for some of that time. Five other clusters took 1.3 to 2.7 s in the same cut. Streams stayed `delayed` for 4 s more, which is not traced. | Cutting machines off one after another, in simulation. |
+| Two changes of engine in three, for half a second. | The takeover groups the last 5 s of receptions. | Grouping them before the fence. |
+| Twice with no fault, for under 0.2 s. | Not traced. | |
 
 Tests, expected to fail: the three timed promises on data centres in tests/faults/test_partitions.py.

@@ -1,6 +1,6 @@
 # Receivers that forge timestamps can frame an honest aircraft
 
-A tested limit, and no cure. One or two forgers who outweigh one honest clock get an [unconfirmed](../confidence.md) incident. Enough of them to pass for a crowd, with no honest majority, can confirm it. Found by the `forgers` benchmark, and again in an independent world.
+A tested limit: forgers who outweigh the honest clocks get an [unconfirmed](../confidence.md) incident. Open: three of them can now and then [confirm it](#three-forgers). Found by the `forgers` benchmark, and again in an independent world.
 
 We flew 72 victims past one, two and three neighbouring forgers, among 25 receivers over 1,000 km. The forgers timed them 30 km away,
 from the start, suddenly or by a drag.
@@ -22,4 +22,37 @@ which to get wrong.
 
 Neither ends it, and neither was taken. Forgers are still barred once they mistime an aircraft that three others confirm.
 
-Test: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py.
+## Three forgers
+
+Seed 6007 of `forgers` had a confirmed incident. Three forgers turned on an aircraft that two honest receivers also timed. The misfit held without any one receiver, and its backers were no majority.
+But the five ranges met at no place, and the misfit came in one step on a smooth track. A spoof that honest receivers hear does neither.
+Any three ranges meet somewhere, and those small messages had made the window seem to be explained by an offset.
+
+So a run of misfits now counts its messages of four or more ranges: one up if they all meet, and three down if not. Up to five accusers confirm nothing until the count is two. If the run began suddenly
+they confirm nothing unless five meet, and convict nobody while the count is negative.
+
+We scripted 60 victims for each row, timed 3, 8 or 30 km away. Each receiver hears 70% of messages, and no calibrator bars the forgers. Pairs are those framed; and confirmed.
+
+| honest clocks | the forgery begins | before | a negative count alone withholds confirmation | now |
+| --- | --- | --- | --- | --- |
+| 1 | suddenly | 50; 50 | 2; 2 | 2; 0 |
+| 2 | | 29; 29 | 0 | 0 |
+| 3 | | 3; 3 | 0 | 0 |
+| 1 | with the track | 52; 52 | 53; 22 | 53; 8 |
+| 2 | | 34; 34 | 33; 0 | 33; 0 |
+| 3 | | 6; 6 | 4; 0 | 4; 0 |
+| 1 | as a drag | 56; 55 | 50; 17 | 49; 10 |
+| 2 | | 28; 28 | 21; 7 | 21; 4 |
+| 3 | | 4; 4 | 4; 1 | 4; 1 |
+
+At first the count went no lower than -9. That only put off seed 6007's incident by four minutes. One honest receiver dropped out, and the other's range swept through the forgers' place for half a minute. The count now goes to -120.
+
+On a fresh seed of that script, 5 of 180 sudden forgeries framed their victim, and none was confirmed. With one honest clock, 12 of 60 that began with the track were confirmed, and 15 drags. With two, it was 1 and 13.
+`forgers` had one incident in 1,530 flight-hours on seeds 7000 to 7023. That was on 7006, unconfirmed, with three hearers.
+
+**Cost.** Fewer true incidents are confirmed. On seeds 1 and 2, `everyday` went from 96.0 to 95.7%, `jamming-drag` from 92.9 to 90.2%, and the coasts by up to 3 points.
+
+**What is left.** In the three that we read, either only the forgers had timed the aircraft so far, or one honest range met theirs twice running. Those messages are the very ones of a true spoof, and forgers who know
+an honest receiver's site could always arrange the second. But where a second honest clock disagrees in other messages, a better test could tell. Untried: asking that every recent hearer has been in a message that met.
+
+Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, whose forged drag is expected to fail.

@@ -27,6 +27,10 @@ was never acknowledged. That rule was not tried: a mistake in it loses data, whe
 **The way out works with lanes withheld.** Three real servers came back each ahead in one lane, and one died while another still had lanes withheld. That one waited until it was given `--trust-disk`.
 Every lane then took writes, and nothing was missing, in three runs of three. In a first try the server died while it held the only whole copy of a lane, and that lane waited for it in spite of the option.
 
+**Two dead machines hold up only what shares a lane with them.** On seven real machines in three data centres, two of one data centre were killed. The third there restarted and became ready with no help,
+and both dead ones were then removed, 103 s after their death. That was one run, with no load. A restart that does share a lane with a dead machine is the case above, for that lane.
+If the two dead are a lane's majority, no removal ends, since its last writes may be on their disks alone.
+
 **Tests.** `test_the_wait_for_a_dead_peer_saves_writes_that_the_other_two_cannot_know_of` builds both worlds. Their reports are equal, the gate waits and names the peer, and going on loses a write in one.
 `test_a_server_that_restarts_while_another_is_down_needs_no_administrator` in
 tests/storage/log/test_admission.py, and `test_every_server_gets_in_however_often_a_move_was_interrupted` in test_admission_moving.py, are expected to fail.

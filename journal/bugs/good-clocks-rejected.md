@@ -5,7 +5,7 @@ Cured, but for a limit. Found by an independent simulator, where 272 of 3,664 go
 **Cause.** A counter's offset from the server's clock slides if its rate is wrong, but also while a queue grows. And a step back within a feed's usual lag made no frame stray, so it stayed as lag for good.
 
 **Fix.** A wrong rate slides in one straight line for the counter's whole life (`drift.py`). A floor that no frame touches any more is lifted (`lag.py`).
-Under overload that still took a standing queue for a paused clock, and old copies were judged again. So a lag that keeps changing is a queue, for up to two minutes (`queues.py`).
+Under overload that still took a standing queue for a paused clock, and old copies were judged again. So a lag that keeps changing is a queue (`queues.py`).
 
 `python -m benchmarks.queued_feeds 2000`: 200 feeds of 150 s, on lines whose delay comes and goes by up to 2 s. Before 357571b7, and after e0b340cb:
 
@@ -19,6 +19,6 @@ Under overload that still took a standing queue for a paused clock, and old copi
 
 **Cost.** On lines that queue, a counter that is 0.4% out still dates over 97% of its frames in the last minute, where it dated 33 to 75%. It must still pass calibration to be evidence.
 
-**The limit.** A young counter on a steadily growing queue gives the same rows as a slow one. The safe answer is to leave its frames undated, until the line bends.
+**The limit.** A young counter on a steadily growing queue gives the same offsets as a slow one. [The aircraft's cadence](starved-feeders-misdate.md) tells them apart, but not below about 4%. The safe answer is to leave its frames undated, until the line bends.
 
 Tests: `test_good_counters_on_lines_that_queue_stay_in_use` and those around it in tests/core/intake/test_lag.py, and tests/core/engine/test_overload.py.

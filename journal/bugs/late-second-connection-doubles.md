@@ -28,6 +28,6 @@ The cures cost nothing that we could measure: `benchmarks.repeats` on seed 811 (
 None of these runs lost a verdict. The 33 were not traced. The 15 that a steady 3 s gave went once such copies were [dated by their counters](../dating-slow-feeds.md).
 After that, the test's scene on seeds 72 to 74, swinging from 15, 40 or 60 s late, had no spare verdict, missing verdict or alert in nine runs.
 
-On [24 machines again](../world-runs.md#the-second-visit), with feeders that kept up, two of 1,230,000 timed messages got a late verdict besides their own within ten minutes. They are not traced.
+On [24 machines again](../world-runs.md#the-second-visit), with feeders that kept up, two of 1,230,000 timed messages got a late verdict besides their own within ten minutes, and at c794dec1, 8 of 461,000. They are not traced, and stay open under [slow-feed-second-seq](slow-feed-second-seq.md).
 
 Tests: tests/core/engine/test_late_starts.py. `skywatch bench world` counts it as `messages_judged_twice`.

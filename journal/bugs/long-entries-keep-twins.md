@@ -13,7 +13,7 @@ How often a reception is recorded in the tests' simulation (20 s; seeds 0, 101 a
 | 0.4 s | 1.40 to 1.46 | 1.23 to 1.26 | 1.00 |
 | 0.6 s | 2.00 | 1.57 to 1.62 | 1.00 |
 
-[Dropping second copies](../second-copies.md) had saved 43% of the logs' bytes, and 3% of the cores, at a quarter of `world`. The full-size runs of b548d205 still had that saving.
+[Dropping second copies](../second-copies.md) had saved 43% of the logs' bytes, and 3% of the cores, at a quarter of `world`. The full-size runs of b548d205 still had that saving. [One without it](../world-runs.md#the-third-visit) took a fifth more cores, though more than this had changed.
 
 **Untried.** Hold waiting copies on the node's disk, and wait as long as before. Or let the second node's entries end half an entry after the first's.
 

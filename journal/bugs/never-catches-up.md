@@ -34,7 +34,7 @@ The first two runs were overloaded again after the repair, feeders and all, by c
 
 **At peak, on full cores, it still happens.** In `datacenters --seed 9150`, other work took cores from the cluster and its feeders for three minutes. What the late feeders sent counted as a backlog in all three logs.
 With every shard about 1.1 s behind, backlogs get the least pace, so 11 million receptions waited, and 10% of verdicts were late, by up to 164 s. It did catch up, 245 s after the repair.
-It also broke [promises about the record](../../docs/guarantees.md#with-too-few-cores), which are untraced. With 16 cores, all eighteen losses of a data centre had caught up within 52 s.
+It also broke [promises about the record](../losing-a-data-centre.md#with-too-few-cores), which are untraced. With 16 cores, all eighteen losses of a data centre had caught up within 52 s.
 The pace now leaves out distance and the slowest shards, and a late shard no longer slows other machines: see [making lateness cheap](../cheap-lateness.md#why-world-did-not-get-over-its-repair).
 Not tried: taking a backlog as live when every log has one.
 

@@ -21,7 +21,7 @@ Reporting the archive's refill as an alarm, so that `status` passes meanwhile, w
 would then destroy the archive.
 
 **Between data centres** whose links had no limit, three machines at once came back empty at peak, three times. `status` passed after 39 to 52 s, with under ten minutes of archive. The worst 10 s p99 was 2.7 and 3.2 s, and 6.2 s on a host that was out of memory.
-On nine machines of their own, in three more, it passed after 28 to 32 s, and the worst p99 was 2.9 to 3.1 s.
+On nine machines of their own, in three more, it passed after 28 to 32 s, and the worst p99 was 2.9 to 3.1 s. In six at a475bf61 it was 33 to 39 s, and 2.8 to 3.4 s.
 
 **Test.** `test_status_passes_within_120_s_of_an_empty_disk_however_large_the_archive` in
 tests/history/archive/test_spreading.py. It is expected to fail. The held verdicts have no test.

@@ -1,7 +1,6 @@
-# Rotating the credentials may show `partial` for a few seconds
+# Rotating the credentials showed `partial` for a few seconds
 
-Open, though its main cause is cured: the last four rotations showed no flag, which is too few to close it.
-Found by an independent check of clients' records. `tests/storage/log/test_insisting.py` covers the cure. No test shows the rest.
+Cured. Found by an independent check of clients' records. `tests/storage/log/test_insisting.py` and `tests/live/ingest/test_slices.py` cover the two cures.
 
 **How it showed.** On six machines in three data centres, with no fault, clients saw `partial` twice for about 6 s during `credentials rotate`. Nothing was lost.
 
@@ -23,7 +22,13 @@ Six machines as processes over TLS, with 150 receivers. From the second row on t
 
 **Wrong guesses.** That a node lost several connections at once: dropping the passwords first cured nothing by itself. And that the 5 s were the 50 probes after which a silent connection is made anew.
 
-**Left.** If only the ingest node's connection closes, with an answer in it, the scorer has no sign and still waits 5 s.
-Untried: a tiny probe that queues behind the answer, as gateways have. It needs no sign.
+**Second cure.** If only the ingest node's connection closed, with the request or its answer in it, the scorer had no sign. So after 1.1 s it sends a tiny probe, whose answer
+queues behind the slices, and says whether any are still owed. If none are, it reads that entry from the log. In simulated time, such a loss cost 5.05 s, and now costs under 1.5 s.
+A probe after 1.0 s read one whole entry of a quiet log in 100 for nothing, probably as the second probe met the end of the 2 s hold.
+
+It costs a task for each request (10 µs, timed alone), and one probe every 2 s for a quiet log. An ingest node of an earlier release does not say what it owes, and is waited for as before.
+
+With both cures, on the same six machines with another seed, 0 of 8 rotations showed any flag. They took 32-37 s. Of 64,513 verdicts none was late, and the longest took 2.9 s.
+All 621,416 copies were stored. Nor did the last four before it, so only the test shows what the probe gains by itself.
 
 **Also seen.** In another run, 2.4 s after a cold start, one pair of an aircraft's messages was numbered out of order by 0.92 s, although one counter showed the order. It is untraced.

@@ -11,6 +11,8 @@ Two thirds of those with clocks come in a new cluster's first 10 s, before any f
 
 Keeping [two transmitters](two-transmitters-out-of-order.md) in order has since added to these. In worlds of 60 s from a cold start, 0.43% are late with clocks and 0.65% with none.
 
-Untried: ordering such a pair by the same signs that later make one of them late.
+In most of a later sample, one receiver had brought both messages, in the wrong order, which TCP cannot do. With a counter, that reads like a step back of a second.
+
+Untried: learning which feeds reorder their frames, and believing their counters. Or ordering such a pair by the same signs that later make one of them late.
 
 Test: `test_few_messages_are_late_when_each_copy_is_delayed_separately` in tests/core/engine/test_late.py, an expected failure.

@@ -10,5 +10,6 @@ A tested limit, and no cure: the incident is [never confirmed](../confidence.md)
   Each had a case of 3 to 7 nats in every tally, for minutes.
 - **Tried:** a case now fades in two minutes and not four. Twelve fresh worlds had 18 incidents, against 21. In replays, discounting many hearers by the root of their number
   left 1 of 9, but cut alerts in 30 s on spoofs just over 100 km out from 318 to 201. A bar that rises six times as fast left 3, and cost a tenth to a third of those ever alerted. Neither was taken.
+- **Fewer:** the bar now rises faster [where the hearers stand in one city](spoofs-missed.md). A shade over a whole region does as much harm, and has no such help: 55 of 1,600 aircraft were convicted.
 - **Control:** with no shade, seeds 1 to 3 have no incident.
 - **Test:** tests/core/engine/fingerprint/test_limits.py

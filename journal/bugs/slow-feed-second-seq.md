@@ -47,9 +47,24 @@ It can be worse. Steady delays of 0 to 10 s gave 640 spare verdicts in 26,666, a
 
 **Third fix.** Such feeds' copies are now [dated by their counters](../dating-slow-feeds.md). In the worst of five fresh runs, 36,790 spare verdicts in 623,000 became 9.
 
-**Open.** Up to 1 in 10,000 are still judged twice, mostly in the seconds before zeros are learned, and 7 in 10,000 with no counters. Repeated bytes get spare verdicts too, and a few pairs are out of order.
-Feeds that all stall for 40 s and then keep exactly that delay pass for paused clocks before any has a zero: 14 spares, and 483 wrong `after_seq`. Untried: a zero for every receiver, at all times.
+**Fourth fix,** for feeds with no counter that are known to be behind. Their old bytes are no repeat unless something shows it. And their new ones take no `seq` from behind the track,
+or soon after a prompt feed's. Seeds 31 to 33, 60,700 messages with no counters. Each cell is steadily 0 to 10 s late; wandering up to 9 s.
+
+| | judged twice | out of order | wrong `after_seq` | late verdicts |
+| --- | --- | --- | --- | --- |
+| before | 14; 49 | 10; 32 | 58; 4 | 9,392; 4,679 |
+| the rule on old bytes alone | 3; 20 | 0; 12 | 61; 6 | 9,588; 4,637 |
+| the rule on new ones alone | 9; 55 | 7; 28 | 2; 2 | 12,871; 5,927 |
+| both, and [doubting leaps](../doubting-leaps.md) | 4; 12 | 1; 8 | 5; 4 | 13,224; 7,443 |
+
+The first rule also merged 24 true repeats in 86,000 messages when it was applied to feeds with counters, so it is not.
+Feeds that all stall for 40 s and keep that delay went from 13 judged twice and 188 wrong `after_seq` to none.
+
+**Open.** Up to 1 in 10,000 are still judged twice, mostly in the seconds before zeros are learned, and 2 in 10,000 with no counters, or 37 in one minute of 120 aircraft if their delays swing by 19 s. Repeated bytes get spare verdicts too, and a few pairs are out of order.
+Untried: a zero for every receiver, at all times.
 
 Tests: tests/core/engine/test_returning.py, which holds the limit to spare verdicts and no incident, and tests/core/learning/radios/test_behind.py.
 `test_a_replay_that_reads_like_slow_feeds_with_counters_is_judged` checks that both worlds' receptions are equal. They are so only while those feeds' clocks are not calibrated.
 With calibrated clocks the same flight gets no spare verdict. What is open is an expected failure in test_late_starts.py.
+
+Also open, and not traced: after a cut of ten minutes at [`world`](../world-runs.md#the-third-visit), 8 of 461,000 timed messages got a second, late verdict within ten minutes of their first.

@@ -1,6 +1,6 @@
 # `export` doubled or dropped receptions of a sparse feed with no counter
 
-The drops are cured, and so is doubling on a slower path. Doubling of a few rows on a connection that has only just opened is a tested limit. Doubling on one made to a paused node is rarer, but open. In both, 9566138 doubled fewer.
+Open for a few repeats around a change of connection, which can be doubled or dropped. The plans of the first table drop none. Doubling on a connection that has only just opened is a tested limit, where 9566138 doubled fewer.
 The tests of [stamps](../stream-stamps.md) had been given sixteen other aircraft, and a review ran them again without: 1 reception gave 2 rows, 5 gave 10, and 41 gave 40.
 
 **Cause.** Export knew a connection's life only from its rows. With few rows, a slower connection looks just like a redial.
@@ -52,8 +52,31 @@ The age alone dropped 14 in the first row, and 68 at a constant level: a row fro
 That still dropped 12 in the last row, where a backlog's last repeats were matched with the other connection's very first, whose stamps agree with anything. The rule now covers any twin with a shorter stamp.
 Only the bold columns were measured with that, and these seeds found it, so they are not fresh.
 
-**Open.** Rows from a connection's first 2.5 s, and from up to a fifth of its age after that, still stay doubled if nothing else proves them. The 2.5 s are the limit above; the fifth is the five bits' rounding, and a finer age would cure it.
-That is an expected failure in test_stamps.py.
+**Dating it more closely.** The five bits rounded an age down by up to a fifth. A connection's first stamp has no hash, so it now holds the exact age. Doubled rows of 4,608 sparse ones, on seeds 300 up, with none dropped:
+
+| each with those above it, but the third | made at 20 s; the first ends at 30 | at 10 s; at 40 | at 20 s; it stays |
+| --- | --- | --- | --- |
+| before | 591 | 755 | 433 |
+| the exact age | 278 | 335 | 195 |
+| a line-up may begin at the first row that both must have (replaced by the next) | 199 | 197 | 122 |
+| the latest place in the older stream where the new one can have begun, by all aircraft's rows | 82 | 43 | 36 |
+
+**Random plans then showed drops**, which the chosen ones had hidden. We drew 900: a first connection 0 to 2 s slow, a second to a paused node for anything from a moment to the end, and a third once both had ended.
+Three aircraft in four repeat their bytes, and half the plans have constant levels. Dropped / doubled, of 934,198:
+
+| | all aircraft together | each apart, as in the largest exports |
+| --- | --- | --- |
+| before | 1,139 / 7,456 | 1,046 / 8,130 |
+| dated as above | 915 / 2,901 | |
+| a visit is known to last only until it was made, not 2.5 s more | 582 / 2,972 | |
+| a new connection's first rows must also agree in what follows them | 389 / 2,782 | 495 / 5,046 |
+
+These plans found the last two changes, so they are not fresh. Merging a million rows, with every counterless connection new, went from 0.18 to 0.22 s.
+
+**Open.** Most plans that still drop have a feeder leave a slow path. We infer that its old connection's last rows arrived with the new one's first, and a repeat passed for their overlap. One row of real overlap reads the same, and we have no rule
+that keeps the one without doubling the other. The doubled rows are not all traced. Those of a connection's first 2.5 s, with nothing after them to go by, are a tested limit. Untried: lining up whole streams, for which `export` would have to
+be split by receiver, and not by aircraft. No paused node is needed: a plain redial from a path that is 2 s slower drops 11 of 5,080 receptions, or 29 at constant levels.
+At 2335af33 it dropped 20 and 47. test_stamps.py has an expected failure for the drops, and one for the doubling.
 
 The first table's 36 are probably rounding: an age is known only to a fifth.
 

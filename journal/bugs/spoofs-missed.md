@@ -12,12 +12,28 @@ honest aircraft.
 
 Asking [more of a clockless clean](clockless-false-clean.md#measuring-how-much-lasts) left the script at 82.
 
-We read the tallies of the four aircraft in 90 that the test still misses. In each, a rival leads by 8 to 20 nats at 30 s, where no honest track's lead passed 5.2. But most of that is silence, or one receiver's word,
-so the case that may convict is 1 to 5, against a bar of 7. Giving crowds of any size the second bar, which few hearers have, would alert one of the four. We did not try that against shaded antennas, and left it out.
+Fitting the misses at their true places showed two causes. Most claims needed a strong transponder, and every rival was held to that power, so that far receivers' silence told against the truth.
+And a rival often led by 15 nats or more, of which one receiver had half. The second bar, for such a lead, served only few hearers. It now serves many, if they are trusted and far apart, and asks a lead for each tally, not in sum.
+To pay for that, the main bar rises faster where the hearers stand in one city. These are from [the tally rig](shadows-favour-far-claim.md#options), on seeds that were tuned to:
+
+| | missed in 30 s, of 1,500 entering 200 km out | false incidents: a shaded city; a shaded region; weak transmitters; lasting shadows |
+| --- | --- | --- |
+| as it was | 64 | 63; 64; 9; 0 to 2 |
+| a rival may drop a strong power | 46 | 65; 67; 9; 0 |
+| and the old second bar, for any crowd | 39 | 96; 85; 9; 0 |
+| or a lower main bar for a young track | 22 | 81; 78; 11; 7 |
+| or the new second bar, for any crowd | 25 | 79; 59; 8; 2 |
+| **and the rules for a city** | not counted | 43; 55; 8; 3 |
+
+None of them convicted an honest aircraft in our own simulator's worlds, about 1,700 hours. Letting rivals take any power doubled the false incidents.
+Without the need for trust, a sky that was all out by one offset lost its most telling aircraft in 20 s, and the rest then [taught their offset](cells-learn-one-offset.md).
+On fresh seeds, from 9000, the misses went from 50 to 18 of 876. False incidents went from 76; 64; 6; 0 to 60; 68; 5; 3. So there are fewer in all, but perhaps more under lasting shadows.
+The test now passes on two seeds of three. On the first, one claim fits its silent receivers better than the truth does, by 6 to 17 nats, in a model that is 90 s old.
 
 Drag-offs in a jam are alerted later than in 4e097ac: on seed 1000 of `jamming-drag`, 67% in 5 s and 86% in 30 s, against 78 and 88%. An [earlier study](../cost-of-the-fixes.md) traced nearly all
 of that to [the margin at 680 m](error-under-680-m.md), without which honest errors of 650 m are convicted. It stays, and a [test of growth](../drag-offs.md) has since won most of that time back.
 
 With clocks, [two more causes](../uneven-hearers.md) were found in real timing, and cured. Neither bears on the clockless test.
+So were [another three](../real-misses.md). What is left there is mostly one group of receivers that too few aircraft pass to calibrate, and drags that only one receiver can see.
 
-Tests: tests/core/engine/fingerprint/test_limits.py. That the aircraft which are missed are never clean must pass. That all are alerted in 30 s is expected to fail.
+Tests: tests/core/engine/fingerprint/test_limits.py. That the aircraft which are missed are never clean must pass. That all are alerted in 30 s is expected to fail on seed 1.

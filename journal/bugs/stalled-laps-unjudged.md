@@ -1,6 +1,6 @@
 # Laps of a looping claim get no verdict, if they wait at a paused ingest node
 
-Cured where the backlog is dated, and open where it is not. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
+Open only for an undated backlog from a receiver that has not lately heard the aircraft. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
 
 Twenty aircraft are spoofed onto circles of 10 s. All 14 receivers have counters, hear 45% of the messages, and feed one node, which is paused for 25 s. 21 verdicts were short of what one receiver had shown.
 With `--control`, which pauses nothing, none was. On 6401dd8, 4 were. In `score`, sendings with no verdict rose from 75, on 56a4659 and 6401dd8, to 156.
@@ -13,8 +13,14 @@ The rise came from [doubting a choked feed's repeats](choked-feed-adds-a-repeat.
 
 **Second fix.** [Four more causes](../first-sendings.md) were traced, all with dated copies. The same run is now 0 short, in one run on a cluster.
 
-**Open.** History still does not keep who heard a first sending, so the count is one too low where a copy's time is not believed. That is mostly a backlog that nothing dates: feeders connect
-to a frozen node that was never told their floors. `python -m benchmarks.repeats 401 401 looping` is then 32 frames short in 16,300 messages, and 0 in the other eleven runs, or if the floors are known.
+**Undated backlogs.** History still does not keep who heard a first sending, so the count is one too low where a copy's time is not believed. That is mostly a backlog that nothing dates: feeders connect
+to a frozen node that was never told their floors. `python -m benchmarks.repeats 401 401 looping` was then 32 frames short in 16,300 messages, and 0 in the other eleven runs, or if the floors are known.
 A hovering aircraft was also 1 short in 16,300 with no fault, which was not traced. Remembering every hearer would cure both, but [was 2.3 times slower](../registers.md).
 
-The run above was `tests/finds/record/stalled-laps-unjudged.py`, as of 11b6a3e0. tests/core/engine/test_recurrence.py has laps at a frozen node, and the undated backlog as an expected failure.
+**Third fix**, in `recurrence.date_backlog`. The receiver's own counter dates such a copy, against its copy of one of the aircraft's latest messages, if that puts it in a span of repeats. That run is now 0 short.
+Seeds 31 to 33 went from 38 short to 1, and from 263 frames with merged sendings to 28, of 48,800 messages, with no spare verdict.
+Using that time only to match the copy, while its message stayed undated, gave 75 more spare verdicts on other seeds.
+
+**Open** where the receiver has no copy among those messages.
+
+The run above was `tests/finds/record/stalled-laps-unjudged.py`, as of 11b6a3e0. tests/core/engine/test_recurrence.py has laps at a frozen node, and what is open as an expected failure.

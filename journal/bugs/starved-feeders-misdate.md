@@ -1,6 +1,6 @@
 # When every feeder falls far behind, messages and alerts are dated late
 
-Open, with one cause cured. Two [starved clusters](../rerunning-old-bugs.md) showed it. Only the rows that broke promises were kept, so each cause is one that gives like rows offline. No cluster has run the cure.
+Open, with most causes cured. Two [starved clusters](../rerunning-old-bugs.md) showed it. Only the rows that broke promises were kept, so each cause is one that gives like rows offline.
 
 **The scenes.** The fault rig's spoofs, with 100 receivers and 150 aircraft, from a cold start and with no second looks: 50,000 to 62,000 messages. Delays are applied as in `benchmarks/late_feeds.py`,
 to two groups, each with up to 0.6 s of its own each second. The first two curves were read from the clusters' rows.
@@ -13,7 +13,7 @@ to two groups, each with up to 0.6 s of its own each second. The first two curve
 
 ## Cured: one copy with no lag overruled all that zeros dated
 
-Intake gives a queue up after two minutes. If it is then over 30 s long, the counter seems to have leapt and is doubted, so some copies come with no lag. Two counters that agree should overrule those.
+When intake gives up a queue that is over 30 s long, the counter seems to have leapt and is doubted, so some copies come with no lag. Two counters that agree should overrule those.
 But they had to agree within 0.2 s, spread included, and a zero's spread is at least 0.3 s, so they never did. A fifth of the lag is now close enough.
 
 Seeds 11 to 15, which were fresh: 307,700 messages and 164 spoofs a row. Each cell is before; after.
@@ -27,33 +27,66 @@ Seeds 11 to 15, which were fresh: 307,700 messages and 164 spoofs a row. Each ce
 
 None alerted an honest aircraft. The worst run was swinging on seed 2, which alerted 11 of 31 spoofs, against 14.
 
-## Open: `after_seq` too low
+## Cured: half pace looked like a slow counter, and every queue was given up
+
+A feed that runs at half pace from its first frame has the offsets of a counter at 6 MHz. Intake took it for no clock, and dated its messages by their arrival: hence 8311's 70 alerts, up to 147 s late.
+It also gave every queue up two minutes after the last prompt frame, since a radio that drops samples falls behind for good.
+
+**Cadence** (`intake/cadence.py`). No queue changes the counter's step between two messages of one aircraft, but a wrong rate scales it. In the Helsinki capture all 4,799 steps under 0.7 s were from 0.39 to 0.61 s,
+with a mean of 0.501. In LocaRDS all but 31 of 54,618 were, with a mean of 0.500. So a slide is a queue's if the mean is too near 0.5 s to explain it. A dozen steps settle half pace, and a thousand a slide of 4%.
+
+**A queue lasts while it moves** (`queues.py`): while it shrinks, which no counter does, or grows with a true cadence.
+
+Delays as in `benchmarks/late_feeds.py`, in a smaller sky with spoofs: 40 receivers and 70 aircraft. Seeds 21 to 23 were fresh, with 74,902 messages and 63 spoofed aircraft a row.
+Each cell is before; with cadence; and with lasting queues too.
+
+| | dated over 5 s out | aircraft alerted | late verdicts | bytes with a spare verdict | pairs out of order | wrong `after_seq` |
+| --- | --- | --- | --- | --- | --- | --- |
+| half pace | 72,054; 54; 54 | 37; 55; 55 | 23; 10,171; 10,171 | 0; 1; 1 | 0; 0; 0 | 0; 0; 0 |
+| slipping by 10 to 30% | 57,956; 152; 152 | 32; 56; 56 | 8,081; 15,098; 15,098 | 29; 1; 1 | 1; 4; 4 | 3; 20; 20 |
+| starved, 35 to 55 s behind | 8,367; 8,435; 1 | 56; 56; 57 | 15,226; 13,395; 9,782 | 13; 5; 0 | 0; 0; 0 | 0; 0; 0 |
+| queued | 215; 215; 0 | 57; 57; 57 | 3,558; 3,558; 2,410 | 13; 13; 0 | 0; 0; 0 | 0; 0; 0 |
+
+None alerted an honest aircraft. The first two scenes pay in late verdicts, and the second in order. All feeds used to be misdated alike, and we take the cause to be the few that still have no lag.
+
+`python -m benchmarks.queued_feeds 7000` shows the other side. Good counters that were set aside for 5 s fell from 46 to 30% on swelling lines, and from 16.5 to 6.5% on lines with uploads.
+Counters that are 3% out are still all rejected on steady lines. On lines that queue they date 9 to 36% of the last minute's frames, against 9 to 35%.
+Intake got dearer. The best of eight passes took 116, 136, 118 and 141 ns a frame, against 103, 119, 115 and 119, in turn on a busy machine.
+
+Two smaller causes came from a starved cluster's recording. A Radarcape whose line crawled for a second was read as a 12 MHz counter, and lost its floor; that cure is in the table's third figures.
+And a quiet feed needed 72 frames to show a queue, where a second jerk of lag now does. That took 8 misdated feeds in 120 to none.
+
+**The timer stays**, for a lag that stands still for two minutes. A radio that paused twice gives that too, and would otherwise be misdated until it restarted.
+At first any change of 0.15 s counted as moving. Jitter of 0.2 s then kept such a radio misdated for up to 100 s longer, so it takes 0.6 s.
+Not built: keeping for good that part of a lag which grew with a true cadence. On a quiet feed, a pause can pass for such growth.
+
+## Mostly cured: `after_seq` too low
 
 All 1,576 of the clusters' wrong ones were too low. Offline, an old message that seemed prompt had taken a `seq`. Those sent after it then fell, by their times alone, in the long gap before it.
 
 **Tried, and undone.** In `hindsight.after_seq`, a gap of over 5 s gave one only to a position on its path.
 Six runs of the second scene, three with a third of the feeders redialling every 30 s, went from 835 wrong to 108. They lost 105 of 477 right ones. Three worlds with a node cut off for a minute lost 14 of 3,321.
-But it told too few for test_guesses.py (97.4%, of 99% asked) and for one case of test_promises.py (79.1%, of 80%). Untried: the same rule, only where a lone message ends the gap.
+But it told too few for test_guesses.py (97.4%, of 99% asked) and for one case of test_promises.py (79.1%, of 80%).
+
+**Fix.** Such a message's [time is now doubted](../doubting-leaps.md). Wrong ones went from 188 to 0 where all feeds stall, and from 1,667 to 80 where they also redial.
 
 ## Also open
 
 | cause | the clusters' rows | best untried cure |
 | --- | --- | --- |
-| A feed that runs at half pace from its first frame looks like a counter at 6 MHz, so intake takes it for no clock. Its messages are dated by their arrival. | 8311's 70 alerts, up to 147 s late. Offline, 16 of 23 and 14 of 24. | An aircraft's messages are still 0.4 to 0.6 s apart by such a counter, and closer by a slow one. `rate.py` uses that only for fast counters. |
-| A message that only one or two feeds with no lag heard takes a `seq` at its time of arrival. That makes the queue behind it late. | Probably the 217 pairs out of order. In one run offline, 365 of the 377 messages that were still misdated named one or two copies. | A zero for every receiver at all times. Or no `seq` for a lone message whose time leaps ahead of its place. |
-| A feeder redials between two sendings of the same bytes, and its new connection begins seconds behind. The second passes for a further copy. | Perhaps the 5 missing verdicts, all of bytes sent twice. It can be staged, but no simulated world gave one. | Remember a counter for each message of every aircraft, and not only of those that repeat or are behind. |
+| A quiet feed takes long to show a dozen steps of cadence. One whose first jerk of lag stands for 5 s passes for a paused clock. | In a later run, all 55 messages that were still dated over 5 s out. | Count the steps that span a missed message too. Or give such feeds zeros. |
+| A message that only feeds with no lag heard still takes a `seq` at its time of arrival, if two of them seem sound, or if no counter, place or queue [shows its age](../doubting-leaps.md). | Probably the 217 pairs out of order. Offline, a third of such messages are left. | A zero for every receiver at all times. |
+| A feeder redials between two sendings of the same bytes, and its new connection begins seconds behind. The second passes for a further copy. That is cured if it heard the aircraft's last message and that was surely dated, since its counter then shows the repeat. | Perhaps the 5 missing verdicts, all of bytes sent twice. Offline, 4 in 127,000 are short, untraced. | Remember a counter for each message of every aircraft. |
 
 Of the 676 rows with a spare verdict, 592 were of repeated bytes, as in [a known limit](choked-feed-adds-a-repeat.md). The other 84 were [judged twice](slow-feed-second-seq.md).
 
-## Probably the check's fault: four misrouted suspects
+## On clusters
 
-A suspect with no true position goes to the middle of its hearers. The check expects it among the receivers that the verdict names, but a verdict leaves out copies whose times are in doubt.
-Offline, 14 of 471 such verdicts went outside the check's box, and all 14 lay among their hearers. All 6,828 with a true position went there. The check is unchanged.
+[Later runs](../starved-clusters.md) traced the misrouted suspects and a delay that seemed hidden. They still misdated messages, through quiet feeds and a counter that leapt while its feed was behind.
 
 ## Not traced
 
-- In 8312, statuses said for 4 s that all was on time, while 5,732 verdicts were overdue. All were of messages from 12 s of the [stalled start](stall-drops-new-feeders.md).
-- Nine healthy machines had six pairs out of order, each while a data centre was cut off. They were sent 1 to 14 ms apart, so by two transmitters on one address.
+- Nine healthy machines had six pairs out of order, each while a data centre was cut off. They were sent 1 to 14 ms apart, by [two transmitters on one address](two-transmitters-out-of-order.md), which is since traced.
   Three worlds with `twins=0.5` gave none, with or without a cut. Nor did they give a `lost` too early, of which those machines had four.
 
-Tests: tests/core/engine/test_starved_feeders.py, where each open cause is an expected failure.
+Tests: tests/core/intake/test_long_queues.py, and tests/core/engine/test_starved_feeders.py, where half pace is an expected failure. The other open causes have no test.

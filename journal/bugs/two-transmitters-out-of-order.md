@@ -1,6 +1,6 @@
 # Two transmitters in formation on one address were numbered out of order
 
-Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
+Open for a feed whose delay was never learned, and otherwise cured. Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
 
 Place no longer counts on a track that gets more messages than one transponder sends, nor alone against two counters' times. Of about 16,000 messages,
 on three seeds:
@@ -29,4 +29,12 @@ That exception is now gone, which a scripted pair confirms. The seed was not run
 With no counters and unsteady feeds, 459 of 141,000 keep their order of arrival against that of sending, where 424 did.
 Dropping the exception changed nothing in three ordinary worlds. With up to 1.2 s added to each copy, 288 of 67,400 were late against 281, and with no clocks 445 of 68,900 against 390.
 
-Tests: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` and the next, in tests/core/engine/test_order.py.
+**Milliseconds apart.** Nine machines had six pairs out of order, sent 1 to 14 ms apart, each while a data centre was cut off. Times are out by more than that, and a stalled log held the earlier first copy.
+Calibrated clocks now tell such a pair, and without them the second is late (`precedence.is_passed_by_twin`). An outvoted message also yields to other contested ones, which it had not looked at.
+With half of all flights on borrowed addresses and a node cut off, the pairs of seeds 23 and 27 are gone. Seeds 31 to 33 went from 26 pairs to 23, and from 2,875 late verdicts to 3,709, of 101,000 messages.
+With 2% on borrowed addresses and no fault, 63 of 102,000 are late, against 40.
+
+**Open.** All of those 23 are of one seed. In the four that we traced, one twin's only other hearer was cut off, and the one left was a second slow, with its delay never learned. Its place says nothing, since the latest track is the other twin's.
+Untried: measuring its place along its own track.
+
+Tests: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` and the next, in tests/core/engine/test_order.py, whose last two are of these cases.

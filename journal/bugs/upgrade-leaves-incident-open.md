@@ -8,6 +8,6 @@ ledger has no room for the rest, and its layout never changes.
 
 But the new engine already reads the last ten minutes of ticks, and a suspect aircraft has an alert each minute. It now takes the incident from those alerts.
 The last alert alone would clear a spoof that had shrunk since, so later suspect verdicts with a true position can lower the offset. Only a suspect verdict
-now zeroes it in the ledger. The 30 s of clearing start again.
+now zeroes it in the ledger. The 30 s of clearing [carry on too](../rolling-upgrades.md#saving-ahead).
 
 Tests: tests/core/engine/test_snapshot.py.

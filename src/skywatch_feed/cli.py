@@ -8,7 +8,7 @@ from pathlib import Path
 
 import click
 
-from skywatch_feed.feeder import Feeder
+from skywatch_feed.feeder import Credentials, Feeder
 from skywatch_feed.network import Address
 from skywatch_feed.spool import Spool, SpoolError
 
@@ -58,22 +58,34 @@ def command(
 
     It uses TLS, except to loopback addresses when there is no --ca.
     """
-    try:
-        secret = str(uuid.UUID(uuid_file.read_text().strip()))
-    except ValueError:
-        raise click.ClickException(f"{uuid_file} does not hold a UUID") from None
     plain = not ca and all(target.is_loopback for target in targets)
-    try:
-        tls = None if plain else ssl.create_default_context(cafile=ca)
-    except ssl.SSLError:
-        raise click.ClickException(f"{ca} does not hold a certificate") from None
+    known = _read(uuid_file, ca, plain=plain)
+
+    def credentials() -> Credentials:
+        nonlocal known
+        with contextlib.suppress(click.ClickException, OSError):  # a file is being replaced
+            known = _read(uuid_file, ca, plain=plain)
+        return known
+
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     try:
         # The spool is saved first, since closing the runner waits for any lookup that hangs.
         with asyncio.Runner() as runner, contextlib.closing(Spool(spool, spool_mb * 10**6)) as held:
-            runner.run(_run(Feeder(secret, held, targets, tls), decoder))
+            runner.run(_run(Feeder(credentials, held, targets), decoder))
     except SpoolError as error:
         raise click.ClickException(str(error)) from None
+
+
+def _read(uuid_file: Path, ca: Path | None, *, plain: bool) -> Credentials:
+    try:
+        secret = str(uuid.UUID(uuid_file.read_text().strip()))
+    except ValueError:
+        raise click.ClickException(f"{uuid_file} does not hold a UUID") from None
+    try:
+        tls = None if plain else ssl.create_default_context(cafile=ca)
+    except ssl.SSLError:
+        raise click.ClickException(f"{ca} does not hold a certificate") from None
+    return Credentials(secret, tls)
 
 
 async def _run(feeder: Feeder, decoder: Address) -> None:

@@ -8,10 +8,8 @@ import random
 import secrets
 import ssl
 from collections import deque
-from collections.abc import Sequence
-from typing import Final
-
-from msgspec.structs import replace
+from collections.abc import Callable, Sequence
+from typing import Final, NamedTuple
 
 from skywatch_feed.decoder import PIECE_S, listen
 from skywatch_feed.network import CONNECT_S, Address, cause_of, connection
@@ -34,14 +32,20 @@ _LONGEST_PAUSE_S, _LONGEST_ANSWER_S, _LONGEST_LOOKUP_S = 5.0, 30.0, 120.0
 _log = logging.getLogger(__name__)
 
 
+class Credentials(NamedTuple):
+    uuid: str
+    tls: ssl.SSLContext | None
+
+
 class Feeder:
     def __init__(
-        self, uuid: str, spool: Spool, targets: Sequence[Address], tls: ssl.SSLContext | None
+        self, credentials: Callable[[], Credentials], spool: Spool, targets: Sequence[Address]
     ) -> None:
-        self._hello = Hello(uuid, secrets.randbits(63), ack_s=ACK_S)
+        """`credentials` is called for each dial, so that new ones need no restart."""
+        self._credentials = credentials
+        self._run_id = secrets.randbits(63)
         self._spool = spool
         self._targets = random.sample(targets, len(targets))
-        self._tls = tls
         self._full = False
         self._changed = asyncio.Event()
 
@@ -68,11 +72,11 @@ class Feeder:
         session, last_used = _Session(self._spool, self._changed), dict[object, float]()
         for target in itertools.cycle(self._targets):
             lookup_s = min(2 * lookup_s, _LONGEST_LOOKUP_S)
+            uuid, tls = self._credentials()
             try:
-                async with connection(target, self._tls, lookup_s, last_used) as (reader, writer):
-                    writer.write(
-                        encode(replace(self._hello, sent_s=self._spool.clock.now().uptime_s))
-                    )
+                async with connection(target, tls, lookup_s, last_used) as (reader, writer):
+                    sent_s = self._spool.clock.now().uptime_s
+                    writer.write(encode(Hello(uuid, self._run_id, ack_s=ACK_S, sent_s=sent_s)))
                     async with asyncio.timeout(CONNECT_S):
                         if refusal := (await receive(reader, Welcome)).refusal:
                             raise ConnectionError(refusal)

@@ -18,6 +18,8 @@ from skywatch.base.errors import FormatError
 from skywatch.cli.watch import describe
 from skywatch.client import Client, RefusedError, statuses
 from skywatch.client.events import Event
+from skywatch.cluster.config import Machine, tls_in
+from skywatch.cluster.planning.certificates import Authority
 from skywatch.formats.alerts import Alert, Delivery
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import GATEWAY, Gateway
@@ -228,6 +230,27 @@ async def test_one_gateways_bad_tls_ends_nothing(rig):
         assert (await anext(alerts))["seq"] == 1
     with pytest.raises(RefusedError, match="no TLS handshake"):
         await anext(Client([good.replace("http", "https")], "west").alerts())
+
+
+async def test_a_running_client_takes_up_a_new_authority(tmp_path):
+    tls, numbers = tls_in(tmp_path), itertools.count(1)
+
+    async def one_event(_request):
+        text = f"event: lost\nid: {next(numbers)}\ndata: []\n\n"
+        return web.Response(text=text, headers={"Skywatch-Stream": "any"})
+
+    def new_authority():
+        Authority.create("test").enrol(Machine("a", "127.0.0.1", 0), tls)
+
+    new_authority()
+    app = web.Application()
+    app.router.add_get("/v1/verdicts", one_event)
+    server = TestServer(app)
+    await server.start_server(ssl=tls.server_context())
+    async with server, aclosing(Client([url(server)], "west", ca=tls.ca).verdicts()) as events:
+        assert [event.kind for event in await take(events, 2)] == ["lost", "disconnected"]
+        new_authority()
+        assert (await anext(events)).id == "2"
 
 
 def test_a_status_that_was_held_on_its_way_is_delayed(monkeypatch):

@@ -90,6 +90,17 @@ def test_a_new_log_passes_over_an_absent_machine_but_not_an_absent_data_centre()
     assert servers.holders_of("shard-0-0", absent={"m1", "m4"}) == ["m0", "m2", "m1"]
 
 
+def test_on_nine_machines_the_busy_logs_share_no_route_and_load_all_alike():
+    servers = access(plan.plan(machines("aaabbbccc"), 4000))
+    held = [
+        sorted(servers.holders_of(f"{kind}-{number}", aside=kind == "checkpoints-0"))
+        for kind in ("receptions", "shard-0", "checkpoints-0")
+        for number in range(3)
+    ]
+    assert set(Counter(itertools.chain(*held)).values()) == {3}
+    assert len({route for each in held for route in itertools.combinations(each, 2)}) == 27
+
+
 def test_checkpoints_share_no_route_with_ticks_while_there_are_machines_to_spare():
     servers = access(plan.plan(machines("aaabbbccc"), 4000))
     for shard, other in itertools.product(range(3), repeat=2):

@@ -219,3 +219,16 @@ def test_the_audit_log_names_who_made_and_revoked_a_token_and_holds_no_secret(cl
     assert "receiver.added" in table
     assert "\"'=wall, read" in table
     assert token not in table
+
+
+def test_a_newcomer_that_is_not_connected_is_listed_as_on_probation(cluster):
+    code = cluster.run("joining", "invite").stdout.strip()
+    url, site = f"{cluster.status()['api'][0]}/v1/join", b'{"lat": 60, "lon": 25, "alt_m": 30}'
+    request = urllib.request.Request(url, site, {"Authorization": f"Bearer {code}"})
+    with urllib.request.urlopen(request, timeout=30) as response:
+        name = json.load(response)["id"]
+    listing = "receivers", "list", "--state", "probation", "--json"
+    listed = json.loads(cluster.run(*listing).stdout)
+    assert (listed["id"], listed["state"], listed["on_probation"]) == (name, "disconnected", True)
+    cluster.run("receivers", "revoke", name)
+    assert not cluster.run(*listing).stdout

@@ -37,6 +37,9 @@ route_option = click.option(
     default=Route.ONCE,
     help="Whether each receiver has one connection or two.",
 )
+uneven_option = click.option(
+    "--uneven", is_flag=True, help="Some second connections are slower, miss frames, or are absent."
+)
 seed_option = click.option("--seed", default=0)
 jobs_option = click.option("--jobs", default=1, help="Clusters at a time. Each needs two cores.")
 
@@ -56,16 +59,17 @@ def main():
 @world_option("medium")
 @feeders_option
 @route_option
+@uneven_option
 @seed_option
 @jobs_option
 @click.option("--each", default=6, help="Faults for each cluster.")
-def local(faults, out, world, feeders, route, seed, jobs, each):
+def local(faults, out, world, feeders, route, uneven, seed, jobs, each):
     """Run the named faults, or all but partitions and upgrades. Keeps the records of failures."""
     faults = faults or [*random.Random(seed).sample(list(FAULTS), len(FAULTS)), *FLEET_FAULTS]
     batches = _batches(faults, each, alone=FLEET_FAULTS)
     with ProcessPoolExecutor(jobs) as pool:
         runs = [
-            pool.submit(_run, out, world, Crowd(feeders, route), seed + i, batch)
+            pool.submit(_run, out, world, Crowd(feeders, route, uneven), seed + i, batch)
             for i, batch in enumerate(batches)
         ]
     sys.exit(not all(run.result() for run in runs))
@@ -75,15 +79,16 @@ def local(faults, out, world, feeders, route, seed, jobs, each):
 @click.argument("faults", nargs=-1, type=click.Choice([*DATACENTER_FAULTS]), metavar="[FAULT]...")
 @out_option
 @world_option("peak")
+@uneven_option
 @seed_option
 @jobs_option
 @click.option("--each", default=4, help="Faults for each cluster.")
 @click.option("--machines", default=9, type=click.IntRange(3))
 @click.option("--lost", "lost_s", default=Geography().lost_s, help="Seconds that each fault lasts.")
 @click.option("--mtu", default=Geography().mtu, help="The largest packet, in bytes.")
-def datacenters(faults, out, world, seed, jobs, each, **shape):
+def datacenters(faults, out, world, uneven, seed, jobs, each, **shape):
     """Lose each of three distant data centres in every way, heal a machine, and upgrade."""
-    faults, crowd = faults or [*LOSSES, SPREAD_ROLLING], Crowd(route=Route.TWICE)
+    faults, crowd = faults or [*LOSSES, SPREAD_ROLLING], Crowd(route=Route.TWICE, uneven=uneven)
     batches = _batches(faults, each, alone=[SPREAD_ROLLING])
     with ProcessPoolExecutor(jobs) as pool:
         runs = [
@@ -113,6 +118,7 @@ def _run(out, world, crowd, seed, faults, geography=None):
     again = f"local --feeders {crowd.feeding} --route {crowd.route}"
     if geography:
         again = "datacenters --machines {} --lost {} --mtu {}".format(*geography)
+    again += " --uneven" * crowd.uneven
     again += f" --world {world} --seed {seed} --each {len(faults)}"
     click.echo(f"{'passed' if passed else 'FAILED'}: {again} {' '.join(faults)}\n{report}\n")
     if passed:
@@ -185,11 +191,12 @@ def inputs(out, world):
 @world_option("peak")
 @feeders_option
 @route_option
+@uneven_option
 @seed_option
 @click.option("--seconds", default=600)
 @click.option("--webhook-port", default=0, help="The cluster posts alerts to it. By default, any.")
 @click.option("--listen-only", is_flag=True, help="`feed` runs on other machines.")
-def load(out, cluster, world, feeders, route, seed, seconds, webhook_port, listen_only):
+def load(out, cluster, world, feeders, route, uneven, seed, seconds, webhook_port, listen_only):
     """Feed and listen to a running cluster, while you harm it and write OUT/faults.jsonl.
 
     SIGTERM ends the run early, with a whole record.
@@ -198,7 +205,7 @@ def load(out, cluster, world, feeders, route, seed, seconds, webhook_port, liste
     signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     scenario = replace(rig.WORLDS[world], seed=seed)
     rig.write_inputs(out, scenario)
-    crowd = None if listen_only else Crowd(feeders, route)
+    crowd = None if listen_only else Crowd(feeders, route, uneven)
     with rig.load(out, scenario, Cluster(cluster), crowd, webhook_port):
         click.echo(f"feeding from {time.time():.0f}")
         stopped.wait(seconds)
@@ -210,14 +217,15 @@ def load(out, cluster, world, feeders, route, seed, seconds, webhook_port, liste
 @world_option("peak")
 @feeders_option
 @route_option
+@uneven_option
 @seed_option
 @click.option("--seconds", default=600)
 @click.option("--start", type=float, required=True, help="Unix seconds, the same for all parts.")
 @click.option("--part", type=(int, int), required=True, help="I N: every Nth receiver from I.")
-def feed(out, cluster, world, feeders, route, seed, seconds, start, part):
+def feed(out, cluster, world, feeders, route, uneven, seed, seconds, start, part):
     """Feed beside `load --listen-only`. Afterwards, copy the files in OUT to its record."""
     scenario = replace(rig.WORLDS[world], seed=seed)
-    rig.feed(out, scenario, Cluster(cluster), Crowd(feeders, route), part, start, seconds)
+    rig.feed(out, scenario, Cluster(cluster), Crowd(feeders, route, uneven), part, start, seconds)
 
 
 @main.command()

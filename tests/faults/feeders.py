@@ -18,31 +18,29 @@ from skywatch.testbed.simulator import beast, live
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.faults.habits import HabitualLinks
 from tests.faults.record import FLOOD, FLOOD_ADDRESSES, MOVED
+from tests.faults.uneven import WITHHELD, SlowPath, UnevenLinks
 from tests.support.cluster import uuid_of
 
 
 def run_feeders(part, folder, scenario, crowd, addresses, together, start, stop):
     """One process's share. `start` and `stop` are shared times; `start` is set at the barrier."""
-    simulation, (feeding, route) = Simulation(scenario, part=part), crowd
+    simulation, (feeding, route, uneven) = Simulation(scenario, part=part), crowd
     live.warm()
     together.wait()
     together.wait()
     with contextlib.ExitStack() as stack:
-        links = partial(HabitualLinks, feeding, folder / MOVED["feed"], addresses)
+        path = SlowPath()
+        kind = partial(UnevenLinks, path) if uneven else HabitualLinks
+        links = partial(kind, feeding, folder / MOVED["feed"], addresses)
         stack.enter_context(mock.patch.object(live, "Links", links))
         sent = stack.enter_context(_table_file(folder / f"sent-{part[0]}.parquet"))
         messages = stack.enter_context(_table_file(folder / "messages.parquet"))
         writing = stack.enter_context(ThreadPoolExecutor(1))
-        seconds = stack.enter_context(
-            contextlib.closing(live.feed(simulation, addresses, start.value, route))
-        )
-        jobs = []
-        for fed in seconds:
-            jobs.append(writing.submit(sent, _receptions, fed, part[0], simulation, route))
+        seconds, jobs = _until(stop, live.feed(simulation, addresses, start.value, route)), []
+        for fed, later in path.settled(seconds):
+            jobs.append(writing.submit(sent, _receptions, fed, later, part[0], simulation, route))
             if part[0] == 0:
                 jobs.append(writing.submit(messages, _messages, fed.second.messages))
-            if 0 < stop.value <= fed.second.until:
-                break
     for job in jobs:
         job.result()
     rows = [
@@ -51,6 +49,14 @@ def run_feeders(part, folder, scenario, crowd, addresses, together, start, stop)
     ]
     lines = msgspec.json.Encoder().encode_lines(rows)
     (folder / f"connections-{part[0]}.jsonl").write_bytes(lines)
+
+
+def _until(stop, seconds):
+    with contextlib.closing(seconds):
+        for fed in seconds:
+            yield fed
+            if 0 < stop.value <= fed.second.until:
+                break
 
 
 @contextlib.contextmanager
@@ -69,14 +75,15 @@ def _table_file(path):
         yield write
 
 
-def _receptions(fed, part, simulation, route):
+def _receptions(fed, twin_written, part, simulation, route):
     """With two connections, also those that neither took, unless the receiver itself was down."""
     frames, offered = fed.second.frames, fed.connection >= 0
+    alone = (fed.connection == WITHHELD) | (fed.twin == WITHHELD)
     if route is live.Route.TWICE:
         outages = live._outages(simulation)
         since_s = fed.second.until - outages["time"]
         down = outages["receiver"][(since_s > 0) & (since_s < outages["size"] + 2)]
-        offered |= ~np.isin(frames["receiver"], down)
+        offered |= ~np.isin(frames["receiver"], down) & ~alone
     kind, code = frames["data"][:, 0], frames["data"][:, 4] >> 3
     squitter = (kind >> 3 == 17) | (kind == 18 << 3)
     chosen = squitter & (code >= 9) & (code <= 22) & (code != 19) & offered
@@ -89,6 +96,8 @@ def _receptions(fed, part, simulation, route):
             "part": np.full(chosen.sum(), part, np.int8),
             "connection": fed.connection[chosen],
             "twin": fed.twin[chosen],
+            "twin_later_s": np.where(fed.twin >= 0, twin_written - fed.written, 0)[chosen],
+            "alone": alone[chosen],
         }
     )
 

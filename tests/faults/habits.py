@@ -24,6 +24,7 @@ class Feeding(StrEnum):
 class Crowd(NamedTuple):
     feeding: Feeding = Feeding.PROMPT
     route: Route = Route.ONCE
+    uneven: bool = False  # a receiver's two connections differ; see uneven.py
 
 
 class HabitualLinks(Links):

@@ -15,7 +15,8 @@ with sent as materialized (
 ),
 heard as (
     select bytes, count(*)::int as copies, min(written) as written, min(server_time) as first_seen,
-        max(server_time) as last_seen, bit_or(nodes) filter (written <= time + 2) as nodes,
+        max(server_time) as last_seen,
+        bit_or(if(written + twin_later_s <= time + 2, nodes, first_nodes)) filter (written <= time + 2) as nodes,
         sum(recorded)::int as receptions, sum(recorded * counterless::int)::int as uncounted
     from copies join sent using (bytes) where recorded > 0 group by all
 ),

@@ -15,6 +15,8 @@ from tests.faults.fleet import Fleet
 CUT_S = 20
 CHOKE_S = 25
 CHOKE_MBIT_S = 1
+FEED_CHOKE_MBIT_S = 0.004
+"""For each feeder, which is about a third of what it needs."""
 _CLONE_NEWNET = 0x40000000
 _ROUTING = {"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"}
 
@@ -102,19 +104,21 @@ class RoutedFleet(Fleet):
         ip("link del nowhere")
 
     @contextlib.contextmanager
-    def choking(self, machine, mbit_s, remote):
+    def choking(self, machine, mbit_s, remote, port=None):
         """Caps all that the machine sends and receives, its feeders and clients included.
 
         Unless `remote`, the queue towards it is in the feeders' own kernel, as on a full uplink.
+        A remote queue may be for one `port` alone.
         """
         inside = f"-n {_space(machine)}"
         if remote:
             ip(f"{inside} link add ifb0 up type ifb")
             _tc(f"{inside} qdisc add dev eth0 ingress")
-            redirect = "u32 match u32 0 0 action mirred egress redirect dev ifb0"
+            match = f"ip dport {port} 0xffff" if port else "u32 0 0"
+            redirect = f"u32 match {match} action mirred egress redirect dev ifb0"
             _tc(f"{inside} filter add dev eth0 ingress {redirect}")
         ends = [(inside, "ifb0") if remote else ("", machine), (inside, "eth0")]
-        with capping(ends, mbit_s):
+        with capping(ends[:1] if port else ends, mbit_s):
             yield
         if remote:
             _tc(f"{inside} qdisc del dev eth0 ingress")
@@ -170,6 +174,16 @@ def cut_feeders(n):
     n.say(f"bar the feeders of {names[0]}")
     with n.cluster.barring(*n.addresses("feed", names)):
         time.sleep(CUT_S)
+
+
+def choke_feed_port(n):
+    """The node's log keeps up, so only its feeders' lag shows the queue."""
+    n.note_harm(names := [n.one("ingest")])
+    node, (address,) = n.nodes[names[0]], n.addresses("feed", names)
+    mbit_s = FEED_CHOKE_MBIT_S * node["facts"]["feeders"]
+    n.say(f"hold the feeders of {names[0]} to {mbit_s:.2f} Mbit/s")
+    with n.cluster.choking(node["machine"], mbit_s, True, address.split(":")[1]):
+        time.sleep(CHOKE_S)
 
 
 def flap(n):
@@ -243,4 +257,5 @@ NETWORK_FAULTS = {
     "all-apart": all_apart,
     "choke-machine": choke,
     "choke-link": partial(choke, remote=True),
+    "choke-feed-port": choke_feed_port,
 }

@@ -1,5 +1,6 @@
 """Checks a run's record against each promise in promises.sql."""
 
+import shutil
 from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +14,7 @@ PROMISES = dict(
 INFERRED_SHARE, INFERRED_SHARE_OF_A_SECOND, INFERRED_FEW = 0.0002, 0.01, 5
 """How many messages may break an inferred promise: in the run, in any second of it, or at least."""
 _EXAMPLES = 4
+_INPUTS = "messages.parquet", "receivers.csv", "operators.geojson"
 _SUMS = {
     "receptions sent": "select sum(sent) from copies",
     "not recorded": "select sum(greatest(distinct_copies - recorded, 0)) from copies",
@@ -146,7 +148,7 @@ def _cell(value):
 
 
 def check(folder):
-    """Leaves the rows that break a promise in FOLDER/broken."""
+    """Leaves the rows that break a promise in FOLDER/broken, with what `score` needs."""
     db, figures = open_record(folder), Counter()
     for _ in each_slice(db):
         for name, query in (PROMISES | _PARTS).items():
@@ -160,6 +162,8 @@ def check(folder):
         for name in list(breaches)
         if "(inferred)" in name and _is_rare(breaches[name], figures)
     }
+    if breaches:
+        _keep_inputs(db, folder)
     if slowest := _number(db, "select max(first_s) from resumed"):
         figures["ms to a resumed stream's first alert, at most"] = round(1000 * slowest)
     untried = [
@@ -167,6 +171,14 @@ def check(folder):
     ]
     costs = db.sql(_COSTS)
     return Report(breaches, allowed, untried, figures, [tuple(costs.columns), *costs.fetchall()])
+
+
+def _keep_inputs(db, folder):
+    """So that `broken` alone is enough to try the engine on the same traffic again."""
+    recording = db.sql("from 'export-*.parquet' order by server_time, filename, file_row_number")
+    recording.write_parquet(str(folder / "broken" / "recording.parquet"), compression="zstd")
+    for name in _INPUTS:
+        shutil.copy(folder / name, folder / "broken")
 
 
 def _gather(db, table, query):

@@ -211,7 +211,7 @@ with calm as (
     select *, false as hidden from statuses where not delayed
     union all select *, true from statuses where not delayed and partial is not true
 )
-select w.time, w.client, id, w.hidden, wait_s, issued_s, s.time - w.time as called_on_time_after_s
+select w.time, w.client, id, w.hidden, s.partial, wait_s, issued_s, s.time - w.time as called_on_time_after_s
 from overdue w asof join calm s on s.client = w.client and s.hidden = w.hidden and s.received < w.received
 where s.time > w.time + 5;
 
@@ -229,18 +229,20 @@ select time, client, lag_s from statuses join faults on time between began + 5 a
 where mine(client) and delayed and ingest_only and not several and not harmless;
 
 -- promise: one failure delays nothing (speed)
--- While one machine fails in any way, verdicts come within 5 s: all of them with two connections, and
+-- While one machine fails in any way, verdicts come within 5 s: all of them with two like connections, and
 -- otherwise all that another ingest node heard.
 select time, client, id, hidden, wait_s, issued_s from overdue join periods using (began)
 where not several and not harmless and time <= ended + 20
-    and (not hidden or (from two_connections));
+    and (not hidden or (select alike from two_connections));
 
 -- promise: a lost data centre delays few (speed)
 -- In every 10 s from the loss of a data centre until the next fault, 99% of verdicts come within 5 s.
--- That is asked of each slice of the aircraft, and so holds of them all.
+-- That is asked of each slice of the aircraft, and so holds of them all. With uneven feeders, it
+-- is not asked of what only the lost data centre heard.
 with seconds as (
     select floor(time) as time, count(*) as verdicts, count_if(wait_s > 5) as overdue, max(wait_s) as wait_s
-    from waits semi join (from faults where datacenter) using (began) group by all
+    from waits semi join (from faults where datacenter) using (began)
+    where not (hidden and (select given and not alike from two_connections)) group by all
 )
 select time, sum(overdue) over ten / sum(verdicts) over ten as share, max(wait_s) over ten as longest_s
 from seconds window ten as (order by time range between current row and 9 following)
@@ -300,11 +302,13 @@ select received, client, if(delayed, 'called delayed', 'called partial'), lag_s 
 where not excused(received) and received > (select began from run);
 
 -- promise: no false clean
--- No message that is 100 km or more out is clean, and none is called clean that coarsely. At most one
+-- No message that is 100 km or more out is clean, and no `clean` is coarser than 50 km. At most one
 -- spoofed aircraft in 20 is ever clean while it is further out than the verdict's `resolution_km`.
+-- Engines 1 to 3, which run before an upgrade, promised 100 km.
 with clean as (from verdicts join messages using (bytes, aircraft) where verdict = 'clean'),
 beyond as (from clean semi join episodes using (aircraft) where error_km >= resolution_km)
-select time, id, error_km, resolution_km from clean where error_km >= 100 or not coalesce(resolution_km <= 100, false)
+select time, id, error_km, resolution_km from clean
+where error_km >= 100 or not coalesce(resolution_km <= if(regexp_matches(model, '^e[123]-'), 100, 50), false)
 union all
 select time, id, error_km, resolution_km from beyond
 where (select count(distinct aircraft) from beyond) > (select ceil(count(*) / 20) from episodes);

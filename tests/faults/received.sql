@@ -69,15 +69,22 @@ where due < least(until, replaced)
     and exists (from statuses where not delayed and time between since + 12 and least(until, replaced));
 
 -- Where the crowd hears each suspect, as a box: the position that its verdict gives, or else around
--- the receivers that it names. Their sites may have been surveyed since they were typed.
+-- its hearers. Those are the receivers that it names, and any other whose copy had come by then, since
+-- a verdict leaves out a copy whose time is in doubt. Their sites may have been surveyed since they were typed.
 create table suspects as
-with firsts as (from verdicts where verdict = 'suspect' and revision = 0)
+with firsts as (from verdicts where verdict = 'suspect' and revision = 0),
+hearings as (
+    select v.id, copy from (select id, unnest(receptions) as reception from firsts where put_lat is null) v
+    join exported e on e.id = reception
+    union all
+    select v.id, copy from firsts v join messages using (bytes) join exported using (bytes)
+    where put_lat is null and last_time < time + 2 and server_time <= issued
+)
 select id, put_lat - 1e-3 as south, put_lat + 1e-3 as north, put_lon - 1e-3 as west, put_lon + 1e-3 as east
 from firsts where put_lat is not null
 union all
 select v.id, min(lat) - 0.25, max(lat) + 0.25, min(lon) - 0.25, max(lon) + 0.25
-from (select id, unnest(receptions) as reception from firsts where put_lat is null) v
-join exported e on e.id = reception join copies using (copy) join 'receivers.csv' s on s.id = printf('rx%05d', receiver)
+from hearings v join copies using (copy) join 'receivers.csv' s on s.id = printf('rx%05d', receiver)
 group by v.id;
 
 -- What each client was told of an aircraft, in turn. `lost_at` is set if a `lost` came next.

@@ -24,7 +24,8 @@
 | `replay.json`          | a list of `Replay`                                              |
 
 The checker adds `scratch/`, which may be a link to another disk, and `broken/`, with the rows that
-break each promise.
+break each promise. If any does, the export and the truth are put there too, so that folder is
+enough for `skywatch score broken/recording.parquet --receivers broken/receivers.csv`.
 """
 
 import msgspec

@@ -67,6 +67,10 @@ SPOILINGS = {
         "update deliveries set verdict = 'clean', resolution_km = 0.1 where bytes in "
         "(select hash(frame::blob) from 'messages.parquet' where episode >= 0 and error_km < 99)",
     ),
+    "a clean is too coarse": (
+        "no false clean",
+        f"update deliveries set resolution_km = 51 where id = {_NUMBERED}",
+    ),
     "an incident opens after its spoof": (
         "no false incident",
         f"update deliveries set dated = dated + 1000 where aircraft = {_SPOOFED}",

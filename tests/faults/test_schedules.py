@@ -1,4 +1,4 @@
-"""Machines failing under feeders with two connections, and an upgrade from the last release."""
+"""Machines failing under feeders with two uneven connections, and an upgrade."""
 
 from dataclasses import replace
 
@@ -13,16 +13,20 @@ from tests.faults.rig import CALM_S, WORLDS, run_locally
 pytestmark = pytest.mark.cluster
 
 SCHEDULES = {
-    "two connections": (2, Route.TWICE, ("crash-ingest-machine", "freeze-ingest-machine")),
-    "upgrade": (3, Route.ONCE, ("upgrade-up",)),
+    "two connections": (
+        2,
+        Crowd(route=Route.TWICE, uneven=True),
+        ("crash-ingest-machine", "freeze-ingest-machine"),
+    ),
+    "upgrade": (3, Crowd(), ("upgrade-up",)),
 }
 
 
 @pytest.fixture(scope="module", params=SCHEDULES)
 def report(request, tmp_path_factory):
-    seed, route, faults = SCHEDULES[request.param]
+    seed, crowd, faults = SCHEDULES[request.param]
     folder, scenario = tmp_path_factory.mktemp("faults"), replace(WORLDS["small"], seed=seed)
-    run_locally(folder, scenario, faults, CALM_S, other_processor=False, crowd=Crowd(route=route))
+    run_locally(folder, scenario, faults, CALM_S, other_processor=False, crowd=crowd)
     return check(folder)
 
 

@@ -15,7 +15,7 @@ select address, 1 << (row_number() over (order by address) - 1) as bit
 from (select address from connections union select unnest(sick) from faults);
 
 create table two_connections as
-select exists (from 'sent-*.parquet' where twin >= 0) as given;
+select bool_or(twin >= 0) as given, given and not bool_or(alone) as alike from 'sent-*.parquet';
 
 -- From each fault's start to the next one's. The first row is for the time before any.
 create table periods as

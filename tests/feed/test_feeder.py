@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import sqlite3
 import ssl
+import sys
 import time
 
 import numpy as np
@@ -13,7 +14,7 @@ from skywatch.core.intake.records import BACKLOG
 from skywatch.live.ingest.relays import Relay
 from skywatch_feed import feeder
 from skywatch_feed.decoder import whole_frames
-from skywatch_feed.feeder import Feeder
+from skywatch_feed.feeder import Credentials, Feeder
 from skywatch_feed.network import Address
 from skywatch_feed.spool import Spool
 from tests.core.intake.streams import beast, position, real_capture
@@ -46,7 +47,8 @@ async def feeding(rig, path, tls=None, receiver="r1"):
     server = await asyncio.start_server(decoder.serve, "127.0.0.1", 0)
     with contextlib.closing(server), contextlib.closing(Spool(path, 10**6)) as spool:
         source = Address(*server.sockets[0].getsockname())
-        task = asyncio.create_task(Feeder(uuid_of(receiver), spool, targets, tls).run(source))
+        credentials = Credentials(uuid_of(receiver), tls)
+        task = asyncio.create_task(Feeder(lambda: credentials, spool, targets).run(source))
         try:
             yield decoder, spool
         finally:
@@ -148,6 +150,32 @@ async def test_tls_needs_the_clusters_authority_and_a_known_uuid(tmp_path, caplo
         async with feeding(rig, tmp_path / "spool", trusting) as (decoder, _):
             await decoder.hear(3)
             await until(lambda: rig.serials(1) == [0, 1, 2])
+
+
+async def test_a_running_feeder_takes_up_a_new_authority_and_uuid_and_loses_nothing(tmp_path):
+    rig, decoder = Rig(folder=tmp_path, machine="a"), Decoder()
+    Authority.create("new").enrol(rig.config.layout.machines[0], rig.config.tls)
+    (ca := tmp_path / "own-ca.pem").write_bytes(Authority.create("old").pem)
+    (secret := tmp_path / "uuid").write_text(uuid_of("replaced"))
+    async with rig, contextlib.AsyncExitStack() as stack, asyncio.timeout(120):
+        server = await asyncio.start_server(decoder.serve, "127.0.0.1", 0)
+        stack.callback(server.close)
+        program = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-c", "from skywatch_feed.cli import command; command()"),
+            *("--ca", ca, "--uuid-file", secret, "--spool", tmp_path / "spool"),
+            f"--from=127.0.0.1:{server.sockets[0].getsockname()[1]}",
+            f"--to=127.0.0.1:{rig.specs[0].ports['relay']}",
+            stderr=asyncio.subprocess.PIPE,
+        )
+        stack.push_async_callback(program.communicate)
+        stack.callback(program.kill)
+        await decoder.hear(3)
+        await program.stderr.readuntil(b"CERTIFICATE_VERIFY_FAILED")
+        ca.write_bytes(rig.config.tls.ca.read_bytes())
+        await program.stderr.readuntil(b"unknown or revoked UUID")
+        secret.write_text(uuid_of("r1"))
+        await program.stderr.readuntil(b"feeding")
+        await until(lambda: rig.serials(1) == [0, 1, 2])
 
 
 async def test_a_name_whose_lookup_hangs_does_not_keep_the_feeder_from_the_next(

@@ -52,14 +52,19 @@ def list_(
 ) -> None:
     """Show receivers: whether each may feed, whether it is used, and what to fix.
 
-    An ID may have the wildcards * and ?.
+    An ID may have the wildcards * and ?. `--state probation` gives all that are on it, also those
+    whose state is another, such as disconnected.
     """
     shown = [
         each
         for each in asyncio.run(_described(config))
         if (not patterns or any(fnmatchcase(each["id"], p) or each["id"] == p for p in patterns))
         and (not used or each["used"] in used)
-        and (not states or each["state"] in states)
+        and (
+            not states
+            or each["state"] in states
+            or (each["on_probation"] and "probation" in states)
+        )
         and (not to_fix or each["fix"])
     ]
     if as_json:
@@ -72,7 +77,11 @@ async def _described(config: Config) -> list[dict[str, Any]]:
     async with connect(config) as (store, registry), majority_answers(config):
         feeding = await describe_all(registry, store.bus, Calibration(store))
     barred = {"used": "no", "fix": None, "state": _BARRED}
-    return [{"id": name} | feeding.get(name, barred) for name in registry.newest_rows]
+    return [
+        {"id": name, "on_probation": name in feeding and registry.is_on_probation(name)}
+        | feeding.get(name, barred)
+        for name in registry.newest_rows
+    ]
 
 
 def _row(each: dict[str, Any]) -> list[str]:

@@ -62,7 +62,8 @@ class Client:
         ca: Path | None = None,
         on_trouble: Callable[[str | None], None] = lambda _trouble: None,
     ) -> None:
-        """`ca` is a PEM file of authorities to trust in place of the system's.
+        """`ca` is a PEM file of authorities to trust in place of the system's. It is read again
+        for each connection, so a new authority needs no restart.
 
         `on_trouble` is told why when a stream stops being live, and None when all are live.
         """
@@ -74,6 +75,7 @@ class Client:
         self._urls = [url.rstrip("/") for url in urls]
         self._hosts = Hosts()
         self._headers = {"Authorization": f"Bearer {token}"}
+        self._ca = ca
         self._tls = ssl.create_default_context(cafile=ca) if ca else True
 
     def verdicts(
@@ -218,7 +220,8 @@ class Client:
                 if opened - reached > within_s:
                     cursor.last = None
                 try:
-                    async with http.get(url + path, headers=cursor.headers()) as response:
+                    opening = http.get(url + path, headers=cursor.headers(), ssl=self._trust())
+                    async with opening as response:
                         await _check(response)
                         async for event in self._until_stalled(response, cursor, stalls):
                             served = True
@@ -289,8 +292,16 @@ class Client:
             self._live = trouble is None
             self._on_trouble(trouble)
 
+    def _trust(self) -> ssl.SSLContext | bool:
+        if self._ca:
+            with contextlib.suppress(OSError):  # the file is being replaced
+                self._tls = ssl.create_default_context(cafile=self._ca)
+        return self._tls
+
     def _session(self, timeout: aiohttp.ClientTimeout) -> aiohttp.ClientSession:
-        connector = aiohttp.TCPConnector(ssl=self._tls, resolver=self._hosts, use_dns_cache=False)
+        connector = aiohttp.TCPConnector(
+            ssl=self._trust(), resolver=self._hosts, use_dns_cache=False
+        )
         return aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout)
 
 

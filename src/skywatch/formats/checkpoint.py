@@ -1,5 +1,10 @@
-"""A shard's whole state after one entry of its log."""
+"""A shard's whole state after one entry of its log.
 
+One with a prelude is stored as it grows: two plain checkpoints and then entries of the log, each
+after its length.
+"""
+
+from collections.abc import Iterable, Iterator
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -12,14 +17,17 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.carryover import CARRYOVER, with_departed
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.snapshot import Snapshot
+from skywatch.core.engine.snapshot import Keep, Snapshot
+from skywatch.core.engine.understudy import Prelude, Understudy
 from skywatch.core.intake.records import Batch
 from skywatch.formats.memos import PackedMemos, pack_memos, unpack_memos
 from skywatch.formats.planes import Planes, from_planes, to_planes
-from skywatch.formats.tick import Progress
+from skywatch.formats.tick import Progress, decode_tick
 
 FORMAT: Final = "checkpoint/2"
 _EARLIER: Final = ("checkpoint/1",)  # of which only the carryover can be used
+_WITH_PRELUDE: Final = b"succession/1\n"
+_LENGTH_BYTES: Final = 4
 _LARGE: Final = ("aircraft", "tracks", "messages", "copies", "pages", "followed")
 
 
@@ -28,6 +36,13 @@ class Checkpoint(NamedTuple):
     progress: Progress
     snapshot: Snapshot
     owed: Batch  # input that `progress` counts as consumed, but that the next tick must be given
+    prelude: Prelude | None = None  # if the next ticks are still another engine's
+
+    def engine(self, keep: Keep) -> Engine:
+        """To run the log's next entries with."""
+        if self.prelude:
+            return Understudy.before(self.prelude, self.snapshot, keep)
+        return Engine.restore([self.snapshot], keep)
 
 
 class _Stored(msgspec.Struct, frozen=True):
@@ -41,6 +56,11 @@ class _Stored(msgspec.Struct, frozen=True):
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
+    """A prelude's ticks are left to `encode_sequel`."""
+    if prelude := checkpoint.prelude:
+        own = checkpoint._replace(prelude=None)
+        both = own, own._replace(snapshot=prelude.rehearsal)
+        return _WITH_PRELUDE + encode_sequel(map(encode_checkpoint, both))
     snapshot = checkpoint.snapshot
     emptied = {name: getattr(snapshot, name)[:0] for name in (*_LARGE, "memos")}
     rest, departed = checkpoint._replace(snapshot=snapshot._replace(**emptied)), snapshot.departed
@@ -51,7 +71,16 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     return pack(FORMAT, stored)
 
 
+def encode_sequel(entries: Iterable[bytes]) -> bytes:
+    return b"".join(len(entry).to_bytes(_LENGTH_BYTES) + entry for entry in entries)
+
+
 def decode_checkpoint(payload: bytes) -> Checkpoint:
+    if payload.startswith(_WITH_PRELUDE):
+        own, rehearsal, *ticks = _pieces_of(payload)
+        outcomes = [decode_tick(tick).outcome for tick in ticks]
+        prelude = Prelude(decode_checkpoint(rehearsal).snapshot, outcomes)
+        return decode_checkpoint(own)._replace(prelude=prelude)
     stored = unpack(FORMAT, payload, _Stored)
     checkpoint = unpack(FORMAT, zstandard.decompress(stored.state), Checkpoint)
     if not stored.memos or _layout(checkpoint.snapshot) != _layout(Engine().snapshot()):
@@ -62,12 +91,22 @@ def decode_checkpoint(payload: bytes) -> Checkpoint:
 
 
 def decode_carryover(payload: bytes) -> Array:
+    if payload.startswith(_WITH_PRELUDE):
+        payload = next(_pieces_of(payload))
     stored = unpack(FORMAT, payload, _Stored, _EARLIER)
     carryover: Array = require_fields(stored.carryover, CARRYOVER)
     if stored.departed is None:
         return carryover
     departed = unpack(FORMAT, zstandard.decompress(stored.departed), np.ndarray, _EARLIER)
     return with_departed(carryover, departed)
+
+
+def _pieces_of(payload: bytes) -> Iterator[bytes]:
+    end = len(_WITH_PRELUDE)
+    while end < len(payload):
+        start = end + _LENGTH_BYTES
+        end = start + int.from_bytes(payload[end:start])
+        yield payload[start:end]
 
 
 def _layout(snapshot: Snapshot) -> list[object]:

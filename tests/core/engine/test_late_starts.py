@@ -6,10 +6,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skywatch.core.intake.records import TICK_S, joined
+from skywatch.core.intake.records import TICK_S
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import START
-from tests.core.engine.failures import cut_off, healthy, run
+from tests.core.engine.failures import healthy, run
+from tests.core.engine.paths import WRONG, redial, rerouted, second_path
 from tests.core.engine.test_promises import SMALL
 from tests.core.engine.worlds import World
 
@@ -50,7 +51,6 @@ def test_feeds_that_all_start_late_by_different_times_add_no_verdict(world):
     assert wrong(run(world, healthy, both=False)) == (0, 0, 0)
 
 
-@pytest.mark.xfail(reason="slow-feed-second-seq", strict=True, raises=AssertionError)
 def test_counterless_feeds_that_all_start_late_judge_no_unrepeated_bytes_twice(world):
     world = copy.copy(world)
     world.frames = frames = world.frames[world.frames["server_time"] < START + 60]
@@ -61,20 +61,33 @@ def test_counterless_feeds_that_all_start_late_judge_no_unrepeated_bytes_twice(w
     )
 
 
-_OPEN = pytest.mark.xfail(reason="slower-path-misorders", strict=True, raises=AssertionError)
+def breaches(world, fault):
+    db = run(world, fault, both=False)
+    return {name: count for name, query in WRONG.items() if (count := len(db.sql(query)))}
 
 
-@pytest.mark.parametrize("slower_s", [0.3, pytest.param(0.7, marks=_OPEN)])
-def test_a_slower_second_path_keeps_the_order_while_the_first_is_cut_off(world, slower_s):
-    def with_second_path(world, frames):
-        slow = frames.copy()
-        slow["server_time"] += slower_s
-        slow["id"] += len(world.frames)
-        paths = cut_off(world, frames), world.take_in(slow, connection=2)
-        return [*map(joined, zip(*paths, strict=True))]
+@pytest.mark.parametrize(
+    ("change", "slower_s"),
+    [(second_path, 0.3), (second_path, 0.7), (second_path, 1.4), (redial, 0.7), (rerouted, 0.7)],
+)
+def test_a_slower_path_and_the_return_of_the_faster_break_no_promise(world, change, slower_s):
+    assert breaches(world, change(slower_s)) == {}
 
-    db = run(world, with_second_path, both=False)
-    assert not db.sql("""
-        select a.id from paired a join paired b using (aircraft)
-        where b.seq < a.seq and b.sent > a.sent and b.seen >= a.seen + 0.1""").fetchall()
-    assert wrong(db) == (0, 0, 0)
+
+@pytest.mark.xfail(reason="slower-path-misorders", strict=True, raises=AssertionError)
+def test_a_slower_second_path_keeps_the_order_with_no_counters(world):
+    world = copy.copy(world)
+    world.frames = world.frames[world.frames["server_time"] < START + 60]
+    world.frames["clock"] = 0
+    assert breaches(world, second_path(0.7)) == {}
+
+
+@pytest.mark.xfail(reason="slow-feed-second-seq", strict=True, raises=AssertionError)
+def test_counterless_feeds_whose_delays_swing_judge_no_unrepeated_bytes_twice(world):
+    world = copy.copy(world)
+    world.frames = frames = world.frames[world.frames["server_time"] < START + 60]
+    phases = (frames["server_time"] - START) / 10 + frames["receiver"] % 4 * np.pi / 2
+    frames["server_time"] += 9.5 * (1 + np.sin(phases))
+    frames["clock"], world.times = 0, world.times[:800]
+    db = run(world, healthy, False)
+    assert not db.sql("from counts where sent = 1 and judged > 1").fetchall()

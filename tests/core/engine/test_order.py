@@ -363,3 +363,33 @@ def test_two_well_heard_transmitters_in_formation_keep_their_order_before_delays
     stage.send(10.15, cruise(9.6), cruise(9.6), [4, 5], clocked=False)
     numbered = bodies(stage.run())
     assert numbered == [frame for frame in stage.frames if frame in numbered]
+
+
+@pytest.mark.parametrize("hearers", [[4], [4, 5, 6]], ids=["outvoted", "in line"])
+@pytest.mark.parametrize("late_s", [0.3, 0.6])
+def test_a_twins_message_from_a_moment_later_does_not_pass_one_that_a_stalled_node_holds(
+    hearers, late_s
+):
+    """Its receivers' times are 10 ms early, and the other's first copy is in the stalled log."""
+    stage, other = Stage(), passing_by(40, 30)
+    stage.model.radios["delay_s"][4:7] = 0.01
+    stage.fly(0, 10, by=range(3)).fly(0.25, 10, other, other, hearers)
+    stage.send(10, cruise(10), cruise(10), range(3), late_s=late_s)
+    stage.send(10.005, other(10), other(10), hearers, odd=0, late_s=0.15)
+    verdicts = stage.run()
+    earlier, later = (
+        next(verdict["seq"] for verdict in verdicts if verdict["frame"][8:22] == frame)
+        for frame in stage.frames[-2:]
+    )
+    assert None in (earlier, later) or earlier < later
+
+
+@pytest.mark.xfail(reason="two-transmitters-out-of-order", strict=True, raises=AssertionError)
+def test_a_twin_that_only_a_feed_of_unknown_delay_hears_does_not_follow_later_messages():
+    stage, other = Stage(), passing_by(40, 30)
+    stage.model.radios["delay_spread_s"][7], stage.model.clocks["island"][7] = np.inf, 0
+    stage.fly(0.25, 10, other, other, [4, 5, 6]).fly(0, 13, by=range(3))
+    stage.send(10.25, other(10.25), other(10.25), [7], odd=0)
+    stage.hold_back(1, 11.3)
+    seqs = {verdict["frame"][8:22]: verdict["seq"] for verdict in stage.run()}
+    assert (seqs[stage.frames[-1]] or 0) < seqs[stage.frames[-6]]

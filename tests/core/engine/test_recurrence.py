@@ -96,7 +96,6 @@ def test_with_no_counters_a_second_lap_is_judged_though_only_new_hearers_bring_i
     assert judged(without_counters(stage).run()) == Counter(stage.frames)
 
 
-@pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True)
 @pytest.mark.usefixtures("no_turns")
 def test_laps_that_only_an_undated_backlog_brings_are_judged():
     stage = Stage().fly(0, 3, looping, looping, by=[5]).fly(3, 15, looping, looping, by=[0, 5])
@@ -122,3 +121,12 @@ def test_a_repeat_is_judged_though_it_is_less_than_half_a_second_after_another()
 def test_a_thin_crowds_counters_get_a_verdict_for_every_repeat_that_they_show(claims, fault):
     db = run(repeating(World(replace(THIN, seed=201, world_seed=201)), claims), fault, both=False)
     assert [name for name, query in BREACHES.items() if db.sql(query).fetchall()] == []
+
+
+@pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
+def test_an_undated_lap_is_judged_though_its_receiver_has_not_lately_heard_the_aircraft():
+    stage = Stage().fly(0, 3, looping, looping, by=[5]).fly(3, 15, looping, looping, by=[0])
+    for t in np.arange(20, 23, 0.5):
+        how = {"clocked": False, "flags": BACKLOG, "connection": 1}
+        stage.send(t, looping(t), looping(t), [5], late_s=40 - t, **how)
+    assert judged(stage.run()) == Counter(stage.frames)

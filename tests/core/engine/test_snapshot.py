@@ -14,10 +14,10 @@ from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.engine.tables import verdict_table
+from skywatch.core.engine.understudy import UNJUDGED_S
 from skywatch.core.intake.records import joined
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint, encode_checkpoint
 from skywatch.formats.tick import Bookmark, Progress
-from skywatch.live.scoring.rehearsal import UNJUDGED_S
 from tests.core.engine.stage import HEAD, T0, Stage, cruise, first
 
 
@@ -193,6 +193,21 @@ def test_an_incident_is_cleared_as_coarsely_after_a_change_of_engine_as_before(
     before, after = upgraded(stage, 40, followed)
     assert [change.ending for change in after] == endings
     assert all(change.largest_offset_km == before[-1].largest_offset_km > 35 for change in after)
+
+
+@pytest.mark.parametrize("cut_s", [30, 38, 65])
+@each_share_followed
+def test_a_change_of_engine_does_not_move_the_closing_of_an_incident(cut_s, followed):
+    stage, engine = Stage().fly(0, 10).fly(20, 35).fly(40, 100), Engine()
+    for span in (10, 20), (35, 40):
+        stage.fly(*span, lambda t: cruise(t, north_km=40))
+    carryover, before = engine.snapshot().carryover, run(engine, stage, 0, cut_s)
+    successor = hand_over(successor_of(carryover, before, followed), stage, cut_s)
+    (due,), (closed,) = (
+        [c.time for o in run(each, stage, cut_s, np.inf) for c in o.incidents if c.ending]
+        for each in (engine, successor)
+    )
+    assert due <= closed < due + 2
 
 
 @each_share_followed

@@ -52,12 +52,12 @@ def seldom_heard(random, receiver, aircraft, level_db):
     return rows[spell if receiver % 2 else np.sort(random.choice(len(rows), count, replace=False))]
 
 
-def errors(plan, aircraft, level_db, seed=1, hear=heard, first_opened=0, aged=True):
-    """How many receptions are dropped, how many doubled, and how many there are.
+def exported(plan, aircraft, level_db, seed=1, hear=heard, first_opened=0, aged=True):
+    """How many rows each reception has, and when it was heard.
 
     Unless `aged`, a paused node's connections seem to open as it reads them, as in older archives.
     """
-    random, parts, truth, total = np.random.default_rng(seed), [], [], 0
+    random, parts, truth, heard_at = np.random.default_rng(seed), [], [], []
     for receiver in range(RECEIVERS):
         rows = hear(random, receiver, aircraft, level_db)
         for connection, (since, until, slower_s, read) in enumerate(plan, 1):
@@ -67,12 +67,18 @@ def errors(plan, aircraft, level_db, seed=1, hear=heard, first_opened=0, aged=Tr
             part["connection"], part["flags"] = connection, flags * (times < read)
             part["server_time"] = np.maximum(times + slower_s + 0.01 * connection, read)
             parts.append(stamped(part, opened if read else since or first_opened))
-            truth.append(total + np.flatnonzero(carried))
-        total += len(rows)
+            truth.append(len(heard_at) + np.flatnonzero(carried))
+        heard_at.extend(rows["server_time"])
     rows, truth = np.concatenate(parts), np.concatenate(truth)
     rows["id"] = range(len(rows))
-    kept = np.bincount(truth[once(rows, np.zeros(0, np.int64))["id"]], minlength=total)
-    return int(np.sum(kept == 0)), int(np.sum(kept > 1)), total
+    kept = np.bincount(truth[once(rows, np.zeros(0, np.int64))["id"]], minlength=len(heard_at))
+    return kept, np.array(heard_at)
+
+
+def errors(*arguments, **options):
+    """How many receptions are dropped, how many doubled, and how many there are."""
+    kept, _ = exported(*arguments, **options)
+    return int(np.sum(kept == 0)), int(np.sum(kept > 1)), len(kept)
 
 
 @pytest.mark.parametrize(("aircraft", "level_db"), [(40, 0.5), (40, 0.0), (2, 0.5)])
@@ -106,6 +112,49 @@ def test_a_backlogs_last_rows_are_not_taken_for_an_older_connections_first(aircr
 @pytest.mark.xfail(reason="sparse-streams-misexported", strict=True)
 def test_a_sparse_feed_that_dials_a_paused_node_is_not_doubled():
     assert errors(PLANS["the second is to a paused node"], 1, 0.5, 0, seldom_heard, -30)[1] == 0
+
+
+@pytest.mark.xfail(reason="sparse-streams-misexported", strict=True, raises=AssertionError)
+def test_a_feed_that_redials_onto_a_faster_path_loses_nothing():
+    assert errors([(0, 20, 2, 0), (20, 99, 0, 0)], 2, 0.5)[0] == 0
+
+
+@pytest.mark.parametrize("level_db", [0.5, 0.0])
+@pytest.mark.parametrize("way", [1, -1])
+def test_no_more_are_doubled_than_came_as_the_second_connection_was_made(way, level_db):
+    plan = PLANS["the second is to a paused node"][::way]
+    for seed in range(20):
+        kept, heard_at = exported(plan, 1, level_db, seed, seldom_heard, -30)
+        assert np.sum(kept > 1) <= np.sum((heard_at >= 20) & (heard_at < 20 + LIVE_S))
+
+
+def test_a_steady_feeds_visit_to_a_paused_node_is_not_doubled():
+    plan = [(0, 30, 0, 0), (20, 35, 0, 45), (35, 99, 0, 0)]
+    assert {errors(plan, 1, 0.5, seed)[:2] for seed in range(10)} == {(0, 0)}
+
+
+def test_a_moments_visit_to_a_paused_node_loses_nothing():
+    plan = [(0, 15, 0, 0), (15, 16.5, 0, 45), (16.5, 99, 0, 0)]
+    assert not any(errors(plan, 2, 0.5, seed)[0] for seed in range(10))
+
+
+def test_a_last_row_that_came_as_the_second_connection_was_made_is_kept_on_both():
+    """A limit: its copy is the same row as a later repeat, had it come by a slower path."""
+
+    def recorded(heard_at, slower_s):
+        parts = []
+        for connection, (since, until) in enumerate([(0, 30), (20, 45)]):
+            times = np.array([time for time in heard_at if since <= time < until])
+            rows = np.zeros(len(times), RECEPTION)
+            rows["id"] = rows["connection"] = connection
+            rows["flags"] = connection * (BACKLOG | YOUNG)
+            rows["server_time"] = 45 if connection else times + slower_s
+            parts.append(stamped(rows, since + LIVE_S))
+        return np.concatenate(parts)
+
+    copy, repeat = recorded([21], 0), recorded([19, 35], 2)
+    assert np.array_equal(copy, repeat)
+    assert len(once(repeat, np.zeros(0, np.int64))) == 2
 
 
 def test_a_connection_that_leaves_frames_out_doubles_no_flying_aircraft():

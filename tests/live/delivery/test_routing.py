@@ -10,7 +10,7 @@ from skywatch.cluster.registry import Change, Registry
 from skywatch.formats.tick import Bookmark, Progress, encode_tick
 from skywatch.live.delivery import regions, routing
 from skywatch.live.delivery.routing import FOLLOWS_S, Routing
-from tests.live.delivery.outcomes import BEGAN, EAST, OPERATORS, WEST, lost, outcome, verdict
+from tests.live.delivery.outcomes import BEGAN, EAST, OPERATORS, WEST, lost, outcome, point, verdict
 from tests.storage.log.fake import World
 
 OWN, OTHER = OPERATORS
@@ -111,3 +111,17 @@ async def test_the_first_tick_after_a_pause_has_what_changed_during_it(writer):
     writer.now += 4
     assert await writer.tick([verdict(1, WEST)]) == [{}, {}]
     assert writer.progress.terms.limits_km == {"west": 5}
+
+
+COLD = pytest.mark.xfail(reason="new-writer-misses-points", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("followed", [True, pytest.param(False, marks=COLD)])
+async def test_a_new_writers_first_points_reach_an_incidents_distant_operator(writer, followed):
+    points = replace(outcome([]), tracks=point(1, EAST, began=BEGAN))
+    await writer.tick([verdict(1, WEST, began=BEGAN)])
+    last = writer.routing.tick(writer.progress, points)
+    writer.fail_over()
+    writer.routing.take_up([last] * followed)
+    await writer.routing.prepare(writer.writer.last, writer.progress)
+    assert writer.routing.tick(writer.progress, points).routes.tracks.operators == ["east", "west"]

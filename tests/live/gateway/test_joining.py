@@ -7,7 +7,9 @@ import pytest
 from skywatch.cluster import edits, joining, logs
 from skywatch.cluster.audit.changes import records_of
 from skywatch.cluster.registry import Change
+from skywatch.live.gateway import volunteers
 from skywatch.live.gateway.joining import JOINS_PER_NETWORK
+from skywatch.live.ingest.enquiry import NodeState, ReceiverState
 from skywatch.live.learning.volunteers import rows_on_probation
 from tests.live.gateway.test_queries import Api
 
@@ -81,6 +83,22 @@ async def test_only_the_key_shows_or_changes_the_site_and_each_change_is_audited
         ("receiver.revoked", "admin"),
         ("receiver.key_revoked", "admin"),
     ]
+
+
+async def test_a_feed_that_has_yet_to_follow_a_move_is_not_called_disconnected(
+    rig, api, monkeypatch
+):
+    links = iter([{}, {1: ReceiverState("a", None)}, {1: ReceiverState("a")}])
+
+    async def following(*_):
+        return [NodeState("a", next(links), {})]
+
+    monkeypatch.setattr(volunteers, "ask_nodes", following)
+    monkeypatch.setattr(volunteers, "_FOLLOW_S", 60)  # however slowly this runs
+    await open_to(rig, 1)
+    key = (await join(api))["key"]
+    await api.ask("post", "/v1/receiver/site", key, json=SITE | {"lat": 60.2})
+    assert (await api.ask("get", "/v1/receiver", key))["state"] == "probation"
 
 
 async def test_a_far_move_begins_probation_again_and_moves_are_limited(rig, api):

@@ -3,6 +3,7 @@ import socket
 import time
 
 import pytest
+import structlog
 
 from skywatch.live.ingest import door
 
@@ -21,3 +22,18 @@ async def test_a_node_that_stalls_past_the_deadline_turns_away_only_the_silent(m
         time.sleep(0.1)
         await greeting
         assert (admitted, ours.fileno() < 0) == (([sent], False) if sent else ([], True))
+
+
+async def test_nor_does_a_stall_while_it_asks_who_is_enrolled_turn_a_feeder_away(monkeypatch):
+    async def greeter(_link, data):
+        if data:
+            time.sleep(0.1)
+            await asyncio.sleep(0.01)
+        return data
+
+    monkeypatch.setattr(door, "HANDSHAKE_S", 0.05)
+    admitted, (feeder, ours) = [], socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    with feeder, ours:
+        feeder.sendall(b"name")
+        await door.Door(greeter, admitted.append, structlog.get_logger())._greet(ours, "")
+    assert admitted == [b"name"]

@@ -16,7 +16,7 @@ from prometheus_client import REGISTRY
 
 from skywatch.cluster import edits
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
-from skywatch.core.intake.records import BACKLOG, EXCESS, YOUNG
+from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, YOUNG
 from skywatch.formats.receptions import decode_batch
 from skywatch.live.ingest import door, peers, ports, recorder, sweep
 from skywatch.live.ingest import node as ingest
@@ -318,6 +318,26 @@ async def test_after_a_cut_the_log_says_that_more_is_to_come_until_a_silenced_fe
         writer.write(messages([1]))
         await until(lambda: not rig.headers()[-1].backlog, timeout_s=15)
         writer.close()
+
+
+async def test_the_log_says_that_more_is_to_come_while_its_feeders_are_behind_a_queue():
+    async with Rig() as rig:
+        writers = [(await rig.connect(f"r{row}"))[1] for row in range(4)]
+
+        async def send(lag_s, is_done):
+            async with asyncio.timeout(30):
+                while not (rig.headers() and is_done()):
+                    clock = round((time.monotonic() - lag_s) * 12e6)
+                    for writer in writers:
+                        writer.write(beast(position(0x4CA000 + clock % 100, clock % 2**32), clock))
+                    await asyncio.sleep(0.05)
+
+        await send(0, lambda: np.count_nonzero(rig.receptions()["flags"] == CLOCKED) > 40)
+        await asyncio.sleep(4)
+        await send(4, lambda: any(header.backlog for header in rig.headers()))
+        await send(0, lambda: not rig.headers()[-1].backlog)
+        for writer in writers:
+            writer.close()
 
 
 async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_waiting(monkeypatch):
@@ -634,6 +654,21 @@ async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log()
         rig.clock_error_s = 300
         await until(lambda: rig.serials(0) == [1] and not rig.nodes[0].problems())
     assert_chained(rig)
+
+
+async def test_after_its_clock_stood_still_the_log_waits_for_a_silenced_feeder_to_resend():
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        while not rig.serials(0):
+            writer.write(messages([0]))
+            await asyncio.sleep(0.25)
+        rig.clock_error_s = 60  # as when a paused virtual machine learns the time again
+        woke = rig.nodes[0].now()
+        await until(lambda: rig.headers()[-1].through > woke + 2, timeout_s=10)
+        assert rig.headers()[-1].backlog
+        writer.write(messages([1]))
+        await until(lambda: not rig.headers()[-1].backlog, timeout_s=10)
+        writer.close()
 
 
 async def test_an_idle_node_writes_nothing():

@@ -8,7 +8,7 @@ from skywatch.live.ingest.resends import Resends
 
 class Feeder:
     closed = sent_away = is_dead = False
-    probe_s = 4
+    probe_s, bytes_per_s = 4, 100
 
     def probe_every(self, seconds):
         self.probe_s = seconds
@@ -33,15 +33,16 @@ class Node:
         self._lookouts = Lookouts(self.feeders)
         self.run(1, self.feeders)
 
-    def run(self, seconds, heard=(), cut=False, from_peers=True):
+    def run(self, seconds, heard=(), cut=False, from_peers=True, congested=False):
         """For how long it said that more was to come."""
         ticks = 0
-        for _ in range(round(seconds * 5)):
+        for tick in range(round(seconds * 5)):
             self.now += 0.2
             for feeder in heard:
                 feeder.arrived = self.now
             connected, cut_s = not (cut and from_peers), self._lookouts.cut_for_s()
             ticks += self._resends.are_awaited(self.now, connected=connected, cut_s=cut_s)
+            self._resends.note_congestion(self.now, congested * (2.5 + tick / 5))
             for feeder in self.feeders:
                 if feeder.unheard_s > feeder.probe_s and not (cut or feeder.is_dead):
                     feeder.answered = self.now
@@ -125,6 +126,27 @@ def test_feeders_that_all_die_at_once_are_given_up():
     for feeder in node.feeders:
         feeder.is_dead = True
     assert 100 < node.run(600) < 130
+
+
+def test_after_a_congestion_it_waits_for_the_feeders_that_have_yet_to_get_through():
+    node = Node()
+    node.run(25, node.feeders[1:], congested=True)
+    assert node.run(8, node.feeders[1:]) > 7.5
+    assert node.run(8, node.feeders) == 0
+
+
+@pytest.mark.parametrize(("only_way", "wait_s"), [(True, 15), (False, 0)])
+def test_one_that_fell_idle_in_a_congestion_is_given_up_within_a_repair(only_way, wait_s):
+    node = Node(only_way=only_way)
+    node.run(60, node.feeders[1:], congested=True)
+    assert node.run(60, node.feeders[1:]) == pytest.approx(wait_s, abs=0.5)
+
+
+def test_a_busy_one_that_fell_silent_in_a_congestion_is_waited_for_as_after_a_cut():
+    node = Node()
+    node.feeders[0].bytes_per_s = 1000
+    node.run(20, node.feeders[1:], congested=True)
+    assert 60 < node.run(300, node.feeders[1:]) < 70
 
 
 @pytest.mark.xfail(reason="delay-not-shown", strict=True)

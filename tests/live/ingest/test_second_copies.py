@@ -254,6 +254,28 @@ def test_a_node_that_was_cut_off_drops_most_of_its_backlog(
     simulate(scenario, 0, spread=True)
 
 
+def test_no_live_copy_is_left_to_a_log_that_has_a_backlog(monkeypatch):
+    """Shards may put that log off, while `partial` says that all the others heard is on time."""
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)
+    monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 20)
+
+    async def scenario(world):
+        crowd = Crowd(world, 50, TICK_S)
+        crowd.delays_s[1] = 1.4
+        await asyncio.sleep(5)
+        world.isolate("a")
+        await asyncio.sleep(30)
+        world.cuts.clear()
+        await asyncio.sleep(10)
+        last = decode_header(world.entries("receptions-0")[-1])
+        assert last.backlog and last.through > START + 44
+        logged = join([batch.receptions for index in (1, 2) for batch in crowd.batches(index)])
+        live = np.flatnonzero(np.abs(crowd.heard["server_time"] - START - 39) < 3)
+        assert not len(np.setdiff1d(live, logged["body"]))
+
+    simulate(scenario, 0)
+
+
 def run_of_five():
     run = np.zeros(5, RECEPTION)
     run["clock"], run["body"], run["flags"] = np.arange(5) + 1, 7, CLOCKED

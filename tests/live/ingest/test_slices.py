@@ -1,7 +1,9 @@
 """A scorer gets its slices, and never makes more traffic by being behind."""
 
 import asyncio
+import itertools
 from collections import Counter
+from contextlib import aclosing
 
 import numpy as np
 import pytest
@@ -25,13 +27,13 @@ def made(number):
     return receptions, encode_entry(header, empty_batch()._replace(receptions=receptions), SHARDS)
 
 
-async def ingest(store):
+async def ingest(store, pause_s=0.2):
     writer = await (await store.log("receptions-3")).take_over()
     server = SliceServer(store, 3, store.machine, writer.last)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(server.serve())
         for number in range(writer.last + 1, ENTRIES + 1):
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(pause_s)
             server.add(await writer.append(made(number)[1]), made(number)[1])
 
 
@@ -121,3 +123,43 @@ def test_a_writer_that_started_after_a_machine_was_removed_answers_older_scorers
         return counts["requests"]
 
     assert simulate(scenario, 0) > 0.8 * ENTRIES  # so hardly any entry waited for the next
+
+
+@pytest.mark.parametrize("lost", ["slices.", "reply."])
+def test_a_request_or_answer_that_is_lost_with_no_sign_costs_about_a_second(lost):
+    """As when only the writer's connection closes, while credentials rotate."""
+
+    def losing_one(store):
+        publish, count = store.bus.publish, itertools.count()
+
+        async def unless_lost(subject, *arguments, **options):
+            if not subject.startswith(lost) or next(count) != 20:
+                await publish(subject, *arguments, **options)
+
+        store.bus.publish = unless_lost
+        return store
+
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", lambda store: ingest(losing_one(store)))
+        await asyncio.sleep(1)
+        times = []
+        async with aclosing(
+            follow_slices(losing_one(world.store("b")), 3, 1, 2, SHARDS)
+        ) as entries:
+            for number in range(1, ENTRIES + 1):
+                assert (await anext(entries)).number == number
+                times.append(asyncio.get_running_loop().time())
+        return np.diff(times).max()
+
+    assert 0.9 < simulate(scenario, 0) < 1.5
+
+
+def test_a_quiet_log_is_not_taken_for_a_lost_answer():
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", lambda store: ingest(store, pause_s=3.5))
+        await asyncio.sleep(1)
+        return await read_all(world)
+
+    assert simulate(scenario, 0)["whole"] == 0

@@ -29,11 +29,13 @@ from skywatch.live.scoring import standby as standby_module
 from skywatch.live.scoring import state as state_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
 from skywatch.live.scoring.inputs import Inputs
+from skywatch.live.scoring.salvage import Salvage
 from skywatch.live.scoring.scorer import IDLE_TICK_S
+from skywatch.live.scoring.standby import Standby
 from skywatch.live.scoring.state import DOUBT_S, ShardState
 from skywatch.testbed.simulator.simulation import START
 from tests.live.scoring.world import SKY, Cluster, receivers, sky
-from tests.storage.log.fake import now, simulate
+from tests.storage.log.fake import FakeLane, now, simulate
 from tests.storage.log.virtual import MOMENT_S
 
 SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:3").split(":")))
@@ -437,6 +439,25 @@ def test_a_scorer_that_is_still_loading_deposes_no_writer_that_only_paused(monke
     assert longest_pause_s(cluster.ticks(), 5) < 1.8
 
 
+@pytest.mark.parametrize("urge_s", [1.1, 1.3, 1.5, 1.7])
+def test_a_standby_that_changes_its_mind_leaves_no_writer_waiting(urge_s, monkeypatch):
+    """A few slow commits make it think that it could do better, and then the writer catches up."""
+    decide = ShardState.decide
+
+    async def slowly(*arguments):
+        await asyncio.sleep(0.5 * (7 < now() < 11))
+        return await decide(*arguments)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        await asyncio.sleep(13)
+        return cluster
+
+    monkeypatch.setattr(ShardState, "decide", slowly)
+    monkeypatch.setattr(Standby, "_outpaces_writer", lambda _: 8 < now() < 8 + urge_s)
+    assert longest_pause_s(simulate(scenario, 3, spread=True).ticks(), 7) < 1.4
+
+
 def test_a_pause_of_both_scorers_moves_no_duty(monkeypatch):
     step = Inputs.step
 
@@ -603,6 +624,82 @@ def test_a_standby_with_another_engine_takes_over_as_quickly_and_with_the_eviden
     assert longest_pause_s(cluster.ticks(), 5) < 1.5
     assert first_verdicts(cluster) == first_verdicts(calm)
     assert clean(cluster) > 0.98 * clean(calm)
+
+
+@pytest.mark.parametrize("mishap", [None, "writer dies", "standby dies", "both restart after"])
+def test_a_writer_that_is_stopped_stays_until_another_engine_has_saved_its_state(
+    mishap, calm, monkeypatch
+):
+    append = FakeLane.append
+
+    async def slowly(lane, after, raw):
+        if b"checkpoint/" in raw and now() > 8:
+            await asyncio.sleep(6)
+        return await append(lane, after, raw)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        writer, standby = (cluster.nodes[f"scorer-0{each}"] for each in "ab")
+        await asyncio.sleep(6)
+        with monkeypatch.context() as patch:
+            patch.setattr(state_module, "agree", lambda *_: False)
+            patch.setattr(standby_module, "ENGINE_VERSION", "newer")
+            patch.setattr(FakeLane, "append", slowly)
+            await asyncio.sleep(3)
+            (stopping := writer.process.task).cancel()
+            await asyncio.sleep(2)
+            assert not stopping.done()
+            if victim := {"writer dies": writer, "standby dies": standby}.get(mishap):
+                victim.kill()
+            await asyncio.wait([stopping], timeout=6)
+            assert stopping.cancelled()
+            await asyncio.sleep(2)
+        warned = len(cluster.warnings)
+        for node in (writer, standby)[: 1 + (mishap in ("standby dies", "both restart after"))]:
+            node.kill()
+            node.revive()
+        await cluster.settle(after_s=SKY.duration_s + 15)
+        assert len(cluster.warnings) == warned
+        await check_replay(cluster)
+        return cluster
+
+    cluster = simulate(scenario, 6)
+    check_promises(cluster)
+    assert first_verdicts(cluster) == first_verdicts(calm)
+    assert last_words(cluster) == {"lost"}
+    if mishap is None:
+        assert longest_pause_s(cluster.ticks(), 5) < 0.7
+
+
+def test_a_restart_after_a_change_of_engine_does_not_load_the_old_writers_own_state(
+    monkeypatch, tmp_path
+):
+    """The standby is behind when it begins to save, and the writer has just saved to its disk."""
+    take = Salvage.take
+
+    async def after_a_stall(salvage, entry):
+        if 8.5 < now() < 11.5:
+            await asyncio.sleep(11.5 - now())
+        await take(salvage, entry)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1, folder=tmp_path)
+        await asyncio.sleep(6)
+        with monkeypatch.context() as patch:
+            patch.setattr(state_module, "agree", lambda *_: False)
+            patch.setattr(standby_module, "ENGINE_VERSION", "newer")
+            await asyncio.sleep(5)
+            (stopping := cluster.nodes["scorer-0a"].process.task).cancel()
+            await asyncio.wait([stopping], timeout=12)
+            await asyncio.sleep(1)
+        with scorers_down(cluster):
+            cluster.warnings.clear()
+        await asyncio.sleep(5)
+        return cluster.warnings
+
+    (tmp_path / "data/scorer-0a").mkdir(parents=True)
+    monkeypatch.setattr(Salvage, "take", after_a_stall)
+    assert not simulate(scenario, 6)
 
 
 def test_a_standby_that_gets_another_result_says_so_and_recovers(monkeypatch):

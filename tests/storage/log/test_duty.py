@@ -212,3 +212,11 @@ def test_the_bodys_own_timeout_is_not_swallowed():
 
     with pytest.raises(TimeoutError):
         simulate(scenario, 0)
+
+
+@on_many_seeds
+async def test_a_writer_that_is_stopped_is_not_waited_for(world):
+    pair = await Pair.settled(world)
+    pair.preferred.process.task.cancel()
+    await asyncio.sleep(3)
+    assert pair.tenures == "ab" and pair.longest_pause_s(since=4) < 0.5

@@ -1,6 +1,7 @@
 """What callers of logs and ledgers rely on, with no faults."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 from hypothesis import given, settings
@@ -49,6 +50,26 @@ async def test_trimming_keeps_the_last_entry_and_the_fence():
     assert trimmed.value.first == 5
     with pytest.raises(Fenced):
         await old.append(b"late")
+
+
+@pytest.mark.parametrize("has_rival", [False, True])
+async def test_an_entry_that_is_saved_as_it_grows_is_there_whole_or_not_at_all(has_rival):
+    world, start = World(0), bytes(range(256)) * 5000
+    ledger, other = [await world.store(machine).ledger("x") for machine in "ab"]
+
+    async def pieces():
+        yield start
+        assert await other.last() == 0
+        if has_rival:
+            await other.append(b"rival")
+        yield b""
+        yield b"end"
+
+    with pytest.raises(Fenced) if has_rival else nullcontext():
+        assert await ledger.append_pieces(pieces()) == 1
+    assert await ledger.append(b"next") == 2
+    first = b"rival" if has_rival else start + b"end"
+    assert [entry.data async for entry in other.read(1, 2)] == [first, b"next"]
 
 
 async def test_a_cancelled_append_ends_its_writer():

@@ -22,6 +22,8 @@ from skywatch.cluster.roles import rank_of
 STOP_GRACE_S: Final = 5.0
 INGEST_GRACE_S: Final = 75.0
 """Longer than an ingest node's own limits on its stop, and shorter than systemd's 90 s."""
+SCORER_GRACE_S: Final = 45.0
+"""Longer than a writer stays for a standby with another engine."""
 LONGEST_RESTART_WAIT_S: Final = 5.0
 LOG_FILE_BYTES: Final = 20_000_000
 TOGETHER_S: Final = 0.03
@@ -171,7 +173,8 @@ class Child:
         self.starts = 0
         self._log_file = folder / "logs" / f"{node.name}.log"
         self._launches, self._rank = launches, rank_of(node)
-        self._grace_s = INGEST_GRACE_S if node.role is Role.INGEST else STOP_GRACE_S
+        graces = {Role.INGEST: INGEST_GRACE_S, Role.SCORER: SCORER_GRACE_S}
+        self._grace_s = graces.get(node.role, STOP_GRACE_S)
         self._restarts = restarts
         self._changed = changed
         self._asked = asyncio.Event()

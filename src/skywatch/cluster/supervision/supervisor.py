@@ -105,10 +105,11 @@ class Supervisor:
         self._start(name)
 
     async def stop(self) -> None:
-        """Storage goes last, so that the others can save what they hold."""
-        storage = {node.name for node in self.config.layout.with_role(Role.STORAGE)}
-        for last in (False, True):
-            group = [c for c in self.children.values() if (c.name in storage) == last]
+        """Storage goes last, with its keeper, so that the others can save what they hold."""
+        last = {Role.KEEPER: 1, Role.STORAGE: 2}
+        turns = {node.name: last.get(node.role, 0) for node in self.config.layout.nodes}
+        for turn in range(3):
+            group = [c for c in self.children.values() if turns.get(c.name, 0) == turn]
             await asyncio.gather(*(child.stop() for child in group))
 
     async def _remove(self, name: str) -> None:

@@ -3,10 +3,12 @@
 from typing import Final
 
 from skywatch.base.rows import Float32, Float64, Int32, Int64, Row, UInt8, UInt16, UInt32, dtype_of
-from skywatch.core.intake.records import EXCESS
+from skywatch.core.intake.records import EXCESS, GPS_CLOCK
 
 UNNAMED: Final = EXCESS
 """A copy's flag: it may be of another sending of these bytes. No EXCESS reception is a copy."""
+DOUBLED: Final = GPS_CLOCK
+"""A copy's flag: its receiver also sent it at another level. A copy's clock is in seconds."""
 
 
 class Copy(Row):

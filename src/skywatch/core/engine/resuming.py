@@ -6,7 +6,7 @@ from skywatch.base.jit import Array, kernel
 from skywatch.core.engine.carryover import open_since
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.records import Sky
-from skywatch.core.engine.judging.silence import LEEWAY_S
+from skywatch.core.engine.judging.silence import LEEWAY_S, ON_ITS_WAY_S
 from skywatch.core.engine.outcome import Outcome, Verdict, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.history import chains
@@ -27,6 +27,10 @@ def take_up(roster: Roster, outcome: Outcome) -> None:
     slots = roster.slots_for(first["head"])
     roster.reserve_pages(len(first))
     _remember(roster.sky, slots, first, outcome.issued, np.zeros(1, ENTRY))
+    suspects = outcome.verdicts["head"][outcome.verdicts["verdict"] == Verdict.SUSPECT]
+    slots = roster.known_slots(suspects)
+    for name in ("clean_s", "clean_at", "paused"):  # revisions and late verdicts count here
+        roster.sky.aircraft["incident"][name][slots[slots != NONE]] = 0
     slots = roster.known_slots(outcome.lost["aircraft"])
     roster.sky.aircraft["lost"][slots[slots != NONE]] = True
     for change in outcome.incidents:
@@ -79,6 +83,8 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
         aircraft.late_verdicts = max(aircraft.late_verdicts, verdict.late_number)
         if verdict.verdict == Verdict.SUSPECT.value and verdict.incident == aircraft.incident.began:
             incidents.recall_suspect(aircraft.incident, verdict)
+        if verdict.incident == aircraft.incident.began > 0 and not verdict.late:
+            incidents.recall_clearing(aircraft.incident, verdict)
         chain = chains.DOUBTFUL if verdict.outvoted else chains.LATE
         if not (verdict.late or verdict.outvoted):
             chain, route = chains.NUMBERED, aircraft.route
@@ -86,7 +92,7 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
             aircraft.last_time = verdict.time
             # A verdict does not say when its message was first seen. If that was later still,
             # `take_evidence` shows it.
-            aircraft.last_heard = min(issued, verdict.time + LEEWAY_S)
+            aircraft.last_heard = min(issued, verdict.time + LEEWAY_S - ON_ITS_WAY_S)
             route.lat, route.lon = verdict.route_lat, verdict.route_lon
             route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
         chains.remember(sky, aircraft, chain, verdict, issued, entries[0])

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import Annotated, Final, NamedTuple
 
 import numpy as np
+from numpy.lib.recfunctions import repack_fields
 
 from skywatch.base.jit import Array
 from skywatch.base.records import join
@@ -33,6 +34,11 @@ VERIFIED: Final = 8
 """Arrival times confirm its claim."""
 HEIGHTLESS: Final = 16
 """It sent no pressure altitude, so the height of its claim may be kilometres out."""
+FOR_LATE: Final = 32
+"""It was taken only because a copy came late, so it is no fair sample of delays."""
+
+SLOW_S: Final = 0.6
+"""A feed with more delay misses the prompt samples, so it gets its whole share of settled ones."""
 
 
 class Sample(Row):
@@ -59,11 +65,12 @@ class SampledCopy(Row):
     reading_s: Float64  # the receiver's clock; NaN if it has none
     receiver: Int32
     late_ms: Int16  # `server_time - lag_s`, less the time of sending
+    connection: UInt16
     signal: UInt8
     flags: UInt8  # a reception's. Hearsay is sampled too, so that it can earn its return.
 
 
-SAMPLED_COPY = dtype_of(SampledCopy)
+SAMPLED_COPY = repack_fields(dtype_of(SampledCopy))  # padding would add a third
 
 
 class Outvoted(Row):
@@ -103,7 +110,7 @@ class Training(NamedTuple):
     """One tick's samples."""
 
     prompt: Samples  # sent with the next message's verdict
-    settled: Samples  # a fifth as many, sent once late copies are in
+    settled: Samples  # a fifth as many but for slow feeds, sent once late copies are in
     tallies: Array  # TALLY: who heard a track and who did not, over a few seconds
     outvoted: Array = np.zeros(0, OUTVOTED)
     stale: Array = np.zeros(0, STALE)

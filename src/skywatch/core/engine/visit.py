@@ -16,7 +16,15 @@ from skywatch.core.engine.judging.issuing import judge
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.judging.settling import settle
 from skywatch.core.engine.judging.warming import warm_visits
-from skywatch.core.engine.sequencing import ordering, outvoting, pools, precedence, redating, triage
+from skywatch.core.engine.sequencing import (
+    leaps,
+    ordering,
+    outvoting,
+    pools,
+    precedence,
+    redating,
+    triage,
+)
 from skywatch.core.engine.sequencing.context import BLOCK
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import attribution
@@ -43,7 +51,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     """Returns when the aircraft is next due."""
     messages, line = sky.messages, work.line[: sky.aircraft[slot].open]
     triage.line_up(sky.aircraft[slot], messages, line)
-    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick.now, work)
+    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick, work)
     all_in_line = count == len(line)
     while True:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
@@ -61,7 +69,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
             if judge_at <= tick.now:
                 waiting -= 1
                 if count < len(line) or waiting or not messages[index].judged:
-                    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick.now, work)
+                    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick, work)
                     all_in_line = False
                 continue
         elif judge_at <= tick.now:
@@ -96,6 +104,7 @@ def _judge_if_next(
             aside.outvote_before(sky, slot, line, message, open_, tick, work, out)
         time = message.claim.time
         ordering.fix_time(sky, aircraft, message, open_, tick)
+        leaps.note_numbered(aircraft, message, sky.copies, tick.feeds)
         redating.note_numbered(aircraft, message)
         if message.claim.time != time:
             tracking.fit(tracks, message)

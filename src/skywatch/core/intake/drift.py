@@ -3,6 +3,7 @@
 Arrival times from such counters put an aircraft kilometres from where it is. Their offset from the
 server's clock slides, but so does a good counter's while its line's queue grows or drains. The
 difference is that a wrong rate slides in one straight line for the whole of the counter's life.
+A queue may do that too, and then only `cadence` tells them apart.
 
 So that life is kept as a few blocks, each with its lowest offset. When they run out, neighbours are
 merged and blocks become twice as long. The longer a counter has kept time, the less a queue counts.
@@ -11,6 +12,7 @@ merged and blocks become twice as long. The longer a counter has kept time, the 
 import numpy as np
 
 from skywatch.base.jit import Record, inner
+from skywatch.core.intake.cadence import shows_queue
 
 _FIRST_BLOCK_S, _BLOCK_FRAMES = 1.0, 6  # both
 _FEWEST_BLOCKS, _MOST_BLOCKS = 6, 16
@@ -37,12 +39,12 @@ DRIFT = np.dtype(
 
 
 @inner
-def note_offset(drift: Record, offset: float, time: float, excused: bool) -> None:
+def note_offset(drift: Record, cadence: Record, offset: float, time: float, excused: bool) -> None:
     """A counter that is `excused` by a queue is not newly found wrong."""
     block_s = _FIRST_BLOCK_S * (1 << drift.doublings)
     if time - drift.opened >= block_s and drift.frames >= _BLOCK_FRAMES:
         may_be_wrong = drift.wrong or not excused
-        _close_block(drift)
+        _close_block(drift, cadence)
         drift.wrong &= may_be_wrong
     if not drift.frames:
         drift.opened = time
@@ -59,12 +61,12 @@ def doubt(drift: Record) -> None:
 
 
 @inner
-def _close_block(drift: Record) -> None:
+def _close_block(drift: Record, cadence: Record) -> None:
     closed = drift.closed
     closed[drift.count] = drift.current
     drift.count, drift.frames = drift.count + 1, 0
     if drift.count >= _FEWEST_BLOCKS:
-        drift.wrong = _slides_straight(drift, _BENT if drift.wrong else _STRAIGHT)
+        drift.wrong = _slides_straight(drift, cadence, _BENT if drift.wrong else _STRAIGHT)
     if drift.count == _MOST_BLOCKS:
         drift.count, drift.doublings = _MOST_BLOCKS // 2, drift.doublings + 1
         for place in range(drift.count):
@@ -73,7 +75,7 @@ def _close_block(drift: Record) -> None:
 
 
 @inner
-def _slides_straight(drift: Record, leeway: float) -> bool:
+def _slides_straight(drift: Record, cadence: Record, leeway: float) -> bool:
     first, last = drift.closed[0], drift.closed[drift.count - 1]
     slid_s = last.offset - first.offset
     slope, off_s = slid_s / (last.time - first.time), 0.0
@@ -84,4 +86,4 @@ def _slides_straight(drift: Record, leeway: float) -> bool:
     # and a wrong counter is found in the end on a line that queues too.
     allowed_s = leeway * abs(slid_s)
     bend_s = min(allowed_s * max(abs(slid_s) / _USUAL_QUEUE_S - 1.0, 0.0), _LONG_QUEUE_S)
-    return bool(sliding and off_s < allowed_s + bend_s)
+    return bool(sliding and off_s < allowed_s + bend_s and not shows_queue(cadence, slope))

@@ -3,6 +3,7 @@
 import numpy as np
 
 from skywatch.core.intake.batches import BATCH
+from skywatch.core.intake.cadence import CADENCE
 from skywatch.core.intake.drift import DRIFT
 from skywatch.core.intake.floods import VIEW
 from skywatch.core.intake.lag import TRACK
@@ -19,6 +20,7 @@ FEED = np.dtype(
         ("track", TRACK),
         ("rate", RATE),
         ("drift", DRIFT),
+        ("cadence", CADENCE),
         ("merging", MERGING),
         ("seen", VIEW),
         ("quarantine", QUARANTINE),

@@ -4,8 +4,6 @@ A floor is learned from a feed's fastest frames. One that is behind when it conn
 are prompt, so its delay would be taken for no delay at all.
 """
 
-import math
-
 import numpy as np
 
 from skywatch.base.jit import Array, kernel
@@ -33,6 +31,6 @@ def recall(feeds: Array, row: int, floor: float, adopted: float, seen: float, gp
         track.run_floor, track.run_epoch = floor, track.run_epoch + 1
         lag.adopt_run(track, seen - floor - lag.LIVE_S, seen)  # older frames were on their way
         queues.note_empty(track.queue, seen)
-        track.queue.shortest_s, track.queue.longest_s = 0.0, math.inf
+        queues.note_shown(track.queue)
         track.gps, track.probe_clock, track.probe_time = gps, 1, seen  # so it is not guessed anew
         track.adopted, feed.rate.proven, feed.rate.wrong = adopted, True, False

@@ -105,10 +105,10 @@ def forget(track: Record) -> None:
 
 
 @inner
-def follow(track: Record, seconds: float, time: float) -> int:
+def follow(track: Record, cadence: Record, seconds: float, time: float) -> int:
     """Take in one frame. Returns the epoch of the floor that explains it, now or once confirmed."""
     lag = time - seconds - track.floor
-    queues.note_lag(track.queue, lag if track.epoch else 0.0, time)
+    queues.note_lag(track.queue, cadence, lag if track.epoch else 0.0, time)
     usual = min(0.15 + 3.0 * track.mean_lag_s, LIVE_S)
     if track.epoch and -max(usual, 0.6) <= lag <= usual + _DRIFT * (time - track.seen):
         _stay(track, seconds, time, lag)
@@ -188,6 +188,9 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     from_run = offset - track.run_floor
     went_back = seconds < track.newest
     queued = track.epoch > 0 and lag > 0.0 and not went_back and not track.run_went_back
+    was_behind = track.run_frames and track.run_floor - track.floor > LIVE_S
+    if queued and was_behind and abs(from_run) > LIVE_S and time > track.run_since:
+        queues.note_shown(track.queue)  # a quiet feed's blocks would take too long to show it
     going_on = track.run_frames and time - track.run_since < _LONGEST_RUN_S
     if going_on and (abs(from_run) <= LIVE_S or (queued and from_run < 0.0)):
         track.run_frames += 1
@@ -252,6 +255,7 @@ def _check_format(track: Record, clock: int, time: float) -> None:
     else:
         if track.gps:
             wrong = abs((clock - track.probe_clock) / COUNTS_PER_S - elapsed) < LIVE_S
+            wrong &= not queues.kept_time(track.queue, track.adopted)  # else its line may crawl
             wrong |= time < track.not_gps_until
         else:
             step = gps_seconds(clock) - gps_seconds(track.probe_clock)

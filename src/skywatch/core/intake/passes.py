@@ -8,6 +8,7 @@ from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake import (
     batches,
+    cadence,
     drift,
     fixes,
     floods,
@@ -133,19 +134,20 @@ def _follow_counter(frame: Record, feed: Record, radios: Array, note: Record) ->
         _doubt(feed)
     if is_merged(feed.merging, radios, reading_s, time):
         impose(feed.quarantine, Reason.MERGED, time)
-    if feed.rate.wrong:
-        lag.forget(track)
-    else:
-        before, epoch = track.epoch, lag.follow(track, reading_s, time)
+    was_wrong = feed.rate.wrong
+    if not was_wrong:
+        before, epoch = track.epoch, lag.follow(track, feed.cadence, reading_s, time)
         note.epoch = lag.NO_EPOCH if feed.drift.wrong else epoch
         if track.epoch != before and not rate.seems_fast(feed.rate):
             if not feed.drift.wrong:
                 spans.end_span(feed.pace)
             if before and feed.rate.proven and lag.has_leapt(track):
                 _doubt(feed)
-    if rate.note_frame(feed.rate, reading_s, time):
+    if rate.note_frame(feed.rate, feed.cadence, reading_s, time):
         excused = queues.excuses_rate(track.queue, track.adopted, time)
-        drift.note_offset(feed.drift, time - reading_s, time, excused)
+        drift.note_offset(feed.drift, feed.cadence, time - reading_s, time, excused)
+    if was_wrong and not feed.rate.wrong and not cadence.is_regular(feed.cadence):
+        lag.forget(track)  # or else it had a queue all along, and its floor stands
     return reading_s
 
 
@@ -153,6 +155,7 @@ def _follow_counter(frame: Record, feed: Record, radios: Array, note: Record) ->
 def _doubt(feed: Record) -> None:
     rate.doubt(feed.rate)
     drift.doubt(feed.drift)
+    feed.cadence.steps = 0.0
 
 
 @inner
@@ -177,6 +180,7 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
     if reading_s != -1.0:
         turn = _count(frame, feed, sighting, reading_s)
         rate.note_step(feed.rate, reading_s - sighting.reading_s)
+        cadence.note_step(feed.cadence, reading_s - sighting.reading_s)
         sighting.reading_s, feed.seen.time, feed.seen.address = reading_s, time, key & 0xFFFFFF
     flags = floods.admit_copy(feed.seen, sighting, time)
     if flags == EXCESS:
@@ -293,7 +297,7 @@ def _identify(frame: Record, told: Array, squitter: Record) -> bool:
 def tell_spans(feeds: Array, now: float, out: Array) -> int:
     count = 0
     for row, feed in enumerate(feeds):
-        if not feed.track.epoch or feed.drift.wrong:
+        if not feed.track.epoch or feed.rate.wrong or feed.drift.wrong:
             spans.mind_flow(feed.pace)
         if spans.tell_span(feed.pace, feed.track.disorder_s, now, out[count]):
             out[count].receiver = row

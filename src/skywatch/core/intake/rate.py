@@ -5,12 +5,14 @@ clock in each second then slides steadily. It also slides while a queue grows or
 counter that has once kept time is believed until it jumps.
 
 A fast counter and a fast replay slide alike, but an aircraft sends a position every half second.
-Only a counter at 12 MHz or less shows steps that short between one aircraft's messages.
+Only a counter at 12 MHz or less shows steps that short between one aircraft's messages. After a
+dozen such steps, `cadence` tells any queue from a wrong rate.
 """
 
 import numpy as np
 
 from skywatch.base.jit import Record, inner
+from skywatch.core.intake.cadence import shows_queue
 
 _TOLERANCE = 0.2  # a queue often gives a slower slide, so that is left to drift.py
 _WINDOW_S, _WINDOW_FRAMES = 1.0, 4  # both
@@ -43,7 +45,7 @@ RATE = np.dtype(
 
 
 @inner
-def note_frame(rate: Record, reading_s: float, time: float) -> bool:
+def note_frame(rate: Record, cadence: Record, reading_s: float, time: float) -> bool:
     """False for a wild reading, or the one after it."""
     offset, step_s, longest_s = time - reading_s, reading_s - rate.reading_s, time - rate.time + 1.0
     rate.reading_s, rate.time = reading_s, time
@@ -53,7 +55,7 @@ def note_frame(rate: Record, reading_s: float, time: float) -> bool:
         return False
     if time - rate.opened >= _WINDOW_S and rate.frames >= _WINDOW_FRAMES:
         if not rate.proven:
-            _close_window(rate)
+            _close_window(rate, cadence)
         rate.frames = 0
     if not rate.frames:
         rate.opened, rate.lowest = time, offset
@@ -92,7 +94,7 @@ def doubt(rate: Record) -> None:
 
 
 @inner
-def _close_window(rate: Record) -> None:
+def _close_window(rate: Record, cadence: Record) -> None:
     slope = 0.0
     if rate.windows:
         slope = (rate.lowest - rate.last_lowest) / (rate.opened - rate.last_opened)
@@ -102,10 +104,12 @@ def _close_window(rate: Record) -> None:
     sliding = min(slope, rate.last_slope) > _TOLERANCE or max(slope, rate.last_slope) < -_TOLERANCE
     ended, beyond_s = tried_s >= _PROOF_S, abs(slid_s) - _TOLERANCE * tried_s
     again = ended and slid_s * rate.last_slid_s > 0.0
-    if (sliding and beyond_s > _JITTER_S) or (again and beyond_s > 0.0):
+    if slid_s > 0.0 and beyond_s > 0.0 and shows_queue(cadence, slid_s / tried_s):
+        rate.wrong = False
+    elif (sliding and beyond_s > _JITTER_S) or (again and beyond_s > 0.0):
         rate.wrong |= slid_s > (1.0 - _RACING) * tried_s or not rate.short_steps
     if ended:
-        rate.proven = beyond_s < 0.0
+        rate.proven = beyond_s < 0.0 or (slid_s > 0.0 and shows_queue(cadence, _TOLERANCE))
         rate.wrong &= not rate.proven
         rate.first_opened, rate.first_lowest, rate.last_slid_s = rate.opened, rate.lowest, slid_s
     rate.last_opened, rate.last_lowest, rate.last_slope = rate.opened, rate.lowest, slope

@@ -9,7 +9,8 @@ last thirteen, or fewer on a new connection. The hash's lowest 2n bits depend on
 positions, so a short stamp can still be compared with a whole one.
 
 A quiet feed has few positions to go by. So the five bits above record how old its connection is,
-which shows whether two connections were open at once.
+which shows whether two connections were open at once. A connection's first stamp has no hash, and
+gives that age to the millisecond in its place.
 """
 
 from typing import Final
@@ -27,7 +28,8 @@ WHOLE: Final = 1 << 26
 
 _BITS: Final = 2
 _AGE_STEP: Final = 2 * WHOLE
-_AGES_S: Final = np.append(np.arange(12.0), np.geomspace(12.0, 720.0, 20))
+_AGES_S: Final = np.append(np.arange(12.0), np.geomspace(12.0, 720.0, 19))
+_EXACT: Final = len(_AGES_S) * _AGE_STEP
 
 
 @kernel
@@ -42,17 +44,31 @@ def stamp(receptions: Array, feeds: Array, frozen: float) -> None:
         reception.stamp = 0
         if not reception.flags & CLOCKED:
             age_s = reception.server_time - max(feed.opened, frozen)
-            age = np.searchsorted(_AGES_S[1:], age_s, side="right")
-            reception.stamp = age * _AGE_STEP + feed.stamp
+            if feed.stamp == FIRST:
+                reception.stamp = _EXACT + int(min(max(1000 * age_s, 0), _AGE_STEP - 1))
+            else:
+                age = np.searchsorted(_AGES_S[1:], age_s, side="right")
+                reception.stamp = age * _AGE_STEP + feed.stamp
         frame = hash_of(reception.head, np.int64(reception.body).item())
         mixed = hash_of(0, (frame >> 32) + reception.signal) >> 34
         top = min(_top_bit(feed.stamp) << _BITS, WHOLE)
         feed.stamp = top | ((feed.stamp << _BITS) + mixed) & (top - 1)
 
 
+def of_streams(receptions: Array, streams: Array) -> Array:
+    """Their stamps, with no ages, had each stream come on a connection of its own."""
+    receptions = receptions.copy()
+    names, receptions["receiver"] = np.unique(streams, return_inverse=True)
+    feeds = np.array([(FIRST, np.inf)] * len(names), [("stamp", "u4"), ("opened", "f8")])
+    stamp(receptions, feeds, -np.inf)
+    return split(receptions["stamp"])[1]
+
+
 def split(recorded: Array) -> tuple[Array, Array]:
     """The least age in seconds of each one's connection, and the stamp itself."""
-    return _AGES_S[recorded // _AGE_STEP], recorded % _AGE_STEP
+    first, below = recorded >= _EXACT, recorded % _AGE_STEP
+    rounded_s = _AGES_S.take(recorded // _AGE_STEP, mode="clip")
+    return np.where(first, below / 1000, rounded_s), np.where(first, FIRST, below)
 
 
 @inner

@@ -7,6 +7,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.model.paths import ANY_CONNECTION
 
 
 class RadioState(IntEnum):
@@ -44,7 +45,8 @@ ADVICE: Final = {
     "are around the site with the two exchanged. Correct them on its page, or in the "
     "receivers file.",
     RadioState.DUPLICATE: "It sends the same radio's frames as another receiver, so only that one "
-    "counts. Give each radio one UUID, even if it feeds two addresses.",
+    "counts. Or it sends the frames of several radios. "
+    "Give each radio one UUID, even if it feeds two addresses.",
     RadioState.MIRRORED: "Its latitude or longitude seems to have the wrong sign: the aircraft "
     "that it hears are around the site with a sign changed. South and west are negative. "
     "Correct them on its page, or in the receivers file.",
@@ -60,6 +62,8 @@ RADIO = np.dtype(
         ("steady_since", "f8"),  # Unix time of its last gain step; 0 if none is recent
         ("zero_at", "f8"),  # Unix time at which its counter read 0, if its feed is behind
         ("zero_until", "f8"),  # until when that dates its copies; 0 if it does not
+        ("floor", "f8"),  # of the path that `delay_s` is for (paths.py); NaN with no counter
+        ("connection", "i8"),  # of that path
         ("delay_s", "f4"),  # usual `server_time - lag_s` of its copies, less the time of sending
         ("delay_spread_s", "f4"),  # one sigma of that; infinite until it is learned
         ("gain_db", "f4"),  # dBFS of an average transponder 100 km away; NaN until it is learned
@@ -74,7 +78,8 @@ RADIO = np.dtype(
 def unknown_radios(count: int) -> Array:
     radios = np.zeros(count, RADIO)
     radios["delay_spread_s"] = np.inf
-    radios["gain_db"] = np.nan
+    radios["gain_db"] = radios["floor"] = np.nan
+    radios["connection"] = ANY_CONNECTION
     radios["slope_db"] = 10.0  # real receivers show 7 to 12, since weak copies are not decoded
     return radios
 
@@ -92,6 +97,7 @@ def remap(radios: Array, old_rows: Array) -> Array:
     carried = np.append(radios, unknown_radios(1))[old_rows]
     carried["steady_since"] = 0.0  # the model may be loaded at an earlier time
     carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
+    carried["floor"], carried["connection"] = np.nan, ANY_CONNECTION
     carried["behind_s"] = carried["zero_at"] = carried["zero_until"] = 0.0
     return carried
 

@@ -19,6 +19,7 @@ from skywatch.core.intake import stamps
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, YOUNG
 from skywatch.core.intake.repeats import SAME_S
+from skywatch.history.archive.lives import are_undated, feeds_of, in_streams, least_of_equals, lives
 from skywatch.history.archive.tables.contents import sent
 
 SAME_WITHIN_S: Final = 600.0
@@ -35,6 +36,7 @@ _ROW: Final = np.dtype(
         *((name, RECEPTION[name]) for name in RECEPTION.names or ()),
         ("opened", "f8"),  # when its connection is known to have existed
         ("closed", "f8"),
+        ("sequel", "u4"),  # like its stamp, but of the rows that follow it on its connection
         ("queued", "?"),  # that was made to a paused node, and only its age shows when
         ("root", "i4"),  # the row that stands for its reception. The others are for that one.
         ("joined_by", "i4"),  # the first row of the last connection that had a twin of it
@@ -64,10 +66,12 @@ def once(rows: Array, named: Array) -> Array:
     alike, found = alike.take(order), np.zeros(len(alike), _ROW)
     found[list(RECEPTION.names or ())] = alike
     found["stamp"] = stamps.split(alike["stamp"])[1]
-    found["opened"], found["closed"] = (each[suspected][order] for each in _lives(rows))
+    found["opened"], found["closed"] = (each[suspected][order] for each in lives(rows))
     if (stamped := found["stamp"] != 0).any():
         read = _read_stamps(found.compress(stamped), keys[suspected][order][stamped])
         found[stamped] = read
+        unsure = read["receiver"][read["stamp"] < stamps.WHOLE]
+        found["sequel"] = _sequels(rows, unsure)[suspected][order]
     found["named"] = pc.is_in(alike["id"].copy(), pa.array(named.copy()))
     _merge(found)
     roots = np.flatnonzero(found["root"] == np.arange(len(found)))
@@ -87,39 +91,22 @@ def _read_stamps(rows: Array, keys: Array) -> Array:
         keys * _MIXER ^ rows["connection"], return_inverse=True, return_counts=True
     )
     rows["telling"] = (rows["stamp"] >= stamps.WHOLE) & (counts[each] == 1)
-    twins_sent = _least_of_equals(keys, np.where(rows["telling"], sent(rows), np.inf))
+    twins_sent = least_of_equals(keys, np.where(rows["telling"], sent(rows), np.inf))
     twins_sent[~rows["telling"]] = np.inf
-    began = _least_of_equals(_feeds_of(rows), twins_sent)
-    placed = _are_undated(rows) & (rows["stamp"] < stamps.WHOLE) & np.isfinite(began)
+    began = least_of_equals(feeds_of(rows), twins_sent)
+    placed = are_undated(rows) & (rows["stamp"] < stamps.WHOLE) & np.isfinite(began)
     rows["opened"][placed] = np.minimum(began, rows["opened"])[placed]
-    rows["queued"] = _are_undated(rows) & (rows["flags"] & YOUNG != 0) & ~placed
+    rows["queued"] = are_undated(rows) & (rows["flags"] & YOUNG != 0) & ~placed
     return rows
 
 
-def _lives(rows: Array) -> tuple[Array, Array]:
-    """The first time of each row's connection, and its last. An undated backlog may be read long
-    after its feeder has left, so it prolongs none. A dated row's age counts for a little less, as
-    frames that were already on their way when its connection opened are not on that."""
-    feeds, times, undated = _feeds_of(rows), sent(rows), _are_undated(rows)
-    age_s = stamps.split(rows["stamp"])[0] - np.where(undated, 0.0, LIVE_S)
-    opened = _least_of_equals(feeds, np.minimum(times, rows["server_time"] - age_s))
-    return opened, -_least_of_equals(feeds, -np.where(undated, opened, times))
-
-
-def _feeds_of(rows: Array) -> Array:
-    return np.asarray(rows["receiver"].astype("i8") << 16 | rows["connection"])
-
-
-def _least_of_equals(keys: Array, values: Array) -> Array:
-    """For each row, the least value of all that have its key."""
-    coded = pa.array(keys).dictionary_encode()
-    each, least = coded.indices.to_numpy(), np.full(len(coded.dictionary), np.inf)
-    np.minimum.at(least, each, values)
-    return np.asarray(least[each])
-
-
-def _are_undated(rows: Array) -> Array:
-    return np.asarray((rows["flags"] & BACKLOG != 0) & (rows["lag_s"] == 0))
+def _sequels(rows: Array, receivers: Array) -> Array:
+    """Stamps those receivers' streams backwards, for a new connection's first rows to go by."""
+    places = np.flatnonzero(np.isin(rows["receiver"], receivers) & (rows["stamp"] != 0))
+    backwards = in_streams(rows, places)[::-1]
+    sequels = np.zeros(len(rows), "u4")
+    sequels[backwards] = stamps.of_streams(rows.take(backwards), feeds_of(rows.take(backwards)))
+    return sequels
 
 
 @kernel
@@ -162,8 +149,9 @@ def _has_counter(rows: Array) -> bool:
 def _allow_other_stamp(row: Record, other: Record) -> None:
     """For the only two rows of their bytes. Had a repeat come while both connections existed, one
     would have it twice. So if their stamps differ, one connection has left out other frames."""
-    if not (stamps.agree(row.stamp, other.stamp) or _is_undated(row) or _is_undated(other)):
-        row.stamp, row.telling = stamps.FIRST, False
+    agree = stamps.agree(row.stamp, other.stamp) and stamps.agree(row.sequel, other.sequel)
+    if not (agree or _is_undated(row) or _is_undated(other)):
+        row.stamp, row.sequel, row.telling = stamps.FIRST, stamps.FIRST, False
 
 
 @inner
@@ -334,6 +322,8 @@ def _may_be_twins(rows: Array, place: int, twin: int, stream: int) -> bool:
         return False
     if not stamps.agree(row.stamp, other.stamp):
         return False
+    if min(row.stamp, other.stamp) < stamps.WHOLE and not stamps.agree(row.sequel, other.sequel):
+        return False
     later_s = _sent(row) - _sent(rows[root.earliest])
     if _is_undated(row) != _is_undated(other):  # the undated one was sent by its time at the latest
         dated, undated = (other, row) if _is_undated(row) else (row, other)
@@ -354,9 +344,10 @@ def _stamps_prove(row: Record, other: Record) -> bool:
 @inner
 def _have_met(row: Record, other: Record) -> bool:
     """Whether either can have come while both connections existed."""
-    since, until = max(row.opened, other.opened), min(row.closed, other.closed)
     if _is_undated(row) or _is_undated(other):
-        return bool(since <= until and not (_may_precede(row, other) or _may_precede(other, row)))
+        met = row.opened <= other.closed and other.opened <= row.closed
+        return bool(met and not (_may_precede(row, other) or _may_precede(other, row)))
+    since, until = max(row.opened, other.opened), min(row.closed, other.closed)
     at_once = abs(_sent(row) - _sent(other)) < SAME_S
     return bool(at_once or since <= _sent(row) <= until or since <= _sent(other) <= until)
 

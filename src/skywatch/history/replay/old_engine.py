@@ -76,7 +76,10 @@ class Run:
         start = decode_checkpoint(checkpoint)
         self.consumed = {ingest: read.number for ingest, read in start.progress.consumed.items()}
         self._keep, self._owed = partial(np.isin, test_elements=aircraft), start.owed
-        self._engine = Engine.restore([start.snapshot], self._keep)
+        if hasattr(start, "engine"):
+            self._engine = start.engine(self._keep)
+        else:  # engines 1 to 3
+            self._engine = Engine.restore([start.snapshot], self._keep)
 
     async def tick(self, tape, progress, given):
         progress = msgspec.msgpack.decode(progress, type=Progress)

@@ -17,7 +17,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from skywatch.cluster.logs import Shard
-from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import Batch, empty_batch, joined
 from skywatch.core.model.model import ENGINE_VERSION
@@ -58,7 +57,7 @@ class _Run:
         start = decode_checkpoint(checkpoint)
         self.consumed = {ingest: read.number for ingest, read in start.progress.consumed.items()}
         self._tape, self._owed = tape, start.owed.only(among(aircraft))
-        self._engine = Engine.restore([start.snapshot], among(aircraft))
+        self._engine = start.engine(among(aircraft))
 
     async def tick(self, batch: Batch, summary: Summary) -> Outcome:
         batch, self._owed, progress = joined([self._owed, batch]), empty_batch(), summary.progress
@@ -154,12 +153,17 @@ def _runs(verdicts: Sequence[Stored]) -> Iterator[list[Stored]]:
     """Groups that are quicker to reach in one pass than each from its own checkpoint."""
     run: list[Stored] = []
     for stored in sorted(verdicts, key=lambda stored: (stored.shard.log, stored.tick)):
-        if run and (stored.shard != run[-1].shard or stored.checkpoint.tick >= run[-1].tick):
+        if run and not _leads_to(run[-1], stored):
             yield run
             run = []
         run.append(stored)
     if run:
         yield run
+
+
+def _leads_to(before: Stored, stored: Stored) -> bool:
+    restarts = stored.checkpoint.fresh and stored.checkpoint != before.checkpoint
+    return stored.shard == before.shard and stored.checkpoint.tick < before.tick and not restarts
 
 
 def _compare(ticks: list[_Tick]) -> list[Replayed]:

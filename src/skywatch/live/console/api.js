@@ -31,6 +31,11 @@ export class Api {
     this.#add(urls);
   }
 
+  /** The one that answered last. */
+  get gateway() {
+    return this.#gateways[0];
+  }
+
   #add(urls) {
     this.#gateways = [...new Set([...this.#gateways, ...urls.map((url) => new URL(url).href)])];
   }

@@ -1,9 +1,9 @@
 // The page on which a volunteer joins.
 
 import { Api } from "./api.js";
-import { byId, html, render } from "./dom.js";
+import { byId, html, problem, render } from "./dom.js";
 import { copyable, setupLines } from "./setup.js";
-import { SitePicker } from "./site-picker.js";
+import { showOutcome, SitePicker } from "./site-picker.js";
 
 const PATIENCE_MS = 15_000;
 const form = byId("site");
@@ -25,25 +25,30 @@ new Api("").request("join").then(({ open, probation_hours: hours }) => {
 
 form.onsubmit = async (event) => {
   event.preventDefault();
+  showOutcome("quiet", "Joining…");
   try {
     const api = new Api(form.invitation.value.trim(), gateways);
     const how = { method: "POST", timeoutMs: PATIENCE_MS, final: [403, 429] };
-    welcome(await api.request("join", { ...how, body: { ...picker.site, request } }));
+    const typed = picker.site;
+    welcome(await api.request("join", { ...how, body: { ...typed, request } }), typed, api);
   } catch (error) {
-    byId("outcome").textContent = error.message;
+    showOutcome("problem", error.message);
   }
 };
 
-function welcome({ id, uuid, key, setup }) {
+function welcome({ id, uuid, key, site, setup }, typed, api) {
+  const differs = Object.keys(typed).some((name) => typed[name] !== site[name]);
   sessionStorage.receiverKey = key;
   render(
     [
       html("h2", { class: "good" }, `Welcome. Your receiver is ${id}`),
+      html("p", {}, `Its site is ${site.lat}, ${site.lon}, at ${site.alt_m} m.`),
+      differs && problem("That is from an earlier try, which went through. Correct it on its page."),
       html("p", {}, "Save these two now. They are secret, and cannot be shown again."),
       copyable("Its UUID, which it feeds with", "new-uuid", uuid),
       copyable("Your key, which changes its site", "new-key", key),
       setupLines(setup),
-      html("a", { href: "receiver" }, "See whether it is working"),
+      html("a", { href: `${api.gateway}receiver` }, "See whether it is working"),
     ],
     byId("setup"),
   );

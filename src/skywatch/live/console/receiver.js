@@ -3,7 +3,7 @@
 import { Api } from "./api.js";
 import { byId, facts, html, km, place, problem, quiet, render, utc } from "./dom.js";
 import { copyable, setupLines } from "./setup.js";
-import { SitePicker } from "./site-picker.js";
+import { showOutcome, SitePicker } from "./site-picker.js";
 
 const PATIENCE_MS = 15_000;
 const REFRESH_MS = 10_000;
@@ -84,11 +84,12 @@ function offer(site, { lat, lon, radius_m }) {
 }
 
 async function change(work, done) {
+  showOutcome("quiet", "Saving…");
   try {
     await work();
-    Object.assign(byId("outcome"), { className: "good", textContent: done });
+    showOutcome("good", done);
   } catch (error) {
-    Object.assign(byId("outcome"), { className: "problem", textContent: error.message });
+    showOutcome("problem", error.message);
   }
   await show();
 }

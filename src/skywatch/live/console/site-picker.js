@@ -1,7 +1,7 @@
 // A map and three fields that give one site. The map is the console's own, and asks no other host.
 
 import { addLand, near } from "./map.js";
-import { byId } from "./dom.js";
+import { byId, html, quiet, render } from "./dom.js";
 
 const LIMITS = {
   lat: ["latitude", -90, 90],
@@ -9,11 +9,29 @@ const LIMITS = {
   alt_m: ["height", -500, 9000],
 };
 
+const LABELS = { lat: "Latitude", lon: "Longitude", alt_m: "Metres above sea level" };
+
+const field = ([name, label]) =>
+  html("label", {}, `${label} `, html("input", { name, required: true, autocomplete: "off" }));
+
+const controls = () => [
+  html("div", { id: "map", class: "picker", "aria-label": "Map. Click where the antenna is." }),
+  html("div", { class: "fields" }, Object.entries(LABELS).map(field)),
+  quiet(
+    "Click the map, then type the exact figures, to five decimals if you can. ",
+    "South and west are negative. Operators never see your site.",
+  ),
+  html("button", { type: "button", id: "locate" }, "Use this device's position"),
+];
+
 /** Takes a decimal comma, and the minus sign of a typeset page. NaN for anything else. */
-function numberIn(field) {
-  const text = field.value.trim().replace(",", ".").replace("−", "-");
+function numberIn(input) {
+  const text = input.value.trim().replace(",", ".").replace("−", "-");
   return /^[-+]?\d+(\.\d*)?$/.test(text) ? Number(text) : NaN;
 }
+
+export const showOutcome = (tone, words) =>
+  Object.assign(byId("outcome"), { className: tone, textContent: words });
 
 export class SitePicker {
   #form;
@@ -23,6 +41,7 @@ export class SitePicker {
 
   constructor(form) {
     this.#form = form;
+    render(controls(), byId("picker"));
     const options = { renderer: L.canvas(), zoomAnimation: false, minZoom: 1, maxZoom: 15 };
     this.#map = L.map(byId("map"), options).setView([35, 0], 1);
     this.#map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
@@ -33,7 +52,7 @@ export class SitePicker {
     byId("locate").onclick = () =>
       navigator.geolocation.getCurrentPosition(
         ({ coords }) => this.show({ lat: coords.latitude, lon: coords.longitude }),
-        ({ message }) => (byId("outcome").textContent = `This device gave no position: ${message}`),
+        ({ message }) => showOutcome("problem", `This device gave no position: ${message}`),
       );
   }
 

@@ -7,7 +7,7 @@ of each incident, beside a new writer's first ticks.
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Final
 
 from msgspec.structs import replace
@@ -48,6 +48,11 @@ class Routing:
     def close(self) -> None:
         for task in filter(None, (self._building, self._recalling)):
             task.cancel()
+
+    def take_up(self, ticks: Iterable[SavedTick]) -> None:
+        """The last writer's latest, which serve until the log has been read."""
+        for tick in ticks:
+            self._audiences.recall(tick.outcome, tick.routes)
 
     async def prepare(self, number: int, progress: Progress) -> None:
         """Call this just before each tick, even a skipped one, with the log's last entry."""
@@ -99,7 +104,7 @@ class Routing:
     async def _recall(self, last: int, at: Progress) -> None:
         if last:
             async for tick in self._ticks(await self._first_followed(last, at), last):
-                self._audiences.recall(tick.outcome, tick.routes)
+                self.take_up([tick])
 
     async def _first_followed(self, last: int, at: Progress) -> int:
         """The first entry within `FOLLOWS_S` of this one."""

@@ -63,7 +63,9 @@ async def join(request: web.Request) -> web.Response:
         joins.append((now, network))
     name = await _commit(request, key, propose, "a volunteer")
     setup = setup_lines(gateway, name, feeder)
-    return json_response({"id": name, "uuid": feeder, "key": key, "setup": setup})
+    own = gateway.node.registry.receivers[gateway.node.registry.newest_rows[name]]
+    saved = joining.Site(own.lat, own.lon, own.alt_m)  # an earlier try's, if that went through
+    return json_response({"id": name, "uuid": feeder, "key": key, "site": saved, "setup": setup})
 
 
 @routes.post("/v1/receiver/site")

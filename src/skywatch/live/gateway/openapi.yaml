@@ -844,6 +844,7 @@ components:
         id: { type: string }
         uuid: { type: string }
         key: { type: string }
+        site: { $ref: "#/components/schemas/Site" }
         setup: { $ref: "#/components/schemas/Setup" }
     Setup:
       type: object

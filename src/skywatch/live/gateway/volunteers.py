@@ -15,14 +15,14 @@ from skywatch.cluster.config import Role
 from skywatch.cluster.joining import HOUR_S
 from skywatch.cluster.logs import CALIBRATION
 from skywatch.cluster.node import Node
-from skywatch.cluster.registry import Registry
+from skywatch.cluster.registry import Owner, Registry
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.radios import ADVICE, RadioState
 from skywatch.history.models.parts import read_calibration
 from skywatch.history.models.versions import Versions
-from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, unauthorized
+from skywatch.live.gateway.gateway import GATEWAY, Gateway, bearer, json_response, unauthorized
 from skywatch.live.gateway.setup_lines import setup_lines
-from skywatch.live.ingest.enquiry import ReceiverState, ask_nodes, receivers_in
+from skywatch.live.ingest.enquiry import NodeState, ReceiverState, ask_nodes, receivers_in
 from skywatch.live.learning.enquiry import Dossier, ask_calibrator
 from skywatch.storage.log import Bus, Store, Trimmed
 
@@ -33,6 +33,7 @@ SILENT_S = 60.0
 _COUNT_EVERY_S = 30.0
 _AT_ONCE = 2000  # receivers, so that streams go on meanwhile
 _PAUSE_S = 10.0
+_FOLLOW_S = 2.0
 _SILENT = (
     "It is connected, but sends no aircraft's position. Unless its sky is empty, check the "
     "antenna, that its own map shows aircraft, and that it sends Beast output. If it feeds "
@@ -87,8 +88,8 @@ async def receiver(request: web.Request) -> web.Response:
         raise unauthorized("no receiver has that UUID or key")
     nodes = _ingest_nodes(registry)
     async with gateway.patience():
-        while not (answers := await ask_nodes(bus, row, nodes)) and gateway.feed.stalled():
-            await asyncio.sleep(0.1)  # the silence may be this gateway's own
+        while _is_doubtful(answers := await ask_nodes(bus, row, nodes), gateway, row):
+            await asyncio.sleep(0.1)
         (state,) = await request.app[CALIBRATED].of([row])
     own, link = registry.receivers[row], receivers_in(answers).get(row)
     dossier = await ask_calibrator(bus, row) if link else Dossier()
@@ -105,6 +106,19 @@ async def receiver(request: web.Request) -> web.Response:
         status["surveyed"] = found and {name: round(value, 6) for name, value in found}
         status["setup"] = setup_lines(gateway, own.id, "YOUR-UUID")
     return json_response({"id": own.id, **status})
+
+
+def _is_doubtful(answers: list[NodeState], gateway: Gateway, row: int) -> bool:
+    """A silence may be this gateway's own, and a feed takes a moment to follow a new site."""
+    registry = gateway.node.registry
+    changes = registry.owners.get(registry.receivers[row].id, Owner()).changed
+    has_just_moved = any(gateway.node.now() < time + _FOLLOW_S for time in changes)
+    is_silenced = not answers and gateway.feed.stalled()
+    return is_silenced or (has_just_moved and not _is_heard(receivers_in(answers).get(row)))
+
+
+def _is_heard(link: ReceiverState | None) -> bool:
+    return link is not None and link.silent_s is not None
 
 
 def _in_force(

@@ -136,10 +136,7 @@ class Door:
                 data += await _more(link, data, deadline)
             if self._proxy_protocol and header:
                 peer, data = header[0] or peer, header[1]
-            while True:
-                async with asyncio.timeout(HANDSHAKE_S):
-                    if connection := await self._greeter(link, data):
-                        break
+            while not (connection := await self._greeter(link, data)):
                 data += await _more(link, data, deadline)
         except (RefusedError, OSError) as error:
             link.close()

@@ -17,7 +17,7 @@ UNKNOWN_UUID: Final = "unknown or revoked UUID"
 _PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
 
 Greeter: TypeAlias = Callable[[socket.socket, bytes], Awaitable[Connection | None]]
-"""Given what a socket has sent so far. None if more is needed."""
+"""Given what a socket has sent so far. None if more is needed. It must limit its own waits."""
 
 
 class RefusedError(Exception):

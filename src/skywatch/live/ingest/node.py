@@ -32,6 +32,7 @@ from skywatch.formats.receptions import (
 )
 from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
+from skywatch.live.ingest.congestion import Congestion
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.courier import Courier
 from skywatch.live.ingest.cutter import Cutter
@@ -128,6 +129,7 @@ class _Ingest:
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed)
         self._farewells = Farewells(self._feeders)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
+        self._congestion = Congestion()
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = self._cut_off = False
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
@@ -196,6 +198,7 @@ class _Ingest:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             self._cut_off &= not bus.connected
+            self._resends.note_clock(uptime(), now())
             cut_s = lookouts.cut_for_s()
             awaited = self._resends.are_awaited(uptime(), connected=bus.connected, cut_s=cut_s)
             if uptime() - swept_at > LIVE_S:
@@ -266,6 +269,9 @@ class _Ingest:
             self._recorder.add(batch, through, more_to_come=True)
             return
         batch = self._cutter.cut(sweep, now)
+        self._congestion.note(batch.receptions, uptime())
+        self._resends.note_congestion(uptime(), self._congestion.lasted_s)
+        awaited |= self._congestion.lasted_s > 0
         self._catching_up = self._stopping and bool(
             sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
         )

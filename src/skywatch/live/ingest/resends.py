@@ -16,11 +16,14 @@ AFTER_CUT_S: Final = 120.0
 """The longest wait, which is TCP's longest interval."""
 IN_DOUBT_S: Final = 15.0
 """The longest wait for feeders that missed no probe, and so may only be idle. It must end before
-the 20 s after a repair from which nothing may be `partial`."""
+the 20 s after a repair from which nothing may be `partial`. After a congestion, busy ones are
+waited for as after a cut."""
 
 _OUTAGES_TO_WAIT = 3.0
+_BUSY_BYTES_PER_S = 300.0  # several aircraft, which seldom all leave at once
 _ONSET_S = 0.3  # an outage begins within a tick of the last time that all was well
 _MISSED_S, _DEAD_S = PROBE_S + 1, 2 * PROBE_S + 1
+_RESETTING_S = 10.0  # more than a machine that wakes takes to learn the time
 _WAKING_S = 0.2  # a machine that wakes probes at once, and may be answered before this node runs
 
 
@@ -31,8 +34,10 @@ class Resends:
         """
         self._were_sending = sending
         self._well_at = self._ticked_at = self._out_at = self._until = -math.inf
+        self._offset_s = math.inf  # of cluster time
         self._was_cut = False  # the path to those that are silent
         self._sending: dict[Connection, bool] = {}  # as an outage began that is still short
+        self._queued: dict[Connection, bool] = {}  # as a congestion began that still lasts
         self._silent: dict[Connection, float] = {}  # with the time after which nothing came
 
     def are_awaited(self, now: float, *, connected: bool, cut_s: float = 0.0) -> bool:
@@ -57,8 +62,27 @@ class Resends:
             self._until = max(self._until, now + wait_s)
         self._ticked_at, self._well_at = now, now if connected else self._well_at
         self._silent = _still(self._silent, now) if now < self._until else {}
+        if now > self._out_at + IN_DOUBT_S and not self._was_cut:
+            busy = [each for each in self._silent if each.bytes_per_s > _BUSY_BYTES_PER_S]
+            self._silent = {each: self._silent[each] for each in busy}
         self._was_cut &= bool(self._silent)
         return any(min(each.unheard_s, now - self._out_at) < _DEAD_S for each in self._silent)
+
+    def note_congestion(self, now: float, lasted_s: float) -> None:
+        """Call it each tick. A full queue drops packets, so once it ends each is heard out."""
+        if lasted_s:
+            self._queued = self._queued or self._were_sending(lasted_s)
+            self._until = max(self._until, now + min(_OUTAGES_TO_WAIT * lasted_s, AFTER_CUT_S))
+            self._out_at = now
+        elif self._queued:
+            self._silent |= {each: self._out_at for each, alone in self._queued.items() if alone}
+            self._queued = {}
+
+    def note_clock(self, now: float, cluster_time: float) -> None:
+        """Call it each tick. If a pause stopped the machine's clock, only this leap shows it."""
+        leap_s, self._offset_s = cluster_time - now - self._offset_s, cluster_time - now
+        if leap_s > LIVE_S:
+            self.note_congestion(now, leap_s + _RESETTING_S)
 
     def _most_missed_a_probe(self, *, waking: bool) -> bool:
         """If only this process was paused, its kernel went on probing, and was answered."""

@@ -2,6 +2,7 @@
 
 Without a receipt a copy is always recorded, so a fault can only leave both. The node that ranks
 lower for a receiver gives receipts a moment to come, for as long as they keep coming in time.
+A node that is well leaves no live copy to one that is not, whose log the shards may put off.
 It uses no socket and no clock.
 """
 
@@ -119,12 +120,15 @@ class Sieve:
             np.append(self._waiting, np.ones(len(new), bool))[order],
         )
         (ranks, begun), waits = self._receipts.match(copies), waited.copy()
-        DROPPED.inc(_note_dropped(copies, waited & (ranks > 0), self._receivers))
+        sooner_here = (ranks == UNWELL) & self.is_well
+        patient[copies["receiver"][sooner_here]] = False
+        needed = (ranks == 0) | sooner_here
+        DROPPED.inc(_note_dropped(copies, waited & ~needed, self._receivers))
         rank = SECOND if self.is_well else UNWELL
         _choose(copies, Matches(ranks, begun), self._receivers, patient, rank, overdue, waits)
         kept = (ranks == 0) & (waits | (copies["server_time"] - copies["lag_s"] > overdue))
         self._recent, self._waiting = copies.compress(kept), waits[kept]
-        return copies.compress(waited & (ranks == 0) & ~waits)
+        return copies.compress(waited & needed & ~waits)
 
     def _make_room(self, *arrays: Array) -> None:
         size = max(int(each["receiver"].max(initial=-1)) for each in arrays) + 1

@@ -17,6 +17,7 @@ from skywatch.cluster.logs import reception_log
 from skywatch.formats.receptions import slice_of
 from skywatch.storage.log import Bus, Entry, Inbox, Message, Store, Trimmed
 from skywatch.storage.log.bus import MESSAGE_BYTES
+from skywatch.storage.log.hedging import abandon
 
 ANSWER_BYTES: Final = 128 << 10
 """Every scorer may have an answer on its way at once, and heartbeats queue behind them all."""
@@ -28,6 +29,7 @@ PATIENCE_S: Final = 5.0
 
 _MOST_WHOLE_SHARDS: Final = 3  # that each read a whole local log; journal/scorer-cost.md
 _HOLD_S: Final = 2.0  # before a scorer is told that there is no new entry
+_DOUBT_S: Final = 1.1  # over half of that, so that a quiet log costs one probe for each request
 _PROBE_S: Final = 1.0
 _READ_ENTRIES: Final = 25
 _WATERMARKS: Final = "watermarks"
@@ -51,6 +53,7 @@ class _Request(msgspec.Struct, frozen=True, array_like=True):
 class _Answer(msgspec.Struct, frozen=True, array_like=True):
     machine: str
     slices: list[bytes]
+    owes_another: bool = True  # for the same entry and shard; an earlier release does not say
 
 
 decode_watermark = msgspec.msgpack.Decoder(Watermark).decode
@@ -66,6 +69,7 @@ class SliceServer:
         self._is_wanted = not store.has_every_log  # or else once a scorer has asked
         self._grown = asyncio.Event()
         self._reading = asyncio.Lock()
+        self._owed: list[tuple[int, int]] = []  # the entry and shard of each request that waits
 
     def add(self, number: int, payload: bytes) -> None:
         """Call it once the entry is committed."""
@@ -92,6 +96,7 @@ class SliceServer:
     async def _answer(self, message: Message) -> None:
         request = msgspec.msgpack.decode(message.data, type=_Request)
         first, shard, shards, most_bytes = msgspec.structs.astuple(request)
+        self._owed.append((first, shard))
         try:
             async with asyncio.timeout(_HOLD_S):
                 while most_bytes and self._last < first:
@@ -102,6 +107,8 @@ class SliceServer:
             return  # the scorer will find that out from the log
         except TimeoutError:
             pass
+        finally:
+            self._owed.remove((first, shard))
         slices: list[bytes] = []
         size = 0
         while size < most_bytes and (number := first + len(slices)) in self._entries:
@@ -110,8 +117,8 @@ class SliceServer:
             size += len(slices[-1])
         if size > MESSAGE_BYTES - ANSWER_BYTES:
             return  # nor can the bus carry an entry that large
-        answer = msgspec.msgpack.encode(_Answer(self._machine, slices))
-        await self._store.bus.publish(message.reply, answer)
+        answer = _Answer(self._machine, slices, (first, shard) in self._owed)
+        await self._store.bus.publish(message.reply, msgspec.msgpack.encode(answer))
 
     async def _load(self, first: int) -> None:
         if first in self._entries:
@@ -144,7 +151,7 @@ async def follow_slices(
     def reads_whole() -> bool:
         return store.has_every_log and shards <= _MOST_WHOLE_SHARDS
 
-    async def ask(most_bytes: int) -> list[bytes] | None:
+    async def ask(most_bytes: int) -> _Answer | None:
         nonlocal machine
         if reads_whole():
             return None
@@ -157,15 +164,28 @@ async def follow_slices(
             return None
         answer = msgspec.msgpack.decode(data, type=_Answer)
         machine = answer.machine
-        return answer.slices
+        return answer
+
+    async def fetch() -> _Answer | None:
+        """A probe's answer queues behind the slices. If it comes alone, they were lost."""
+        asked = [asking := asyncio.create_task(ask(ANSWER_BYTES))]
+        try:
+            while not (await asyncio.wait([asking], timeout=_DOUBT_S))[0]:
+                asked.append(probe := asyncio.create_task(ask(0)))
+                await asyncio.wait([asking, probe], return_when=asyncio.FIRST_COMPLETED)
+                if not asking.done() and (answer := probe.result()) and not answer.owes_another:
+                    return None
+            return asking.result()
+        finally:
+            abandon(asked)
 
     async def until_served() -> None:
         while await ask(0) is None:
             await asyncio.sleep(_HOLD_S)
 
     while True:
-        if (pieces := await ask(ANSWER_BYTES)) is not None:
-            for piece in pieces:
+        if (fetched := await fetch()) is not None:
+            for piece in fetched.slices:
                 yield Entry(first, piece, epoch=0)
                 first += 1
             continue

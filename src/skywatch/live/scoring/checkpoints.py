@@ -39,14 +39,14 @@ async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: boo
     return Bookmark(checkpoint.tick, number, fresh)
 
 
-async def load_local(folder: Path, log: Log, after: int, last: int) -> Checkpoint | None:
-    """The one in this folder, if it is whole, and is of one of these entries of this very log."""
+async def load_local(folder: Path, log: Log, after: Bookmark, last: int) -> Checkpoint | None:
+    """The one in this folder, if it is whole, and is of an entry of this very log that names
+    `after`. An entry may be later and still be an earlier engine's, if that was saved ahead."""
     with suppress(OSError, FormatError, struct.error):
-        checkpoint = await asyncio.to_thread(_read_local, folder, after, last)
-        if checkpoint and checkpoint.progress == decode_progress(
-            (await log.get(checkpoint.tick)).data
-        ):
-            return checkpoint
+        checkpoint = await asyncio.to_thread(_read_local, folder, after.tick, last)
+        if checkpoint and checkpoint.progress.checkpoint == after:
+            entry = await log.get(checkpoint.tick)
+            return checkpoint if checkpoint.progress == decode_progress(entry.data) else None
     return None
 
 

@@ -20,12 +20,21 @@ def subject(shard: Shard) -> str:
 
 
 async def warn_writer(bus: Bus, shard: Shard) -> None:
-    with suppress(TimeoutError):
-        await bus.request(subject(shard), b"", _ANSWER_S)
+    """Cancelling this takes the warning back."""
+    try:
+        with suppress(TimeoutError):
+            await bus.request(subject(shard), b"", _ANSWER_S)
+    except asyncio.CancelledError:
+        await bus.publish(subject(shard), b"")
+        raise
 
 
 async def stop_if_warned(bus: Bus, warnings: Inbox) -> None:
     """For the writer, between ticks."""
     for warning in warnings.drain()[-1:]:
-        await bus.publish(warning.reply, b"")
-        await asyncio.sleep(_STOPPED_S)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_STOPPED_S):
+                reply = warning.reply
+                while reply:
+                    await bus.publish(reply, b"")
+                    reply = (await anext(warnings)).reply

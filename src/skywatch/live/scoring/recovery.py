@@ -112,7 +112,8 @@ async def _end_of(store: Store, shard: Shard, seal: int, keep: Keep) -> Checkpoi
             return state.checkpoint()
     except (Diverged, FormatError):
         with closing(await Salvage.of(store, shard, seal)) as salvage:
-            return await salvage.checkpoint(seal)
+            await salvage.reach(seal)
+            return await salvage.checkpoint()
 
 
 def _furthest(ends: list[Progress]) -> Progress:

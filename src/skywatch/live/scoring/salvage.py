@@ -1,10 +1,7 @@
-"""Follows a shard whose ticks this engine cannot run again, and makes a state to carry on from.
-
-What the ticks said gives every `seq` and incident, and which messages have been judged. A rehearsal
-on their input gives the evidence, and the messages that are still waiting.
-"""
+"""Follows a shard whose ticks this engine cannot run again, and makes a state to carry on from."""
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, suppress
 from functools import reduce
@@ -15,10 +12,14 @@ from skywatch.core.engine.carryover import carryover_after
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.sequencing.history.chains import KEPT_S
+from skywatch.core.engine.understudy import Prelude, Understudy
 from skywatch.core.intake.records import empty_batch
 from skywatch.formats.checkpoint import Checkpoint, decode_carryover
 from skywatch.formats.tick import Bookmark, Progress, SavedTick, decode_progress, decode_tick
-from skywatch.live.scoring.rehearsal import Rehearsal
+from skywatch.live.scoring.checkpoints import save
+from skywatch.live.scoring.rehearsal import Rehearsal, forewarned
+from skywatch.live.scoring.state import VERIFIED_TICKS, ShardState
+from skywatch.live.scoring.succession import Succession
 from skywatch.storage.log import Log, Store, Trimmed
 from skywatch.storage.log.search import bisect_log
 
@@ -30,12 +31,19 @@ class Salvage:
     """Close it to stop its reading ahead."""
 
     def __init__(
-        self, log: Log, engine: Engine, rehearsal: Rehearsal, number: int, progress: Progress
+        self,
+        store: Store,
+        shard: Shard,
+        engine: Understudy,
+        rehearsal: Rehearsal,
+        number: int,
+        progress: Progress,
     ) -> None:
         self.number, self.progress = number, progress  # of the last entry taken
-        self.models = rehearsal.models
-        self._log, self._engine, self._rehearsal = log, engine, rehearsal
+        self._store, self._shard, self._engine, self._rehearsal = store, shard, engine, rehearsal
+        self._taken = deque[SavedTick](maxlen=VERIFIED_TICKS)
         self._taking: asyncio.Task[None] | None = None
+        self._succession: Succession | None = None
 
     @classmethod
     async def of(cls, store: Store, shard: Shard, last: int) -> Self:
@@ -46,7 +54,7 @@ class Salvage:
         carryover = await asyncio.to_thread(decode_carryover, saved.data)
         async for outcomes in _outcomes(log, bookmark.tick + 1, last):
             carryover = await asyncio.to_thread(reduce, carryover_after, outcomes, carryover)
-        engine = await asyncio.to_thread(Engine.from_carryover, carryover)
+        engine = await asyncio.to_thread(Understudy.from_carryover, carryover)
         first = min(await _first_after(log, progress.now - KEPT_S, last), bookmark.tick + 1)
         async for outcomes in _outcomes(log, first, last):
             await asyncio.to_thread(engine.take_up, outcomes)
@@ -56,43 +64,84 @@ class Salvage:
         if before or shard.generation:  # otherwise the cluster is so new that all its input counts
             before = max(before, await log.first())
             start = decode_progress((await log.get(before)).data)
-        rehearsal = await Rehearsal.between(store, shard, start, progress, carryover)
+        engine.rehearsal = forewarned(carryover, start)
+        rehearsal = await Rehearsal.between(store, shard, start, progress)
         try:
             async with AsyncExitStack() as stack:
                 with suppress(Trimmed):
                     ahead = rehearsal.models.reading_ahead(start.calibration)
                     await stack.enter_async_context(ahead)
                 async for entry in log.read(before + 1, last):
-                    await rehearsal.run(decode_progress(entry.data))
+                    await rehearsal.run(engine, decode_progress(entry.data))
         except BaseException:
             rehearsal.close()
             raise
-        return cls(log, engine, rehearsal, last, progress)
+        return cls(store, shard, engine, rehearsal, last, progress)
 
     def close(self) -> None:
         self._rehearsal.close()
         if self._taking:
             self._taking.cancel()
+        if self._succession:
+            self._succession.close()
 
-    async def take(self, tick: SavedTick) -> None:
-        """The next entry. It is taken whole, even if a takeover cancels this call."""
-        self._taking = asyncio.create_task(self._take(tick))
+    async def take(self, entry: bytes) -> None:
+        """The next. It is taken whole, even if a takeover cancels this call."""
+        self._taking = asyncio.create_task(self._take(entry))
         await asyncio.shield(self._taking)
 
-    async def checkpoint(self, last: int) -> Checkpoint:
-        """The state after that entry. This uses the salvage up."""
+    def begin_saving(self) -> None:
+        """Between two entries, unless it is doing so already."""
+        if not (self._succession and self._succession.is_open):
+            prelude = Prelude(self._engine.rehearsal.snapshot(), [])
+            start = self._checkpoint_of(self._engine)._replace(prelude=prelude)
+            self._succession = Succession(self._store, self._shard, start)
+
+    @property
+    def is_all_but_saved(self) -> bool:
+        return self._succession is not None and self._succession.can_end_at(self.progress)
+
+    async def reach(self, last: int) -> Progress:
         if self._taking:
             await self._taking
-        async for entry in self._log.read(self.number + 1, last):
-            await self._take(decode_tick(entry.data))
-        engine, rehearsal = self._engine, self._rehearsal
-        await asyncio.to_thread(engine.succeed, rehearsal.engine, rehearsal.last_receptions)
-        snapshot = await asyncio.to_thread(engine.snapshot)
-        return Checkpoint(last, self.progress, snapshot, empty_batch())
+        log = await self._store.log(self._shard.log)
+        async for entry in log.read(self.number + 1, last):
+            await self._take(entry.data)
+        return self.progress
 
-    async def _take(self, tick: SavedTick) -> None:
-        await self._rehearsal.run(tick.progress)
+    async def checkpoint(self) -> Checkpoint:
+        """This uses the salvage up, as does `saved_state`."""
+        await asyncio.to_thread(self._engine.take_over)
+        return await asyncio.to_thread(self._checkpoint_of, self._engine)
+
+    async def saved_state(self) -> ShardState:
+        store, shard, engine, rehearsal = self._store, self._shard, self._engine, self._rehearsal
+        _, saved = await asyncio.gather(asyncio.to_thread(engine.take_over), self._end_saving())
+        if saved is None:
+            whole = await asyncio.to_thread(self._checkpoint_of, engine)
+            saved = await save(store, shard, whole, fresh=True)
+        state = ShardState(store, shard, self._checkpoint_of(Engine()), saved)
+        state.engine, state.models, state.verified = engine, rehearsal.models, self._taken
+        state.inputs, rehearsal.inputs = rehearsal.inputs, state.inputs  # these have read ahead
+        return state
+
+    async def _end_saving(self) -> Bookmark | None:
+        if self._succession and self.is_all_but_saved:
+            return await self._succession.end()
+        if self._succession:
+            self._succession.close()
+        return None
+
+    def _checkpoint_of(self, engine: Engine) -> Checkpoint:
+        return Checkpoint(self.number, self.progress, engine.snapshot(), empty_batch())
+
+    async def _take(self, entry: bytes) -> None:
+        tick = decode_tick(entry)
+        await self._rehearsal.run(self._engine, tick.progress)
         self._engine.keep_up(tick.outcome)
+        self._taken.append(tick)
+        if self._succession:
+            self._succession.add(entry)
         self.number, self.progress = self.number + 1, tick.progress
 
 

@@ -23,11 +23,10 @@ from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.samples import no_training
 from skywatch.formats.planes import from_planes, to_planes
 from skywatch.history.models import changes
-from skywatch.history.models.parts import Models
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.routing import Routing
 from skywatch.live.ingest.headroom import Headway
-from skywatch.live.scoring import checkpoints, desk, handover, recovery
+from skywatch.live.scoring import checkpoints, desk, handover, recovery, succession
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.salvage import Salvage
 from skywatch.live.scoring.standby import Sealed, Standby, check_open
@@ -66,8 +65,20 @@ class Scorer:
         self._node, self._shard, self._log = node, shard, log
         self._standby = Standby(node, shard, log)
         self._leading: ShardState | None = None
+        self._departure = succession.Departure(node.store.bus, shard)
 
     async def run(self) -> None:
+        working = asyncio.create_task(self._work())
+        try:
+            await asyncio.shield(working)
+        except asyncio.CancelledError:
+            await self._departure.stay(lambda: self._leading is not None)
+            raise
+        finally:
+            working.cancel()
+            await asyncio.wait([working])
+
+    async def _work(self) -> None:
         self._node.ready(self._problem)
         _LAG.set_function(self._lag_s)
         try:
@@ -122,17 +133,16 @@ class Scorer:
         store, shard, standby = self._node.store, self._shard, self._standby
         if standby.state and last and standby.stands_at(last):
             return standby.state
-        models = Models(store)
         if last:
             kept, standby.salvage = standby.salvage, None
             with closing(kept or await Salvage.of(store, shard, last)) as salvage:
-                start, models = await salvage.checkpoint(last), salvage.models
-            check_open(start.progress)
+                check_open(await salvage.reach(last))
+                self._node.log.info("salvaging", saved_ahead=salvage.is_all_but_saved)
+                state = await salvage.saved_state()
         else:
             start = await recovery.begin(store, shard, self._node.layout.shard_counts)
-        saved = await checkpoints.save(store, shard, start, fresh=True)
-        state = ShardState(store, shard, start, saved)
-        state.models = models
+            saved = await checkpoints.save(store, shard, start, fresh=True)
+            state = ShardState(store, shard, start, saved)
         state.dirty = True  # until a committed tick names that checkpoint
         standby.hold(state)
         return state
@@ -151,16 +161,20 @@ class Scorer:
         self._leading = state
         sender = Sender(node.store.bus, self._shard, node.now)
         checkpointer = checkpoints.Checkpointer(node.store, self._shard, state, node.data_dir)
+        routing.take_up(state.verified)
         publisher = self._publisher(state)
-        warned = node.store.bus.subscribe(handover.subject(self._shard))
-        asked = node.store.bus.subscribe(desk.subject(self._shard))
         judging, stragglers = inputs.pacer.now, Stragglers(node.now)
-        async with warned as warnings, asked as requests, asyncio.TaskGroup() as tasks:
+        async with (
+            node.store.bus.subscribe(handover.subject(self._shard)) as warnings,
+            node.store.bus.subscribe(desk.subject(self._shard)) as requests,
+            node.store.bus.subscribe(succession.offers_subject(self._shard)) as offers,
+            asyncio.TaskGroup() as tasks,
+        ):
             looks = desk.Desk(node.store.bus, requests)
             tasks.create_task(publisher.run())
             tasks.create_task(state.models.keep_current(lambda: judging))
             tasks.create_task(inputs.hear_watermarks())
-            tasks.create_task(checkpointer.run())
+            saving = tasks.create_task(checkpointer.run())
             while True:
                 ingests = node.newest_layout.with_role(Role.INGEST)
                 domains = node.newest_layout.domains
@@ -187,6 +201,9 @@ class Scorer:
                 await sender.send(due.now, sites, training, state.engine.listening.spans)
                 await looks.answer(state.progress, state.engine)
                 await checkpointer.between_ticks()
+                if self._departure.has_begun:
+                    saving.cancel()  # the standby needs the ledger
+                await self._departure.between_ticks(offers, state.bookmark)
                 await handover.stop_if_warned(node.store.bus, warnings)
 
 

@@ -17,6 +17,7 @@ from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.formats.tick import Bookmark, Progress, decode_progress, decode_tick
 from skywatch.history.models.parts import Models
+from skywatch.live.scoring import succession
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint, load_local
 from skywatch.live.scoring.effort import Effort
 from skywatch.live.scoring.handover import warn_writer
@@ -67,6 +68,7 @@ class Standby:
             self._outpaces_writer,
             hands_back=node.hands_back,
             prepare=self._prepare,
+            is_awaited=lambda: self.salvage is not None and self.salvage.is_all_but_saved,
         )
         self._losing_ticks = 0  # in a row, in which the writer gained nothing on the clock
         self._looked_at = 0.0
@@ -127,12 +129,17 @@ class Standby:
         if self.salvage:
             self.salvage.close()
         self.salvage = salvage
-        async with aclosing(self._log.follow(first + 1)) as entries:
+        leaving = store.bus.subscribe(succession.notices_subject(self._shard))
+        async with leaving as notices, aclosing(self._log.follow(first + 1)) as entries:
+            until = first + _SALVAGE_TICKS
             async for entry in entries:
-                await salvage.take(tick := decode_tick(entry.data))
-                is_ours = check_open(tick.progress).engine == ENGINE_VERSION
-                if is_ours or entry.number > first + _SALVAGE_TICKS:
+                await salvage.take(entry.data)
+                if check_open(salvage.progress).engine == ENGINE_VERSION or entry.number > until:
                     return
+                if succession.is_called_for(notices, entry.number):
+                    salvage.begin_saving()
+                    until = entry.number + _SALVAGE_TICKS
+                await store.bus.publish(succession.offers_subject(self._shard), b"")
 
     async def _prepare(self, last: int) -> None:
         """Catch up before fencing. A writer that only seemed dead can go on meanwhile."""
@@ -178,7 +185,7 @@ class Standby:
                 tick, before = decode_tick(entry.data), state.progress
                 named = check_open(tick.progress).checkpoint
                 # A writer has started from a state that was not ours.
-                restarted = named.fresh and named.tick == state.number and named != state.bookmark
+                restarted = named.fresh and named not in (before.checkpoint, state.bookmark)
                 if restarted or await self._is_overtaken(state, await self._rest()):
                     state.dirty = True
                     break
@@ -225,7 +232,7 @@ class Standby:
         since = (self.duty.rival_last or 0) - FEWEST_TICKS if asking else 0
         self._loaded = await self._checkpoint(since)
         store, last = self._node.store, await self._log.last_hint()
-        if local := await load_local(self._node.data_dir, self._log, self._loaded.tick, last):
+        if local := await load_local(self._node.data_dir, self._log, self._loaded, last):
             state = ShardState(store, self._shard, local, self._loaded)
         else:
             state = await ShardState.load(store, self._shard, self._loaded)

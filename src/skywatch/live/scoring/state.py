@@ -15,7 +15,6 @@ import msgspec
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.logs import Shard
-from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
@@ -33,7 +32,7 @@ from skywatch.storage.log import Store, Writer
 
 DOUBT_S: Final = LONGEST_HOLD_S + 0.6
 """After a log last lagged. The next tick takes the end of its backlog, which may then wait."""
-_VERIFIED_TICKS: Final = 25
+VERIFIED_TICKS: Final = 25
 
 
 class Diverged(SkywatchError):
@@ -52,9 +51,9 @@ class ShardState:
         self.dirty = False  # the engine has taken in something that the log may not hold
         self.judged_s = 0.0  # the uptime at which the last new tick was ready to commit
         self.rerun_s = 0.0  # how long the engine took over the last tick that was run again
-        self.verified = deque[SavedTick](maxlen=_VERIFIED_TICKS)
+        self.verified = deque[SavedTick](maxlen=VERIFIED_TICKS)
         """The latest, which readers may have yet to get when it takes over."""
-        self.engine = Engine.restore([start.snapshot], keep)
+        self.engine = start.engine(keep)
         self.models = Models(store)
         self.inputs = Inputs(store, shard, start.progress)
         self._shard, self._keep, self._owed = shard, keep, start.owed

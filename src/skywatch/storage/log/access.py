@@ -3,7 +3,7 @@
 import hashlib
 import ssl
 import zlib
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
@@ -12,6 +12,7 @@ from skywatch.base.spreading import failure_domains, interleaved
 ACCOUNT: Final = "skywatch"  # owns the streams
 SYSTEM: Final = "system"  # may ask the servers about themselves
 REPLICAS: Final = 3
+_STRIDES: Final = {"receptions": 1, "shard": 2}
 
 
 class Server(NamedTuple):
@@ -74,13 +75,29 @@ class Access(NamedTuple):
         Numbered logs go round the machines as their writers do, which evens out the traffic.
         Those `aside` begin half way round, so that a checkpoint seldom shares a route with ticks.
         """
-        number = log.rpartition("-")[2]
+        number, count = log.rpartition("-")[2], len(self.servers)
         first = int(number) if number.isdigit() else zlib.crc32(log.encode())
-        first = (first + aside * len(self.servers) // 2) % len(self.servers)
-        ring = self.servers[first:] + self.servers[:first]
+        start = (first + aside * count // 2) % count
+        ring = self.servers[start:] + self.servers[:start]
+        if ring[0].datacenter:
+            stride = _STRIDES.get(log.partition("-")[0], 0)
+            head = self.servers[REPLICAS * (first + 1) % count] if aside else ring[0]
+            ring = tuple(dict.fromkeys([*self._across(head, stride), *ring]))
         present_first = sorted(ring, key=lambda server: server.machine in absent)
         chosen = interleaved(present_first, lambda server: server.place)[:REPLICAS]
         return [server.machine for server in chosen]
+
+    def _across(self, head: Server, stride: int) -> Iterator[Server]:
+        """One machine of each data centre, each this much further down its own than the last.
+
+        All that shares a long route waits for each of its lost packets. With a stride for each kind
+        of log, no two busy ones share a route on nine machines.
+        """
+        places = [*dict.fromkeys(self.places.values())]
+        rows = [[server for server in self.servers if server.place == place] for place in places]
+        at = places.index(head.place)
+        for step, row in enumerate(rows[at:] + rows[:at]):
+            yield row[(rows[at].index(head) + step * stride) % len(row)]
 
     @property
     def places(self) -> dict[str, str]:

@@ -1,6 +1,7 @@
 """Which of several nodes writes a log. Fencing keeps it safe; this only keeps it quick and calm."""
 
 import asyncio
+import math
 import struct
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
@@ -27,6 +28,7 @@ RECOVERY_S: Final = 1.5  # its time to resume once the lanes work, as it may not
 HEAD_START_S: Final = 1.0
 
 _WAITING_S: Final = 0.5  # a writer that has waited this long for storage is not itself slow
+_FENCING_S: Final = 1.5  # is not called off, as the writer may already have stopped
 _BEAT: Final = struct.Struct("<QQBf??")
 
 
@@ -34,7 +36,7 @@ class _Beat(NamedTuple):
     epoch: int
     last: int  # the log's last entry
     rank: int
-    stalled_s: float
+    stalled_s: float  # infinite in the last beat of a writer that has been stopped
     slow: bool  # its machine is
     relieving: bool  # it took over because it was quicker than the writer before
 
@@ -50,6 +52,7 @@ class Duty:
     Unless it `hands_back`, whoever has the duty keeps it while it is well. A job that no verdict
     waits for can have a longer `beat_s`, which stretches every wait and costs an idle cluster less.
     `prepare` is given the log's last entry, and is awaited just before each takeover.
+    One that `is_awaited`, by a writer that wants to leave, takes over at once.
 
     while True:
         async with duty.tenure() as writer:
@@ -66,11 +69,13 @@ class Duty:
         hands_back: Callable[[], bool] = lambda: True,
         beat_s: float = BEAT_S,
         prepare: Callable[[int], Awaitable[None]] | None = None,
+        is_awaited: Callable[[], bool] = lambda: False,
     ) -> None:
         self._bus = bus
         self._log = log
         self._rank, self._beat_s, self._prepare = rank, beat_s, prepare
         self._ready, self._outpaces, self._hands_back = ready, outpaces, hands_back
+        self._is_awaited = is_awaited
         self._subject = f"duty.{log.name}"
         self._epoch = 0  # the highest heard of
         # Each of these doubles a wait, so that rivals cannot duel.
@@ -79,6 +84,7 @@ class Duty:
         self._silent = 0
         self._settled = 0
         self._outpacing = 0
+        self._fencing_until = -math.inf
         self._rival: _Beat | None = None  # the last heartbeat of another writer
 
     @property
@@ -108,6 +114,11 @@ class Duty:
             try:
                 async with _until_deposed(term):
                     yield writer
+            except asyncio.CancelledError:
+                beating.cancel()
+                last = _BEAT.pack(writer.epoch, writer.last, self._rank, math.inf, False, False)
+                await self._bus.publish(self._subject, last, redundant=True)
+                raise
             finally:
                 writer.fenced = True
                 beating.cancel()
@@ -118,7 +129,7 @@ class Duty:
         try:
             while not (attempt and attempt.done()):
                 self._listen(inbox)
-                if self._is_due():
+                if self._is_due() or (attempt and _uptime_s() < self._fencing_until):
                     attempt = attempt or asyncio.create_task(self._take_over())
                     await asyncio.wait([attempt], timeout=self._beat_s)
                     continue
@@ -140,6 +151,7 @@ class Duty:
             await asyncio.sleep(HEAD_START_S * self._rank)
         if self._prepare:
             await self._prepare(last)
+        self._fencing_until = _uptime_s() + _FENCING_S
         return await self._log.take_over()
 
     def _listen(self, inbox: Inbox) -> None:
@@ -148,6 +160,8 @@ class Duty:
             self._unheard_tenures, self._rival = 0, beat
         excused = (beat and not beat.stalled) or not self._bus.connected
         self._silent = 0 if excused else self._silent + 1
+        if beat and math.isinf(beat.stalled_s):
+            self._silent, self._rival = SILENT_BEATS, None
         outranked = beat is not None and beat.rank <= self._rank
         fit = self._bus.connected and not self._bus.slow and self._ready()
         self._settled = self._settled + 1 if fit and self._hands_back() and not outranked else 0
@@ -167,7 +181,7 @@ class Duty:
         # With no writer known, as at a cluster's start, the preferred node gets a head start.
         places = max(self._rank - 1, 0) if self._epoch else self._rank
         patience = SILENT_BEATS + RANK_BEATS * places
-        if self._missed >= patience * _penalty(self._unheard_tenures):
+        if self._missed >= patience * _penalty(self._unheard_tenures) or self._is_awaited():
             return True
         relieved = self._rival is not None and self._rival.relieving
         beats = (RELIEVED_BEATS if relieved else SETTLED_BEATS) * _penalty(self._short_tenures)
@@ -208,6 +222,10 @@ async def _until_deposed(term: asyncio.Timeout) -> AsyncIterator[None]:
     except TimeoutError:
         if not term.expired():
             raise
+
+
+def _uptime_s() -> float:
+    return asyncio.get_running_loop().time()
 
 
 def _penalty(tenures: int) -> int:

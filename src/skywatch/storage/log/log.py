@@ -5,7 +5,7 @@ Entries are numbered from 1. Every call waits for as long as it takes.
 
 import asyncio
 import secrets
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterable, Callable, Sequence
 from contextlib import aclosing, suppress
 
 from skywatch.storage.log.lane import Lane, Placed, backoff
@@ -127,3 +127,9 @@ class Ledger(Readable):
                 if writer.last >= number and (await self.get(number)).epoch == deposed.epoch:
                     return number
         raise Conflict(f"{self.name} ends at entry {writer.last}, not {after}")
+
+    async def append_pieces(self, pieces: AsyncIterable[bytes]) -> int:
+        """One entry, saved as it comes. It gives way to any other append, by raising Fenced."""
+        async with self._lock:
+            writer = await depose(self.name, self._lanes, self._nonce)
+            return await writer.append_pieces(pieces)

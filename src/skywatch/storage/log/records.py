@@ -30,7 +30,7 @@ class Record(NamedTuple):
     epoch: int = 0
     number: int = 0  # of the entry
     part: int = 0
-    parts: int = 1
+    parts: int = 1  # at least, if the entry is still growing
     parent: int = 0  # the epoch of the last whole entry before this record
     floor: int = 1  # entries before this one are trimmed
     is_fence: bool = True

@@ -8,7 +8,8 @@
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from typing import Final
 
 from skywatch.storage.log.hedging import first_answer
@@ -60,19 +61,36 @@ class Writer:
         if len(data) > ENTRY_BYTES:
             raise ValueError(f"an entry may have {ENTRY_BYTES} bytes, not {len(data)}")
         starts = range(0, len(data) or 1, PART_BYTES)
+        async with self._next_entry() as record:
+            for part, start in enumerate(starts):
+                piece = data[start : start + PART_BYTES]
+                await self._commit(record._replace(part=part, parts=len(starts), data=piece))
+        return record.number
+
+    async def append_pieces(self, pieces: AsyncIterable[bytes]) -> int:
+        """Like `append`, for an entry whose start is saved before its end is known."""
+        async with self._next_entry() as record:
+            async for data in pieces:
+                for start in range(0, len(data), PART_BYTES):
+                    piece, parts = data[start : start + PART_BYTES], record.parts + 1
+                    await self._commit(record._replace(parts=parts, data=piece))
+                    record = record._replace(part=record.part + 1, parts=parts)
+            await self._commit(record)
+        return record.number
+
+    @asynccontextmanager
+    async def _next_entry(self) -> AsyncIterator[Record]:
+        """Gives it as one empty part. The block commits it."""
         async with self._lock:
             if self.fenced:
                 raise Fenced(self.name)
-            record = Record(self.epoch, self.last + 1, 0, len(starts), self._end.epoch, 1, False)
+            record = Record(self.epoch, self.last + 1, 0, 1, self._end.epoch, 1, False)
             try:
-                for part, start in enumerate(starts):
-                    record = record._replace(part=part, data=data[start : start + PART_BYTES])
-                    await self._commit(record)
+                yield record
             except BaseException:
                 self.fenced = True
                 raise
             self._end = record.end
-            return self.last
 
     def prefer(self, lane: Lane) -> None:
         self.lanes = sorted(self.lanes, key=lambda other: other is not lane)

@@ -1,14 +1,15 @@
 """Worlds in which the fingerprint cannot be right about every aircraft, and must stay safe."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 
+from benchmarks.fingerprint_odds import dragged
 from tests.support import skies as h
 
-SHADOWS_FAVOUR = pytest.mark.xfail(reason="shadows-favour-far-claim", strict=True)
 
-
-@pytest.mark.parametrize("seed", [101, pytest.param(6000, marks=SHADOWS_FAVOUR)])
+@pytest.mark.parametrize("seed", [101, 6000])
 def test_at_most_1_in_10000_is_clean_100_km_out_though_every_link_is_shadowed_for_good(seed):
     sky = h.Sky(seed, 300)
     sky.add_receivers(30, 300)
@@ -27,6 +28,14 @@ def test_at_most_1_in_10000_is_clean_100_km_out_though_every_link_is_shadowed_fo
     assert stated == {("fingerprint", 50)}
 
 
+@pytest.mark.xfail(reason="shadows-favour-far-claim", strict=True, raises=AssertionError)
+def test_at_most_1_in_10000_is_clean_once_dragged_100_km_out():
+    sky = dragged(7000, 2)
+    sky.remove_clocks()
+    far = [row for row in h.score(sky).verdicts if row["sent"].error_km >= 100]
+    assert len(far) > 5000 and 10_000 * len(h.clean(far)) <= len(far)
+
+
 def test_antennas_that_are_all_shaded_on_one_side_confirm_no_incident():
     sky = h.Sky(2, 400)
     for receiver in sky.add_receivers(20, 60):
@@ -41,9 +50,10 @@ def test_antennas_that_are_all_shaded_on_one_side_confirm_no_incident():
     )
 
 
-@pytest.fixture(scope="module", params=[1, 2, 3])
-def entering_200_km_out(request):
-    sky = h.Sky(request.param, 200)
+@cache
+def entering_200_km_out(seed):
+    """The kinds of the spoofed verdicts, and the aircraft that are not alerted in 30 s."""
+    sky = h.Sky(seed, 200)
     sky.add_receivers(30, 400)
     sky.remove_clocks()
     honest, victims = sky.add_traffic(70, 380), sky.add_traffic(30, 350, start=90)
@@ -55,18 +65,23 @@ def entering_200_km_out(request):
     result = h.score(sky)
     h.require_working(result, honest, share=0.34)
     in_time = {alert["aircraft"] for alert in result.opened() if alert["issued"] < sky.epoch + 120}
-    return result.of(*victims), {victim.name for victim in victims} - in_time
+    kinds = [row["verdict"] for row in result.of(*victims)]
+    return kinds, {victim.name for victim in victims} - in_time
 
 
-def test_the_few_aircraft_that_are_slow_to_be_alerted_are_never_clean(entering_200_km_out):
-    verdicts, unalerted = entering_200_km_out
-    assert len(verdicts) > 5000 and not h.clean(verdicts)
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_the_few_aircraft_that_are_slow_to_be_alerted_are_never_clean(seed):
+    kinds, unalerted = entering_200_km_out(seed)
+    assert len(kinds) > 5000 and "clean" not in kinds
     assert len(unalerted) <= 2
 
 
-@pytest.mark.xfail(reason="spoofs-missed", strict=True)
-def test_every_aircraft_that_enters_200_km_out_is_alerted_in_30_s(entering_200_km_out):
-    assert not entering_200_km_out[1]
+MISSED = pytest.mark.xfail(reason="spoofs-missed", strict=True)
+
+
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=MISSED), 2, 3])
+def test_every_aircraft_that_enters_200_km_out_is_alerted_in_30_s(seed):
+    assert not entering_200_km_out(seed)[1]
 
 
 def strip_of_mirrors(seed, shadow_db):
@@ -100,7 +115,7 @@ def test_at_most_1_in_20_mirror_images_between_the_rings_is_clean():
     assert 20 * len(h.clean(between)) < len(between)
 
 
-@pytest.mark.parametrize(("seed", "shadow_db"), [(8, 0), (12, 2), (74, 2), (2005, 4)])
+@pytest.mark.parametrize(("seed", "shadow_db"), [(8, 0), (12, 2), (14, 2), (74, 2), (2005, 4)])
 def test_mirror_images_100_km_out_are_not_clean(seed, shadow_db):
     far = [row for row in mirrored_across_a_strip(seed, shadow_db) if row["sent"].error_km >= 100]
     assert len(far) > 5000 and not h.clean(far)

@@ -17,18 +17,29 @@ def learned(share, seconds=600, every_s=20, **spacing):
         rows["time"] = time
         rows["excess_db"] = 4 * (loss + np.sqrt(1 - share) * rng.normal(size=len(rows)))
         lasting.add(rows, np.full(10, 4.0))
-    return lasting.share
+    return lasting
 
 
 @pytest.mark.parametrize("share", [0.0, 0.3, 0.8])
 @pytest.mark.parametrize("every_s", [20, 60])
 def test_the_share_that_lasts_is_measured(share, every_s):
-    assert learned(share, every_s=every_s) == pytest.approx(share, abs=0.05)
+    assert learned(share, every_s=every_s).share == pytest.approx(share, abs=0.05)
 
 
 def test_readings_under_two_minutes_apart_say_nothing():
-    assert learned(0.0, seconds=110) == FIRST_LASTING[0]
+    assert learned(0.0, seconds=110).share == FIRST_LASTING[0]
 
 
 def test_nearer_readings_say_sooner_that_little_lasts():
-    assert learned(0.1, seconds=70, apart_s=SOON_S) == pytest.approx(0.1, abs=0.05)
+    assert learned(0.1, seconds=70, apart_s=SOON_S).share == pytest.approx(0.1, abs=0.05)
+
+
+@pytest.mark.parametrize(("share", "foreseen"), [(0.8, 0.8), (0.1, 0.5)])
+def test_nearer_readings_raise_the_first_guess_and_never_lower_it(share, foreseen):
+    lasting, sooner = learned(share, seconds=70), learned(share, seconds=70, apart_s=SOON_S)
+    assert lasting.foreseen(sooner) == pytest.approx(foreseen, abs=0.05)
+
+
+def test_nearer_readings_have_no_say_once_the_share_is_measured():
+    sooner = learned(0.8, seconds=70, apart_s=SOON_S)
+    assert learned(0.2).foreseen(sooner) == pytest.approx(0.2, abs=0.05)

@@ -9,7 +9,7 @@ from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.samples import no_training
 from skywatch.core.learning.cells import CellLearner
-from skywatch.core.learning.cells.experience import add_scatter
+from skywatch.core.learning.cells.experience import add_passes, add_scatter
 from skywatch.core.learning.cells.reach import shares_by_ring
 from skywatch.core.learning.cells.sight import chance_of_sight
 from skywatch.core.learning.testimony import TESTIMONY
@@ -37,6 +37,14 @@ def test_a_level_that_alone_set_the_transponders_power_says_nothing_of_the_scatt
     rows["weight"], rows["excess_db"], rows["leverage"] = 1, [5, 0, 5], [0.5, 1.0, 1.01]
     add_scatter(experience, rows)
     assert experience[["scattered", "scatter_b2"]].item() == (1, 0.5)
+
+
+@pytest.mark.parametrize(("lasting", "passes"), [(0.2, 4), (0.9, 1)])
+def test_four_minutes_in_a_cell_are_one_pass_where_errors_last(lasting, passes):
+    experience, rows = np.zeros(1, grid.EXPERIENCE), np.zeros(4, TESTIMONY)
+    rows["weight"], rows["heard"] = 1, 5
+    add_passes(experience, rows, grid.blank_cells(1)._replace(lasting=np.array([lasting])))
+    assert experience["heard"].sum() == passes
 
 
 def test_the_learned_skyline_follows_the_terrain():

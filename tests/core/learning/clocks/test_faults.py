@@ -51,7 +51,6 @@ def test_a_jump_on_a_slow_feed_is_unseen_until_its_copies_come_and_then_blames_n
     assert not watch(world, 4).all(axis=0).any()
 
 
-@pytest.mark.xfail(reason="quarantine-slow-or-blind", strict=True)
 def test_a_jump_on_a_slow_feed_is_quarantined_within_two_seconds_of_its_copies(world):
     world.slow[SICK] = True
     world.run(10)

@@ -9,7 +9,8 @@ from skywatch.core.learning.clocks.sites.frames import apart_m, heights_m
 from skywatch.core.learning.clocks.tracks import points as published
 from skywatch.core.model.clocks import Proof
 from skywatch.core.model.model import Model
-from tests.core.learning.clocks.world import World, points
+from tests.core.learning.clocks.upheavals import errors_m, is_proven, upheaval
+from tests.core.learning.clocks.world import World
 
 
 def blurred(seed, receivers=30):
@@ -24,14 +25,6 @@ def surveyed(seed, receivers=30):
     world.run(60)
     assert is_proven(world).mean() > 0.5
     return world
-
-
-def is_proven(world):
-    return world.clocks["proof"] == Proof.PROVEN
-
-
-def errors_m(world):
-    return apart_m(points(world.site_m, 50.0), published(world.clocks))
 
 
 def spoof_the_west(world, share, jump_m):
@@ -125,6 +118,25 @@ def test_nor_do_forgers_who_time_every_message_as_from_elsewhere(count):
     world.site_m[forgers] += 600
     for _ in unmoved(world, 600, but=forgers):
         pass
+
+
+@pytest.mark.parametrize(
+    "world",
+    [(262, "warp", 180), (381, "drag", 220), (384, "step", 20), (247, "noise", 60)],
+    ids=str,
+)
+def test_a_misfit_that_points_to_no_better_place_ends_no_proof(world):
+    assert upheaval(*world) == (0, 0, 0)
+
+
+@pytest.mark.xfail(reason="forgers-unseat-a-neighbour", strict=True)
+def test_two_forgers_do_not_unseat_a_site_that_rests_on_them():
+    assert not upheaval(5142, "step", 20).unproven
+
+
+def test_three_antennas_that_move_at_once_are_not_taken_for_a_spoof():
+    harm = upheaval(309, "three-move", 90)
+    assert not harm.unproven and harm.stale_s < 60
 
 
 @pytest.mark.parametrize("offset_m", [1e3, 20e3])

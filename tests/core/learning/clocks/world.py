@@ -98,12 +98,15 @@ class World:
         reading_s += self.second_radio_s[receiver] * self.rng.integers(0, 2, len(receiver))
         reading_s += self.forged_s[sender, receiver]
         draw = self.rng.random((2, len(self.place_m)))[:, sender]
-        wanted = (draw[0] < self.clocks["share"][receiver]) & ~self.slow[receiver]
+        drawn, slow = draw[0] < self.clocks["share"][receiver], self.slow[receiver]
         rank = np.arange(len(sender)) - np.searchsorted(sender, sender)
-        wanted |= (rank < 4) & np.isin(sender, sender[wanted]) & ~self.slow[receiver]
+        wanted, late = (
+            own | (rank < 4) & np.isin(sender, sender[own]) & ~slow
+            for own in (drawn & ~slow, drawn & slow)
+        )
         prompt, settled = (
             self._samples(sender[keep], receiver[keep], sent_s, reading_s[keep])
-            for keep in (wanted, draw[1] < 0.2)
+            for keep in (wanted, late | (draw[1] < 0.2))
         )
         self._settling.append(settled)
         self.elapsed_s += 0.5
@@ -165,4 +168,5 @@ class World:
         messages["aircraft"], messages["first"], messages["count"] = aircraft + 1, first, count
         messages["hearers"] = count
         copies["receiver"], copies["reading_s"] = receiver, reading_s
+        copies["late_ms"] = 2000 * self.slow[receiver]
         return Samples(messages[count >= 2], copies)

@@ -147,6 +147,21 @@ def test_receivers_that_invent_levels_are_quarantined_though_not_always_for_good
     assert not out[:, flaws == Flaw.NONE].any()
 
 
+def test_random_levels_are_not_used_until_they_end_and_cost_no_other_receiver_its_own():
+    rows, rng = busiest(40), np.random.default_rng(0)
+    liars, sound = rows[::4], np.setdiff1d(rows, rows[::4])
+
+    def tamper(second, frames):
+        lies = np.isin(frames["receiver"], liars) & (second < 60)
+        frames["signal"][lies] = rng.integers(20, 120, lies.sum())
+        return frames
+
+    run = score(tamper)
+    unused = np.isnan(run.radios["gain_db"])
+    assert unused[40:60, liars].all() and not unused[-1, liars].any()
+    assert not unused[40:, sound].any() and not run.alerted
+
+
 @pytest.mark.parametrize(
     "attack", [Attack(Spoof.JUMP, 120, gap_s=20), Attack(Spoof.AIRPORT, 400)], ids=lambda a: a.label
 )

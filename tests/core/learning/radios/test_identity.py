@@ -10,7 +10,7 @@ from skywatch.core.model.radios import RadioState, describe_set_aside
 from skywatch.core.model.sites import make_sites
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import Scenario
-from skywatch.testbed.simulator.simulation import Simulation
+from skywatch.testbed.simulator.simulation import START, Simulation
 from tests.core.learning.clockless import busiest, record, score
 from tests.support import skies as h
 
@@ -66,6 +66,44 @@ def test_one_radio_under_two_ids_counts_once_for_as_long_as_it_lasts(clocks, reb
     run = score(tamper, clocks=clocks, **SHORT)
     assert set_aside(run, 8) == {second: RadioState.DUPLICATE}
     assert set_aside(run) == {}
+
+
+def neighbours():
+    """The two busy receivers that stand closest together."""
+    rows, truth = busiest(20), record()[0].receivers
+    apart = np.hypot(*(truth[axis][rows] - truth[axis][rows][:, None] for axis in ("lat", "lon")))
+    return [rows[each] for each in divmod((apart + 9 * np.eye(20)).argmin(), 20)]
+
+
+@pytest.mark.parametrize("apart_s", [None, 0.05, 0.4, -2.0])
+def test_two_radios_under_one_id_are_set_aside_for_as_long_as_it_lasts(apart_s):
+    """Their counters are missing, or too close together for ingest to tell."""
+    first, second = neighbours()
+
+    def tamper(time, frames):
+        if apart_s is not None:
+            for row, ahead_s in (first, 100.0), (second, 100.0 + apart_s):
+                own = frames["receiver"] == row
+                frames["clock"][own] = (frames["server_time"][own] - START + ahead_s) * 12e6
+        frames["receiver"][(frames["receiver"] == second) & (time < 10)] = first
+        return frames
+
+    run = score(tamper, duration_s=70)
+    assert set_aside(run, 11) == {first: RadioState.DUPLICATE}
+    assert set_aside(run) == {} and not run.alerted
+
+
+@pytest.mark.parametrize("hearers", [1, 60], ids=["second-route", "repeater"])
+def test_other_second_copies_set_nobody_aside(hearers):
+    doubled = busiest(hearers)
+
+    def tamper(_, frames):
+        again = frames[np.isin(frames["receiver"], doubled)]
+        again["server_time"] += 0.02
+        again["signal"] //= 1 + (hearers > 1)
+        return with_more(frames, again)
+
+    assert score(tamper, **SHORT).radios["state"].max() < RadioState.UNCORROBORATED
 
 
 def move(frames, chosen):

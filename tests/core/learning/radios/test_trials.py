@@ -8,10 +8,10 @@ from tests.support import skies as h
 UNSEATS = pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True)
 
 
-def early_spoof(centre, offset_km, honest=8, early=5):
+def early_spoof(centre, offset_km, honest=8, early=5, half_km=40, seed=1):
     """Forty aircraft fly on one side. Those that are not `early` are spoofed within a minute."""
-    sky = h.Sky(1, 80, *centre)
-    sky.add_receivers(16, 40)
+    sky = h.Sky(seed, 80, *centre)
+    sky.add_receivers(16, half_km)
     middle = 165 * np.array(offset_km) / np.hypot(*offset_km)
     for _ in range(40):
         east, north = sky.random.uniform(middle - 100, middle + 100)
@@ -27,6 +27,7 @@ def assert_all_alerted(sky, *options):
     spoofed = {flight.name for flight in sky.flights if flight.claim}
     assert {alert["aircraft"] for alert in result.opened()} == spoofed
     assert "set aside" not in result.output
+    assert not h.clean([row for row in result.verdicts if row["sent"].error_km > 100])
 
 
 @pytest.mark.parametrize(
@@ -40,8 +41,9 @@ def assert_all_alerted(sky, *options):
         ((33.0, 35.0), (-300, 350)),
         ((51.0, 15.0), (-2100, 0), 0, 40),
         ((10.0, 30.0), (0, -2300), 0, 40),
+        ((33.0, 35.0), (-300, 350), 4, 40, 15),
     ],
-    ids=["close", "mirrored", "all", "far", "equator", "swapped", "farther", "far-south"],
+    ids=["close", "mirrored", "all", "far", "equator", "swapped", "farther", "far-south", "town"],
 )
 def test_a_spoof_that_is_under_way_at_the_start_unseats_no_site(world):
     assert_all_alerted(early_spoof(*world))
@@ -51,9 +53,12 @@ def test_a_spoof_that_is_under_way_at_the_start_unseats_no_site(world):
     "world",
     [
         ((51.0, 2.6), (-400, 0)),
-        pytest.param(((33.0, 35.0), (-300, 350)), marks=UNSEATS),
+        ((33.0, 35.0), (-300, 350)),
+        ((51.0, 15.0), (-2100, 0), 0, 40, 120),
+        ((33.0, 35.0), (-300, 350), 4, 40, 120, 3005),
+        pytest.param(((51.0, 15.0), (-2100, 0), 0, 40), marks=UNSEATS),
     ],
-    ids=["mirrored", "swapped"],
+    ids=["mirrored", "swapped", "far", "in-reach-of-two", "far-from-a-close-group"],
 )
 def test_nor_does_it_without_clocks(world):
     sky = early_spoof(*world)
@@ -63,7 +68,7 @@ def test_nor_does_it_without_clocks(world):
 
 @pytest.mark.parametrize("far", [True, False])
 def test_sites_that_such_a_spoof_does_unseat_are_named_and_call_no_false_claim_clean(far):
-    world = ((51.0, 15.0), (-2100, 0), 0, 40) if far else ((33.0, 35.0), (-300, 350))
+    world = ((51.0, 15.0), (-2100, 0), 0, 40) if far else ((33.0, 35.0), (-300, 350), 8, 5, 5)
     sky = early_spoof(*world)
     sky.remove_clocks()
     result = h.score(sky)
@@ -174,6 +179,16 @@ def test_an_image_is_named_though_arrival_times_do_not_fit_it(centre, blur_km, c
     for rx in sky.receivers:
         rx.listed = tuple(rx.listed + sky.random.normal(0, blur_km / h.KM_PER_DEGREE, 2))
     assert_named(sky, cause)
+
+
+@pytest.mark.parametrize("centre", [(48.0, 10.0), (5.6, -0.2)], ids=["far", "two-images"])
+def test_levels_do_not_clear_a_swapped_list_though_they_are_shaded(centre):
+    sky = h.Sky(1, 60, *centre)
+    for rx in sky.add_receivers(12, 60):
+        rx.listed, rx.east_loss_db = (rx.lon, rx.lat), sky.random.uniform(0, 12)
+    sky.add_traffic(30, 150, shadow_db=4)
+    sky.remove_clocks()
+    assert_named(sky, "swapped")
 
 
 def test_a_swapped_list_with_two_near_images_is_named():

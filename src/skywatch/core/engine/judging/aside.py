@@ -6,13 +6,15 @@ from skywatch.base.jit import Array, inner
 from skywatch.core.engine.judging import kinematics, verdicts
 from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.late import issue_late
-from skywatch.core.engine.judging.records import Aircraft, Sky
+from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.sequencing import ordering, outvoting, precedence
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import attribution
 from skywatch.core.engine.sequencing.position import readings
 from skywatch.core.engine.sequencing.records import NONE, SURE_S, Message, Role
+
+_NEIGHBOURS = 8  # bounds the cost of a flood
 
 
 @inner
@@ -45,7 +47,9 @@ def outvote_before(
         # A numbered verdict names the open incident, whose alerts would follow it anywhere.
         undated = not message.prompt and message.spread_s >= SURE_S
         late = undated or (message.dissents and aircraft.incident.began != 0)
-        late = late or not _may_go_first(sky, aircraft, message, open_, tick.clocks)
+        late = late or _passes_any(sky, message, open_)
+        late = late or _passes_any(sky, message, line[place + 1 : place + _NEIGHBOURS])
+        late = late or ordering.is_overtaken(sky, aircraft, message, open_, tick.clocks)
         _answer(sky, slot, line, place, late, tick, work, out)
 
 
@@ -85,15 +89,16 @@ def _waits_until(message: Message) -> float:
 
 
 @inner
-def _may_go_first(
-    sky: Sky, aircraft: Aircraft, message: Message, open_: Array, clocks: Array
-) -> bool:
-    """Whether a `seq` now would keep the rule on order, and cost no other message its own."""
-    for index in open_:
+def _passes_any(sky: Sky, message: Message, others: Array) -> bool:
+    """Whether one of these is still to be numbered, and may have arrived before it."""
+    for index in others:
         other = sky.messages[index]
-        if not other.judged and other.first_seen + precedence.TOGETHER_S <= message.first_seen:
-            return False
-    return not ordering.is_overtaken(sky, aircraft, message, open_, clocks)
+        close = other.claim.time < message.claim.time + precedence.AT_ONCE_S
+        seen = other.claim.time if close else other.first_seen  # by a node that is still stalled
+        waiting = not other.judged and other.role in (Role.IN_LINE.value, Role.CONTESTED.value)
+        if waiting and seen + precedence.TOGETHER_S <= message.first_seen:
+            return True
+    return False
 
 
 @inner

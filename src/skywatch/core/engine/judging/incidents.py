@@ -56,17 +56,22 @@ def follow(
     elif verdict.verdict == Verdict.CLEAN.value and current and not incident.began:
         incident.honest_until = verdict.time
     elif verdict.verdict == Verdict.CLEAN.value and current:
-        if incident.clean_at:
-            incident.clean_s += min(verdict.time - incident.clean_at, _LONGEST_STEP_S)
-        else:
-            incident.clean_from = verdict.time
-        incident.clean_at, incident.paused = verdict.time, True
+        _count_clean(incident, verdict.time)
         if incident.clean_s >= CLEARING_S:
             change = Change.CLOSED.value
     verdict.incident, verdict.confirmed = incident.began, incident.confirmed
     if change != _NO_CHANGE:
         entry = _announce(incident, change, verdict.time, issued, out)
         entry.verdict, entry.reason = verdict, reason
+
+
+@inner
+def _count_clean(incident: Incident, time: float) -> None:
+    if incident.clean_at:
+        incident.clean_s += min(time - incident.clean_at, _LONGEST_STEP_S)
+    else:
+        incident.clean_from = time
+    incident.clean_at, incident.paused = time, True
 
 
 @inner
@@ -177,6 +182,15 @@ def recall_suspect(incident: Record, verdict: Record) -> None:
         true = to_point(float(verdict.true_lat), float(verdict.true_lon), 0.0)
         apart_km = 1e-3 * distance_m(to_point(verdict.lat, verdict.lon, 0.0), true)
         incident.offset_km = max(min(incident.offset_km, apart_km), LEAST_OFFSET_KM)
+
+
+@inner
+def recall_clearing(incident: Incident, verdict: VerdictRow) -> None:
+    """And a numbered one. It does not say which track it was on, so only a clean one is trusted."""
+    if verdict.verdict == Verdict.CLEAN.value:
+        _count_clean(incident, verdict.time)
+    else:
+        interrupt(incident)
 
 
 @inner

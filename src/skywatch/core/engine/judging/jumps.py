@@ -16,7 +16,7 @@ import math
 from skywatch.base.geo import Point, distance_m, moved
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.copies import Copy
+from skywatch.core.engine.copies import Claim, Copy
 from skywatch.core.engine.judging import kinematics, standing
 from skywatch.core.engine.judging.context import Tick, Work
 from skywatch.core.engine.judging.fingerprint.jump import compare
@@ -63,7 +63,7 @@ def abandoned_track(tracks: Rows[Track], message: Message) -> int:
     best, latest = NONE, message.claim.time - _TESTED_S
     if message.track != NONE:
         own = tracks[message.track]
-        if own.clean_since or standing.is_proved_false(own, message.claim.time):
+        if standing.is_proved_false(own, message.claim.time):
             return NONE
         if own.leap_m and message.claim.time - own.began < _LEAP_TESTED_S:
             latest = -math.inf
@@ -73,7 +73,17 @@ def abandoned_track(tracks: Rows[Track], message: Message) -> int:
         track = tracks[which]
         if which != message.track and is_established(track) and track.motion.time > latest:
             best, latest = which, track.motion.time
+    if best != NONE and message.track != NONE:
+        return NONE if _is_acquitted(tracks[message.track], tracks[best], message.claim) else best
     return best
+
+
+@inner
+def _is_acquitted(own: Track, old: Track, claim: Claim) -> bool:
+    """Clocks that cannot yet tell the two places apart may call it clean, and settle nothing."""
+    jump_m = motion.miss_m(old.motion, (claim.x, claim.y, claim.z), claim.time)
+    unresolved = jump_m < 1e3 * standing.timing_resolution_km(own, claim.time) < math.inf
+    return own.clean_since > 0.0 and not unresolved
 
 
 @inner

@@ -31,6 +31,7 @@ class Reason(IntEnum):
     GROWTH = 15
     GROWTH_FEW_CLOCKS = 16  # one or two receivers could have feigned it
     JUMP_BRIEF = 17  # as JUMP_TIMING, among spoofed neighbours, before it has outlasted a bad fix
+    DIVIDED_CLOCKS = 18  # arrival times of a few receivers, which fit no other place either
 
 
 class Evidence(NamedTuple):
@@ -53,6 +54,7 @@ EVIDENCE: Final = {
     Reason.TIMING: Evidence(_MISFIT),
     Reason.ONE_CLOCK: Evidence(_MISFIT, "one receiver with a wrong clock or site"),
     Reason.DOUBTED_SITE: Evidence(_MISFIT, "a receiver that is not where it is listed"),
+    Reason.DIVIDED_CLOCKS: Evidence(_MISFIT, "a wrong clock or site at each of a few receivers"),
     Reason.GROWTH: Evidence(_DRAGGED),
     Reason.GROWTH_FEW_CLOCKS: Evidence(_DRAGGED, "one or two receivers whose clocks drift"),
     Reason.HEIGHT: Evidence("The signal's arrival times do not fit the broadcast altitude."),

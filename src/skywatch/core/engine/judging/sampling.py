@@ -12,8 +12,10 @@ from skywatch.core.engine.judging.timing.honest import is_barometric
 from skywatch.core.engine.judging.timing.truth import radius_at
 from skywatch.core.engine.samples import (
     DOUBTED,
+    FOR_LATE,
     HEIGHTLESS,
     JUMPED,
+    SLOW_S,
     SUSPECT,
     VERIFIED,
     Sample,
@@ -52,12 +54,24 @@ def send_settled(
 ) -> None:
     """Offer a message whose late copies are in."""
     counts = out.counts[0]
-    wanted = message.seq % _SETTLED_EVERY == 0 and message.share > _draw(message)
-    if wanted and message.corroborated:
+    if not (message.corroborated and message.share > _draw(message)):
+        return
+    fair = message.seq % _SETTLED_EVERY == 0
+    if fair or _is_wanted_late(message, sky.copies, tick.feeds):
         sample = out.settled[counts.settled]
         sample.first = counts.settled_copies
         _fill(sample, out.settled_copies, sky, slot, message, which, tick.feeds)
+        sample.standing += FOR_LATE * (not fair)
         counts.settled, counts.settled_copies = counts.settled + 1, sample.first + sample.count
+
+
+@inner
+def _is_wanted_late(message: Message, copies: Rows[Copy], feeds: Rows[Feed]) -> bool:
+    for copy in copies[message.copies + message.count_judged : message.copies + message.count]:
+        slow = copy.receiver < len(feeds) and feeds[copy.receiver].delay_s > SLOW_S
+        if slow and feeds[copy.receiver].share > _draw(message):
+            return True
+    return False
 
 
 @inner
@@ -115,7 +129,7 @@ def _add_copies(
             row, late_s = sampled[sample.first + count], copy.heard - message.claim.time
             row.reading_s, row.receiver = copy.reading_s, copy.receiver
             row.late_ms = int(1000.0 * min(max(late_s, -30.0), 30.0))
-            row.signal, row.flags = copy.signal, copy.flags
+            row.signal, row.flags, row.connection = copy.signal, copy.flags, copy.connection
             count += 1
     sample.count, sample.hearers = count, hearers
 

@@ -21,6 +21,9 @@ from skywatch.core.engine.sequencing.records import GONE
 LOST_S: Final = 10.0
 LEEWAY_S: Final = 1.5
 """In doubt, silence counts from up to this much later. `lost` then still comes within 12 s."""
+ON_ITS_WAY_S: Final = 0.6
+"""A copy that came in time to end a silence may reach the engine this much later, unannounced. It
+may have waited for another node's receipt, or its log may have been passed over."""
 
 _TRACKS_KEPT_S = 180.0
 
@@ -30,8 +33,8 @@ def tell_lost(sky: Sky, slot: int, now: float, out: Output) -> float:
     """For an aircraft with no message waiting. Returns when it will be lost, unless it is."""
     aircraft = sky.aircraft[slot]
     if not aircraft.lost:
-        repeated = min(aircraft.last_copied, aircraft.last_heard + LEEWAY_S)
-        due = max(aircraft.last_heard, repeated) + LOST_S
+        repeated = min(aircraft.last_copied + ON_ITS_WAY_S, aircraft.last_heard + LEEWAY_S)
+        due = max(aircraft.last_heard + ON_ITS_WAY_S, repeated) + LOST_S
         if now < due:
             return due
         aircraft.lost = True

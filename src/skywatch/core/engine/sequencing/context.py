@@ -47,6 +47,8 @@ Sky: TypeAlias = SkyOf[Aircraft, Track]
 
 class Feed(Row):
     zero_at: Float64
+    floor: Float64
+    connection: Int32
     zero_until: UInt32
     delay_s: Float32
     spread_s: Float32
@@ -72,6 +74,7 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
     for row, radio in enumerate(radios):
         feed, spread_s = feeds[row], radio.delay_spread_s
         feed.delay_s, feed.behind_s = radio.delay_s, radio.behind_s
+        feed.floor, feed.connection = radio.floor, radio.connection
         feed.spread_s = spread_s if spread_s < np.inf else UNKNOWN_SPREAD_S
         feed.zero_at, feed.zero_until = radio.zero_at, int(radio.zero_until)
         feed.footing = Footing.STEADY.value if spread_s < np.inf else Footing.UNLEARNED.value

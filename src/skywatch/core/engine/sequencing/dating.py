@@ -1,5 +1,6 @@
 """When a message was sent, from each copy's server time less its lag and its feed's delay."""
 
+import math
 from typing import Final, NamedTuple
 
 from skywatch.base.jit import Record, inner
@@ -7,13 +8,16 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed
 from skywatch.core.engine.sequencing.records import SURE_S, UNKNOWN_AGE_S, Message
+from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
+from skywatch.core.model import paths
 
 LONGEST_BATCH_S: Final = 0.6
 """For which a decoder holds frames before it sends them."""
 
 _AGREED_SHARE = 0.2  # of a lag, so that even the rough times from zeros can bear out a long one
+_DETOUR_DOUBT = 0.55  # of its length. It may be a counter's step, so it must not outrank others.
 _SECOND_HAND_S = 3.0
 _LAST_RESORT_S = 1e4
 
@@ -28,12 +32,13 @@ class Arrival(NamedTuple):
 
 @inner
 def sent_at(reception: Record, feeds: Rows[Feed]) -> tuple[float, float]:
-    return _sent_at(reception, reception.server_time - reception.lag_s, feeds)
+    reading_s = clock_seconds(reception.clock, reception.flags)
+    return _sent_at(reception, reception.server_time - reception.lag_s, reading_s, feeds)
 
 
 @inner
 def copy_sent_at(copy: Copy, feeds: Rows[Feed]) -> tuple[float, float]:
-    return _sent_at(copy, copy.heard, feeds)
+    return _sent_at(copy, copy.heard, copy.reading_s, feeds)
 
 
 @inner
@@ -47,12 +52,20 @@ def is_well_dated(message: Message, copies: Rows[Copy], feeds: Rows[Feed]) -> bo
 
 
 @inner
-def _sent_at(copy: Record, heard: float, feeds: Rows[Feed]) -> tuple[float, float]:
+def _sent_at(
+    copy: Record, heard: float, reading_s: float, feeds: Rows[Feed]
+) -> tuple[float, float]:
     if copy.flags & (BACKLOG | CLOCKED) == BACKLOG:
         return float(heard), UNKNOWN_AGE_S  # at the latest
     delay_s, spread_s = 0.0, UNKNOWN_SPREAD_S
     if copy.receiver < len(feeds):
-        delay_s, spread_s = feeds[copy.receiver].delay_s, feeds[copy.receiver].spread_s
+        feed = feeds[copy.receiver]
+        detour_s = paths.detour_s(feed, copy.connection, heard - reading_s)
+        if math.isnan(detour_s):  # it may have lost all its delay, or gained any
+            delay_s, spread_s = feed.delay_s, max(feed.spread_s, feed.delay_s, UNKNOWN_SPREAD_S)
+        else:
+            delay_s = feed.delay_s + detour_s
+            spread_s = max(feed.spread_s, _DETOUR_DOUBT * abs(detour_s))
     if copy.flags & YOUNG:
         spread_s = max(spread_s, UNKNOWN_SPREAD_S)
     return float(heard - delay_s), spread_s

@@ -5,11 +5,14 @@ A message keeps one copy from each receiver, however many connections or decoder
 
 import math
 
+import numpy as np
+
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
-from skywatch.core.engine.copies import UNNAMED, Copy
+from skywatch.core.engine.copies import DOUBLED, UNNAMED, Copy
 from skywatch.core.engine.sequencing import dating, pools, redating, tags
 from skywatch.core.engine.sequencing.context import Feed, Sky, Tick, Work
+from skywatch.core.engine.sequencing.identity import recurrence
 from skywatch.core.engine.sequencing.identity.attribution import may_be_twin
 from skywatch.core.engine.sequencing.identity.matching import match, plain_match
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
@@ -28,8 +31,12 @@ from skywatch.core.engine.sequencing.records import (
 from skywatch.core.engine.sequencing.warming import warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
+
+_ECHO_COUNTS = 12_000  # one radio may decode a reflection too
+_NO_LEVEL = 255  # as well as 0
+_DOUBLE_S = 0.35  # no transponder sends again so soon
 
 _SLIGHT_S = 0.05  # a message in line with three witnesses needs no visit for less
 
@@ -54,12 +61,15 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         if reception.receiver < len(feeds):
             feed = feeds[reception.receiver]
             redating.redate(reception, feed)
+            recurrence.date_backlog(sky.aircraft[slots[row]], sky, reception)
             footing = feed.footing
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
             room >>= int(feed.set_aside)  # however many those are, witnesses still find a place
         sent, spread_s = dating.sent_at(reception, feeds)
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
         (index, own), moment, repeat = plain_match(aircraft, sky, arrival, tick), NONE, False
+        if own != NONE or reception.flags >= TURN:
+            _note_level(sky, aircraft.newest if index == NONE else index, reception, feeds)
         queued = reception.lag_s > LIVE_S and own == NONE
         if index != NONE and (queued or footing == Footing.BEHIND.value):
             time, seen = sky.messages[index].claim.time, sky.messages[index].first_seen
@@ -132,7 +142,7 @@ def _join(message: Message, sky: Sky, reception: Record, flags: int, feeds: Rows
     message.receiver_bits |= bit_of(receiver)
     copy = sky.copies[pools.add_copy(sky, message, tags.tag_of(receiver, counter))]
     copy.id, copy.receiver, copy.signal = reception.id, reception.receiver, reception.signal
-    copy.flags, copy.connection, copy.counter = flags, reception.connection, counter
+    copy.flags, copy.connection, copy.counter = flags & ~DOUBLED, reception.connection, counter
     copy.reading_s = clock_seconds(reception.clock, reception.flags)
     copy.heard, copy.lag_s = reception.server_time - reception.lag_s, reception.lag_s
     if not flags & HEARSAY and message.third == NONE:
@@ -142,6 +152,26 @@ def _join(message: Message, sky: Sky, reception: Record, flags: int, feeds: Rows
             message.second, message.corroborated = reception.receiver, True
         else:
             message.third = reception.receiver
+
+
+@inner
+def _note_level(sky: Sky, index: int, reception: Record, feeds: Rows[Feed]) -> None:
+    """Mark the receiver's copy of this message, if this reception seems a second radio's.
+
+    One radio's level may be rounded otherwise on a second route, or left out.
+    """
+    if index == NONE or sky.messages[index].body != int(np.int64(reception.body)):
+        return
+    own = tags.own_copy(sky, sky.messages[index], reception, feeds)
+    if own != NONE:
+        copy = sky.copies[own]
+        echo = (
+            copy.counter != 0
+            and abs((reception.clock & 0xFFFF_FFFF) - int(copy.counter)) < _ECHO_COUNTS
+        )
+        low, high = min(copy.signal, reception.signal), max(copy.signal, reception.signal)
+        together = abs(reception.server_time - copy.heard - copy.lag_s) < _DOUBLE_S
+        copy.flags |= DOUBLED * (together and not echo and 0 < low < high - 1 and high < _NO_LEVEL)
 
 
 @inner

@@ -25,6 +25,7 @@ from skywatch.core.engine.sequencing.identity import timings
 from skywatch.core.engine.sequencing.records import (
     NONE,
     SETTLE_S,
+    SURE_S,
     UNKNOWN_AGE_S,
     Aircraft,
     Message,
@@ -35,6 +36,8 @@ from skywatch.core.intake.records import BACKLOG
 
 TOGETHER_S: Final = 0.09
 """Messages that arrive closer than this have no order of arrival."""
+AT_ONCE_S: Final = 0.03
+"""Times that are closer than this may be the wrong way round, even if counters gave them."""
 ROUGH_S: Final = 0.12
 """Two spreads that add up to more than this may have swapped their messages."""
 
@@ -44,6 +47,7 @@ _STILL_GOING_S = 2.0  # an aircraft judged this lately is being heard live
 _WAITING_S = 5.0  # the same, allowing for later messages that are waiting after a gap
 _ONE_SWEEP_S = 1e-4
 _TWIN_S = 0.25  # a message this close to the last is another aircraft's, with the same address
+_ACROSS_S = 0.002  # a signal's longest flight
 _LATENCY_S = 1.5  # how far back an honest position may step
 _NEXT_COUNTS = 1 << 36  # a minute or more on any real counter, which a random one seldom hits
 _VOTERS = 12
@@ -114,8 +118,11 @@ def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
     spread_s = message.spread_s + aircraft.last_spread_s
     rough = _is_rough(apart_s, spread_s)
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
-    # says. With two witnesses it could be a jump back, which must be judged.
+    # says. With two witnesses it could be a jump back, which must be judged, unless paths of
+    # unknown delay could explain so short a one.
     doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
+    unsure = message.spread_s >= UNKNOWN_SPREAD_S and not message.clocked
+    doubted |= unsure and apart_s < SETTLE_S and lead_s > -SETTLE_S
     sure = message.third != NONE and message.clocked and message.spread_s < ROUGH_S
     if (
         doubted
@@ -133,6 +140,32 @@ def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
         return message.claim.time + TOGETHER_S < aircraft.latest_seen or apart_s < -_TWIN_S
     surer = message.corroborated and message.spread_s < aircraft.last_spread_s
     return apart_s < -max(_TWIN_S, min(2.0 * aircraft.last_spread_s, SETTLE_S) * surer)
+
+
+@inner
+def is_passed_by_twin(
+    aircraft: Aircraft, message: Message, copies: Rows[Copy], clocks: Array
+) -> bool:
+    """Whether the last message may be another transmitter's, from a moment later.
+
+    A stalled log may hold a copy of this one that arrived first. Only counters can show that it
+    was sent second, since times are out by more than such messages are apart.
+    """
+    time = message.claim.time
+    apart_s = time - aircraft.last_time
+    if abs(apart_s) > _TWIN_S or not message.clocked:
+        return False
+    if (
+        time + TOGETHER_S >= aircraft.latest_seen
+        or max(message.spread_s, aircraft.last_spread_s) >= SURE_S
+    ):
+        return False
+    for copy in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
+        for last in aircraft.last_copies[: aircraft.last_count]:
+            counted_s = timings.counted_s(last, copy.receiver, copy.reading_s, clocks)
+            if abs(counted_s - apart_s) < _TWIN_S:
+                return counted_s < _ACROSS_S
+    return apart_s < AT_ONCE_S
 
 
 @inner

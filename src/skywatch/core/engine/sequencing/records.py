@@ -260,6 +260,7 @@ class Aircraft(Row):
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
     steady_at: Seldom[Float64]
+    leapt_at: Seldom[Float64]  # the last numbered message's time that `leaps` could not bear out
 
 
 @inner

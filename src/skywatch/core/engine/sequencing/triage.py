@@ -13,8 +13,8 @@ import math
 
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing import ordering, outvoting, precedence
-from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Work
+from skywatch.core.engine.sequencing import leaps, ordering, outvoting, precedence
+from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick, Work
 from skywatch.core.engine.sequencing.history import chains, hindsight
 from skywatch.core.engine.sequencing.position import tracks as tracking
 from skywatch.core.engine.sequencing.records import (
@@ -51,7 +51,7 @@ def line_up(aircraft: Aircraft, messages: Rows[Message], line: Array) -> None:
 
 
 @inner
-def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[int, int, float]:
+def sort_out(sky: Sky, slot: int, line: Array, tick: Tick, work: Work) -> tuple[int, int, float]:
     """Put the first messages in line into `work.open`.
 
     Returns their count, how many of them are waiting, and when the first of all will be overdue.
@@ -67,7 +67,7 @@ def sort_out(sky: Sky, slot: int, line: Array, now: float, work: Work) -> tuple[
                     overdue_at = min(overdue_at, 0.0 if full else ordering.overdue_at(message))
                 continue
             if _may_change(sky.aircraft[slot], message, len(line)):
-                message.role = _role(sky, slot, line, place, now, work)
+                message.role = _role(sky, slot, line, place, tick, work)
                 message.count_sorted = message.count
         if message.role == Role.IN_LINE.value:
             work.open[count] = index
@@ -87,16 +87,24 @@ def _may_change(aircraft: Aircraft, message: Message, open_count: int) -> bool:
 
 
 @inner
-def _role(sky: Sky, slot: int, line: Array, place: int, now: float, work: Work) -> int:
+def _role(sky: Sky, slot: int, line: Array, place: int, tick: Tick, work: Work) -> int:
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[line[place]]
     if message.fitted != aircraft.last_seq + 1:
         tracking.fit(tracks, message)
         message.fitted = aircraft.last_seq + 1
+    if leaps.is_doubted(aircraft, message, sky.copies, tick.feeds):
+        if leaps.take_back(aircraft, message, sky.copies, tick):
+            message.rank += chains.KEPT_S  # so that any further copy dates it afresh
+            tracking.fit(tracks, message)
+        elif leaps.may_be_old(aircraft, message, tick.feeds):
+            return Role.PASSED.value
     # With no feed's delay known, a message from behind is the only sign of a second transmitter.
     unsure = aircraft.late_verdicts and UNKNOWN_SPREAD_S <= message.spread_s < UNKNOWN_AGE_S
+    unsure = unsure and aircraft.last_spread_s >= UNKNOWN_SPREAD_S
     if message.repeat or unsure or _is_doubled(tracks, message):  # its place says nothing of when
         message.lead_s, message.steady = math.nan, False
-    if _is_forgotten(aircraft, message, now) or _is_passed(sky, aircraft, message, work):
+    now = tick.now
+    if _is_forgotten(aircraft, message, now) or _is_passed(sky, aircraft, message, tick, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
             aircraft.crowd_at, aircraft.main_generation = now, 0  # prompt feeders passed the crowd
         return Role.PASSED.value
@@ -130,9 +138,10 @@ def _is_forgotten(aircraft: Aircraft, message: Message, now: float) -> bool:
 
 
 @inner
-def _is_passed(sky: Sky, aircraft: Aircraft, message: Message, work: Work) -> bool:
+def _is_passed(sky: Sky, aircraft: Aircraft, message: Message, tick: Tick, work: Work) -> bool:
     """With no counter to date it, a message off the track may be from before a turn or a jump."""
-    if message.overtaken:
+    twinned = precedence.is_passed_by_twin(aircraft, message, sky.copies, tick.clocks)
+    if message.overtaken or twinned:
         return True
     if precedence.is_passed(aircraft, message, sky.copies):
         if not precedence.may_step_back(aircraft, message):

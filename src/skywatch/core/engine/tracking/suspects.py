@@ -33,6 +33,8 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, aircraft: Aircraft, sky: Sky, 
     place, radius_m = belief.place_at(believed, verdict.time)
     if not radius_m < LOST_M or 2.0 * judged_m < radius_m:
         return
+    if not verdict.revision and _open_message(verdict, aircraft, sky) == NONE:
+        return  # its route cannot follow, since a revision or a `lost` may have taken it already
     lat, lon = to_lat_lon(place)
     if distance_m(judged, to_point(lat, lon, 0.0)) > 2.0 * (judged_m + radius_m):
         return
@@ -42,18 +44,24 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, aircraft: Aircraft, sky: Sky, 
 @inner
 def reroute(verdict: VerdictRow, aircraft: Aircraft, sky: Sky) -> None:
     """A first verdict goes to its true position, and its revisions and `lost` follow it."""
-    index = aircraft.newest
-    while index != NONE and not (
-        sky.messages[index].judged and sky.messages[index].seq == verdict.seq
-    ):
-        index = sky.messages[index].older
+    index = _open_message(verdict, aircraft, sky)
     if index == NONE or verdict.revision or verdict.late or math.isnan(verdict.true_lat):
-        return  # a message that is closed may have been revised already
+        return
     route = sky.messages[index].route
     verdict.route_true_lat = route.true_lat = verdict.true_lat
     verdict.route_true_lon = route.true_lon = verdict.true_lon
     if verdict.seq == aircraft.last_seq:
         aircraft.route = route
+
+
+@inner
+def _open_message(verdict: VerdictRow, aircraft: Aircraft, sky: Sky) -> int:
+    index = aircraft.newest
+    while index != NONE and not (
+        sky.messages[index].judged and sky.messages[index].seq == verdict.seq
+    ):
+        index = sky.messages[index].older
+    return index
 
 
 @inner

@@ -8,8 +8,8 @@ from skywatch.base.jit import Array
 from skywatch.core.learning.cells.sight import SURE_MISS
 from skywatch.core.model.cells import EXPERIENCE, SIGHTS, WINDOW, Cells
 
-_PASSES_PER_WEIGHT: Final = 1.0
-"""An aircraft takes minutes to cross a cell, and its tallies there are much alike."""
+_FEWEST_PASSES_PER_WEIGHT: Final = 0.25
+"""An aircraft takes about four minutes to cross a cell, and that is one pass at least."""
 
 _MOST: Final = (
     (("offered",), ("decoded",), 200),
@@ -35,9 +35,14 @@ def add_ranges(experience: Array, rows: Array, cells: Cells) -> None:
 
 
 def add_passes(experience: Array, rows: Array, cells: Cells) -> None:
-    """Silence counts against a cell only as far as the aircraft was in range."""
+    """Silence counts against a cell only as far as the aircraft was in range.
+
+    Where most of an error lasts, each minute of one crossing repeats the last. Counted as passes of
+    their own, they would turn one aircraft's shadows into terrain that fits its claim alone.
+    """
     cell = rows["receiver"], rows["sector"], rows["band"]
-    weight = rows["weight"] * _PASSES_PER_WEIGHT
+    fresh = 2 * (1 - float(cells.lasting[0]))
+    weight = rows["weight"] * min(max(fresh * fresh, _FEWEST_PASSES_PER_WEIGHT), 1.0)
     miss = np.log(np.maximum(_silent_if_open(rows, cells), SURE_MISS)) / np.log(SURE_MISS)
     add(experience["heard"], cell, weight * (rows["heard"] > 0))
     add(experience["missed"], cell, weight * (rows["heard"] == 0) * miss)

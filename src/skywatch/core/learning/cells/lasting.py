@@ -25,13 +25,17 @@ class Lasting:
     """Of readings this far apart. Nearer ones come sooner, and overstate it."""
 
     def __init__(self, share: float, apart_s: float = _APART_S) -> None:
-        self._apart_s = apart_s
+        self._first, self._apart_s = share, apart_s
         self._earlier: Array = np.zeros(0, _READING)
         self._shared, self._total = share * _FIRST_WEIGHT, _FIRST_WEIGHT
 
     @property
     def share(self) -> float:
         return self._shared / self._total
+
+    def foreseen(self, sooner: "Lasting") -> float:
+        """The share, whose part that is not measured yet rises as far as a sooner one has."""
+        return self.share + max(sooner.share - sooner._first, 0.0) * _FIRST_WEIGHT / self._total
 
     def add(self, testimony: Array, spread_db: Array) -> None:
         """Take in rows that have a level. `spread_db` is each receiver's scatter."""

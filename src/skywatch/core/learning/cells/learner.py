@@ -49,7 +49,8 @@ class CellLearner:
         self._published: float | None = None
         self._deaf_s = np.zeros(len(self._experience))
         self._margins = Margins()
-        self._lasting = Lasting(float(cells.lasting[0])), Lasting(float(cells.lasting[-1]), SOON_S)
+        self._lasting = Lasting(float(cells.lasting[0]))
+        self._sooner = Lasting(float(cells.lasting[-1]), SOON_S)
         self._fresh: list[Array] = []
         self._on_probation = np.zeros(0, TALLY)
         self._latest: tuple[ModelParts, Array] | None = None
@@ -91,7 +92,7 @@ class CellLearner:
             self._margins.affordable(fresh, cells.margin, elapsed_s),
             sums.to_bytes(self._experience),
             self._outcomes.astype(np.float32),
-            np.array([each.share for each in self._lasting], np.float32),
+            np.array([self._lasting.foreseen(self._sooner), self._sooner.share], np.float32),
         )
         return self._cells
 
@@ -125,7 +126,7 @@ class CellLearner:
         sums.add_ranges(self._experience, rows, self._cells)
         rows = rows.compress(~np.isnan(rows["excess_db"]) & (rows["band"] >= 0))
         sums.add_scatter(self._experience, rows)
-        for lasting in self._lasting:
+        for lasting in (self._lasting, self._sooner):
             lasting.add(rows, self._cells.coverage["level_spread_db"])
         sums.add(curve[0], (rows["ring"],), rows["weight"] * rows["excess_db"].clip(-12, 12))
         sums.add(curve[1], (rows["ring"],), rows["weight"])

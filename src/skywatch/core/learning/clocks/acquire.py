@@ -50,6 +50,7 @@ _FITS_A_ROUND: Final = 8000
 """About a third of a second. A calibrator that falls far behind loses samples, and starts again."""
 _TRIES: Final = 4  # for one clock in one second, as its neighbours gain lines
 _LONGEST_RETRY_S: Final = 10.0
+_HELD_S: Final = 1.0  # of copies since a jump. A slow feed's wait is over before they have come.
 _REVIEW_S: Final = 20.0
 _SITE_AIRCRAFT: Final = 6  # twice what a site and an offset need
 _SITE_M: Final = 100.0  # the least shift worth making
@@ -105,7 +106,7 @@ def acquire(
             track.queued, track.tries = False, track.tries + 1
             serials = scratch.serials[: recall(window, track, now, HISTORY_S, scratch.serials)]
             serials = serials[: drop_false(window, serials)]
-            if len(serials) < FEWEST_PEGS:
+            if len(serials) < FEWEST_PEGS or track.heard < track.since + _HELD_S:
                 continue
             island, ruler = best_island(window, tracks, serials, receiver), 0
             if not island and not track.island and track.tries == 1:
@@ -165,8 +166,9 @@ def _try_fit(
     if aim == _Aim.BRIDGE:
         _merge(tracks, track, line, reading_s, island)
         return False
-    if resite and track.proof == Proof.PROVEN.value and track.moves < MOVED:
+    if resite and track.proof == Proof.PROVEN.value:
         track.disputed = True  # its neighbours may be forgers, so a survey must agree
+        track.rival[0], track.rival[1], track.rival[2] = line.site
         _postpone(track, now, True)
         return False
     if resite:

@@ -53,6 +53,7 @@ TRACK = np.dtype(
         ("beside", "i8"),  # a member of the tree that it last agreed with
         ("findings", "i4"),  # of its site. Each outdates what surveys had learned of it.
         ("blur_m", "f4"),  # each way, while it awaits a survey among carelessly listed sites
+        ("rival", "f4", 3),  # the place that the search found, if it is `disputed`
         ("proof", "u1"),  # of its site
         ("borne_out", "?"),  # a survey found nothing against its listing, nor its neighbours'
         ("disputed", "?"),  # a search has put its proven site elsewhere since the last survey
@@ -90,7 +91,7 @@ TRACK = np.dtype(
         ("borders", "?"),  # it shared a message with a larger island in this second
         ("queued", "?"),
         # Its samples.
-        ("prompted", "i8"),  # prompt copies since the last publication
+        ("prompted", "i8"),  # prompt copies, or a slow feed's, since the last publication
         ("sampled_s", "f4"),
         ("company", "f4"),  # running mean of its messages' hearers
         ("latest", "i8"),  # serial number of its last copy in the window

@@ -8,7 +8,7 @@ import numpy as np
 from skywatch.base.cache import LINE, offset_of, prefetch
 from skywatch.base.geo import Point, dot, east_north_up
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.engine.samples import DOUBTED, HEIGHTLESS, SUSPECT
+from skywatch.core.engine.samples import DOUBTED, HEIGHTLESS, SLOW_S, SUSPECT
 from skywatch.core.intake.records import HEARSAY
 from skywatch.core.learning.ahead import soon_after
 from skywatch.core.learning.clocks.tracks import TRACK
@@ -118,7 +118,7 @@ def store(
     """Keep the copies that have a timestamp, if their message has at least two.
 
     Messages sent before `oldest` are left out.
-    A settled message is kept only for a receiver that prompt ones leave short, as a slow feed is.
+    A settled message is kept only for a late copy, or a receiver that prompt ones leave short.
     """
     for row, sample in enumerate(samples):
         coming = soon_after(samples, row)
@@ -128,16 +128,17 @@ def store(
         parts = (sample.count + MAX_COPIES - 1) // MAX_COPIES
         for part in range(parts):
             dealt = copies[sample.first + part : sample.first + sample.count : parts]
-            timed, wanted = 0, prompt
+            timed, wanted = 0, False
             for copy in dealt:
+                new = prompt or copy.late_ms > 1000.0 * SLOW_S
                 if copy.receiver < len(tracks):
                     track = tracks[copy.receiver]
-                    track.prompted += prompt
+                    track.prompted += new
                     step = 0.02 if track.company else 1.0
                     track.company += (sample.hearers - track.company) * step
                 if _is_timed(copy, tracks):
                     timed += 1
-                    wanted |= tracks[copy.receiver].share >= 1.0
+                    wanted |= new or tracks[copy.receiver].share >= 1.0
             if wanted and timed >= 2 and sample.time >= oldest:
                 _store_message(window, sample, timed)
                 _store_copies(window, tracks, dealt, sample.time)

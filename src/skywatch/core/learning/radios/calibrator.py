@@ -6,13 +6,14 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
 from skywatch.core.engine.judging.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import OUTVOTED, STALE, Training
+from skywatch.core.engine.samples import FOR_LATE, OUTVOTED, SLOW_S, STALE, Training
 from skywatch.core.learning.radios import (
     behind,
     delays,
     gains,
     health,
     identity,
+    loudness,
     steps,
     trials,
     zeros,
@@ -35,7 +36,7 @@ class RadioCalibrator:
         self._gains = gains.start(radios)
         self._health = health.start(radios)
         self._identity = identity.start(sites.places[: len(radios)], radios)
-        self._seats = trials.new_seats()
+        self._seats, self._hearings = trials.new_seats(), loudness.Hearings()
         self._steps = np.zeros(len(radios), steps.STEP)
         self._listening_since = np.zeros(len(radios))
         self._on_probation = np.flatnonzero(radios["state"] == RadioState.PROBATION)
@@ -59,11 +60,16 @@ class RadioCalibrator:
         self._listening_since = np.append(self._listening_since, np.zeros(len(added)))
 
     def observe(self, training: Training, spans: Array, model: Model) -> None:
-        delays.compare(self._delays, *training.settled)
+        messages, copies = training.settled
+        delays.compare(
+            self._delays, messages.compress(messages["standing"] & FOR_LATE == 0), copies
+        )
         behind.note_caught_up(self._behind, training.settled, self._radios)
-        steps.note(self._steps, *training.prompt)
+        steps.note(self._steps, *training.prompt, False)
+        steps.note(self._steps, *training.settled, True)
         identity.note(self._identity, *training.prompt, model.zones)
         trials.note(self._identity["trial"], self._seats, *training.prompt)
+        self._hearings.note(training.prompt)
         self._tallies.append(training.tallies)
         self._outvoted.append(training.outvoted)
         self._stale.append(training.stale)
@@ -91,6 +97,7 @@ class RadioCalibrator:
         behind.end_round(self._behind, stale, radios)
         zeros.end_round(self._zeros, stale, radios, now)
         steps.end_round(self._steps)
+        self._steps["slow"] = radios["delay_s"] > SLOW_S
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
         gains.shift(self._gains, stepped, self._steps["step_db"][stepped])
         measuring = self._steps["measuring"] > 0
@@ -102,8 +109,10 @@ class RadioCalibrator:
         )
         trials.end_round(self._identity["trial"], self._seats, now)
         identity.end_round(self._identity, radios)
+        self._hearings.end_round(self._identity)
         radios["state"][self._on_probation] = RadioState.PROBATION
         published = radios.copy()
+        published["gain_db"][self._steps["idle"]] = np.nan
         zeros.replace_delays(self._zeros, published)
         round_radios(published, self._published)
         self._published = published

@@ -1,22 +1,33 @@
-"""How late each feed delivers, by comparing copies of the same message."""
+"""How late each feed delivers, by comparing copies of the same message.
 
+A delay is of one path. Copies that come by another are on *trial*, and that path takes over once
+several have come in a row.
+"""
+
+import math
 from typing import Final
 
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake.records import BACKLOG, HEARSAY
+from skywatch.core.model import paths
 
+_TRIAL: Final = np.dtype(
+    [("floor", "f8"), ("connection", "i8"), ("copies", "i8"), ("error_s", "f8")], align=True
+)
 DELAY: Final = np.dtype(
     [(name, "f8") for name in ("delay_s", "spread_s", "copies", "rounds")]
     + [(name, "f8") for name in ("new_copies", "new_error_s", "new_size_s")]
-    + [("redated", "?")],
+    + [("floor", "f8"), ("connection", "i8"), ("trial", _TRIAL), ("redated", "?")],
     align=True,
 )
 
 _FASTEST_S: Final = 0.03
 """Only differences can be measured, so the fastest feeds are taken to be this late."""
 _ENOUGH_COPIES: Final = 6
+_TRIAL_COPIES: Final = 4
+_TRIAL_SPREAD_S: Final = 0.6
 _UNUSABLE: Final = BACKLOG | HEARSAY
 
 
@@ -24,7 +35,8 @@ def start(radios: Array) -> Array:
     """A delay from before a restart is a first guess only."""
     delays = np.zeros(len(radios), DELAY)
     known = np.isfinite(radios["delay_spread_s"])
-    delays["delay_s"] = radios["delay_s"]
+    for name in ("delay_s", "floor", "connection"):
+        delays[name] = radios[name]
     delays["spread_s"] = np.where(known, radios["delay_spread_s"], 1.0)
     delays["copies"], delays["rounds"] = _ENOUGH_COPIES * known, 2 * known
     return delays
@@ -42,6 +54,8 @@ def end_round(delays: Array, radios: Array) -> None:
         delays["delay_s"][known] += _FASTEST_S - fastest_s
     radios["delay_s"] = np.maximum(delays["delay_s"], 0.0) * known
     radios["delay_spread_s"] = np.where(known, delays["spread_s"], np.inf)
+    radios["floor"] = np.where(known, delays["floor"], np.nan)
+    radios["connection"] = np.where(known, delays["connection"], paths.ANY_CONNECTION)
 
 
 @kernel
@@ -52,25 +66,59 @@ def compare(delays: Array, messages: Array, copies: Array) -> None:
         total = weighted_s = 0.0
         for copy in own:
             feed = delays[copy.receiver]
-            weight = _teaches(copy, feed) / (feed.spread_s * feed.spread_s + 0.001)
+            late_s, weight = _lateness(copy, feed, message.time)
             total += weight
-            weighted_s += weight * (1e-3 * copy.late_ms - feed.delay_s)
+            weighted_s += weight * late_s
         for copy in own:
             feed = delays[copy.receiver]
-            others = 1 - 1 / (feed.spread_s * feed.spread_s + 0.001) / total
-            if others > 0.01 and _teaches(copy, feed):
-                error_s = 1e-3 * copy.late_ms - feed.delay_s - weighted_s / total
-                limit_s = 3 * feed.spread_s + 0.05  # a stall must not move the estimate far
-                error_s = min(max(error_s, -limit_s), limit_s)
-                feed.new_copies += 1
-                feed.new_error_s += error_s
-                feed.new_size_s += abs(error_s) / np.sqrt(others)
+            late_s, weight = _lateness(copy, feed, message.time)
+            others = 1 - weight / total
+            if weight and others > 0.01:
+                _learn(feed, copy, message.time, late_s - weighted_s / total, others)
 
 
 @inner
-def _teaches(copy: Record, feed: Record) -> bool:
-    """A feed that is dated by the others' times would only hand their errors back."""
-    return not (copy.flags & _UNUSABLE or feed.redated)
+def _floor(copy: Record, time: float) -> float:
+    return float(time + 1e-3 * copy.late_ms - copy.reading_s)
+
+
+@inner
+def _lateness(copy: Record, feed: Record, time: float) -> tuple[float, float]:
+    """How much later than expected it came, and how much that counts."""
+    if copy.flags & _UNUSABLE or feed.redated:  # that would only hand the others' errors back
+        return 0.0, 0.0
+    late_s = 1e-3 * copy.late_ms - feed.delay_s
+    detour_s = paths.detour_s(feed, copy.connection, _floor(copy, time))
+    if math.isnan(detour_s):
+        return late_s, 1 / max(feed.spread_s, _TRIAL_SPREAD_S) ** 2
+    return late_s - detour_s, 1 / (feed.spread_s**2 + detour_s**2 + 0.001)
+
+
+@inner
+def _learn(feed: Record, copy: Record, time: float, error_s: float, others: float) -> None:
+    floor, trial = _floor(copy, time), feed.trial
+    detour_s = paths.detour_s(feed, copy.connection, floor)
+    limit_s = 3 * feed.spread_s + 0.05  # a stall must not move the estimate far
+    if abs(detour_s) < paths.SAME_FLOOR_S:
+        clipped_s = min(max(error_s, -limit_s), limit_s)
+        feed.new_copies += 1
+        feed.new_error_s += clipped_s
+        feed.new_size_s += abs(clipped_s) / np.sqrt(others)
+    if detour_s == 0.0:
+        feed.connection, trial.copies = copy.connection, 0
+        feed.floor = feed.floor if math.isnan(floor) else floor
+        return
+    if not trial.copies or paths.detour_s(trial, copy.connection, floor) != 0.0:
+        trial.floor, trial.connection, trial.copies, trial.error_s = floor, copy.connection, 0, 0.0
+    trial.copies += 1
+    trial.error_s += (error_s - trial.error_s) / trial.copies
+    if trial.copies == _TRIAL_COPIES:
+        feed.floor, feed.connection, trial.copies = floor, copy.connection, 0
+        feed.delay_s += 0.0 if math.isnan(detour_s) else detour_s
+        if abs(trial.error_s) > limit_s / 2:  # all that was learned is of no more use
+            feed.delay_s += trial.error_s
+            feed.spread_s = max(feed.spread_s, abs(trial.error_s) / 2)
+            feed.copies, feed.rounds = _TRIAL_COPIES, 2
 
 
 @kernel

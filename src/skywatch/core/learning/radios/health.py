@@ -75,9 +75,11 @@ def update(health: Array, rows: Array, range_unknown: Array, radios: Array) -> N
     backed = (rows["backers"] >= 2) & (rows["strays"] * 4 <= rows["backers"])
     alone = (rows["backers"] + rows["strays"] == 0) & (rows["absent"] >= 3)
     missed, agreed = backed & ~heard, total(backed & heard & above)
+    # A slip explains what it hears below its horizon. If it is cleared, the claims were false.
+    slipped = (radios["state"] == RadioState.SWAPPED) | (radios["state"] == RadioState.MIRRORED)
     faults = [
         0.75 * total(missed * np.minimum(-rows["log_silent"], 2.0)),
-        4.0 * total(backed & heard & ~above),
+        4.0 * total(backed & heard & ~above) * ~slipped,
         3.0 * total(alone & heard) * ~health["guilty"][:, 2],
     ]
     mercy = _RELIEF_IN_QUARANTINE / (1 + health["offences"][:, None]) ** 2

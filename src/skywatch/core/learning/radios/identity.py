@@ -1,8 +1,8 @@
-"""Whether a feed is what its entry says: a radio of its own, at the listed site.
+"""Whether a feed is what its entry says: one radio of its own, at the listed site.
 
 These tests read every sampled copy, hearsay too, so a receiver that they set aside returns by
 itself once it is mended. What it hears can suggest that its site was written with a slip, and
-arrival times have the last word on that, in `trials`.
+arrival times have the last word on that, in `trials`. Until they speak, `loudness` can clear it.
 """
 
 import itertools
@@ -14,6 +14,8 @@ import numpy as np
 from skywatch.base.cache import LINE, offset_of, prefetch
 from skywatch.base.geo import EQUATOR_RADIUS_M, Point, distance_m, dot
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine.copies import DOUBLED
+from skywatch.core.engine.samples import DOUBTED
 from skywatch.core.learning.ahead import soon_after
 from skywatch.core.learning.clocks.tracks import rounding_m2
 from skywatch.core.learning.radios.trials import CASE, FAR_APART_M, Finding
@@ -29,6 +31,8 @@ _SAME_M: Final = 5e3  # such a slip is left to the clocks' fit of the site
 _RECOUNT_S: Final = 20.0  # an aircraft speaks to a site once in this time
 _MOST_COMPARED: Final = 16  # copies of one message, each with every other
 _TWIN_SURE, _TWIN_MOST = 12.0, 20.0
+_DOUBLING_SURE, _DOUBLING_MEMORY = 0.05, 300.0  # a share of its copies, and how many
+_FLYING_M_S: Final = 30.0  # a slower aircraft may send the same bytes twice
 
 IDENTITY: Final = np.dtype(
     [
@@ -44,7 +48,11 @@ IDENTITY: Final = np.dtype(
         ("twin_case", "f4"),
         ("twin", "i4"),  # the earlier receiver whose copies it seems to repeat
         ("last_signal", "i4"),
+        ("doubling", "f4"),  # the running share of its copies that it also sent at another level
         ("state", "i4"),  # the `RadioState` that sets it aside, or 0
+        ("hearings", "i4"),  # that `loudness` has given it
+        ("accused", "?"),  # of a slip, by reach alone
+        ("loud_as_listed", "?"),  # a hearing has cleared it of that
     ],
     align=True,
 )
@@ -88,6 +96,7 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
         for copy in copies[coming.first : coming.first + coming.count]:
             prefetch(rows[copy.receiver], _COUNTED_AT, _COUNTED_AT + 2 * LINE)
         own = copies[message.first : message.first + message.count]
+        _note_doubles(rows, message, own)
         for copy in own:
             row = rows[copy.receiver]
             if len(own) <= _MOST_COMPARED:
@@ -99,6 +108,23 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
             if not row.counted >> (message.aircraft % 61) & 1:
                 row.counted |= 1 << (message.aircraft % 61)
                 _compare_sites(row, message, zones, rows, own)
+
+
+@inner
+def _note_doubles(rows: Array, message: Record, copies: Array) -> None:
+    """Two radios under one UUID give a message twice. If most hearers do, it was sent twice."""
+    velocity = float(message.velocity[0]), float(message.velocity[1]), float(message.velocity[2])
+    doubles = 0
+    for copy in copies:
+        doubles += copy.flags & DOUBLED != 0
+    flying = dot(velocity, velocity) > _FLYING_M_S**2 and not message.standing & DOUBTED
+    if flying and len(copies) > 2:
+        for copy in copies:
+            row, doubled = (
+                rows[copy.receiver],
+                copy.flags & DOUBLED != 0 and 3 * doubles <= len(copies),
+            )
+            row.doubling += (doubled - row.doubling) / _DOUBLING_MEMORY
 
 
 @inner
@@ -200,11 +226,12 @@ def end_round(rows: Array, radios: Array) -> None:
     """Write each finding over the state in `radios`. It lasts until its case is half gone."""
     for receiver in range(len(rows)):
         row, state = rows[receiver], 0
-        if row.twin_case >= _TWIN_SURE * _bar(row, RadioState.DUPLICATE.value):
+        bar = _bar(row, RadioState.DUPLICATE.value)
+        if row.twin_case >= _TWIN_SURE * bar or row.doubling >= _DOUBLING_SURE * bar:
             state = RadioState.DUPLICATE.value
         if _has_slipped(row):
             state = row.slip_state
-        row.state = state
+        row.state, row.doubling = state, min(row.doubling, 2.0 * _DOUBLING_SURE)
         radios[receiver].state = state or radios[receiver].state
 
 
@@ -214,9 +241,9 @@ def _has_slipped(row: Record) -> bool:
     finding = row.trial.finding
     near = distance_m(_listed(row), _image(row)) < FAR_APART_M and row.changes < 2
     sure = finding in (Finding.IMAGE.value, Finding.SHIFTED.value)
-    if sure or (near and finding != Finding.NONE.value):
-        return bool(finding == Finding.IMAGE.value)
-    return bool(row.slip_case >= _SLIP_SURE * _bar(row, row.slip_state))
+    tried = sure or (near and finding != Finding.NONE.value)
+    row.accused = not tried and row.slip_case >= _SLIP_SURE * _bar(row, row.slip_state)
+    return bool(finding == Finding.IMAGE.value or (row.accused and not row.loud_as_listed))
 
 
 @inner

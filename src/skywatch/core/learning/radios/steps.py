@@ -2,6 +2,7 @@
 
 Each copy is compared with the same aircraft's recent level at the same receiver, from the same of
 its two antennas. Claimed positions play no part, so no spoofing can look like a step.
+The same comparison shows levels that are invented, since they owe nothing to the aircraft.
 """
 
 import math
@@ -25,6 +26,8 @@ _SURE: Final = 6.0
 _MOST_FROM_A_COPY: Final = 3.0
 _FEWEST_AIRCRAFT: Final = 3
 _MEASURE_ROUNDS: Final = 6
+_MEMORY, _ENOUGH = 300.0, 60.0  # copies
+_IDLE, _STILL_IDLE = 0.85, 0.75  # of `within_db` to `between_db`
 
 _LINK: Final = np.dtype(
     [
@@ -32,7 +35,8 @@ _LINK: Final = np.dtype(
         ("aircraft", "u4"),
         ("usual_db", "f4", 2),  # the last copy's antenna first
         ("variance_db2", "f4"),
-        ("copies", "i4"),
+        ("copies", "i2"),
+        ("last_db", "i2"),  # in hundredths
     ],
     align=True,
 )
@@ -45,6 +49,13 @@ STEP: Final = np.dtype(
         ("caution", "f8"),  # added to `_SURE` by recent false alarms
         ("change_db", "f8"),  # the sum of changes while measuring
         ("changes", "f8"),
+        ("within_db", "f4"),  # the running change of level from an aircraft's last copy
+        ("between_db", "f4"),  # and from the receiver's last, of another aircraft
+        ("last_db", "f4"),
+        ("last_slot", "i4"),
+        ("compared", "f4"),
+        ("slow", "?"),  # its feed is read from the settled samples, and not from the prompt ones
+        ("idle", "?"),  # its levels say nothing of the aircraft
         ("measuring", "i4"),  # rounds left until a step has been measured
         ("step_db", "f8"),  # set in the round in which it has been, else NaN
     ],
@@ -54,7 +65,7 @@ _CASE_AT: Final = offset_of(STEP, "case")
 
 
 @kernel
-def note(steps: Array, messages: Array, copies: Array) -> None:
+def note(steps: Array, messages: Array, copies: Array, settled: bool) -> None:
     for row, message in enumerate(messages):
         coming = soon_after(messages, row)
         for copy in copies[coming.first : coming.first + coming.count]:
@@ -63,6 +74,8 @@ def note(steps: Array, messages: Array, copies: Array) -> None:
         slot, time = message.aircraft % _LINKS, message.time
         for copy in copies[message.first : message.first + message.count]:
             radio = steps[copy.receiver]
+            if radio.slow != settled:
+                continue
             link = radio.links[slot]
             if time - link.seen > _LINK_LIFE_S:
                 link.aircraft, link.copies = message.aircraft, 0
@@ -79,7 +92,10 @@ def _compare(radio: Record, slot: int, level_db: float, time: float) -> None:
         link.variance_db2 = 16.0
     if math.floor((time - link.seen) / _MESSAGE_EVERY_S + 0.5) % 2:
         usual[0], usual[1] = usual[1], usual[0]
-    link.seen, link.copies = time, link.copies + 1
+    elif link.copies and slot != radio.last_slot:
+        _note_changes(radio, level_db - link.last_db / 100.0, level_db - radio.last_db)
+    link.last_db, radio.last_db, radio.last_slot = round(100.0 * level_db), level_db, slot
+    link.seen, link.copies = time, min(link.copies + 1, 4)
     change_db = level_db - usual[0]
     if radio.measuring:
         radio.change_db += change_db * (link.copies > 3)
@@ -90,6 +106,13 @@ def _compare(radio: Record, slot: int, level_db: float, time: float) -> None:
     usual[0] += 0.35 * change_db
     usual[1] += 0.1 * change_db
     link.variance_db2 += (min(change_db * change_db, 100.0) - link.variance_db2) / 8
+
+
+@inner
+def _note_changes(radio: Record, within_db: float, between_db: float) -> None:
+    radio.compared = min(radio.compared + 1.0, _MEMORY)
+    radio.within_db += (abs(within_db) - radio.within_db) / radio.compared
+    radio.between_db += (abs(between_db) - radio.between_db) / radio.compared
 
 
 @inner
@@ -119,6 +142,8 @@ def end_round(steps: Array) -> None:
     """Only a step's last rounds are measured, since autogain often flips back within a second."""
     for radio in steps:
         radio.step_db = math.nan
+        bar_db = (_STILL_IDLE if radio.idle else _IDLE) * radio.between_db
+        radio.idle = radio.compared > _ENOUGH and radio.within_db > max(bar_db, 1.0)
         if radio.measuring == 1:
             radio.step_db = radio.change_db / max(radio.changes, 1.0)
             radio.caution += abs(radio.step_db) < _STEP_DB / 2

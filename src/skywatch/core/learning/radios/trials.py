@@ -29,7 +29,7 @@ _PROOF: Final = 4  # aircraft that fit, over all pairs, less one for each pair's
 _ROUGH_PROOF: Final = 16
 _PATIENCE_S, _LONGEST_S, _REST_S = 6.0, 30.0, 10.0
 _CONFIRMED: Final = 2  # repeats
-_FIT_M, _MISFIT_M = 1000.0, 3000.0
+_CLOSEST_M, _FIT_M, _MISFIT_M = 50.0, 1000.0, 3000.0
 _BETTER, _ROUGHLY_BETTER = 4.0, 2.0  # times
 _GRID_M, _GRID, _FINEST_M, _MOST_MOVES = 60e3, 6, 200.0, 60  # the search for a shift
 
@@ -56,7 +56,14 @@ CASE: Final = np.dtype(
     align=True,
 )
 _SEAT: Final = np.dtype(
-    [("receiver", "i4"), ("count", "i4"), ("began", "f8"), ("pairs", PAIR, _PEERS)], align=True
+    [
+        ("receiver", "i4"),
+        ("count", "i4"),
+        ("began", "f8"),
+        ("searched", "?"),
+        ("pairs", PAIR, _PEERS),
+    ],
+    align=True,
 )
 
 
@@ -74,7 +81,7 @@ def note(cases: Array, seats: Array, messages: Array, copies: Array) -> None:
                 continue
             seat = seats[copy.receiver % _SEATS]
             if not seat.count:
-                seat.receiver, seat.began = copy.receiver, message.time
+                seat.receiver, seat.began, seat.searched = copy.receiver, message.time, False
             for other in own[: len(own) if seat.receiver == copy.receiver else 0]:
                 if other.receiver != copy.receiver and math.isfinite(other.reading_s):
                     _note_pair(seat, message, copy, other)
@@ -130,6 +137,7 @@ def _find(seat: Record, cases: Array, lasted_s: float, work: Array) -> int:
     if most pairs say so, as when the sites are misplaced too."""
     case = cases[seat.receiver]
     listed = image = roughly = misfit = steady = total = among_shifted = 0
+    unshifted_m = 0.0
     for pair in seat.pairs[: seat.count]:
         peer, runs = cases[pair.peer], pair.runs[: pair.count]
         listed_m, image_m = _best_m(runs, case, 0, peer, work), _best_m(runs, case, 1, peer, work)
@@ -145,6 +153,7 @@ def _find(seat: Record, cases: Array, lasted_s: float, work: Array) -> int:
         if is_steady(runs):
             misfit += weight * (image_m > _MISFIT_M + 2.0 * slack_m)
             steady += weight
+            unshifted_m += weight * min(listed_m, image_m)
         total += weight
         among_shifted += weight * (peer.finding == Finding.SHIFTED.value)
     if image >= max(_PROOF, total / 3, 2 * max(listed, misfit)):
@@ -153,18 +162,24 @@ def _find(seat: Record, cases: Array, lasted_s: float, work: Array) -> int:
     if far and among_shifted >= max(_PROOF, total / 3):
         return Finding.SHIFTED.value  # at its image, it could not hear what they hear
     if far and misfit >= _ROUGH_PROOF and lasted_s > _PATIENCE_S:
-        return Finding.SHIFTED.value if _fits_a_shift(seat, cases, work) else Finding.NEITHER.value
+        fits = _fits_a_shift(seat, cases, _FIT_M, work)
+        return Finding.SHIFTED.value if fits else Finding.NEITHER.value
     if listed >= max(_PROOF, 2 * image) and (lasted_s > _PATIENCE_S or not far):
         return Finding.LISTED.value
     if roughly >= max(_ROUGH_PROOF, total / 2):
         return Finding.IMAGE.value
     if lasted_s > _PATIENCE_S and misfit >= max(_PROOF, steady / 2, 2 * image):
         return Finding.NEITHER.value
+    if lasted_s > _PATIENCE_S and steady >= _ROUGH_PROOF and not seat.searched:
+        # Among sites that stand close together no misfit is large, but a shift's is far smaller.
+        seat.searched, limit_m = True, min(unshifted_m / steady / _BETTER, _FIT_M)
+        if limit_m > _CLOSEST_M and _fits_a_shift(seat, cases, limit_m, work):
+            return Finding.SHIFTED.value
     return Finding.NONE.value
 
 
 @inner
-def _fits_a_shift(seat: Record, cases: Array, work: Array) -> bool:
+def _fits_a_shift(seat: Record, cases: Array, limit_m: float, work: Array) -> bool:
     """Search for a spoof that takes this site to near its image: on a grid, and then downhill."""
     best_m, step_m, reach = math.inf, _GRID_M, _GRID
     east_m = north_m = 0.0
@@ -178,9 +193,9 @@ def _fits_a_shift(seat: Record, cases: Array, work: Array) -> bool:
                     best_m, east_m, north_m = misfit_m, shift_m[0], shift_m[1]
         if reach == _GRID or (east_m == from_east_m and north_m == from_north_m):
             step_m, reach = step_m / 2.0, 2
-        if best_m < _FIT_M or step_m < _FINEST_M:
+        if best_m < limit_m or step_m < _FINEST_M:
             break
-    return best_m < _FIT_M
+    return best_m < limit_m
 
 
 @inner

@@ -13,6 +13,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.core.model.paths import ANY_CONNECTION
 
 ZERO: Final = np.dtype([("miss_s", "f4"), ("queued_rounds", "i4")])
 
@@ -44,9 +45,10 @@ def end_round(zeros: Array, stale: Array, radios: Array, now: float) -> None:
 
 
 def replace_delays(zeros: Array, radios: Array) -> None:
-    """A zero takes in its feed's delay, and is as sure as it has lately proved."""
+    """A zero takes in its feed's delay on any path, and is as sure as it has lately proved."""
     rows = np.flatnonzero(radios["zero_until"])
     radios["delay_s"][rows] = 0.0
+    radios["floor"][rows], radios["connection"][rows] = np.nan, ANY_CONNECTION
     radios["delay_spread_s"][rows] = np.maximum(zeros["miss_s"][rows], _LEAST_SPREAD_S)
 
 

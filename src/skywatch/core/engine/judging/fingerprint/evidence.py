@@ -24,6 +24,7 @@ from skywatch.core.engine.judging.fingerprint.panel import (
     line_of_hearers,
     seat_hearers,
     seat_silent,
+    spread_of_hearers_km,
 )
 from skywatch.core.engine.judging.fingerprint.rivals import Rivals
 from skywatch.core.engine.judging.fingerprint.tally import (
@@ -195,7 +196,10 @@ def _weigh(
     _count_oddities(finding, panel[:size])
     finding.strength = rivals.add_tally(state.rivals, scratch, hearers, size, tally, since_s)
     tally.margin = rivals.margin(state.rivals)
-    finding.suspect = rivals.convicts(state.rivals, finding.strength, hearers, height_km)
+    spread_km = spread_of_hearers_km(panel[:hearers], centre, crowd)
+    finding.suspect = rivals.convicts(
+        state.rivals, finding.strength, panel[:hearers], spread_km, height_km
+    )
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     if finding.suspect or unlocated:
         true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)

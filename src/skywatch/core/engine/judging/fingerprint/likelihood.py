@@ -33,7 +33,7 @@ _POWER_SHIFTS: Final = np.array([0, -3, 3, 6, 12])
 _POWER_LOG_PRIOR: Final = np.array([0.0, -1.5, -1.5, -4.0, -6.0])
 _COMMON_WEIGHT: Final = np.array([1 / 3.5**2, 1e-3])
 """One over the variance of a transponder's power in dB, and of the time of sending."""
-_DOUBT_OF_HEARING, _DOUBT_OF_SILENCE, _PROVEN_MARGIN = 0.55, 0.85, 11.0
+_DOUBT_OF_HEARING, _DOUBT_OF_SILENCE, _PROVEN_MARGIN = 0.55, 0.75, 11.0
 """The shares of who heard and who did not that `firm_fit` leaves out, if no margin can be spared.
 
 In such a network one aircraft can teach the cells that then clear it. Levels are harder to bend.
@@ -75,7 +75,9 @@ def fit(
 ) -> None:
     """After `aim`, set the `fit` of the first `count` places, and each witness's part in it."""
     _survey(scratch, size, count, height_km, crowd)
-    _fit_surveyed(scratch, hearers, size, count, shift, crowd)
+    for place in scratch.places[:count]:
+        place.shift = shift
+    _fit_surveyed(scratch, hearers, size, count, crowd)
 
 
 @inner
@@ -85,17 +87,35 @@ def fit_rivals(
     """Fit at the power that suits the first place, and set `best_fit` too.
 
     A false claim may need an odd power. Holding its rivals to that would help it to be clean.
+    Yet only a strong power is dropped in every fit, since many honest transponders are weak.
     """
     places = scratch.places[:count]
     shift = aim(scratch.panel, size, (places[0].x, places[0].y, places[0].z), height_km, crowd)
     _survey(scratch, size, count, height_km, crowd)
-    for place in places:
-        place.best_fit = -np.inf
+    prior = 0.0
     for power in range(len(_POWER_SHIFTS)):
-        if _POWER_SHIFTS[power] in (0, shift):
-            _fit_surveyed(scratch, hearers, size, count, _POWER_SHIFTS[power], crowd)
-            for place in places:
-                place.best_fit = max(place.best_fit, place.fit + _POWER_LOG_PRIOR[power])
+        prior += _POWER_LOG_PRIOR[power] * (_POWER_SHIFTS[power] == shift)
+    for index, place in enumerate(places):
+        usual = _lead_of_usual_power(scratch.panel[:size], index, shift, crowd) if shift else 0.0
+        place.shift = 0 if shift < 0 and usual > prior else shift
+        place.best_fit = max(usual, prior) if place.shift else 0.0
+    _fit_surveyed(scratch, hearers, size, count, crowd)
+    for place in places:
+        place.best_fit += place.fit
+
+
+@inner
+def _lead_of_usual_power(panel: Rows[Witness], index: int, shift: int, crowd: Crowd) -> float:
+    """By how much it explains who heard one place better than this power does."""
+    lead = 0.0
+    for witness in panel:
+        sight, km = witness.sights[index], witness.kms[index]
+        if sight > 0 and witness.outcome >= 0:
+            coverage = crowd.coverage[witness.receiver]
+            log_odds = crowd.log_odds[coverage.plateau, sight, :, witness.outcome]
+            usual, shifted = coverage.share[ring_of(km, 0)], coverage.share[ring_of(km, shift)]
+            lead += witness.say * (log_odds[usual] - log_odds[shifted])
+    return lead
 
 
 @inner
@@ -131,16 +151,14 @@ def _compare_readings(witness: Witness, survey: Survey, count: int, crowd: Crowd
 
 
 @inner
-def _fit_surveyed(
-    scratch: Scratch, hearers: int, size: int, count: int, shift: int, crowd: Crowd
-) -> None:
+def _fit_surveyed(scratch: Scratch, hearers: int, size: int, count: int, crowd: Crowd) -> None:
     panel, places = scratch.panel[:size], scratch.places[:count]
     for witness in panel:
         coverage = crowd.coverage[witness.receiver]
         log_odds = crowd.log_odds[coverage.plateau, :, :, max(witness.outcome, 0)]
         for index in range(count):
             sight = witness.sights[index]
-            share = coverage.share[ring_of(witness.kms[index], shift)] * (sight > 0)
+            share = coverage.share[ring_of(witness.kms[index], places[index].shift)] * (sight > 0)
             witness.fit[index] = log_odds[sight, np.uint8(share)]
         if witness.outcome < 0:
             counts = witness.outcome == HEARD_SOME or witness.band < 0

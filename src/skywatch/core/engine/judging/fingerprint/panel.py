@@ -67,6 +67,7 @@ class Place(Row):
     x: Float64
     y: Float64
     z: Float64
+    shift: Int32  # the power that it is fitted at, as a shift of rings
     fit: Float64
     best_fit: Float64  # at the claim's likeliest power or the usual one
     firm_fit: Float64  # `fit`, with less weight on what the model is lastingly wrong about
@@ -199,6 +200,15 @@ def centre_of_hearers(panel: Rows[Witness], hearers: int, radius_m: float, crowd
         scale = radius_m / math.sqrt(x * x + y * y + z * z)
         centre = (x * scale, y * scale, z * scale)
     return centre
+
+
+@inner
+def spread_of_hearers_km(hearers: Rows[Witness], centre: Point, crowd: Crowd) -> float:
+    """Their mean distance from their centre."""
+    km = 0.0
+    for witness in hearers:
+        km += range_km(crowd.masts[witness.receiver], centre)
+    return km / len(hearers)
 
 
 @inner

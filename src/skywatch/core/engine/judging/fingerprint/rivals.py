@@ -65,7 +65,9 @@ The model's own errors last too, so a slight lead does not become a large one by
 """
 _USUALLY_LASTING, _LEAD_PER_LASTING, _RECENT_PER_LASTING = 0.3, 3.5, 2.1
 """Where more of the error in a level lasts than that, less of it averages out."""
-_RECENT_LEAD, _RECENT_DRAGGED, _RECENT_INNER = 1.4, 0.8, 2.2
+_RECENT_LEAD, _RECENT_DRAGGED, _RECENT_INNER = 1.4, 0.8, 2.0
+_CLEAN_PER_LASTING: Final = 0.6
+"""What clean takes beyond that bar for each tally's weight, over a rival 100 km away."""
 _USUAL_FAR_LEAD, _FAR_SHARE, _MOST_FAR_CREDIT = 2.5, 0.2, 1.4
 _RECENT_MIRRORED: Final = 3.5
 _LUCKIEST_TALLY: Final = 6.0
@@ -73,9 +75,10 @@ _RECENT_INNER_REFUTES: Final = -0.7
 _OUTER_EXTRA: Final = 7.0
 """Beyond the middle ring's margin, since the outer rivals are far apart."""
 _CONVICTS, _CONVICTS_PER_WEIGHT, _EXTRA_FOR_ONE_TALLY = 7.0, 0.3, 2.0
-_FEW_HEARERS: Final = (3, 6)
-_SECONDS, _SECONDS_PER_WEIGHT = 2.0, 0.3
-_OVERWHELMS, _OVERWHELMS_PER_WEIGHT = 11.0, 3.0
+_FEWEST_HEARERS, _FEW_HEARERS = 3, 6
+_ONE_CITY_KM, _CITY_PER_WEIGHT = 80.0, 0.7
+_SECONDS, _SECONDS_PER_WEIGHT = 1.7, 0.75  # just over what silence alone adds up to
+_OVERWHELMS, _EXTRA_PER_AWAITED = 18.0, 6.0
 _JUMP_CONVICTS: Final = 3.0
 _LONG_JUMP_CONVICTS: Final = 0.0
 _JUMP_ACQUITS: Final = 8.0
@@ -229,23 +232,47 @@ def acquit(rivals: Rivals) -> None:
 
 
 @inner
-def convicts(rivals: Rivals, strongest: float, hearers: int, height_km: float) -> bool:
+def convicts(
+    rivals: Rivals, strongest: float, hearers: Rows[Witness], spread_km: float, height_km: float
+) -> bool:
     """The bar rises as tallies add up, since what the model lacks adds up too.
 
     It is far lower for the track that the claim jumped from: one of the two is certainly false.
-    And among few hearers, leaving one out loses most of the evidence. So a rival also convicts if
-    it leads by far with all of them, and at least two others second that.
+    It rises faster for hearers in one city, since they may all stand in one shade.
     """
-    few = _FEW_HEARERS[0] <= hearers <= _FEW_HEARERS[1]
-    for index in range(CLAIM + 1, _BEFORE_JUMP if few else 0):
-        seconded = rivals.case[index] > _SECONDS + _SECONDS_PER_WEIGHT * rivals.weight
-        lead = rivals.ratio[index] * _cell_trust(height_km)
-        if seconded and lead > _OVERWHELMS + _OVERWHELMS_PER_WEIGHT * rivals.weight:
-            return True
     needed = _LONG_JUMP_CONVICTS if _jump_km(rivals) > LONG_JUMP_KM else _JUMP_CONVICTS
-    stayed = rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0
+    if rivals.case[_BEFORE_JUMP] > needed and rivals.ratio[_BEFORE_JUMP] > 2.0:
+        return True
     bar = _CONVICTS + _CONVICTS_PER_WEIGHT * rivals.weight
-    return stayed or strongest > bar + _EXTRA_FOR_ONE_TALLY * (rivals.tallies == 1)
+    bar += _EXTRA_FOR_ONE_TALLY * (rivals.tallies == 1)
+    in_city = spread_km < _ONE_CITY_KM
+    bar += _CITY_PER_WEIGHT * max(rivals.weight - 1.0, 0.0) * in_city
+    return strongest > bar or _is_overwhelmed(rivals, hearers, in_city, height_km)
+
+
+@inner
+def _is_overwhelmed(
+    rivals: Rivals, hearers: Rows[Witness], in_city: bool, height_km: float
+) -> bool:
+    """Whether a rival leads by far with every site, and the hearers without the worst second that.
+
+    Leaving one site out can lose most of the evidence, above all among few hearers. Many add up
+    their models' errors too, so they must be trusted and far apart, and have given three tallies.
+    """
+    few, awaited = len(hearers) <= _FEW_HEARERS, max(_FIRST_TALLIES - int(rivals.tallies), 0)
+    trusted = 0
+    for witness in hearers:
+        trusted += witness.trusted
+    sure = 2 * trusted > len(hearers) and not (in_city or awaited)
+    if len(hearers) < _FEWEST_HEARERS or not (few or sure):
+        return False
+    weight = max(float(rivals.weight), 1.0)
+    bar = _OVERWHELMS * ((1.0 + weight) / 2 if few else weight) + _EXTRA_PER_AWAITED * awaited
+    for index in range(CLAIM + 1, _MIRRORED):
+        case, lead = rivals.case[index], rivals.ratio[index] * _cell_trust(height_km)
+        if case > _SECONDS + _SECONDS_PER_WEIGHT * weight and lead + 2 * case > bar:
+            return True
+    return False
 
 
 @inner
@@ -284,27 +311,24 @@ def ruled_out_km(rivals: Rivals, lasting: float, least_lasting: float) -> float:
     finer = inner > _INNER_MARGIN and not _jump_km(rivals)
     if not finer or lately < _RECENT_DRAGGED:
         return _RING_KM[_MIDDLE]
+    extra = _CLEAN_PER_LASTING * max(least_lasting, 0.0) * rivals.weight
+    if _least_lead(rivals.firm) < bar + extra:
+        return _DRAGGED_KM
     # An image between two rings can fit well though every place on them fits badly.
-    if (
-        -rivals.firm[_IMAGE] < _image_bar(rivals, bar, least_lasting)
-        or -rivals.recent[_IMAGE] < recent_bar
-    ):
+    if -rivals.firm[_IMAGE] < _image_bar(rivals, bar, extra) or -rivals.recent[_IMAGE] < recent_bar:
         return _DRAGGED_KM
     return FINEST_KM if lately + _far_credit(rivals, unusual) > _RECENT_INNER else _DRAGGED_KM
 
 
 @inner
-def _image_bar(rivals: Rivals, bar: float, lasting: float) -> float:
+def _image_bar(rivals: Rivals, bar: float, extra: float) -> float:
     """The further an image is, the longer are the odds that are promised against it.
 
     Unlike other rivals it fits no worse for being far, so a loss that lasts can tip it.
     """
     far = min(float(rivals.image_km), _RING_KM[_OUTER]) / _RING_KM[_MIDDLE]
     bar += _LEAD_OF_ONE_TALLY * (1 < rivals.tallies <= _FIRST_TALLIES)
-    if far < 1.0:
-        return bar * far
-    unusual = max(lasting - _USUALLY_LASTING, 0.0)
-    return bar + _LEAD_PER_LASTING * unusual * rivals.weight * (far * far - 1.0)
+    return bar * min(far, 1.0) + extra * (far * far) * (far * far)
 
 
 @inner

@@ -13,8 +13,13 @@ No receiver decides alone, and bad clocks can look like a bad position for a mom
 | time                      | 3 messages in over 1.3 s, or any 4 if it is gross or has grounds |
 
 A claim that moves smoothly cannot go far wrong at once, but a clock can. A run that begins so
-takes 5 s and must survive leaving out any receiver. No gross misfit convicts while most of the
-receivers agree with the claim. Ranges that fit no other place either speak only of their clocks.
+takes 5 s and must survive leaving out any receiver. Ranges that fit no other place either speak
+only of their clocks.
+
+If four or more ranges all meet at another place, those that also fit the claim are only blind to
+the error. Otherwise no gross misfit convicts while most of the receivers agree with the claim. If a
+small crowd's ranges meet nowhere, some are wrong, and those may be the very ones that accuse. Their
+case is then unconfirmed, and is none at all if it began suddenly.
 """
 
 import math
@@ -40,6 +45,7 @@ class Misfit(Row):
     wide: Int16  # recent messages that repeated one of those
     fitted: Int16  # the track's messages that fitted, up to a few
     astray: Int8  # messages still needed, after some that no other place explained
+    accord: Int8  # its messages whose ranges all met at one place, less those that did not
     sudden: bool
 
 
@@ -61,6 +67,8 @@ _STEP_M, _GROWTH_M_S = 700.0, 300.0
 _PEAK_FADES_S = 20.0
 _ENOUGH = 4  # messages: more than fit in a one-second glitch
 _ASTRAY = 3  # messages that outweigh one, since bad clocks often agree by chance
+_ALWAYS_MEET = 3  # ranges, however wrong their clocks
+_LEAST_ACCORD = -120  # as an aircraft flies on, wrong ranges can meet by chance for a minute
 _CURVED_M = 10_000.0  # a wider gap may be a place that no straight line finds
 _PATIENCE_S, _LONG_PATIENCE_S = 1.3, 5.0
 _TIME_ERROR_S = 0.2
@@ -131,19 +139,24 @@ def is_blind_to(run: Misfit, ranges: Rows[Range]) -> bool:
 
     That they fit is then no word for the claim.
     """
-    sharp = 0
-    for entry in ranges[: len(ranges) if run.since else 0]:
-        sharp += run.peak_m * run.peak_m * entry.weight > _SHARP_CHI2
-    return run.since > 0.0 and run.peak_m > GROSS_M and sharp < 2
+    return run.since > 0.0 and run.peak_m > GROSS_M and not _could_show(ranges, float(run.peak_m))
 
 
 @inner
-def shorten(run: Misfit, step_s: float, telling: bool) -> None:
+def _could_show(ranges: Rows[Range], gap_m: float) -> bool:
+    sharp = 0
+    for entry in ranges:
+        sharp += gap_m * gap_m * entry.weight > _SHARP_CHI2
+    return sharp >= 2
+
+
+@inner
+def shorten(run: Misfit, ranges: Rows[Range], step_s: float, telling: bool) -> None:
     """Add a message that fits. It is not `telling` if its few hearers may be blind to the error."""
     run.peak_m /= 1.0 + step_s / _PEAK_FADES_S
     run.wide = max(run.wide - 1, 0)
     if telling:
-        run.fitted = min(run.fitted + 1, _ENOUGH)
+        run.fitted += run.fitted < _ENOUGH and _could_show(ranges, GROSS_M)
         run.lasted_s -= min(step_s, 1.0)
         if run.lasted_s < 0.0:
             end(run)
@@ -152,7 +165,7 @@ def shorten(run: Misfit, step_s: float, telling: bool) -> None:
 @inner
 def end(run: Misfit) -> None:
     run.since, run.lasted_s, run.messages, run.wide, run.sudden = 0.0, 0.0, 0, 0, False
-    run.astray = 0
+    run.astray = run.accord = 0
 
 
 @inner
@@ -160,6 +173,14 @@ def note_place(run: Misfit, explained: bool) -> None:
     """Add a message. It is `explained` if another place is most of what is wrong with it."""
     astray = not explained and run.peak_m < _CURVED_M
     run.astray = min(run.astray + _ASTRAY, 3 * _ASTRAY) if astray else max(run.astray - 1, 0)
+
+
+@inner
+def note_accord(run: Misfit, agreeing: int, count: int) -> None:
+    """Add a message, of whose ranges so many meet at one place."""
+    if count > _ALWAYS_MEET:
+        change = 1 if agreeing == count else -_ASTRAY
+        run.accord = min(max(run.accord + change, _LEAST_ACCORD), _ASTRAY)
 
 
 @inner

@@ -37,6 +37,8 @@ _PROVEN_SITE_M = 300.0  # and this, once the survey has proved it
 _GROWING_CHI2, _HINTED_CHI2 = 2.5, 0.5
 _PARTED_S = 2.0  # the pair that sees it best may not have heard this message
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
+_SMALL_CROWD = 5  # three receivers, whose ranges always meet somewhere, are most of it
+_IN_ACCORD = 2  # messages
 
 
 @inner
@@ -114,7 +116,8 @@ def weigh(
     dragged = _dragged(track, near, time, grounds) if not shared else Reason.NONE.value
     together = _assess(track, disc, near, time)
     if not contradicts:
-        misfit.shorten(track.misfit, step_s, count > 3 or together < window.WAVERING)
+        telling = count > 3 or together < window.WAVERING
+        misfit.shorten(track.misfit, ranges[:count], step_s, telling)
     else:
         gap_m, wide_m = misfit.gap(ranges, count, east_m, north_m)
         misfit.extend(track.misfit, time, step_s, gap_m, wide_m > 0.0)
@@ -136,11 +139,25 @@ def weigh(
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
     located = agreeing >= max(5, count - count // 8)
     misfit.note_place(track.misfit, located or window.is_shifted(track.window))
+    misfit.note_accord(track.misfit, agreeing, count)
+    divided = _may_be_divided(track, located)
+    if divided and track.misfit.sudden and track.misfit.accord < 0:
+        return dragged
     if not _convicts(track, grounds, shared, located, proven, vouched):
         return dragged
     if track.timing_against < 1.0:
         return Reason.ONE_CLOCK.value
-    return Reason.DOUBTED_SITE.value if doubtful else Reason.TIMING.value
+    if doubtful:
+        return Reason.DOUBTED_SITE.value
+    return Reason.DIVIDED_CLOCKS.value if divided else Reason.TIMING.value
+
+
+@inner
+def _may_be_divided(track: Track, located: bool) -> bool:
+    """Whether a small crowd accuses it, suddenly or with ranges that have not been seen to meet."""
+    run, (backers, others) = track.misfit, window.sides(track.window)
+    unmet = run.accord < (_IN_ACCORD if backers + others > _FEW_HEARERS else 0)
+    return others <= _SMALL_CROWD and (unmet or (run.sudden and not located))
 
 
 @inner
@@ -166,6 +183,8 @@ def _dragged(track: Track, near: honest.Disc, time: float, grounds: int) -> int:
     clocks, to_feign = growth.witnesses(track.growth, time)
     if to_feign > 2:
         return Reason.GROWTH.value
+    if track.timing_resolution_m < _SURE_M:  # by a crowd, of which few may have kept their seats
+        return Reason.NONE.value
     alone = clocks == 2 and track.fingerprint.finding.witnesses <= _FEW_HEARERS
     enough = to_feign > 1 or alone or (hinted and clocks <= _FEW_HEARERS)
     return Reason.GROWTH_FEW_CLOCKS.value if enough else Reason.NONE.value
@@ -204,7 +223,8 @@ def _convicts(
     if run.peak_m < _LEAST_GAP_M or run.astray:
         return False
     backers, others = window.sides(track.window)
-    contested = backers > 0 and misfit.is_gross(run) and (run.sudden or not located)
+    placed = located or run.accord >= _IN_ACCORD
+    contested = backers > 0 and misfit.is_gross(run) and (run.sudden or not placed)
     if not misfit.has_lasted(run, grounds, shared or contested):
         return False
     seam = misfit.could_be_seam(run) and not proven

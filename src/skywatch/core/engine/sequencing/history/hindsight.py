@@ -128,6 +128,8 @@ def is_in_doubt(gap: Gap, aircraft: Aircraft, message: Message) -> bool:
     """
     if is_adrift(aircraft, gap.time) or is_led_by_slow_feeds(aircraft, gap.time):
         return True
+    if not gap.on_path and gap.time < aircraft.leapt_at:
+        return True
     undated = gap.on_path and message.spread_s >= UNKNOWN_AGE_S
     unsteady = message.footing != Footing.STEADY.value
     return unsteady or (undated and _doubt_s(gap, message.claim.time) > 0.0)

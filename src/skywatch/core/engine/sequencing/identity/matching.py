@@ -31,11 +31,13 @@ from skywatch.core.engine.sequencing.identity.returning import AGAIN, BEHIND, UN
 from skywatch.core.engine.sequencing.records import (
     NONE,
     SETTLE_S,
+    SURE_S,
     UNKNOWN_AGE_S,
     Aircraft,
     Footing,
     Message,
     bit_of,
+    is_adrift,
 )
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
@@ -89,6 +91,8 @@ def match(
                 sky.pages, aircraft, key, since, every or resumed, work.cursor, found
             )
             earlier = _other_counter(register, aircraft, reception) if count else 0
+            if count == 1 and not earlier:
+                earlier = _counter_before(register, aircraft, reception, found[0])
             plain = not (every or earlier)
             if plain and not count:
                 if repeating:
@@ -180,6 +184,25 @@ def _other_counter(register: Register, aircraft: Aircraft, reception: Record) ->
     if reception.flags & HEARSAY or not reception.clock or not noted:
         return 0
     return registers.other_counter(register, reception)
+
+
+@inner
+def _counter_before(register: Register, aircraft: Aircraft, reception: Record, entry: Entry) -> int:
+    """Its receiver's at the last numbered message, if it heard these bytes just after that. Or 0.
+
+    They are then of no sending that has a `seq`, whatever has become of the feed's delay. But that
+    takes the order of `seq`s for the order of sending, so their times must be sure.
+    """
+    lately = entry.seq != 0 and entry.time > aircraft.last_time - SETTLE_S
+    in_order = aircraft.last_spread_s < SURE_S and not is_adrift(aircraft, entry.time)
+    for copy in aircraft.last_copies[: aircraft.last_count * (lately and in_order)]:
+        own = copy.receiver == reception.receiver and not (copy.flags | reception.flags) & HEARSAY
+        counted_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
+        if own and 1.5 * SAME_S < counted_s < SETTLE_S:
+            counter = int(np.int64(copy.counter))
+            registers.note_first_counter(register, reception.receiver, counter)
+            return counter
+    return 0
 
 
 @inner

@@ -38,6 +38,7 @@ from skywatch.core.engine.sequencing.records import (
     SURE_S,
     UNKNOWN_AGE_S,
     Aircraft,
+    Footing,
     Message,
 )
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
@@ -138,8 +139,17 @@ def assign(
         if held and registers.is_seconded(register, reception.receiver, sent):
             recurrence.extend(aircraft, latest, sent)
             trust += 1
-        behind = step == returning.BEHIND and known < MOST_TURNS  # a frozen aircraft may go on
-        if heard <= known and (trust <= 0 or behind):
+        behind = step == returning.BEHIND
+        if (
+            step == returning.UNTOLD
+            and not reception.clock
+            and reception.receiver < len(tick.feeds)
+        ):
+            behind = tick.feeds[reception.receiver].footing == Footing.BEHIND.value
+        behind &= known < MOST_TURNS  # a frozen aircraft may go on
+        if heard <= known and (
+            trust <= 0 or behind or _may_be_mistimed(aircraft, sky, arrival, known, tick)
+        ):
             if not reception.clock:  # or its twin would be taken for the next sending's
                 _bring(register, source, reception, registers.moment_of(sent))
             return SURPLUS, NONE
@@ -225,6 +235,30 @@ def _is_too_soon(aircraft: Aircraft, sky: Sky, arrival: Arrival) -> bool:
         soon |= equal and abs(message.claim.time - arrival.sent) < _NEXT_S
         index = message.older
     return soon
+
+
+@inner
+def _may_be_mistimed(
+    aircraft: Aircraft, sky: Sky, arrival: Arrival, known: int, tick: Tick
+) -> bool:
+    """Whether it may be of an open message, and its counter have stepped or lost its lag.
+
+    Their arrivals are then far closer than their times. Or its clock is not calibrated though that
+    message's hearers' are, since a step shows in every aircraft that a receiver hears.
+    """
+    reception, clocks, index, found = arrival.reception, tick.clocks, aircraft.newest, False
+    own = reception.flags & (CLOCKED | HEARSAY) == CLOCKED and reception.receiver < len(clocks)
+    untied = own and not clocks[reception.receiver].island
+    for _ in range(min(aircraft.open, _NEWEST)):
+        message = sky.messages[index]
+        index, apart_s = message.older, abs(arrival.sent - message.claim.time)
+        if message.body == np.int64(reception.body):
+            came_s = abs(reception.server_time - message.first_seen)
+            if came_s < min(SETTLE_S, apart_s - _UNSEEN_STEP_S):
+                found |= known == 1 or not recurrence.covers(aircraft, message.claim.time)
+            if untied and message.corroborated and apart_s < _UNSEEN_STEP_S:
+                found |= bool(clocks[message.witness].island or clocks[message.second].island)
+    return found
 
 
 @inner

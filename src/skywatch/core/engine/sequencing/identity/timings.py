@@ -11,7 +11,6 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import Tick
-from skywatch.core.engine.sequencing.dating import copy_sent_at
 from skywatch.core.engine.sequencing.records import Message
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import CLOCKED, HEARSAY
@@ -50,13 +49,19 @@ def apart_s(
             step_s = counted_s(copy, reception.receiver, reading_s, tick.clocks)
             if abs(step_s) < FLIGHT_S:
                 return 0.0
-            by_server_s = sent - copy_sent_at(copy, tick.feeds)[0]
-            if abs(step_s) > least_s and abs(by_server_s - step_s) < _AGREED_S:
+            if abs(step_s) > least_s and abs(_served_s(copy, reception, tick) - step_s) < _AGREED_S:
                 if step_s > 0.0:
                     agreeing += 1 + (copy.lag_s < SAME_S)
                 else:
                     agreeing += 2 * (reception.lag_s < SAME_S)
     return math.inf if agreeing > 1 else float(abs(sent - message.claim.time))
+
+
+@inner
+def _served_s(copy: Copy, reception: Record, tick: Tick) -> float:
+    """How much later it is by the server. Detours are left out, since counters measure those."""
+    slower_s = tick.feeds[reception.receiver].delay_s - tick.feeds[copy.receiver].delay_s
+    return float(reception.server_time - reception.lag_s - copy.heard - slower_s)
 
 
 @inner

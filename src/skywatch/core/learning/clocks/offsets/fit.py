@@ -51,10 +51,13 @@ def is_misscaled(traffic: Traffic) -> bool:
     """Whether the misses grow with the ranges, as they do if no counter runs at 12 MHz.
 
     The two busiest receivers have no say, or two feeders could have every clock withheld.
+    Nor has the busiest aircraft, since any miss is some share of the few ranges of one.
     """
     found = traffic.differences
     busiest = np.argsort(-np.bincount(found.receivers.ravel()))[:2]
     found = found.only(~np.isin(found.receivers, busiest).any(axis=1) & (twice(found.range_m) != 0))
+    commonest = np.bincount(found.aircraft.ravel(), minlength=1).argmax()
+    found = found.only((found.aircraft != commonest).all(axis=1))
     miss_m, range_m = found.miss_m, twice(found.range_m)
     if len(miss_m) < _FEWEST_DIFFERENCES // 2:
         return False

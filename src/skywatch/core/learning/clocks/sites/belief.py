@@ -13,13 +13,12 @@ from skywatch.core.learning.clocks.offsets.differences import observed
 from skywatch.core.learning.clocks.offsets.fit import is_enough, shared_offset
 from skywatch.core.learning.clocks.sites.arrivals import Arrivals
 from skywatch.core.learning.clocks.sites.fit import Fit
-from skywatch.core.learning.clocks.sites.frames import apart_m, heights_m, shifts_to
+from skywatch.core.learning.clocks.sites.frames import apart_m, shifts_to
 from skywatch.core.learning.clocks.tracks import MAX_NOISE_M, MOVED, MOVED_M, points
 from skywatch.core.learning.clocks.window import Window
 from skywatch.core.model.clocks import Proof
 
 _OFFSET_M, _LED_M = 100.0, 150.0  # of all the sites together, and of one
-_LIFTED_M: Final = 1000.0
 _STRAINED_M: Final = 60.0
 _FEW, _FEW_SHARE = 2, 0.1  # so many members may be strained by faults of their own
 _TROUBLED_SHARE: Final = 1 / 3
@@ -80,18 +79,29 @@ def suits_listings_better(found: Fit, tracks: Array, listed: Array) -> bool:
     return bool(nats[told].sum() > _LIKELIER_NATS)
 
 
-def is_refuted(found: Fit, arrivals: Arrivals, tracks: Array) -> Array:
-    """Whose sites this fit refutes.
+def is_in_question(found: Fit, tracks: Array) -> Array:
+    """Which proven sites suit neither their clocks nor this fit, which held them in place.
 
-    Spoofers can mislead a fit, and forgers the clocks. So it takes both to refute a proven site.
+    Spoofers can mislead a fit, and forgers the clocks, so it takes both.
     """
+    misfit = ~is_sound(found) | (apart_m(points(tracks), found.places) > _LED_M)
     proven = tracks["proof"] == Proof.PROVEN
-    lift_m = (heights_m(found.places) - heights_m(points(tracks)))[proven]
-    level = not len(lift_m) or abs(np.median(lift_m)) < _LIFTED_M
-    # False altitudes make clocks noisy too.
-    blamed = _is_troubled(tracks) & (level | tracks["disputed"] | (tracks["island"] == 0))
-    wrong = has_moved(found, tracks) | ~is_sound(found)
-    return np.asarray(wrong & (blamed | ~proven) & _is_outnumbered(found, arrivals))
+    return np.asarray(proven & misfit & _was_tried(found) & _is_troubled(tracks))
+
+
+def has_left(found: Fit, arrivals: Arrivals, tracks: Array, loose: Array) -> Array:
+    """Which of the proven sites that this fit let `loose` have gone, and leave all others at peace.
+
+    Only sites that stay put are witnesses. False claims can make a clock noisy, and suit two of
+    them, so it takes three unless the clocks have found more than noise.
+    """
+    steady = ~loose & (tracks["moves"] < MOVED)
+    needed = np.where(tracks["disputed"] | (tracks["island"] == 0), 2, 3)
+    gone = loose & is_sound(found) & has_moved(found, tracks)
+    gone &= is_outnumbered(found, arrivals, steady, needed[arrivals.member])
+    after = tracks.copy()
+    after["proof"][gone] = Proof.FOUND
+    return np.asarray(gone & (not (is_spoofed(found, after) or contradicts_proof(found, after))))
 
 
 def has_moved(found: Fit, tracks: Array) -> Array:
@@ -121,14 +131,18 @@ def _was_tried(found: Fit) -> Array:
     return np.asarray(np.isfinite(found.lines["miss_m"]) | (found.lines["refused"] > 0))
 
 
-def _is_outnumbered(found: Fit, arrivals: Arrivals) -> Array:
-    """Whether each member shared enough aircraft whose claims two other members bore out.
+def is_outnumbered(
+    found: Fit, arrivals: Arrivals, witnesses: Array | bool = True, needed: Array | int = 2
+) -> Array:
+    """Whether each member shared enough aircraft whose claims other members bore out.
 
     Only then is a misfit its own fault. False claims would put its neighbours out too.
     """
     hearers, count = np.diff(arrivals.edges), len(found.members)
-    agrees = found.agrees & (is_sound(found) & (found.noise_m < _QUIET_M))[arrivals.member]
+    agrees = (
+        found.agrees & (witnesses & is_sound(found) & (found.noise_m < _QUIET_M))[arrivals.member]
+    )
     others = np.add.reduceat(agrees, arrivals.edges[:-1], dtype=int).repeat(hearers) - agrees
     pairs = arrivals.aircraft * count + arrivals.member
-    aircraft = np.bincount(np.unique(pairs[others >= 2]) % count, minlength=count)
+    aircraft = np.bincount(np.unique(pairs[others >= needed]) % count, minlength=count)
     return np.asarray(_was_tried(found) & (aircraft >= _REFUTING_AIRCRAFT))

@@ -95,14 +95,14 @@ def _spread_m2(site_m2: Array) -> Array:
 
 
 @kernel
-def withdraw(tracks: Array, rows: Array, moved: Array) -> None:
+def withdraw(tracks: Array, rows: Array) -> None:
     """These sites no longer fit, so they may be searched for. Some may only have a bad clock.
 
-    One that is known to have `moved` is also doubted where it was, until it is found again.
+    One that was proven has moved, and is doubted where it was, until it is found again.
     """
-    for index, row in enumerate(rows):
+    for row in rows:
         track = tracks[row]
-        if moved[index] and track.proof == Proof.PROVEN.value:
+        if track.proof == Proof.PROVEN.value:
             note_move(track, math.inf, track.fit_m2)
             track.fit_m2 = _ANYWHERE_M**2  # so that finding it does not count as a second move
             track.site_m2[0] = track.site_m2[2] = UNTRIED_SITE_M**2

@@ -17,6 +17,7 @@ _LARGE, _MOST_BONUS = 3000, 12.0
 _MOST_SPANS: Final = 8.0  # of rest, for a party with no proven site
 _PROVEN_RESTS: Final = 32.0  # times as long, for one with no other
 _HASTE: Final = 16.0
+_PUT_OFF: Final = 1.2
 
 _DEMAND = np.dtype(
     [
@@ -56,6 +57,10 @@ class Schedule:
             row = int(demands["urgency"].argmax())
             demands[["visited", "visits", "urgency"]][row] = now, demands["visits"][row] + 1, 0.0
             yield row
+
+    def put_off(self, receivers: Array) -> None:
+        """These may only have bad clocks, which must not hurry their parties for ever."""
+        self.noise_m[receivers] *= _PUT_OFF
 
     def spend(self, steps: int) -> None:
         self._steps -= steps

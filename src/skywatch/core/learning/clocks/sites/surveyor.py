@@ -68,27 +68,48 @@ class SiteSurveyor:
         if not doubtful and belief.moves_a_site(found, old):
             doubtful = belief.could_be_offset(window, tracks, rows, now)
             self._schedule.spend(_OFFSET_STEPS)
-        if not doubtful:
-            # This fit held proven sites to their places, so it cannot say where one went.
+        if doubtful:
+            self._start_afresh(party, tracks, arrivals)
+        else:
             self._adopt(party, found, tracks)
-            refuted = hosting & belief.is_refuted(found, arrivals, old)
-            refuted &= proven | ~belief.is_sound(found)
-            moved = belief.has_moved(found, old) | old["disputed"]
-            proof.withdraw(tracks, rows[refuted], moved[refuted])
-            return
-        # Or else it was the earlier traffic that lied.
-        afresh = Party(party.hosts)
+            misfit = ~belief.is_sound(found) & belief.is_outnumbered(found, arrivals)
+            proof.withdraw(tracks, rows[hosting & misfit & ~proven])
+        loose = belief.is_in_question(found, old)
+        if (asked := hosting & loose & (tracks["proof"][rows] == Proof.PROVEN)).any():
+            proof.withdraw(tracks, rows[asked & self._have_left(rows, loose, tracks, arrivals)])
+            self._schedule.put_off(rows[asked])
+
+    def _have_left(self, rows: Array, loose: Array, tracks: Array, arrivals: Arrivals) -> Array:
+        """No misfit ends a proof, but only a better place. So these sites may go anywhere."""
+        old, party = tracks[rows], Party(rows)
+        party.admit(rows, tracks)
+        disputed = loose & old["disputed"]
+        party.members["origin"][disputed] = old["rival"][disputed]
+        found = self._fit(party, tracks, arrivals, (old["proof"] == Proof.PROVEN) & ~loose, loose)
+        return belief.has_left(found, arrivals, old, loose)
+
+    def _start_afresh(self, party: Party, tracks: Array, arrivals: Arrivals) -> None:
+        """It may be the earlier traffic that lied."""
+        rows, afresh = party.members["receiver"].copy(), Party(party.hosts)
+        old, hosting = tracks[rows], np.isin(rows, party.hosts)
         afresh.admit(rows, tracks)
-        found = self._fit(afresh, tracks, arrivals, np.zeros_like(proven))
+        found = self._fit(afresh, tracks, arrivals, np.zeros_like(hosting))
         likelier = belief.suits_listings_better(found, old, self._listed[rows])
         if likelier and not belief.is_spoofed(found, old):
             refuted = hosting & belief.is_sound(found) & belief.has_moved(found, old)
             tracks["proof"][rows[refuted]] = Proof.FOUND
             self._adopt(party, found, tracks)
 
-    def _fit(self, party: Party, tracks: Array, arrivals: Arrivals, proven: Array) -> Fit:
+    def _fit(
+        self,
+        party: Party,
+        tracks: Array,
+        arrivals: Arrivals,
+        proven: Array,
+        loose: Array | bool = False,
+    ) -> Fit:
         lines = first_lines(arrivals, party.places, tracks["island"][party.members["receiver"]] > 0)
-        found = fit(party, self._listing(party, tracks, proven), arrivals, lines)
+        found = fit(party, self._listing(party, tracks, proven, loose), arrivals, lines)
         self._schedule.spend(found.steps)
         return found
 
@@ -106,15 +127,16 @@ class SiteSurveyor:
             proof.drop_bent_lines(tracks, rows, lines, vague_m)
         party.dismiss(found.moved_m > MOVED_M)
 
-    def _listing(self, party: Party, tracks: Array, proven: Array) -> Listing:
+    def _listing(self, party: Party, tracks: Array, proven: Array, loose: Array | bool) -> Listing:
         rows, origins = party.members["receiver"], party.members["origin"]
         listed = self._listed[rows]
         blunder = np.linalg.norm(points(listed) - origins, axis=1) > _BLUNDER_M
         middle = np.where((proven | blunder)[:, None], points(tracks[rows]), points(listed))
         shift_m = shifts_to(origins, middle)
+        shift_m[loose] = 0.0
         shift_m[:, 2] = listed["alt_m"] - heights_m(origins.copy())
         place = priors.place(np.maximum(rounding_m2(listed, 0.01), rounding_m2(listed, 0.1)) / 2.0)
-        place.variances_m2[blunder] = _BLUNDER_M**2
+        place.variances_m2[blunder | loose] = _BLUNDER_M**2
         place.variances_m2[proven] = proof.PROVEN_M**2
         return Listing(shift_m, place, listed["alt_m"])
 
@@ -141,5 +163,5 @@ def warm_fits() -> None:
     arrivals = chosen(window, heard_by(window, tracks, party.hosts, 0.0))
     none = np.zeros(1, bool)
     surveyor._adopt(party, surveyor._fit(party, tracks, arrivals, none), tracks)
-    proof.withdraw(tracks, party.hosts, none)
+    proof.withdraw(tracks, party.hosts)
     belief.could_be_offset(window, tracks, party.hosts, 0.0)

@@ -1,0 +1,31 @@
+"""What it takes to show that no counter runs at 12 MHz, which withholds a district's clocks."""
+
+import numpy as np
+
+from skywatch.core.learning.clocks.offsets.differences import Differences, Traffic, twice
+from skywatch.core.learning.clocks.offsets.fit import is_misscaled
+
+COUNT = 120
+
+
+def traffic(aircraft, error):
+    random = np.random.default_rng(1)
+    range_m, none = random.uniform(0, 300e3, (COUNT, 2, 2)), np.zeros(COUNT)
+    receivers = np.array([random.permutation(12)[:2] for _ in range(COUNT)])
+    miss_m = error * twice(range_m)
+    found = Differences(miss_m, none, none > 0, range_m, range_m, range_m, aircraft, receivers)
+    return Traffic(found, np.arange(9), np.zeros((9, 3)))
+
+
+def pairs():
+    return np.column_stack([np.arange(COUNT) % 4, 4 + np.arange(COUNT) % 5])
+
+
+def test_misses_of_every_aircraft_that_grow_with_the_ranges_show_it():
+    assert is_misscaled(traffic(pairs(), 0.003))
+
+
+def test_one_well_heard_aircraft_does_not():
+    aircraft = pairs()
+    aircraft[:80, 0] = 0
+    assert not is_misscaled(traffic(aircraft, 0.003 * (aircraft[:, 0] == 0)))
