@@ -287,6 +287,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [search-says-none](search-says-none.md): Search said "none" when it could not know
 - [second-finish-empties-segment](second-finish-empties-segment.md): A second attempt to finish a segment replaced it with an empty one
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
+- [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft

@@ -2,13 +2,17 @@
 
 import asyncio
 
+import psutil
 import pytest
 
 from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.server.disk import META, Disk
+from skywatch.storage.log.server.reloading import reconfigure
 from skywatch.storage.log.server.reports import survey
+from skywatch.storage.log.server.withholding import free_all_but, withhold
+from skywatch.storage.log.store import Store
 from skywatch.testbed.storage.internals import each_ahead_in_one, withholding
-from skywatch.testbed.storage.traffic import held
+from skywatch.testbed.storage.traffic import held, lead
 from skywatch.testbed.storage.waiting import background
 
 pytestmark = pytest.mark.cluster
@@ -40,4 +44,35 @@ async def test_the_administrators_word_frees_a_server_whose_peer_died_before_its
                 assert await ledger.append(b"fourth") == 4
                 assert (await ledger.get(2)).data == b"second"
         servers.start(dead)
+        await servers.healthy()
+
+
+async def test_a_server_that_joins_its_lanes_one_by_one_hears_either_leader_in_each(servers):
+    async def report():
+        while not (found := (await survey(servers.access))["c"]):
+            await asyncio.sleep(0.1)
+        return found
+
+    async with asyncio.timeout(120), Store.connect(servers.access, "a") as store:
+        ledgers = {f"{name}_ledger": await store.ledger(name) for name in "wxyz"}
+        await servers.healthy()
+        groups = {lane: group for group, lane in Disk(servers.data_dir("c")).lanes().items()}
+        kept = {groups[lane] for lane in ledgers}
+        for lane, leader in zip(ledgers, "abab", strict=True):
+            await lead(store.links, lane, leader)
+        server = psutil.Process(servers.processes["c"].pid)
+        reconfigure(server, lambda config: withhold(config, kept))
+        while (await report()).withheld != kept:
+            await asyncio.sleep(0.1)
+
+        for name, ledger in ledgers.items():
+            made = servers.times_said("c", "Route connection created")
+            kept.remove(groups[name])
+            while (await report()).withheld != kept:  # as if it had three keepers
+                await asyncio.gather(
+                    *(free_all_but(kept, servers.access, "c", server) for _ in "123")
+                )
+            await ledger.append(b"news")
+            await held(lane := NatsLane(store.links, name), "c", (await lane.fence()).position)
+            assert servers.times_said("c", "Route connection created") > made
         await servers.healthy()

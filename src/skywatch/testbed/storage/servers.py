@@ -123,7 +123,10 @@ class Servers:
         self.processes[machine].send_signal(signal.SIGCONT)
 
     def said(self, machine: str, words: str) -> bool:
-        return words in (self.folder / f"{machine}.log").read_text()
+        return self.times_said(machine, words) > 0
+
+    def times_said(self, machine: str, words: str) -> int:
+        return (self.folder / f"{machine}.log").read_text().count(words)
 
     async def rejoin(self, machine: str) -> None:
         """The one job of a keeper that a restart of several servers needs."""

@@ -54,6 +54,15 @@ async def all_lanes(access: Access, reports: Reports) -> list[str] | None:
     return None
 
 
+async def metadata_of(access: Access, machine: str) -> dict[str, str] | None:
+    """That of the configuration which the server runs with. None if there is no answer."""
+    (server,) = (each for each in access.servers if each.machine == machine)
+    with suppress(*BROKEN):
+        async with asyncio.timeout(_ASK_S), connection(access, server, SYSTEM) as client:
+            return (await raft_states(client, server.name))[1]
+    return None
+
+
 async def _report_of(access: Access, server: Server) -> Report | None:
     tls = access.tls.client_context() if access.tls else None
     with suppress(ValueError, *BROKEN):

@@ -12,14 +12,17 @@ import psutil
 import structlog
 
 from skywatch.storage.log.access import Access
-from skywatch.storage.log.jetstream.system import WITHHELD
+from skywatch.storage.log.jetstream.system import WITHHELD, withheld_groups
 from skywatch.storage.log.server.admission import Admission
 from skywatch.storage.log.server.gate import is_trusted
 from skywatch.storage.log.server.reloading import reconfigure
-from skywatch.storage.log.server.reports import all_lanes, survey
+from skywatch.storage.log.server.reports import all_lanes, metadata_of, survey
 
 _RAFT: Final = "$NRG.*."
 _LOOK_S: Final = 0.25
+_MODE: Final = "compression"  # the server's metadata: its routes' mode. Neither of these compresses
+_READY: Final = "off"
+_AFRESH: Final = "accept"
 
 _log = structlog.get_logger()
 
@@ -30,11 +33,25 @@ def withhold(config: dict[str, Any], groups: Set[str]) -> dict[str, Any]:
     for rule in config["cluster"]["permissions"].values():
         others = [subject for subject in rule["deny"] if not subject.startswith(_RAFT)]
         rule["deny"] = others + [_RAFT + group for group in sorted(groups)]
-    # A reload tells only one peer of the subjects that the server now takes. Routes that are made
-    # afresh tell all, and a change of this mode has them made so. Neither mode compresses here.
-    was_off = config["cluster"].get("compression", "accept" if groups else "off") == "off"
-    config["cluster"]["compression"] = "accept" if was_off else "off"
-    return config
+    return _in_mode(config, _READY)
+
+
+def step_towards(config: dict[str, Any], running: dict[str, str], kept: Set[str]) -> dict[str, Any]:
+    """The next configuration on the way to keeping the server out of only these groups.
+
+    A reload tells only one peer of the subjects that the server now takes. Routes that are made
+    afresh tell all, and only a reload from `_READY` to `_AFRESH` has them made so. Reloads that
+    the server has not read yet merge into one, so no step is taken until its `running` metadata
+    shows the one before. Any number of callers may therefore step at once.
+    """
+    written = config["server_metadata"]
+    withheld = withheld_groups(written)
+    if withheld <= kept or any(written[key] != running[key] for key in (WITHHELD, _MODE)):
+        return config
+    if written[_MODE] != _READY:
+        return _in_mode(config, _READY)
+    _log.info("storage joins its other groups")
+    return _in_mode(withhold(config, withheld & kept), _AFRESH)
 
 
 async def rejoin(
@@ -50,11 +67,19 @@ async def rejoin(
             ruling = admission.rule(reports, await all_lanes(access, reports))
             kept = frozenset() if is_trusted(data_dir, server.pid) else ruling.keeps(mine.withheld)
             if kept != mine.withheld:
-                _withhold_only(server, kept)
+                await free_all_but(kept, access, machine, server)
             yield ruling.obstacle
         await asyncio.sleep(_LOOK_S)
 
 
-def _withhold_only(server: psutil.Process, groups: Set[str]) -> None:
-    _log.info("storage joins its other groups")
-    reconfigure(server, lambda config: withhold(config, groups))
+async def free_all_but(
+    kept: Set[str], access: Access, machine: str, server: psutil.Process
+) -> None:
+    """Takes one step, if the server answers. Repeat it until the server reports these groups."""
+    if running := await metadata_of(access, machine):
+        reconfigure(server, lambda config: step_towards(config, running, kept))
+
+
+def _in_mode(config: dict[str, Any], mode: str) -> dict[str, Any]:
+    config["cluster"]["compression"] = config["server_metadata"][_MODE] = mode
+    return config
