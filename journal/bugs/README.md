@@ -235,6 +235,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
+- [passing-error-drops-spool](passing-error-drops-spool.md): A passing error made `skywatch feed` give up a sound spool
 - [paused-machine-keeps-old-time](paused-machine-keeps-old-time.md): A paused machine stayed behind cluster time
 - [periods-export-twice](periods-export-twice.md): Exports of periods that meet had receptions twice
 - [portless-nodes-end-order](portless-nodes-end-order.md): Ingest nodes with no ports outvoted those with feeders

@@ -65,6 +65,7 @@ class Feeder:
             await asyncio.sleep(SAVE_S)
             if self._spool.waited_s() > ANSWER_S + PIECE_S:
                 self._spool.save()
+                self._changed.set()  # a file that could not be read is tried again
 
     async def _forward(self) -> None:
         """A slow lookup is left for the next name, with twice the patience, as all may be slow."""

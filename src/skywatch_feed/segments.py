@@ -1,10 +1,13 @@
 """A file of the spool: pieces one after another, each with a checksum.
 
 Damage costs only the pieces that it touches, since each begins with bytes that can be searched for.
+Only a bad checksum, or a fault of the disk that lasts, is damage. Any other error is waited out.
 """
 
 import contextlib
+import errno
 import functools
+import itertools
 import logging
 import os
 import struct
@@ -16,6 +19,10 @@ from typing import Final, NamedTuple
 
 from skywatch_feed.moments import Moment
 
+LASTING_S: Final = 30.0
+"""A disk that fails to give a file for this long will never give it."""
+
+_FILE_FAULTS: Final = (errno.EIO, errno.ENOENT, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 _START: Final = b"\x1asp2"
 _CHECK: Final = struct.Struct("<4sI")  # the start, and the CRC-32 of the head and data
 _HEAD: Final = struct.Struct("<QQddH")  # the number, the Moment, and the length of the data
@@ -36,6 +43,7 @@ class Segment:
         self.path, self.last = path, last  # no piece in it has a higher number
         self.is_unread = False  # some of it, which another program might yet recover
         self.bytes = 0
+        self._failing_since: float | None = None
         with contextlib.suppress(OSError):
             self.bytes = path.stat().st_size
 
@@ -45,7 +53,10 @@ class Segment:
         return self.bytes
 
     def after(self, number: int, count: int) -> list[Held]:
-        return [piece for piece in self.pieces if piece.number > number and piece.data][:count]
+        """Raises OSError if they cannot be read just now."""
+        later = [piece for piece in self.pieces if piece.number > number and piece.data]
+        self.is_unread |= any(piece.number > self.last for piece in later)
+        return [piece for piece in later if piece.number <= self.last][:count]
 
     @functools.cached_property
     def pieces(self) -> list[Held]:
@@ -87,27 +98,46 @@ class Segment:
     def remove(self) -> None:
         with contextlib.suppress(OSError):
             if self.is_unread:
-                aside = self.path.with_name(f"{self.path.name}.damaged-{time.time():.0f}")
-                self.path.rename(aside)
-                _log.error("%s could not be read in full, and is now %s", self.path, aside.name)
+                self._set_aside()
             else:
                 self.path.unlink()
+
+    def _set_aside(self) -> Path:
+        names = (Path(f"{self.path}.damaged-{n}") for n in itertools.count(int(time.time())))
+        aside = self.path.rename(next(name for name in names if not name.exists()))
+        _log.error("%s could not be read in full, and is now %s", self.path, aside.name)
+        return aside
+
+    def _take_for_damage(self, error: OSError) -> None:
+        """Raises it again, unless it is the file's own fault and has lasted."""
+        if error.errno not in _FILE_FAULTS:
+            raise error
+        if self._failing_since is None:
+            self._failing_since = time.monotonic()
+        if time.monotonic() - self._failing_since < LASTING_S:
+            raise error
+        self.is_unread = True
 
     def _read(self) -> bytes:
         """With zeros for each block that the disk cannot read."""
         try:
             with self.path.open("rb", buffering=0) as file:
+                self.bytes = os.fstat(file.fileno()).st_size
                 starts = range(0, min(self.bytes, _LONGEST_BYTES), _BLOCK_BYTES)
-                return b"".join(self._block(file.fileno(), start) for start in starts)
-        except OSError:
-            self.is_unread = bool(self.bytes)
+                data = b"".join(self._block(file.fileno(), start) for start in starts)
+        except OSError as error:
+            if self.last or self.bytes or error.errno != errno.ENOENT:
+                self._take_for_damage(error)
             return b""
+        if not self.is_unread:
+            self._failing_since = None
+        return data
 
     def _block(self, file: int, start: int) -> bytes:
         try:
             return os.pread(file, _BLOCK_BYTES, start)
-        except OSError:
-            self.is_unread = True
+        except OSError as error:
+            self._take_for_damage(error)
             return bytes(_BLOCK_BYTES)
 
 

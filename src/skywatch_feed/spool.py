@@ -3,7 +3,7 @@
 They are usually acknowledged within a second, and never leave memory. Only those that wait longer
 go to the disk, since volunteers have SD cards that wear out. They are added to one file, which is
 renamed when it has grown and deleted when it is recorded, so a full disk can always be emptied.
-Once it is open, no fault of the disk stops the spool.
+Once it is open, no fault of the disk stops the spool. A file goes only when it has been read.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ SEGMENT_BYTES: Final = 1_000_000
 MOST_UNSAVED_BYTES: Final = 16_000_000
 """Kept in memory while the disk refuses them."""
 
+_UNREAD_NUMBERS = 1 << 40  # left for the pieces of a file that could not be read at the start
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _DISK_FAULTS = (*_NO_ROOM, errno.EIO, errno.EROFS)
 _log = logging.getLogger(__name__)
@@ -40,27 +41,23 @@ class Spool:
         self._recent: deque[Held] = deque()  # all newer than those on the disk
         self._recent_bytes, self._is_refused = 0, False
         self._sealed: deque[Segment] = deque()
+        self._is_waiting = False  # for a file that cannot be read just now
+        self._unlisted: OSError | None = None  # why it does not know which files there are
+        self._recorded = self._noted = 0  # the second as the open file says
         self._closing = contextlib.ExitStack()
         try:
             self._take_over()
         except OSError as error:
-            if error.errno not in _DISK_FAULTS:
-                self._closing.close()
-                raise SpoolError(f"cannot use {path} as a spool: {error}") from error
-            self._note_refusal(error)
-        with contextlib.suppress(OSError):
+            self._go_on_despite(error)
+        try:
             self._sealed += _sealed_beside(path)
+        except OSError as error:
+            self._go_on_despite(error)
+            self._unlisted = error
         self._open = Segment(path)
-        left = self._open.pieces
-        self._open.last = max((piece.number for piece in left if piece.data), default=0)
-        self._recorded = max((piece.number for piece in left if not piece.data), default=0)
-        self._noted = self._recorded  # as the open file says
-        self._last = max(
-            first_spool.LAST_NUMBER, self._recorded, *(each.last for each in self._segments)
-        )
+        self._resume()
+        self._last = max(self._recorded, self._highest())
         self.clock = Clock(self._newest())
-        if self._open.is_unread and not left:
-            self._start_afresh()
         self.recorded(0)
 
     @property
@@ -109,10 +106,19 @@ class Spool:
                     self._seal()
 
     def after(self, number: int, count: int) -> list[Held]:
+        """No pieces while the next cannot be read, since a later one's Ack would cover them."""
         number = max(number, self._recorded)
         for segment in self._segments:
             if segment.last > number:
-                if pieces := segment.after(number, count):
+                try:
+                    pieces = segment.after(number, count)
+                except OSError as error:
+                    if not self._is_waiting:
+                        _log.error("cannot read %s, and will try again: %s", segment.path, error)
+                    self._is_waiting = True
+                    return []
+                self._is_waiting = False
+                if pieces:
                     return pieces
                 segment.last = number  # the rest of it is damaged
             segment.close()
@@ -132,6 +138,32 @@ class Spool:
     @property
     def _segment_bytes(self) -> int:
         return min(SEGMENT_BYTES, self._most_bytes // 8)
+
+    def _go_on_despite(self, error: OSError) -> None:
+        """A full disk may also have left it with no folder."""
+        if error.errno not in _DISK_FAULTS and not (
+            self._is_refused and error.errno == errno.ENOENT
+        ):
+            self._closing.close()
+            raise SpoolError(f"cannot use {self._path} as a spool: {error}") from error
+        self._note_refusal(error)
+
+    def _resume(self) -> None:
+        """From the open file. If that cannot be read yet, it is sealed, to be read in its turn."""
+        try:
+            left = self._open.pieces
+        except OSError:
+            self._open.last = self._highest() + _UNREAD_NUMBERS
+            with contextlib.suppress(OSError):
+                self._seal()
+            return
+        self._open.last = max((piece.number for piece in left if piece.data), default=0)
+        self._recorded = self._noted = max((p.number for p in left if not p.data), default=0)
+        if self._open.is_unread and not left:
+            self._start_afresh()
+
+    def _highest(self) -> int:
+        return max(first_spool.LAST_NUMBER, *(each.last for each in self._segments))
 
     def _take_over(self) -> None:
         path, lock = self._path, Path(f"{self._path}-lock")
@@ -158,12 +190,15 @@ class Spool:
     def _newest(self) -> Moment | None:
         for segment in reversed(self._segments):
             if not isinstance(segment, first_spool.FirstSpool):
-                for piece in reversed(segment.pieces):
-                    if piece.data:
-                        return piece.heard
+                with contextlib.suppress(OSError):
+                    for piece in reversed(segment.pieces):
+                        if piece.data:
+                            return piece.heard
         return None
 
     def _write(self, count: int) -> None:
+        if self._unlisted:  # its numbers may be those of files that it has not seen
+            raise self._unlisted.with_traceback(None)
         pieces = list(islice(self._recent, count))
         if pieces and self._open.last and self._open.bytes >= self._segment_bytes:
             self._seal()
@@ -177,14 +212,20 @@ class Spool:
         self._is_refused = False
 
     def _seal(self) -> None:
+        if self._unlisted:
+            return
         if self._open.last:
             self._open.path = self._path.rename(f"{self._path}.{self._open.last}")
             self._sealed.append(self._open)
-            self._open = Segment(self._path)
-        self._start_afresh()
+        else:
+            self._open.remove()
+        self._begin_file()
 
     def _start_afresh(self) -> None:
         self._open.remove()
+        self._begin_file()
+
+    def _begin_file(self) -> None:
         with contextlib.suppress(OSError):
             self._path.touch()
         self._open, self._noted = Segment(self._path), 0

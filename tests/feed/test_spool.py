@@ -1,14 +1,17 @@
 import contextlib
 import errno
 import os
+import resource
 import shutil
 import sqlite3
 import tarfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
+from skywatch_feed import segments
 from skywatch_feed import spool as spooling
 from skywatch_feed.moments import Clock, Moment
 from skywatch_feed.spool import Spool, SpoolError
@@ -114,8 +117,73 @@ def test_a_block_that_cannot_be_read_costs_only_its_pieces(tmp_path, monkeypatch
     fill(tmp_path)
     monkeypatch.setattr(os, "pread", failing)
     with opened(tmp_path) as spool:
+        assert not drain(spool)
+        monkeypatch.setattr(segments, "LASTING_S", 0.0)
         assert 70 <= len(drain(spool)) < 80
-    assert len(list(tmp_path.glob("spool.damaged-*"))) == 1
+    assert len(list(tmp_path.glob("spool*.damaged-*"))) == 1
+
+
+@contextlib.contextmanager
+def no_files():
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def failing(name, number):
+    return mock.patch.object(os, name, side_effect=OSError(number, os.strerror(number)))
+
+
+@pytest.mark.parametrize("make", [lambda folder: fill(folder, 80_000), unpack_sample])
+def test_no_lack_of_files_however_long_gives_up_a_sound_spool(tmp_path, monkeypatch, make):
+    monkeypatch.setattr(segments, "LASTING_S", 0.0)
+    make(tmp_path)
+    with opened(tmp_path) as spool:
+        sent = drain(spool, 5)
+        with no_files():
+            spool.add(b"new")
+            spool.save()
+            sent += drain(spool) + drain(spool)
+        assert sent + drain(spool) == [*PIECES, b"new"]
+    assert not any(path.stat().st_size for path in tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("most_bytes", [80_000, 10**6])
+@pytest.mark.parametrize("number", [errno.EIO, errno.ENOMEM])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_reads_that_fail_for_a_while_from_the_start_lose_nothing(
+    tmp_path, most_bytes, number, restarts
+):
+    fill(tmp_path, most_bytes)
+    with failing("pread", number):
+        spool = Spool(tmp_path / "spool", 10**6)
+        spool.add(b"new")
+        spool.save()
+        assert not drain(spool)
+    if restarts:
+        spool.close()
+        spool = Spool(tmp_path / "spool", 10**6)
+    with contextlib.closing(spool):
+        assert drain(spool) == [*PIECES, b"new"] and not spool.bytes
+
+
+def test_files_that_a_start_could_not_list_are_sent_after_the_next(tmp_path):
+    fill(tmp_path, 80_000)
+    with failing("listdir", errno.EMFILE), pytest.raises(SpoolError):
+        opened(tmp_path)
+    with failing("listdir", errno.EIO), opened(tmp_path, 80_000) as spool:
+        sent = drain(spool)
+        for piece in (b"new", b"newer"):
+            spool.add(piece)
+            spool.save()
+        sent += drain(spool, 1)
+        spool.save()
+        sent += drain(spool)
+    with opened(tmp_path) as spool:
+        assert sorted(sent + drain(spool)) == sorted([*PIECES, b"new", b"newer"])
 
 
 def test_on_a_full_disk_it_keeps_what_memory_holds_and_can_be_emptied(
