@@ -10,7 +10,7 @@ from typing import NamedTuple
 from tests.faults.delay_line import delay_line
 from tests.faults.nemesis import DATACENTER_RECOVERY_S
 from tests.faults.network import CHOKE_MBIT_S, RoutedFleet, and_back, capping, ip
-from tests.faults.rolling import roll
+from tests.faults.rolling import roll_to_next
 from tests.faults.upgrades import ReleasedFleet
 from tests.support.cluster import wait_until
 
@@ -155,7 +155,7 @@ def heal_machine(n):
 
 def upgrade(n):
     n.fault.datacenter = True
-    roll(n)
+    roll_to_next(n)
 
 
 def _strike(datacenter, n):

@@ -52,7 +52,7 @@ from tests.faults.nemesis import Nemesis
 from tests.faults.network import NETWORK_FAULTS, RoutedFleet
 from tests.faults.operators import Habit, Listener, authority_of, run_operators
 from tests.faults.record import FLOOD, Replay, append
-from tests.faults.rolling import ROLLING, build_next, roll
+from tests.faults.rolling import FROM_RELEASE, LAST_RELEASE, ROLLING, build_next, roll, roll_to_next
 from tests.faults.tables import verdicts_after_faults
 from tests.faults.upgrades import (
     PYTHON,
@@ -66,7 +66,8 @@ from tests.faults.webhooks import endpoints
 from tests.support.cluster import SKYWATCH, Cluster, uuid_of
 
 ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS | DATACENTER_FAULTS | UPGRADES
-ALL_FAULTS[ROLLING] = roll
+ALL_FAULTS |= {ROLLING: roll_to_next, FROM_RELEASE: roll}
+_RELEASES = RELEASES | {FROM_RELEASE: LAST_RELEASE}
 QUIET_S = 15
 """For the clocks to be learned, before the first spoof or fault."""
 CALM_S = 28
@@ -152,8 +153,8 @@ def run_locally(
 ):
     """Start a cluster, put it through the named faults in turn, and leave the record."""
     inputs = write_inputs(folder, scenario)
-    for name in {*UPGRADES, ROLLING, SPREAD_ROLLING}.intersection(faults):
-        check_out(folder, RELEASES[name]) if name in UPGRADES else build_next(folder)
+    for name in {*_RELEASES, ROLLING, SPREAD_ROLLING}.intersection(faults):
+        check_out(folder, _RELEASES[name]) if name in _RELEASES else build_next(folder)
         with Cluster.up(folder / "rehearsal", *inputs):
             pass  # which compiles this release beforehand, as the runbook says to
     with _cluster_for(faults, geography, folder / "cluster", *inputs) as cluster:

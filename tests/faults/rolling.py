@@ -1,4 +1,5 @@
-"""An upgrade, one machine at a time, to a test build with a later engine and tick format."""
+"""Upgrades one machine at a time: from the last release to this source, and from this source to a
+test build with a later engine and tick format."""
 
 import os
 import re
@@ -11,6 +12,8 @@ from tests.faults.upgrades import PYTHON, write_python
 from tests.support.cluster import SKYWATCH
 
 ROLLING = "upgrade-machines-rolling"
+FROM_RELEASE = "upgrade-machines-rolling-from-release"
+LAST_RELEASE = "2335af33"
 _EDITS = [
     ("base/edition.py", r"SUPPORTED: Final = \(.*?(\d+),?\)", r"SUPPORTED = (\1, \1 + 1)"),
     ("core/model/model.py", r'ENGINE_VERSION: Final = "(\d+)"', r"ENGINE_VERSION = str(\1 + 1)"),
@@ -58,5 +61,10 @@ def roll(n):
     n.settle()
     command = [old, *SKYWATCH[1:], "tokens", "list", "--dir", first.folder]
     assert "no way back" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+def roll_to_next(n):
+    roll(n)
+    first = n.cluster.supervisors[0]
     blocks = first.folder.glob("data/storage-*/jetstream/*/streams/shard-*/msgs/*.blk")
     assert any(b"tick/99\n" in block.read_bytes() for block in blocks)
