@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [gliders-make-a-spot](gliders-make-a-spot.md): Three honest gliders in one thermal made a spot
 - [good-clocks-rejected](good-clocks-rejected.md): Intake took a queue for a bad counter, and a counter's step for lag
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
+- [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
 - [history-half-told](history-half-told.md): A dated search gave other facts about one incident
 - [honest-airway-false-incidents](honest-airway-false-incidents.md): Traffic on one airway moved correct sites to their mirror image
 - [hopping-spoof-never-alerted](hopping-spoof-never-alerted.md): A claim that hopped every second was never alerted

@@ -16,6 +16,12 @@ The first idea was that any byte read is not calm. But a feeder that never reads
 one such feeder would have taken the full 20 s.
 
 The supervisor now gives ingest 75 s, which is under systemd's 90. Both tests lose nothing. The cost is that a stuck
-ingest node holds a stop up for 75 s, not 5. A backlog on a line so slow that it needs over 20 s is still cut short.
+ingest node holds a stop up for 75 s, not 5.
 
-Tests: tests/live/ingest/test_draining.py.
+**Using the whole grace.** Reading ended after 20 s, to leave 30 for the disk. But the two go on side by side, so it now reads for 60 s, and waits for the disk until 72 s.
+Both are seconds and not ticks, since a slow machine's ticks would outlast the supervisor's patience. A stop also ended after three calm seconds, though its port still had connections to hand over, and a port
+closed on connections that it could not accept for want of files. Both now wait, for up to 10 s. The cost is that a flood holds a stop up for 60 s.
+
+All that has reached the node's kernel by then is recorded. What a feeder has still not sent after 60 s is lost, since a machine that shuts down will not wait.
+
+Tests: tests/live/ingest/test_draining.py, and the last two of tests/live/ingest/test_failures.py.

@@ -84,10 +84,15 @@ class Rig:
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
+    async def failure(self, index=0):
+        """Waits for the node to end by itself, and gives its error."""
+        await until(self._tasks[index].done)
+        return self._tasks.pop(index).exception()
+
     async def crash(self, index):
         """Whatever the node has not committed is gone."""
         self.nodes[index].store.dead = True
-        with mock.patch.object(ingest, "LAST_HOLD_TICKS", 0):
+        with mock.patch.object(ingest, "STOP_S", 0):
             await self.stop(index)
 
     async def connect(self, receiver=None, index=0):

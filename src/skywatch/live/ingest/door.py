@@ -99,8 +99,7 @@ class Door:
             more = await asyncio.to_thread(
                 _has_half_open, listener.family, listener.getsockname()[1]
             )
-            self._accept_waiting(listener, MOST_HANDSHAKES)
-            if not more:
+            if self._accept_waiting(listener, MOST_HANDSHAKES + 1) and not more:
                 return
 
     def _accept_waiting(self, listener: socket.socket, most: int) -> bool:

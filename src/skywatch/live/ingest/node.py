@@ -6,6 +6,7 @@ side of every connection, so that feeders try that one. It records whatever it h
 
 import asyncio
 import contextlib
+import itertools
 import math
 from typing import Final
 
@@ -40,6 +41,7 @@ from skywatch.live.ingest.farewells import Farewells
 from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.lookouts import Lookouts
 from skywatch.live.ingest.parser import Parser, Piece
 from skywatch.live.ingest.patience import SLOW_SPENDING, patience_after
@@ -65,13 +67,14 @@ RESTING_TICKS: Final = 150
 A slow machine often looks well as soon as its feeders have left."""
 STOP_TICKS: Final = 15
 """A stopping node waits this long for feeders to hang up, not counting a backlog."""
-LONGEST_STOP_TICKS: Final = 100
 LAST_COMMIT_TICKS: Final = 25
 """Then what is held on its disk is left for the next start."""
-LAST_HOLD_TICKS: Final = 150
-"""It waits this long if neither its log nor its disk takes what it has read."""
+STOP_READING_S: Final = 60.0
+"""For backlogs. This and the next are in seconds, as the supervisor's patience is."""
+STOP_S: Final = 72.0
+"""From SIGTERM, if neither its log nor its disk takes what it has read."""
 
-_LONGEST_LEAVING_TICKS = 600
+_LONGEST_LEAVING_S = 120.0
 _KNOCK_EVERY_S = 1.0
 _REGISTRY_WAIT_S = 2.0
 _REPORT_TICKS = 5
@@ -126,7 +129,10 @@ class _Ingest:
         self._sieve = self._recorder.sieve
         self._courier = Courier(node.store.bus, node.spec.index, self._sieve, self._machine_of)
         self._lease = Lease(node, lambda: -math.inf)
-        self._ports = Ports(node, self._feeders, self._learn_who_may_feed)
+        self._jobs, self._ending = Jobs(self._note_failure), asyncio.Event()
+        self._failure: BaseException | None = None
+        self._stop_by = math.inf
+        self._ports = Ports(node, self._feeders, self._learn_who_may_feed, self._jobs)
         self._farewells = Farewells(self._feeders)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._congestion = Congestion()
@@ -141,32 +147,44 @@ class _Ingest:
         FEEDERS.set_function(lambda: len(self._feeders))
 
     async def run(self, reports: Inbox) -> None:
-        jobs = (
-            self._courier.run(),
-            self._read(reports),
-            self._recorder.commit_each_tick(),
-            self._recorder.hold_while_slow(),
-            self._slices.serve(),
-            self._cutter.introductions.exchange(self._node.store.bus),
-            self._drain_if_removed(),
-            self._notice_cuts(),
-            answer_enquiries(self._node, self._feeders, self._cutter),
-        )
-        async with asyncio.TaskGroup() as self._group:
-            work = [self._group.create_task(job) for job in jobs]
+        """Whether it is cancelled or a job fails, it ends by the same orderly stop."""
+        async with self._jobs as jobs:
+            self._reading = jobs.start(self._read(reports))
+            self._committing = jobs.start(self._recorder.commit_each_tick())
+            self._holding = jobs.start(self._recorder.hold_while_slow())
+            for job in (
+                self._courier.run(),
+                self._slices.serve(),
+                self._cutter.introductions.exchange(self._node.store.bus),
+                self._drain_if_removed(),
+                self._notice_cuts(),
+                answer_enquiries(self._node, self._feeders, self._cutter),
+            ):
+                jobs.start(job)
             self._node.ready(self._problem, self._feeders_problem)
+            stop = jobs.start(self._stop_when_due(reports))
             try:
-                await asyncio.Future()
+                await asyncio.shield(stop)
             except asyncio.CancelledError:
-                if not any(task.done() for task in work):
-                    await self._stop()
+                self._stop_by = uptime() + STOP_S
+                self._ending.set()
+                await stop
                 raise
+        assert self._failure
+        raise self._failure
+
+    def _note_failure(self, error: BaseException) -> None:
+        self._node.log.error("stopping after an error", exc_info=error)
+        self._failure = self._failure or error
+        self._ending.set()
 
     def _machine_of(self, ingest: int) -> str:
         nodes = self._node.newest_layout.with_role(Role.INGEST)
         return next((each.machine for each in nodes if each.index == ingest), "")
 
     def _problem(self) -> str | None:
+        if self._failure:
+            return "stopping after an error, once its disk or its log has all that it read"
         behind = self._recorder.ticks_behind
         if (ahead_s := self._recorder.through - self._node.now()) > 1.0:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
@@ -315,12 +333,12 @@ class _Ingest:
         elif (
             self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
         ):
-            self._ports.open(self._group)
+            self._ports.open()
             self._node.log.info("taking feeders")
         elif self._cut_off:
             self._ports.refuse_relays()
         elif self._is_prompt or not others_keep_up:
-            self._ports.take_relays(self._group)
+            self._ports.take_relays()
 
     @property
     def _is_prompt(self) -> bool:
@@ -360,37 +378,53 @@ class _Ingest:
         """Its heir will start on an empty folder, so the controller waits for this."""
         while not self._is_leaving:
             await self._tick()
-        await self._read_to_the_end(_LONGEST_LEAVING_TICKS)
+        await self._read_to_the_end(_LONGEST_LEAVING_S)
         while self._feeders or self._ports.may_admit:
-            await self._read_to_the_end(_LONGEST_LEAVING_TICKS)
+            await self._read_to_the_end(_LONGEST_LEAVING_S)
         while not self._recorder.is_empty:
             await self._tick()
         self._node.facts[DRAINED] = "yes"
         await asyncio.Future()
 
-    async def _stop(self) -> None:
-        await self._read_to_the_end(LONGEST_STOP_TICKS)
-        recorder = self._recorder
-        for waited in range(LAST_HOLD_TICKS):
-            if recorder.is_empty or (recorder.is_safe and waited >= LAST_COMMIT_TICKS):
-                break
-            await self._tick()
-        if not recorder.is_safe:
+    async def _stop_when_due(self, reports: Inbox) -> None:
+        """If reading is what failed it gets one more try, and is then as good as crashed."""
+        await self._ending.wait()
+        if self._reading.done():
+            self._reading = self._jobs.start(self._read(reports))
+        emptying = self._jobs.start(self._read_to_the_end(STOP_READING_S))
+        await asyncio.wait([emptying, self._reading], return_when=asyncio.FIRST_COMPLETED)
+        self._ports.close()
+        self._feeders.close(self._feeders)
+        await self._wait_until_safe()
+        if not self._recorder.is_safe:
             self._node.log.error("stopping with receptions that neither the log nor the disk took")
-        elif not recorder.is_empty:
+        elif not self._recorder.is_empty:
             self._node.log.error("stopping with unrecorded receptions, held for the next start")
 
-    async def _read_to_the_end(self, most_ticks: int) -> None:
+    async def _wait_until_safe(self) -> None:
+        """With no limit unless it was told to stop, since its memory may have the only copy."""
+        recorder = self._recorder
+        for waited in itertools.count():
+            has_tried = waited >= LAST_COMMIT_TICKS or self._committing.done()
+            if recorder.is_empty or (recorder.is_safe and has_tried) or uptime() > self._stop_by:
+                return
+            if self._holding.done():
+                self._holding = self._jobs.start(recorder.hold_while_slow())
+            if self._failure:
+                recorder.hold_all()
+            await asyncio.sleep(TICK_S)
+
+    async def _read_to_the_end(self, longest_s: float) -> None:
         """Send the feeders away for good, and hand all that they had sent to the recorder."""
         if not self._stopping:
             self._feeders.hurry()
-        self._stopping, calm = True, 0
+        self._stopping, calm, deadline = True, 0, uptime() + longest_s
         self._ports.close()
         self._feeders.send_away(self._feeders)
-        for _ in range(most_ticks):
+        while uptime() < deadline:
             await self._tick()
             calm = 0 if self._catching_up else calm + 1
-            if calm > STOP_TICKS or not (self._feeders or self._ports.may_admit):
+            if not self._ports.may_admit and (calm > STOP_TICKS or not self._feeders):
                 break
         self._feeders.close(self._feeders)
         await self._tick()

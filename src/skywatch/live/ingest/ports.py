@@ -11,15 +11,16 @@ from skywatch.cluster.planning.ports import listener
 from skywatch.live.ingest.connections import PROBE_S, Connection
 from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
 from skywatch.live.ingest.greeting import greet_beast, greet_relay
+from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.sweep import Feeders
 
 
 class Ports:
     def __init__(
-        self, node: Node, feeders: Feeders, catch_up: Callable[[], Awaitable[None]]
+        self, node: Node, feeders: Feeders, catch_up: Callable[[], Awaitable[None]], jobs: Jobs
     ) -> None:
         self.are_open = False
-        self._node, self._feeders = node, feeders
+        self._node, self._feeders, self._jobs = node, feeders, jobs
         self._serving: dict[Port, asyncio.Task[None]] = {}
         name, tls = f"{node.layout.cluster_id}/{node.name}", node.config.public_tls
         beast = functools.partial(greet_beast, node.registry, catch_up)
@@ -39,10 +40,10 @@ class Ports:
         """Whether a Beast connection may yet be handed over."""
         return not self.are_shut or self._doors["feed"].is_greeting
 
-    def open(self, group: asyncio.TaskGroup) -> None:
+    def open(self) -> None:
         self.are_open = True
         for port in self._node.spec.ports:
-            self._serve(group, port)
+            self._serve(port)
 
     def close(self) -> None:
         self.are_open = False
@@ -61,12 +62,12 @@ class Ports:
             self._serving["relay"].cancel()
             self._feeders.send_away([each for each in self._feeders if each.relay])
 
-    def take_relays(self, group: asyncio.TaskGroup) -> None:
+    def take_relays(self) -> None:
         if self.are_open and "relay" in self._serving and self._serving["relay"].done():
-            self._serve(group, "relay")
+            self._serve("relay")
 
-    def _serve(self, group: asyncio.TaskGroup, port: Port) -> None:
-        self._serving[port] = group.create_task(self._doors[port].serve(self._listen(port)))
+    def _serve(self, port: Port) -> None:
+        self._serving[port] = self._jobs.start(self._doors[port].serve(self._listen(port)))
 
     def _is_served(self, port: Port) -> bool:
         return port in self._serving and not self._serving[port].cancelling()

@@ -120,6 +120,7 @@ class Recorder:
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._outlet, self._last, self._holding = outlet, last, holding
         self._more_to_come, self.every_s = False, every_s
+        self._holds_all = False
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
         self._next, named = next_parcel(last), unrecorded_parcels(last)
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
@@ -233,10 +234,16 @@ class Recorder:
             if not (reserved or refused or self._on_disk):
                 reserved = await asyncio.to_thread(self._holding.reserve)
 
+    def hold_all(self) -> None:
+        """From now on, without giving the log a moment to take it."""
+        self._holds_all = True
+        self._to_hold.set()
+
     async def _hold(self) -> bool:
         """Returns whether it wrote anything."""
         is_prompt = self.ticks_behind <= _PROMPT_TICKS
         since = self.through - max(HOLD_AFTER_S, is_prompt * self.every_s - 0.01)
+        since = math.inf if self._holds_all else since
         due = [
             (number, parcel)
             for number, parcel in self._waiting.items()
