@@ -105,6 +105,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
 - [empty-operators-file-revokes](empty-operators-file-revokes.md): An operators' file that listed none revoked every token
+- [endpoint-with-path-refused](endpoint-with-path-refused.md): A store whose address has a path was refused with "give --endpoint"
 - [enrolled-receiver-lost-after-pause](enrolled-receiver-lost-after-pause.md): An ingest node that was paused dropped the frames of newly enrolled receivers
 - [erased-term-stops-all](erased-term-stops-all.md): One node's erased Raft term stopped the whole cluster
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
@@ -232,6 +233,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [one-wrong-site](one-wrong-site.md): One receiver listed 1.2 km from its site opened incidents on honest aircraft
 - [outage-hides-spoof](outage-hides-spoof.md): A spoof that came and went in a storage outage of over a minute was never alerted
 - [over-when-unheard](over-when-unheard.md): "Spoofing is over" when the aircraft had only gone unheard
+- [overlapping-backups-roll-back](overlapping-backups-roll-back.md): Of two backups to one store that overlapped, the older replaced the newer
 - [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
@@ -305,6 +307,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
+- [slow-store-never-takes](slow-store-never-takes.md): A slow store could never take a large file
 - [slow-upgrade-judges-twice](slow-upgrade-judges-twice.md): An upgrade that took over ten minutes gave the last messages a second verdict
 - [slow-uplink-misdates-spool](slow-uplink-misdates-spool.md): A spool that drained over a slow uplink was misdated
 - [small-spoof-cleared-and-reopened](small-spoof-cleared-and-reopened.md): A steady 720 m spoof was cleared, and opened again
@@ -324,6 +327,10 @@ One file for each: how it showed, its cause, and what was tried.
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
 - [stepped-clock-cuts-machine-off](stepped-clock-cuts-machine-off.md): A clock stepped back to before `init` cut its machine off
 - [stop-kills-draining-ingest](stop-kills-draining-ingest.md): An orderly stop killed an ingest node that was still reading
+- [store-backup-never-mends](store-backup-never-mends.md): One flipped bit in a store's backup failed every later `backup`
+- [store-drops-session-token](store-drops-session-token.md): A temporary key was refused as unknown
+- [store-move-strands-newest](store-move-strands-newest.md): `object-store` took a new address that lacked the newest segment
+- [store-needs-bulk-delete](store-needs-bulk-delete.md): A store with no bulk delete failed every backup but the first
 - [stray-timestamp-misdates-capture](stray-timestamp-misdates-capture.md): One wrong timestamp misdates minutes of a merged capture
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one

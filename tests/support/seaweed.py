@@ -12,7 +12,8 @@ import pytest
 
 from skywatch.base.children import dying_with_parent
 from skywatch.cluster.registry import ObjectStore
-from skywatch.history.archive.bucket import Bucket, StoreError
+from skywatch.history.archive.bucket import Bucket
+from skywatch.history.archive.s3 import StoreError
 from tests.support.cluster import wait_until
 
 needs_seaweed = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")

@@ -10,7 +10,7 @@ from skywatch.cluster.backups.folder import SavedLogs
 from skywatch.cluster.backups.sealing import is_key
 from skywatch.cluster.config import Config
 from skywatch.history.backups.making import back_up
-from skywatch.history.backups.places import Backup, opened
+from skywatch.history.backups.places import Backup, updating
 
 
 @click.command()
@@ -23,8 +23,9 @@ from skywatch.history.backups.places import Backup, opened
 )
 @store_options
 @click.option(
-    "--recheck",
-    is_flag=True,
+    "--recheck/--no-recheck",
+    default=True,
+    show_default=True,
     help="Read back what a store already has, and mend it. A folder always is.",
 )
 @click.option(
@@ -37,7 +38,7 @@ def command(
 ) -> None:
     """Copy all of a running cluster's data. An earlier backup is brought up to date."""
     place = store_at(out, endpoint, region) if is_url(out) else FOLDER(out)
-    with opened(place, config.folder, recheck) as found:
+    with updating(place, config.folder, recheck) as found:
         backup = found._replace(named_key=key)
         asyncio.run(back_up(config, backup))
         if advice := _about_key(backup):

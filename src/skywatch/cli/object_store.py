@@ -5,12 +5,13 @@ import click
 from msgspec.structs import replace
 
 from skywatch.cli._cluster import config_option
-from skywatch.cli._object_store import store_at, store_options
+from skywatch.cli._object_store import SESSION_TOKEN, store_at, store_options
 from skywatch.cluster.access import current_registry
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import ObjectStore
 from skywatch.history.archive.bucket import address_of
 from skywatch.history.archive.relocating import change_store
+from skywatch.history.archive.s3 import StoreError, TemporaryAccess
 
 _LOCAL_HOURS = 6.0
 
@@ -48,12 +49,21 @@ def command(
     place = before = current_registry(config).settings.object_store
     if named:
         same = before and address_of(before) == address_of(named)
-        place = replace(named, local_hours=before.local_hours if before and same else None)
+        hours = before.local_hours if before and same else None
+        place = ObjectStore(named.url, named.endpoint, region, named.key_id, named.secret, hours)
     if durable is not None or local_hours is not None:
         place = _trusted(place, durable, local_hours)
     place = None if remove else place
     if place != before:
-        asyncio.run(change_store(config, before, place))
+        try:
+            asyncio.run(change_store(config, before, place))
+        except StoreError as error:
+            if not isinstance(named, TemporaryAccess):
+                raise
+            raise StoreError(
+                f"{error}. The session token in {SESSION_TOKEN} was not sent: "
+                "the archive needs a key that does not expire"
+            ) from error
     click.echo(_in_words(place, config.layout.cluster_id))
 
 

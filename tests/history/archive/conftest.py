@@ -1,7 +1,8 @@
 import pytest
 
-from skywatch.history.archive import building, planning, trimming
+from skywatch.history.archive import building, planning, s3, trimming
 from tests.history.archive.rig import Rig
+from tests.history.archive.stores import DIRECT, Faulty
 from tests.storage.log.fake import simulate
 
 
@@ -22,3 +23,12 @@ def run(tmp_path, monkeypatch):
         simulate(scenario, seed)
 
     return run
+
+
+@pytest.fixture
+def store(monkeypatch):
+    faulty = Faulty()
+    monkeypatch.setattr(
+        s3, "connect", lambda place, _: faulty.memory if place is DIRECT else faulty
+    )
+    return faulty

@@ -9,59 +9,23 @@ from msgspec.structs import replace
 from obstore.exceptions import GenericError
 from obstore.store import MemoryStore
 
-from skywatch.base.errors import FormatError
+from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.base.packing import pack
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
-from skywatch.cluster.registry import FORMAT, Change, ObjectStore
-from skywatch.history.archive import bucket as buckets
-from skywatch.history.archive.bucket import Bucket, StoreError
+from skywatch.cluster.registry import FORMAT, Change
+from skywatch.history.archive.bucket import Bucket
 from skywatch.history.archive.catalogue import Segment
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import File, Manifest, Part
+from skywatch.history.archive.relocating import _require_all
+from skywatch.history.archive.s3 import StoreError
 from skywatch.history.archive.shelf import put
-from skywatch.history.archive.sources import Unavailable
+from skywatch.history.archive.sources import Sources, Unavailable
 from skywatch.history.backups.making import copy_cluster
-from skywatch.history.backups.places import opened
+from skywatch.history.backups.places import opened, updating
 from skywatch.history.backups.taking import take
+from tests.history.archive.stores import DIRECT, DURABLE, PLACE, Died
 from tests.live.ingest.made_up import AIRCRAFT
-
-PLACE = ObjectStore("s3://bucket", "http://127.0.0.1:1", "here", "id", "secret")
-DURABLE = replace(PLACE, local_hours=1 / 60)
-
-
-class Died(BaseException):
-    pass
-
-
-class Faulty:
-    """A store in memory. `before` is called with the name of each request, and may raise."""
-
-    def __init__(self):
-        self.memory, self.fault, self.before = MemoryStore(), None, lambda request: None
-
-    def __getattr__(self, request):
-        self.before(request)
-        if self.fault == "down" or (self.fault, request) == ("full", "put"):
-            raise GenericError(self.fault)
-        if (self.fault, request) == ("garbling", "put"):
-            return lambda path, data, **_: self.memory.put(path, data[:-1] + bytes([data[-1] ^ 1]))
-        if (self.fault, request) == ("forgetting", "put"):
-            return lambda path, data, **_: None
-        return getattr(self.memory, request)
-
-    def paths(self, part=""):
-        return [each["path"] for each in self.memory.list().collect() if part in each["path"]]
-
-    def rot(self, part):
-        for path in self.paths(part):
-            self.memory.put(path, bytes(self.memory.head(path)["size"]))
-
-
-@pytest.fixture
-def store(monkeypatch):
-    faulty = Faulty()
-    monkeypatch.setattr(buckets, "connect", lambda place: faulty)
-    return faulty
 
 
 def configure(rig, **settings):
@@ -93,7 +57,7 @@ def test_no_interleaving_of_a_dying_upload_and_a_rival_leaves_the_store_without(
     for rival_at, dies_at in itertools.product(range(22), repeat=2):
         store.memory, store.before = MemoryStore(), lambda request: None
         upload(bucket, "first")
-        rival, requests = Bucket(store.memory, "test"), itertools.count()
+        rival, requests = Bucket.at(DIRECT, "test"), itertools.count()
 
         def before(_, rival=rival, requests=requests, steps=(rival_at, dies_at)):
             assert rival.manifest("one")
@@ -241,7 +205,7 @@ def test_the_retention_thins_the_stores_segments(run, store):
 
 def test_a_backup_in_a_store_survives_a_failed_run_and_is_mended(run, store, tmp_path):
     async def back_up(rig, recheck=False):
-        with opened(PLACE, tmp_path, recheck) as backup:
+        with updating(PLACE, tmp_path, recheck) as backup:
             await copy_cluster(rig.config, rig.store, backup, rig.registry)
 
     def restored(name):
@@ -273,3 +237,39 @@ def test_a_backup_in_a_store_survives_a_failed_run_and_is_mended(run, store, tmp
         assert restored("later")["alerts"].stop > first["alerts"].stop
 
     run(story)
+
+
+def test_a_move_is_refused_if_the_new_store_lacks_only_the_newest_segment(run, store):
+    async def story(rig):
+        configure(rig, object_store=DURABLE)
+        await asyncio.sleep(200)
+        rig.pipeline.kill()
+        await asyncio.sleep(150)
+        sources = Sources.of_cluster(rig.config, rig.store, rig.registry)
+        assert not on_disks(rig)
+        await _require_all(rig.store, sources)
+        store.memory.delete(store.paths((newest := rig.segments()[-1]).name))
+        with pytest.raises(SkywatchError, match=newest.name):
+            await _require_all(rig.store, sources)
+
+    run(story)
+
+
+def test_the_store_is_not_waited_for_while_a_machine_has_the_segment(run, store):
+    async def story(rig):
+        await asyncio.sleep(200)
+        segment, asked = rig.segments()[1], []
+        holders = [machine for machine in "abcde" if segment.number in rig.held(machine)]
+        path, other = f"segments/{segment.name}", min(set("abcde") - set(holders))
+        shutil.copytree(rig.folder(holders[0]) / path, rig.folder(other) / path)
+        for machine in holders:
+            shutil.rmtree(rig.folder(machine) / path)
+
+        async def bucket():
+            asked.append(True)
+
+        archivers = [each for each in rig.layout.nodes if each.name.startswith("archiver")]
+        sources = Sources(rig.store.bus, [], lambda: archivers, bucket=bucket)
+        assert await sources.fetch(segment, lambda part: part.files) and not asked
+
+    run(story, machines="abcde")

@@ -1,12 +1,15 @@
 """A backup's folder: every log's entries in `logs.sqlite`, and the archive in `archive/`."""
 
 import contextlib
+import os
+import shutil
 import sqlite3
+import tempfile
 import zlib
 from collections.abc import Callable, Iterator
 from itertools import count
 from pathlib import Path
-from typing import Final, Self
+from typing import Any, Final, Self
 
 from skywatch.base.errors import FormatError, InputError
 from skywatch.base.packing import unpack
@@ -39,7 +42,7 @@ class SavedLogs:
     def reading(cls, folder: Path) -> Iterator[Self]:
         if not (folder / LOGS_FILE).exists():
             raise InputError(f"{folder} is not a backup: it has no {LOGS_FILE}")
-        with cls._opened(folder) as saved:
+        with _recoverable(folder) as readable, cls._opened(readable) as saved:
             saved._database.execute("BEGIN")  # so that no backup commits meanwhile
             if saved.cluster_id() is None:
                 raise InputError(f"the backup in {folder} was never finished")
@@ -61,13 +64,48 @@ class SavedLogs:
             yield saved
 
     @classmethod
+    def is_malformed(cls, folder: Path) -> bool:
+        """Beyond what copying an entry again would mend."""
+        if not (folder / LOGS_FILE).exists():
+            return False
+        try:
+            with cls._opened(folder) as saved:
+                saved._check_structure()
+        except FormatError as error:
+            code = getattr(error.__cause__, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
+            return code & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+        return False
+
+    @classmethod
+    def salvage(cls, folder: Path, target: Path) -> bool:
+        """Copies all that is still sound to a new database. False if its cluster is not known."""
+        with cls._opened(folder) as old:
+            old._database.text_factory = lambda text: text.decode(errors="replace")
+            old._database.execute("PRAGMA writable_schema = ON")  # so a file may be cut short
+            about = [*old._readable("format, cluster_id", "about")]
+            if not (about and about[0][0] == FORMAT):
+                return False
+            with cls.writing(target, about[0][1]) as new:
+                keys = [*old._readable("CAST(public_key AS BLOB)", "sealed_to")]
+                new._database.executemany("INSERT INTO sealed_to VALUES (?)", keys)
+                ledgers = dict(old._readable("name, is_ledger", "logs"))
+                for log, number in old._readable("log, number", "entries"):
+                    data = None
+                    with contextlib.suppress(sqlite3.DatabaseError):
+                        data = old.sound(log, number)  # by the index, so the two must agree
+                    if data is not None:
+                        new.add_log(log, bool(ledgers.get(log)))
+                        new.add(log, number, data)
+        return True
+
+    @classmethod
     @contextlib.contextmanager
     def _opened(cls, folder: Path) -> Iterator[Self]:
         path = folder / LOGS_FILE
         try:
             with contextlib.closing(sqlite3.connect(path, check_same_thread=False)) as database:
                 yield cls(database, path)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, UnicodeDecodeError) as error:  # SQLite's message may quote damage
             raise FormatError(f"{path}: {error}") from error
 
     def logs(self) -> dict[str, bool]:
@@ -108,11 +146,17 @@ class SavedLogs:
                 self.add(REGISTRY, number, new)
 
     def public_key(self) -> bytes | None:
-        row = self._database.execute("SELECT public_key FROM sealed_to").fetchone()
-        return bytes(row[0]) if row else None
+        return next(iter(self.public_keys()), None)
+
+    def public_keys(self) -> set[bytes]:
+        """More than one if it is damaged."""
+        query = "SELECT CAST(public_key AS BLOB) FROM sealed_to"
+        return {bytes(key or b"") for (key,) in self._database.execute(query)}
 
     def set_public_key(self, key: bytes) -> None:
-        self._database.execute("INSERT INTO sealed_to VALUES (?)", (key,))
+        """Twice, since nothing would open what was sealed to a damaged one."""
+        self._database.execute("DELETE FROM sealed_to")
+        self._database.execute("INSERT INTO sealed_to VALUES (?), (?)", (key, key))
 
     def check(self) -> None:
         self._check_structure()
@@ -138,6 +182,14 @@ class SavedLogs:
         row = log, number, zlib.crc32(data), data
         self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", row)
 
+    def _readable(self, columns: str, table: str) -> Iterator[Any]:
+        """The rows from each end, as far as the damage."""
+        for order in ("ASC", "DESC"):
+            with contextlib.suppress(sqlite3.DatabaseError, UnicodeDecodeError):
+                query = f"SELECT {columns} FROM {table} NOT INDEXED ORDER BY rowid {order}"
+                yield from self._database.execute(query)
+                return
+
     def _check_structure(self) -> None:
         (finding,) = self._database.execute("PRAGMA integrity_check(1)").fetchone()
         if finding != "ok":
@@ -148,6 +200,20 @@ class SavedLogs:
         if row and row[0] != FORMAT:
             raise FormatError(f"{self._path}: expected format {FORMAT}, found {row[0]}")
         return str(row[1]) if row else None
+
+
+@contextlib.contextmanager
+def _recoverable(folder: Path) -> Iterator[Path]:
+    """A killed run leaves a journal, which SQLite must roll back before it reads."""
+    path = folder / LOGS_FILE
+    journal = path.with_name(f"{LOGS_FILE}-journal")
+    if not journal.exists() or all(os.access(each, os.W_OK) for each in (folder, path, journal)):
+        yield folder
+        return
+    with tempfile.TemporaryDirectory() as copy:
+        for each in (path, journal):
+            shutil.copyfile(each, Path(copy, each.name))
+        yield Path(copy)
 
 
 def _create(folder: Path) -> None:

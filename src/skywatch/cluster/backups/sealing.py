@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from msgspec.structs import replace
 
 from skywatch.base.errors import FormatError, InputError
+from skywatch.base.locks import locked
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
 from skywatch.cluster.backups.folder import SavedLogs
@@ -33,12 +34,15 @@ def sealing(saved: SavedLogs, key_file: Path | None) -> Rewrite:
 
     @functools.cache
     def public_key() -> X25519PublicKey:
-        if not (known := saved.public_key()):
-            if key_file is None:
-                raise InputError("give --key, a file for the key that will open its secrets")
-            if not key_file.exists():
-                _write_key(key_file)
-            saved.set_public_key(known := _read_key(key_file).public_key().public_bytes_raw())
+        keys = saved.public_keys() or {_first_key(key_file)}
+        if len(keys) > 1 and key_file:
+            keys = {key for key in keys if is_key(key_file, key)}
+        if len(keys) != 1:
+            raise InputError(
+                "the backup's record of its key is damaged: give --key, the file that its first "
+                "`backup` wrote, or back up to a new place"
+            )
+        saved.set_public_key(known := keys.pop())
         return X25519PublicKey.from_public_bytes(known)
 
     def seal(text: str) -> str:
@@ -104,6 +108,17 @@ def _with_each_secret(change_text: Callable[[str], str], entry: bytes) -> bytes:
         store = replace(store, secret=change_text(store.secret))
         new = replace(new, settings=replace(old.settings, object_store=store))
     return entry if new == old else pack(FORMAT, new)
+
+
+def _first_key(path: Path | None) -> bytes:
+    if path is None:
+        raise InputError("give --key, a file for the key that will open its secrets")
+    with contextlib.suppress(OSError):  # writing the key says why
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with locked(path.parent):  # two backups may share the file
+        if not path.exists():
+            _write_key(path)
+    return _read_key(path).public_key().public_bytes_raw()
 
 
 def _write_key(path: Path) -> None:

@@ -15,6 +15,7 @@ from skywatch.cluster.node import Node
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.placement import COPIES, ENOUGH_TO_TRIM, ranked
+from skywatch.storage.log import Bus
 
 REPORT_S: Final = 2.0
 _SILENT_S: Final = 3.5 * REPORT_S
@@ -139,6 +140,16 @@ class Backlog:
         self.pending = {n: segment for n, segment in self.pending.items() if n > archived}
         changed, self._changed = self._changed, asyncio.Event()
         changed.set()
+
+
+async def reported_archived(bus: Bus) -> int | None:
+    """The furthest that any archiver says, or None if none speaks. The catalogue lags behind it."""
+    said = []
+    with contextlib.suppress(TimeoutError):
+        async with bus.subscribe(_SUBJECT) as inbox, asyncio.timeout(2 * REPORT_S):
+            async for message in inbox:
+                said.append(msgspec.msgpack.decode(message.data, type=Report).archived)
+    return max(said, default=None)
 
 
 def _now() -> float:

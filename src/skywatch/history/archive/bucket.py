@@ -9,32 +9,22 @@ just read a later one whole, so the latest sound version never is, whoever pause
 import asyncio
 import contextlib
 import operator
-import re
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
-from functools import lru_cache, partial
-from typing import TYPE_CHECKING, Final, NamedTuple, Self, TypeVar
+from functools import partial
+from typing import Final, NamedTuple, Self, TypeVar
 
-from skywatch.base.errors import FormatError, SkywatchError
+from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import ObjectStore
 from skywatch.history.archive.catalogue import Segment
 from skywatch.history.archive.folder import MANIFEST
 from skywatch.history.archive.manifest import File, Manifest, decode_manifest
-
-if TYPE_CHECKING:
-    from obstore.store import ObjectStore as Client
-    from obstore.store import S3Credential
+from skywatch.history.archive.s3 import Objects, StoreError
 
 _THREADS: Final = ThreadPoolExecutor(12)
-_REQUEST: Final = re.compile(r".*Error performing [A-Z]+ (https?://[^/]+)\S* in .*? - (.*)")
 _T = TypeVar("_T")
-
-
-class StoreError(SkywatchError):
-    pass
 
 
 async def in_thread(work: Callable[..., _T], *arguments: object) -> _T:
@@ -47,28 +37,6 @@ def address_of(place: ObjectStore | None) -> str:
     return f"{place.endpoint} {place.url}" if place else ""
 
 
-@lru_cache(maxsize=4)
-def connect(place: ObjectStore) -> "Client":
-    """With only these credentials: the client would else ask the environment and the network."""
-    from obstore.store import S3Store  # most clusters have no store
-
-    def credential() -> "S3Credential":
-        key_id, secret = place.key_id, place.secret
-        return {"access_key_id": key_id, "secret_access_key": secret, "expires_at": None}
-
-    bucket, _, prefix = place.url.removeprefix("s3://").partition("/")
-    return S3Store(
-        bucket,
-        prefix=prefix or None,
-        endpoint=place.endpoint,
-        aws_endpoint_url_s3=place.endpoint,
-        region=place.region,
-        credential_provider=credential,
-        client_options={"allow_http": place.endpoint.startswith("http://"), "timeout": "60s"},
-        retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)},
-    )
-
-
 class Version(NamedTuple):
     """One whose files are all there, with the right sizes."""
 
@@ -77,16 +45,16 @@ class Version(NamedTuple):
 
 
 class Bucket:
-    def __init__(self, client: "Client", root: str) -> None:
-        self._client, self._root = client, root
+    def __init__(self, objects: Objects, root: str) -> None:
+        self._objects, self._root = objects, root
 
     @classmethod
     def at(cls, place: ObjectStore, root: str) -> Self:
         """A cluster's root is its id, so a restored one never touches its predecessor's."""
-        return cls(connect(place), root)
+        return cls(Objects(place), root)
 
     def within(self, folder: str) -> "Bucket":
-        return Bucket(self._client, f"{self._root}/{folder}")
+        return Bucket(self._objects, f"{self._root}/{folder}")
 
     def name_of(self, segment: Segment) -> str:
         """A cluster whose disks were put back gives old numbers to new segments."""
@@ -95,7 +63,7 @@ class Bucket:
     def versions(self, name: str) -> list[Version]:
         """The latest first."""
         found = []
-        for folder, sizes in sorted(self._list(name).items(), reverse=True):
+        for folder, sizes in sorted(self.files(name).items(), reverse=True):
             with contextlib.suppress(FormatError):
                 if MANIFEST in sizes:
                     manifest = decode_manifest(self.get(folder, MANIFEST))
@@ -108,7 +76,11 @@ class Bucket:
 
     def has_finished(self, name: str) -> bool:
         """Though it may have been damaged since."""
-        return any(MANIFEST in sizes for sizes in self._list(name).values())
+        return bool(self.finished(name))
+
+    def finished(self, name: str) -> list[str]:
+        """The folders of the versions that have a manifest, sound or not. The latest first."""
+        return sorted((each for each, sizes in self.files(name).items() if MANIFEST in sizes))[::-1]
 
     def sound_bytes(self, name: str) -> int | None:
         """Reads a version against its checksums, and deletes any before it. None if all fail."""
@@ -125,20 +97,17 @@ class Bucket:
 
     def get(self, folder: str, file: str) -> bytes:
         """Empty if it is not there."""
-        with _failures("read"), contextlib.suppress(FileNotFoundError):
-            return bytes(self._client.get(f"{folder}/{file}").bytes())
-        return b""
+        return self._objects.get(f"{folder}/{file}")
 
     def put(self, folder: str, file: str, data: bytes) -> None:
         """Returns once it has been read back."""
-        with _failures("write to"):
-            self._client.put(f"{folder}/{file}", data, use_multipart=False)
+        self._objects.put(f"{folder}/{file}", data)
         if self.get(folder, file) != data:
             raise StoreError("the object store gave back other bytes than it was sent")
 
     def draft(self, name: str) -> "Upload":
         """Of a version that is later than all those that are there now."""
-        taken = (folder.rpartition("/")[2].partition("-")[0] for folder in self._list(name))
+        taken = (folder.rpartition("/")[2].partition("-")[0] for folder in self.files(name))
         number = 1 + max((int(each) for each in taken if each.isdecimal()), default=0)
         return Upload(self, name, f"{self._folder(name)}/{number:06d}-{secrets.token_hex(6)}")
 
@@ -149,20 +118,18 @@ class Bucket:
         self._delete("probe", lambda _folder: True)
 
     def _delete(self, name: str, is_unwanted: Callable[[str], bool]) -> None:
-        for folder, sizes in self._list(name).items():
+        for folder, sizes in self.files(name).items():
             if is_unwanted(folder):
-                with _failures("delete from"), contextlib.suppress(FileNotFoundError):
-                    if MANIFEST in sizes:  # first, so that what is left is not taken for damage
-                        self._client.delete(f"{folder}/{MANIFEST}")
-                    self._client.delete([f"{folder}/{file}" for file in sizes.keys() - {MANIFEST}])
+                # The manifest first, so that what is left is not taken for damage.
+                files = sorted(sizes, key=lambda file: file != MANIFEST)
+                self._objects.delete([f"{folder}/{file}" for file in files])
 
-    def _list(self, name: str) -> dict[str, dict[str, int]]:
+    def files(self, name: str) -> dict[str, dict[str, int]]:
         """Each version's folder, with the sizes of its files."""
         found: dict[str, dict[str, int]] = defaultdict(dict)
-        with _failures("list"):
-            for each in self._client.list(self._folder(name)).collect():
-                folder, _, file = each["path"].rpartition("/")
-                found[folder][file] = each["size"]
+        for path, size in self._objects.sizes(self._folder(name)).items():
+            folder, _, file = path.rpartition("/")
+            found[folder][file] = size
         return found
 
     def _folder(self, name: str) -> str:
@@ -173,7 +140,7 @@ class Upload:
     """One attempt at a version."""
 
     def __init__(self, bucket: Bucket, name: str, folder: str) -> None:
-        self._bucket, self._name, self._folder = bucket, name, folder
+        self._bucket, self._name, self.folder = bucket, name, folder
         self._staged: dict[str, File] = {}
         self._sealed = False
 
@@ -183,15 +150,15 @@ class Upload:
     def stage(self, contents: dict[str, bytes]) -> None:
         for file, data in contents.items():
             self._staged.pop(file, None)
-            self._bucket.put(self._folder, file, data)
+            self._bucket.put(self.folder, file, data)
             self._staged[file] = File.of(file, data)
 
     def finish(self, manifest: bytes) -> None:
         assert all(map(self.has_staged, decode_manifest(manifest).files))
         self._sealed = True
-        self._bucket.put(self._folder, MANIFEST, manifest)
-        if [each.folder for each in self._bucket.versions(self._name)][:1] == [self._folder]:
-            self._bucket._delete(self._name, lambda other: other < self._folder)
+        self._bucket.put(self.folder, MANIFEST, manifest)
+        if [each.folder for each in self._bucket.versions(self._name)][:1] == [self.folder]:
+            self._bucket._delete(self._name, lambda other: other < self.folder)
         elif self._bucket.sound_bytes(self._name) is None:  # else a rival's is later, and stays
             raise StoreError("the object store does not list what it was sent")
 
@@ -199,18 +166,4 @@ class Upload:
         """Not once the manifest may have arrived, since others may have relied on that."""
         if not self._sealed:
             with contextlib.suppress(StoreError):  # the next version's upload clears it away
-                self._bucket._delete(self._name, lambda other: other == self._folder)
-
-
-@contextlib.contextmanager
-def _failures(doing: str) -> Iterator[None]:
-    from obstore.exceptions import BaseError
-
-    try:
-        yield
-    except (BaseError, OSError) as error:
-        cause = " ".join(str(error).partition("Debug source")[0].split())
-        where = ""
-        if request := _REQUEST.fullmatch(cause):  # its path would crowd out the cause
-            where, cause = f" at {request[1]}", request[2]
-        raise StoreError(f"cannot {doing} the object store{where}: {cause[:400]}") from error
+                self._bucket._delete(self._name, lambda other: other == self.folder)

@@ -8,6 +8,7 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster.access import connect, majority_answers
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, ObjectStore, Registry
+from skywatch.history.archive.backlog import reported_archived
 from skywatch.history.archive.bucket import Bucket, address_of, in_thread
 from skywatch.history.archive.catalogue import Catalogue
 from skywatch.history.archive.sources import Sources, Unavailable
@@ -44,8 +45,10 @@ async def change_store(
 
 
 async def _require_all(store: Store, sources: Sources) -> None:
-    catalogue = await Catalogue.open(store)
-    archived = (await catalogue.get(await catalogue.count(surely=True))).archived
+    """A segment that is not yet archived is excused: it will be written from the logs."""
+    catalogue, reported = await Catalogue.open(store), await reported_archived(store.bus)
+    newest = await catalogue.get(await catalogue.count(surely=True))
+    archived = newest.number if reported is None else max(reported, newest.archived)
     segments = [segment async for segment in catalogue.read(1, archived)]
     try:
         for start in range(0, len(segments), _AT_ONCE):

@@ -16,7 +16,7 @@ from skywatch.cluster.config import Config, NodeSpec, Role
 from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Registry
-from skywatch.history.archive.bucket import Bucket, StoreError, Version, in_thread
+from skywatch.history.archive.bucket import Bucket, Version, in_thread
 from skywatch.history.archive.catalogue import Segment
 from skywatch.history.archive.folder import MANIFEST, Folder
 from skywatch.history.archive.manifest import (
@@ -28,6 +28,7 @@ from skywatch.history.archive.manifest import (
 )
 from skywatch.history.archive.placement import holders
 from skywatch.history.archive.ration import Ration
+from skywatch.history.archive.s3 import StoreError
 from skywatch.history.archive.shelf import Shelf, draft_on
 from skywatch.history.archive.transfer import MOST_CHUNKS, Remote
 from skywatch.storage.log import Bus, Store
@@ -184,7 +185,7 @@ class Sources:
     async def _readers(
         self, segment: Segment, failures: list[StoreError]
     ) -> AsyncGenerator[tuple[_Read, bool], None]:
-        """The quickest first. Any archiver may have a copy that has yet to move."""
+        """Any archiver may have a copy that has yet to move, and a silent store costs a minute."""
         name = segment.name
         for folder in self._folders:
             yield partial(_read_folder, folder, name), False
@@ -193,7 +194,7 @@ class Sources:
         remotes = sorted(
             map(self.remote, archivers), key=lambda r: (r.failed_lately, r not in likely, r.load)
         )
-        ahead = sum(remote in likely and not remote.failed_lately for remote in remotes)
+        ahead = sum(not remote.failed_lately for remote in remotes)
         for remote in remotes[:ahead]:
             yield partial(remote.read, name), False
         if bucket := await self._bucket():

@@ -16,11 +16,12 @@ from skywatch.base.private import write_private
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, ObjectStore
 from skywatch.history.archive.backlog import Backlog
-from skywatch.history.archive.bucket import Bucket, StoreError, address_of, in_thread
+from skywatch.history.archive.bucket import Bucket, address_of, in_thread
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.expiry import expired_by
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import Manifest
+from skywatch.history.archive.s3 import StoreError
 from skywatch.history.archive.shelf import put
 from skywatch.history.archive.sources import Sources, Unavailable
 

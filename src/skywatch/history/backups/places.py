@@ -2,25 +2,31 @@
 
 SQLite needs a file, so a store's copy of the logs is worked on in a temporary folder. It is kept
 like a segment, in pieces under a manifest, so a run that fails leaves the one before it whole.
+
+A store has no lock. So a run claims its version's number before it looks at the cluster. Any
+version that outranks it was then copied after the run began, however the two overlap or die.
 """
 
 import contextlib
+import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from skywatch.base.errors import FormatError, InputError
-from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, LOGS_FILE
+from skywatch.base.errors import FormatError, InputError, SkywatchError
+from skywatch.base.locks import locked
+from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, LOGS_FILE, SavedLogs
 from skywatch.cluster.registry import ObjectStore
-from skywatch.history.archive.bucket import Bucket
+from skywatch.history.archive.bucket import Bucket, Upload
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import File, Manifest, Part, encode_manifest
 from skywatch.history.archive.shelf import Shelf
 
 _ROOT, _LOGS = "backup", "logs"
 _PIECE_BYTES: Final = 32 << 20
+_SCRATCH: Final = ".skywatch-backup-"
 
 
 class Backup(NamedTuple):
@@ -28,6 +34,7 @@ class Backup(NamedTuple):
     bucket: Bucket | None = None
     recheck: bool = True  # the segments that it already has are read again
     named_key: Path | None = None
+    save: Callable[[], None] = lambda: None  # sends the logs to the store
 
     @property
     def key_file(self) -> Path | None:
@@ -44,40 +51,104 @@ class Backup(NamedTuple):
             self.bucket.within(cluster_id) if self.bucket else Folder(self.folder / ARCHIVE_FOLDER)
         )
 
-    def save(self) -> None:
-        if not self.bucket:
-            return
-        draft, files = self.bucket.draft(_LOGS), dict[str, File]()
-        with contextlib.ExitStack() as stack:
-            stack.callback(draft.abandon)
-            logs = stack.enter_context((self.folder / LOGS_FILE).open("rb"))
-            for piece in iter(partial(logs.read, _PIECE_BYTES), b""):
-                name = f"{LOGS_FILE}.{len(files):06d}"
-                draft.stage({name: piece})
-                files[name] = File.of(name, piece)
-            draft.finish(encode_manifest(Manifest([Part("whole", {}, files)])))
-
 
 @contextlib.contextmanager
-def opened(place: Path | ObjectStore, scratch: Path, recheck: bool = False) -> Iterator[Backup]:
-    """A folder is always rechecked, which costs nothing but time."""
+def opened(place: Path | ObjectStore, scratch: Path) -> Iterator[Backup]:
+    """To be read."""
     if isinstance(place, Path):
         yield Backup(place)
         return
     bucket = Bucket.at(place, _ROOT)
-    with tempfile.TemporaryDirectory(prefix="backup.", dir=scratch) as folder:
-        if bucket.has_finished(_LOGS) and not _fetch_logs(bucket, Path(folder, LOGS_FILE)):
-            raise FormatError(f"the logs of the backup in {place.url} are damaged")
-        yield Backup(Path(folder), bucket, recheck)
+    with _temporary(scratch) as folder:
+        if not _fetch_logs(bucket, folder / LOGS_FILE)[1]:
+            raise FormatError(
+                f"the logs of the backup in {place.url} are damaged; "
+                "`skywatch backup` mends them while the cluster runs"
+            )
+        yield Backup(folder, bucket)
 
 
-def _fetch_logs(bucket: Bucket, path: Path) -> bool:
-    for folder, manifest in bucket.versions(_LOGS):
-        with path.open("wb") as logs:
-            for file in manifest.files:
-                if not file.matches(piece := bucket.get(folder, file.name)):
-                    break
-                logs.write(piece)
-            else:
-                return True
-    return False
+@contextlib.contextmanager
+def updating(place: Path | ObjectStore, scratch: Path, recheck: bool = True) -> Iterator[Backup]:
+    """A folder is always rechecked, which costs nothing but time."""
+    if isinstance(place, Path):
+        place.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with locked(place, wait=False) as is_alone:  # else SQLite's lock refuses it
+            if is_alone and SavedLogs.is_malformed(place):
+                _salvage(place, str(place / LOGS_FILE))
+            yield Backup(place)
+        return
+    bucket = Bucket.at(place, _ROOT)
+    with _temporary(scratch) as folder, contextlib.ExitStack() as stack:
+        earlier, is_sound = _fetch_logs(bucket, folder / LOGS_FILE)
+        if not is_sound:
+            _fetch_remains(bucket, earlier[0], folder / LOGS_FILE)
+            _salvage(folder, f"{place.url}/{_ROOT}/segments/{_LOGS}/")
+        stack.callback((draft := bucket.draft(_LOGS)).abandon)
+        draft.stage({"claim": b"begun"})
+        save = partial(_send_logs, bucket, draft, earlier, folder / LOGS_FILE)
+        yield Backup(folder, bucket, recheck, save=save)
+
+
+def _send_logs(bucket: Bucket, draft: Upload, earlier: list[str], path: Path) -> None:
+    """Another run's version may be another cluster's, or sealed to another key."""
+    files = dict[str, File]()
+    with path.open("rb") as logs:
+        for piece in iter(partial(logs.read, _PIECE_BYTES), b""):
+            name = f"{LOGS_FILE}.{len(files):06d}"
+            draft.stage({name: piece})
+            files[name] = File.of(name, piece)
+    if set(bucket.finished(_LOGS)) <= set(earlier):
+        draft.finish(encode_manifest(Manifest([Part("whole", {}, files)])))
+    if bucket.finished(_LOGS)[:1] != [draft.folder]:
+        raise SkywatchError(
+            "another `backup` to the same place finished meanwhile, and is kept: run this one again"
+        )
+
+
+def _fetch_logs(bucket: Bucket, path: Path) -> tuple[list[str], bool]:
+    """The finished versions, and False if they are all damaged."""
+    tried: list[str] = []
+    while (finished := bucket.finished(_LOGS)) != tried:  # a run that ends deletes those before it
+        for folder, manifest in bucket.versions(_LOGS):
+            with path.open("wb") as logs:
+                for file in manifest.files:
+                    if not file.matches(piece := bucket.get(folder, file.name)):
+                        break
+                    logs.write(piece)
+                else:
+                    return finished, True
+        tried = finished
+    return finished, not finished
+
+
+def _fetch_remains(bucket: Bucket, version: str, path: Path) -> None:
+    """Each piece in its place, whatever has become of it and of the manifest."""
+    names = bucket.files(_LOGS)[version]
+    with path.open("wb") as logs:
+        for name in (name for name in names if name.startswith(LOGS_FILE)):
+            logs.seek(_PIECE_BYTES * int(name.rpartition(".")[2]))
+            logs.write(bucket.get(version, name)[:_PIECE_BYTES])
+
+
+def _salvage(folder: Path, where: str) -> None:
+    with _temporary(folder) as mended:
+        if not SavedLogs.salvage(folder, mended):
+            raise FormatError(
+                f"{where} is too damaged to show whose backup it is. If it is this cluster's, "
+                "delete it and back up again: the archive beside it is kept"
+            )
+        (mended / LOGS_FILE).replace(folder / LOGS_FILE)
+
+
+@contextlib.contextmanager
+def _temporary(parent: Path) -> Iterator[Path]:
+    """Also clears away those of runs that were killed, each with a whole copy of the logs."""
+    with contextlib.ExitStack() as stack:
+        for left in parent.glob(f"{_SCRATCH}*"):
+            with locked(left, wait=False) as is_free:
+                if is_free and any(left.iterdir()):  # an empty one may be about to be locked
+                    shutil.rmtree(left, ignore_errors=True)
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory("", _SCRATCH, parent)))
+        stack.enter_context(locked(folder))
+        yield folder

@@ -39,7 +39,7 @@ def _manifests(saved: SavedLogs, source: Shelf) -> list[tuple[Segment, Manifest]
         if source.sound_bytes(name) is None or not (manifest := source.manifest(name)):
             raise FormatError(
                 f"segment {name} of the backup's archive is missing or damaged; "
-                "`skywatch backup --recheck` mends it while the cluster runs"
+                "`skywatch backup` mends it while the cluster runs"
             )
         found.append((listed.segment, manifest))
     return found
