@@ -197,6 +197,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood
 - [loop-in-backlog-unjudged](loop-in-backlog-unjudged.md): A looping claim's lap got no verdicts, if it came in a backlog
 - [looping-spoof-unjudged](looping-spoof-unjudged.md): A spoof that played one stretch of track again and again lost verdicts
+- [lost-authority-blocks-replace](lost-authority-blocks-replace.md): With the authority's key lost, a dead machine could be neither replaced nor removed
 - [lost-check-ignores-late-messages](lost-check-ignores-late-messages.md): "Lost is told" asked for a `lost` of an aircraft that was being heard
 - [lost-check-loosened](lost-check-loosened.md): "Lost is told" was loosened after it failed
 - [lost-early-after-hidden-repeat](lost-early-after-hidden-repeat.md): `lost` came early if an aircraft's last message was a repeat that no receiver showed
@@ -284,10 +285,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers
 - [revoked-token-works-after-freeze](revoked-token-works-after-freeze.md): A gateway that was paused served a revoked token
 - [revoked-token-works-when-cut-off](revoked-token-works-when-cut-off.md): A gateway that was cut off served a revoked token
+- [rotate-from-copy-strands](rotate-from-copy-strands.md): `credentials rotate` in a copy of a folder stopped half way, with every old key working
 - [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials showed `partial` for a few seconds
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
+- [scrape-token-in-log](scrape-token-in-log.md): A scrape token with a Windows line ending was written to the supervisor's log
 - [search-says-none](search-says-none.md): Search said "none" when it could not know
 - [second-finish-empties-segment](second-finish-empties-segment.md): A second attempt to finish a segment replaced it with an empty one
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
@@ -336,6 +339,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
+- [third-secret-drops-first](third-secret-drops-first.md): Two `webhooks add` in a day ended the handler's secret at once
 - [times-from-zero-crash](times-from-zero-crash.md): A recording that counted from 0 crashed `score`
 - [token-in-gateway-log](token-in-gateway-log.md): A token was written to the gateway's log
 - [torn-cache-crash-loop](torn-cache-crash-loop.md): An empty file in the compile cache crashed a node for ever
@@ -354,6 +358,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [two-connections-lose](two-connections-lose.md): Two connections could lose receptions
 - [two-exports-hang](two-exports-hang.md): Of two exports of a stopped folder, one hung for good
 - [two-feeders-hide-spoof](two-feeders-hide-spoof.md): Feeders that report false positions can hide a thinly heard jump
+- [two-rotations-shut-out](two-rotations-shut-out.md): Two rotations that overlapped shut a machine out
 - [two-stalls-undate-feeds](two-stalls-undate-feeds.md): After two stalls close together, feeds with no counter counted as a backlog for good
 - [two-streams-say-live](two-streams-say-live.md): A client that follows both streams says "live" while its alerts are stalled
 - [type-code-clears-incident](type-code-clears-incident.md): A few frames of type code 18 cleared a 5 km incident

@@ -183,7 +183,23 @@ def test_a_webhooks_former_secret_signs_too_for_a_while(registry):
     for secret in ("old", "new"):
         commit(registry, edits.add_webhook, "north", HOOK, secret, 0, None, None, 100.0)
     (hook,) = registry.operators["north"].webhooks
-    assert (hook.secrets(99.0), hook.secrets(100.0)) == (["new", "old"], ["new"])
+    assert (hook.secrets(86_499.0), hook.secrets(86_500.0)) == (["new", "old"], ["new"])
+
+
+def test_each_former_secret_signs_for_its_own_day(registry):
+    for now, secret in enumerate("abc"):
+        commit(registry, edits.add_webhook, "north", HOOK, secret, 0, None, None, now)
+    (hook,) = registry.operators["north"].webhooks
+    assert ["".join(hook.secrets(86_400 + s)) for s in range(3)] == ["cba", "cb", "c"]
+
+
+def test_a_webhook_takes_only_so_many_secrets_a_day(registry):
+    for number in range(edits.MOST_FORMER_SECRETS + 1):
+        commit(registry, edits.add_webhook, "north", HOOK, str(number), 0)
+    with pytest.raises(InputError, match="new secrets a day"):
+        commit(registry, edits.add_webhook, "north", HOOK, "more", 0)
+    commit(registry, edits.add_webhook, "north", HOOK, "more", 0, None, None, 86_400)
+    assert len(registry.operators["north"].webhooks[0].secrets(86_400)) == 2
 
 
 def test_a_row_that_leaves_the_file_ends_its_owners_key():

@@ -12,6 +12,7 @@ from typing import Any
 import click
 
 from skywatch.base.errors import SkywatchError
+from skywatch.base.log_format import configure_logging
 
 # Nothing here multiplies big matrices, and a thread for each core costs seconds to start.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -71,3 +72,4 @@ def main() -> None:
 
     Skywatch is advisory. It is not certified surveillance.
     """
+    configure_logging()  # or a line could land in the token that a command prints

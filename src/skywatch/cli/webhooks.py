@@ -9,8 +9,6 @@ from skywatch.cluster.access import commit, connect, majority_answers, withdraw
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change
 
-_BOTH_SIGN_S = 86_400.0
-
 
 @click.group()
 def command() -> None:
@@ -39,7 +37,7 @@ def add(
     Any secret that it had signs them too for a day.
     """
     secret, step = edits.new_webhook_secret(), asyncio.run(_last_step(config))
-    also = area_events, coverage, time.time() + _BOTH_SIGN_S
+    also = area_events, coverage, time.time()
     commit(config, lambda now: edits.add_webhook(now, operator, url, secret, step, *also))
     click.echo(secret)
 

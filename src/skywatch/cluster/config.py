@@ -103,12 +103,19 @@ class Layout(msgspec.Struct, frozen=True):
     balancing: bool = False  # the replicas are to be spread evenly
     edition: int = 1  # of the formats that are written; see `base/edition.py`
     keys: dict[str, list[str]] = {}  # by machine: the ids of its TLS keys. See `admitted_keys`.
+    rotation: int = 0  # while one is unfinished, the version at which its newest run began
 
     @property
     def admitted_keys(self) -> tuple[str, ...]:
         """Only these open storage. An earlier release listed none, and then any key does."""
         names = (machine.name for machine in self.known_machines)
         return tuple(sorted(key for name in names for key in self.keys.get(name, ())))
+
+    @property
+    def is_rotating(self) -> bool:
+        """An earlier release names no run, but leaves a machine two keys."""
+        listed = (self.keys.get(machine.name, ()) for machine in self.known_machines)
+        return bool(self.rotation) or any(len(keys) > 1 for keys in listed)
 
     @property
     def leavers(self) -> list[str]:

@@ -30,6 +30,8 @@ from skywatch.cluster.registry import (
 )
 
 LONGEST_NAME = 64
+FORMER_SECRET_S = 86_400.0
+MOST_FORMER_SECRETS = 20  # each adds 48 bytes to a header
 
 _Item = TypeVar("_Item", Receiver, Operator)
 _UUIDS, _SHORT = "uuids", 8  # in `listed`: so many bytes of the digest of each in the last file
@@ -224,7 +226,7 @@ def add_webhook(
     step: int,
     area_events: bool | None = None,
     coverage: bool | None = None,
-    former_until: float = 0.0,
+    now: float = 0.0,
 ) -> Change:
     """What is new starts after that step of the alert log. A known address keeps its place, and
     each setting that is None.
@@ -233,7 +235,12 @@ def add_webhook(
     known = (hook for hook in operator_named(registry, name).webhooks if hook.url == url)
     hook = next(known, Webhook(url, secret, since=step))
     if hook.secret != secret:
-        hook = replace(hook, former_secret=hook.secret, former_until=former_until)
+        if len(older := hook.formers(now)) >= MOST_FORMER_SECRETS:
+            raise InputError(
+                f"a webhook takes {MOST_FORMER_SECRETS} new secrets a day: wait, or remove it first"
+            )
+        until = now + FORMER_SECRET_S
+        hook = replace(hook, former_secret=hook.secret, former_until=until, older_secrets=older)
     hook = replace(hook, secret=secret, gone=False)
     if area_events not in (None, hook.area_events):
         hook = replace(hook, area_events=area_events, area_events_since=step)

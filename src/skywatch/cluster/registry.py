@@ -64,6 +64,11 @@ class Hub(msgspec.Struct, frozen=True):
     receivers: dict[bytes, bytes] = {}  # each one's `uuid_digest`, by its `source_digest`
 
 
+class FormerSecret(msgspec.Struct, frozen=True):
+    secret: str
+    until: float
+
+
 class Webhook(msgspec.Struct, frozen=True):
     url: str
     secret: str  # "whsec_" and base64, as Standard Webhooks writes it
@@ -77,9 +82,15 @@ class Webhook(msgspec.Struct, frozen=True):
     coverage_since: int | None = None
     former_secret: str = ""  # signs too for a while, so that its handler can change over
     former_until: float = 0.0
+    older_secrets: tuple[FormerSecret, ...] = ()  # those before that, which earlier releases ignore
+
+    def formers(self, now: float) -> tuple[FormerSecret, ...]:
+        """Those that still sign, the newest first."""
+        every = FormerSecret(self.former_secret, self.former_until), *self.older_secrets
+        return tuple(former for former in every if now < former.until)
 
     def secrets(self, now: float) -> list[str]:
-        return [self.secret, self.former_secret] if now < self.former_until else [self.secret]
+        return [self.secret, *(former.secret for former in self.formers(now))]
 
 
 class Operator(msgspec.Struct, frozen=True):

@@ -20,7 +20,7 @@ from skywatch.base.locks import locked
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
 from skywatch.cluster.backups.folder import SavedLogs
-from skywatch.cluster.registry import FORMAT, Change, Operator
+from skywatch.cluster.registry import FORMAT, Change, Operator, Webhook
 
 Rewrite: TypeAlias = Callable[[bytes], bytes]
 """Of an entry of the registry."""
@@ -94,13 +94,14 @@ def without_secrets(entry: bytes) -> bytes:
 
 
 def _with_each_secret(change_text: Callable[[str], str], entry: bytes) -> bytes:
-    def of_hooks(operator: Operator) -> Operator:
+    def of_hook(hook: Webhook) -> Webhook:
         names = "url", "secret", "former_secret"  # an address may hold a password too
-        hooks = (
-            replace(hook, **{n: change_text(text) for n in names if (text := getattr(hook, n))})
-            for hook in operator.webhooks
-        )
-        return replace(operator, webhooks=tuple(hooks))
+        texts = {name: change_text(text) for name in names if (text := getattr(hook, name))}
+        older = (replace(each, secret=change_text(each.secret)) for each in hook.older_secrets)
+        return replace(hook, **texts, older_secrets=tuple(older))
+
+    def of_hooks(operator: Operator) -> Operator:
+        return replace(operator, webhooks=tuple(map(of_hook, operator.webhooks)))
 
     old = unpack(FORMAT, entry, Change)
     new = replace(old, operators=[*map(of_hooks, old.operators)])

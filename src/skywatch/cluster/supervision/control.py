@@ -1,6 +1,5 @@
 """How a command reaches the supervisor of its folder. It imports little, to start quickly."""
 
-import contextlib
 import fcntl
 import http.client
 import json
@@ -51,10 +50,18 @@ def ask(config: Config, method: str, path: str, timeout_s: float) -> bytes:
 
 def refuse_another_copy(config: Config) -> None:
     """For when the cluster has answered. A copy of an `up` folder has its ports and password."""
-    if config.machine is None:
-        with contextlib.suppress(OSError), (config.folder / LOCK_FILE).open() as lock:
+    if config.machine is None and (config.folder / LOCK_FILE).exists() and not is_served(config):
+        raise SkywatchError(f"{config.folder} is stopped, and a copy of it runs on its ports")
+
+
+def is_served(config: Config) -> bool:
+    """Whether a supervisor runs in this very folder."""
+    try:
+        with (config.folder / LOCK_FILE).open() as lock:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            raise SkywatchError(f"{config.folder} is stopped, and a copy of it runs on its ports")
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)
+    return False
 
 
 def read_status(config: Config) -> ClusterStatus:

@@ -19,6 +19,7 @@ from skywatch.storage.log.server.credentials import with_credentials
 from skywatch.storage.log.server.keeper import SERVER_NAME
 from skywatch.storage.log.server.reloading import reconfigure
 
+OVERTAKEN: Final = "another rotation has overtaken this one"
 _LOOK_S: Final = 1.0
 
 
@@ -31,6 +32,7 @@ class Step(msgspec.Struct, frozen=True):
     certificate: bytes | None = None  # of its next key, to use from now on
     use: str | None = None  # one of its passwords
     only: bytes | None = None  # forget every other authority and password, and any authority's key
+    rotation: int = 0  # the run that asks; see `Layout.rotation`
 
 
 class Standing(msgspec.Struct, frozen=True):
@@ -43,8 +45,9 @@ def take(supervisor: Supervisor, step: Step) -> Standing:
     config, tls = supervisor.config, supervisor.config.tls
     assert tls
     passwords = access_of(config).passwords()
-    if step.use and step.use not in passwords:
-        raise InputError("another rotation has overtaken this one")
+    is_current = step.rotation == config.layout.rotation or step == Step(trust=step.trust)
+    if not is_current or (step.use and step.use not in passwords):
+        raise InputError(OVERTAKEN)
     if step.trust and step.trust not in (trusted := tls.ca.read_bytes()):
         write_private(tls.ca, trusted + step.trust)
     if step.certificate:
@@ -87,7 +90,7 @@ def _use(tls: Tls, certificate: bytes) -> None:
     if certificate == tls.cert.read_bytes():
         return
     if not _next(tls.key).exists() or key_id_at(_next(tls.key)) != key_id_in(certificate):
-        raise InputError("another rotation has overtaken this one")
+        raise InputError(OVERTAKEN)
     write_private(_next(tls.cert), certificate)
     finish_exchange(tls)
 

@@ -13,6 +13,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from skywatch.base.errors import InputError
+from skywatch.base.http_server import discreet_runner
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Layout
 from skywatch.cluster.planning.certificates import key_id_in
@@ -137,7 +138,7 @@ async def endpoint(survey: Survey) -> AsyncIterator[None]:
     app.router.add_post("/start/{name}", handlers.start)
     if config.tls:
         app.router.add_post("/credentials", handlers.credentials)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1, keepalive_timeout=30)
+    runner = discreet_runner(app, keepalive_timeout=30)
     await runner.setup()
     try:
         tls = config.tls and config.tls.server_context()

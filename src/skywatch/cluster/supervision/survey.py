@@ -60,6 +60,8 @@ class Survey:
             for name in config.layout.lost
         ]
         alarms += upgrading.alarms(config.layout, machines)
+        if config.layout.is_rotating:
+            alarms.append("a rotation is unfinished, so old keys still work: `credentials rotate`")
         problems += unfinished(config.layout)
         return cluster_status(config, problems, alarms, list(machines))
 

@@ -1,13 +1,11 @@
 """The gateway node."""
 
 import asyncio
-import logging
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
-from aiohttp.log import server_logger
 from cryptography import x509
 
+from skywatch.base.http_server import discreet_runner
 from skywatch.cluster.audit.ledger import AuditLedger
 from skywatch.cluster.lease import Lease
 from skywatch.cluster.logs import ACKS, ALERTS, AUDIT, MARKS
@@ -61,23 +59,8 @@ async def run(node: Node) -> None:
 
 
 def make_runner(gateway: Gateway) -> web.AppRunner:
-    server_logger.addFilter(_without_the_request)
-    return web.AppRunner(
-        make_app(gateway),
-        access_log=None,
-        handler_cancellation=True,
-        keepalive_timeout=IDLE_CONNECTION_S,
-        shutdown_timeout=0.1,
-    )
-
-
-def _without_the_request(record: logging.LogRecord) -> bool:
-    """aiohttp's errors quote the line that it could not parse, which may hold a token."""
-    error = record.exc_info[1] if record.exc_info else None
-    if isinstance(error, HttpProcessingError | web.RequestPayloadError):
-        record.msg, record.args = "a malformed request: %s", (type(error).__name__,)
-        record.exc_info = None
-    return True
+    app = make_app(gateway)
+    return discreet_runner(app, handler_cancellation=True, keepalive_timeout=IDLE_CONNECTION_S)
 
 
 async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
