@@ -371,6 +371,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [up-starts-failed-restore](up-starts-failed-restore.md): `up` started the folder of a `restore` that did not finish
 - [upgrade-check-excuses](upgrade-check-excuses.md): The upgrade check excused silence, second verdicts and order
 - [upgrade-leaves-incident-open](upgrade-leaves-incident-open.md): After an upgrade, an incident that was clearing stayed open
+- [upgrade-mixes-formats](upgrade-mixes-formats.md): Formats changed after 2335af33 with no new edition or engine
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
 - [watch-skips-alerts-on-reconnect](watch-skips-alerts-on-reconnect.md): `watch` lost alerts if it reconnected before its first

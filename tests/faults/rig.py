@@ -52,7 +52,14 @@ from tests.faults.nemesis import Nemesis
 from tests.faults.network import NETWORK_FAULTS, RoutedFleet
 from tests.faults.operators import Habit, Listener, authority_of, run_operators
 from tests.faults.record import FLOOD, Replay, append
-from tests.faults.rolling import FROM_RELEASE, LAST_RELEASE, ROLLING, build_next, roll, roll_to_next
+from tests.faults.rolling import (
+    FROM_RELEASE,
+    LAST_RELEASE,
+    ROLLING,
+    build_next,
+    roll_from_release,
+    roll_to_next,
+)
 from tests.faults.tables import verdicts_after_faults
 from tests.faults.upgrades import (
     PYTHON,
@@ -66,7 +73,7 @@ from tests.faults.webhooks import endpoints
 from tests.support.cluster import SKYWATCH, Cluster, uuid_of
 
 ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS | DATACENTER_FAULTS | UPGRADES
-ALL_FAULTS |= {ROLLING: roll_to_next, FROM_RELEASE: roll}
+ALL_FAULTS |= {ROLLING: roll_to_next, FROM_RELEASE: roll_from_release}
 _RELEASES = RELEASES | {FROM_RELEASE: LAST_RELEASE}
 QUIET_S = 15
 """For the clocks to be learned, before the first spoof or fault."""

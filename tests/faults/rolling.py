@@ -39,7 +39,7 @@ def build_next(record):
     os.environ["PYTHONPATH"] = str(copy.parent)
 
 
-def roll(n):
+def roll(n, last=0):
     """One machine goes back on the way. After the last step, none can."""
     old, new = str(n.folder / PYTHON), SKYWATCH[0]
     first, *others = n.cluster.supervisors
@@ -55,12 +55,17 @@ def roll(n):
     restart(first, new)
     assert "different releases" in first.run("upgrade", "--finish", check=False).stderr
     restart(first, old)
-    for supervisor in (*others, first):
+    for supervisor in (*others[last:], first, *others[:last]):
         restart(supervisor, new)
     first.run("upgrade", "--finish")
     n.settle()
     command = [old, *SKYWATCH[1:], "tokens", "list", "--dir", first.folder]
     assert "no way back" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+def roll_from_release(n):
+    """The second machine is last, so that its old scorer has only new calibrators to teach."""
+    roll(n, last=1)
 
 
 def roll_to_next(n):

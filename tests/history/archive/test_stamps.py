@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from skywatch.base import edition
 from skywatch.core.intake import stamps
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, RECEPTION, YOUNG
@@ -174,3 +175,18 @@ def test_a_new_connections_stamps_agree_with_an_old_ones_and_soon_equal_them():
     assert all(map(stamps.agree, own, other[20:]))
     assert own[YOUNG_ROWS:] == other[20 + YOUNG_ROWS :]
     assert not any(map(stamps.agree, own[6:], other[20 + 5 :]))
+
+
+def test_stamps_that_the_last_release_stored_keep_their_meaning():
+    whole = stamps.WHOLE + 12345
+    recorded = np.array([(31 << 27) + whole, (20 << 27) + whole, (3 << 27) + 1], np.uint32)
+    ages_s, hashes = stamps.split(recorded)
+    assert ages_s.round().tolist() == [720, 67, 3] and hashes.tolist() == [whole, whole, 1]
+
+
+@pytest.mark.parametrize(("in_force", "age_s"), [(1, 3), (2, 3.25)])
+def test_a_first_stamp_has_an_exact_age_once_all_can_read_it(monkeypatch, in_force, age_s):
+    monkeypatch.setattr(edition, "in_force", in_force)
+    rows = np.zeros(1, RECEPTION)
+    rows["server_time"] = 103.25
+    assert np.ravel(stamps.split(stamped(rows, 100.0)["stamp"])).tolist() == [age_s, stamps.FIRST]

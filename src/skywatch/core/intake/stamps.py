@@ -10,13 +10,14 @@ positions, so a short stamp can still be compared with a whole one.
 
 A quiet feed has few positions to go by. So the five bits above record how old its connection is,
 which shows whether two connections were open at once. A connection's first stamp has no hash, and
-gives that age to the millisecond in its place.
+from edition 2 gives that age to the millisecond in its place, under a 1 bit where no stamp has one.
 """
 
 from typing import Final
 
 import numpy as np
 
+from skywatch.base import edition
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED
@@ -28,24 +29,28 @@ WHOLE: Final = 1 << 26
 
 _BITS: Final = 2
 _AGE_STEP: Final = 2 * WHOLE
-_AGES_S: Final = np.append(np.arange(12.0), np.geomspace(12.0, 720.0, 19))
-_EXACT: Final = len(_AGES_S) * _AGE_STEP
+_AGES_S: Final = np.append(np.arange(12.0), np.geomspace(12.0, 720.0, 20))
+_EXACT: Final = WHOLE >> 1
 
 
-@kernel
 def stamp(receptions: Array, feeds: Array, frozen: float) -> None:
     """Each `receiver` is a row of `feeds`, whose `stamp` is for that feed's next position.
 
     A thawing node counts ages from when it was `frozen`, the last time that it knew its feeders
     to be there. Otherwise that is minus infinity.
     """
+    _stamp(receptions, feeds, frozen, edition.in_force >= 2)
+
+
+@kernel
+def _stamp(receptions: Array, feeds: Array, frozen: float, is_exact: bool) -> None:
     for reception in receptions:
         feed = feeds[reception.receiver]
         reception.stamp = 0
         if not reception.flags & CLOCKED:
             age_s = reception.server_time - max(feed.opened, frozen)
-            if feed.stamp == FIRST:
-                reception.stamp = _EXACT + int(min(max(1000 * age_s, 0), _AGE_STEP - 1))
+            if is_exact and feed.stamp == FIRST:
+                reception.stamp = _EXACT + int(min(max(1000 * age_s, 0), _EXACT - 1))
             else:
                 age = np.searchsorted(_AGES_S[1:], age_s, side="right")
                 reception.stamp = age * _AGE_STEP + feed.stamp
@@ -66,9 +71,9 @@ def of_streams(receptions: Array, streams: Array) -> Array:
 
 def split(recorded: Array) -> tuple[Array, Array]:
     """The least age in seconds of each one's connection, and the stamp itself."""
-    first, below = recorded >= _EXACT, recorded % _AGE_STEP
-    rounded_s = _AGES_S.take(recorded // _AGE_STEP, mode="clip")
-    return np.where(first, below / 1000, rounded_s), np.where(first, FIRST, below)
+    first, below = recorded // _EXACT == 1, recorded % _AGE_STEP
+    age_s = np.where(first, below % _EXACT / 1000, _AGES_S[recorded // _AGE_STEP])
+    return age_s, np.where(first, FIRST, below)
 
 
 @inner

@@ -14,12 +14,14 @@ import msgspec
 import numpy as np
 import zstandard
 
+from skywatch.base import edition
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.engine.samples import Training, joined, no_training
+from skywatch.live.scoring import earlier_training
 from skywatch.storage.log import Bus, Inbox
 from skywatch.storage.log.bus import MESSAGE_BYTES
 
@@ -33,7 +35,7 @@ clock sends the learner nothing: cells can wait, but verdicts need clocks of the
 HELD_BYTES: Final = 256 << 20
 """Of samples from shards that are ahead. Further ones are dropped."""
 
-_FORMAT: Final = "training/4"
+_FORMAT: Final = "training/5"
 _LONG_AGO_S: Final = 255  # longer than any tally is kept
 _STEP_S: Final = 0.25
 
@@ -44,6 +46,15 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
     sites: int  # in the model that the scorer used
     training: Training
     spans: bytes  # empty unless it is this shard's turn
+
+
+class _EarlierNote(msgspec.Struct, frozen=True, array_like=True):
+    now: float
+    shard: Shard
+    sites: int
+    training: earlier_training.EarlierTraining
+    spans: bytes
+    is_duplicate: bool = False  # of a `_Note`. Only this release says so, or reads it.
 
 
 class _Held(NamedTuple):
@@ -85,9 +96,27 @@ class Sender:
         if self._clock() - now <= BEHIND_S:
             parts[FOR_LEARNER] = no_training()._replace(tallies=training.tallies)
         for subject, part in parts.items():
-            note = pack(_FORMAT, _Note(now, self._shard, sites, part, listening))
-            if len(note) <= MESSAGE_BYTES:
-                await self._bus.publish(subject, note)
+            for note in _packed(_Note(now, self._shard, sites, part, listening)):
+                if len(note) <= MESSAGE_BYTES:
+                    await self._bus.publish(subject, note)
+
+
+def _packed(note: _Note) -> Iterator[bytes]:
+    """Until an upgrade is finished, the teacher may have either release."""
+    yield pack(_FORMAT, note)
+    if edition.in_force < 2:
+        earlier = earlier_training.as_earlier(note.training)
+        fields = note.now, note.shard, note.sites, earlier, note.spans, True
+        yield pack(earlier_training.FORMAT, fields)
+
+
+def _unpacked(data: bytes) -> _Note | None:
+    if not data.startswith(earlier_training.FORMAT.encode()):
+        return unpack(_FORMAT, data, _Note)
+    if (old := unpack(earlier_training.FORMAT, data, _EarlierNote)).is_duplicate:
+        return None
+    training = earlier_training.from_earlier(old.training)
+    return _Note(old.now, old.shard, old.sites, training, old.spans)
 
 
 class Receiver:
@@ -110,7 +139,8 @@ class Receiver:
         first, self._first = self._first, []
         for data in first + [message.data for message in self._inbox.drain()]:
             with suppress(FormatError):  # from another release
-                self._hold(unpack(_FORMAT, data, _Note), len(data))
+                if note := _unpacked(data):
+                    self._hold(note, len(data))
         due, before = [*self._due()], self.now
         self.now = max([before, *(note.now for note in due if not _is_empty(note.training))])
         oldest = max(before - STALE_S, self.now - BEHIND_S)
