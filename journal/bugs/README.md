@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
+- [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
@@ -22,6 +23,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
+- [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
@@ -131,7 +133,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
 - [first-repeat-takes-verdict](first-repeat-takes-verdict.md): With no counters, a first repeat took over the verdict of the sending before
 - [first-repeat-two-seqs](first-repeat-two-seqs.md): A first repeat took two `seq`s when its copies came out of order
-- [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
@@ -143,6 +144,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [full-disk-hangs-remove](full-disk-hangs-remove.md): `machines remove` of a machine with a full disk never ended
 - [full-disk-reshard-stops-verdicts](full-disk-reshard-stops-verdicts.md): With one machine's disk full, `reshard` stopped every verdict
 - [full-disk-stops-feeder](full-disk-stops-feeder.md): A full disk put `skywatch feed` in a crash loop
+- [full-ingest-stops-reading](full-ingest-stops-reading.md): A cut-off ingest node stopped reading after six minutes, with room on its disk
 - [gate-votes-away-writes](gate-votes-away-writes.md): An old disk could win the gate's tie-break
 - [geojson-after-close](geojson-after-close.md): A closed event's GeoJSON had honest positions as its claims
 - [gliders-make-a-spot](gliders-make-a-spot.md): Three honest gliders in one thermal made a spot
@@ -296,7 +298,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
-- [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed

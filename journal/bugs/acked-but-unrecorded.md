@@ -19,8 +19,16 @@ Plain Beast cannot send again, so for that the options were:
 | Hold parcels on a second machine | That is the log, and parcels are held only because it is not taking them. |
 | **Keep the first million receptions in memory too** | Up to 48 MB more while there is a backlog. |
 
-So a bad file costs Beast frames only together with a crash, or beyond a million. That remainder has no fix that we can
-see: they were never recorded, and nobody else has them. ZFS still cannot reserve room.
+That left a bad file together with a crash, or beyond a million. So each parcel is now written twice after all. The spare is not synced, which was the objection, and is given up
+when the disk is full. It doubles the room that a backlog takes. Earlier releases read the first file, and ignore the spare.
+
+Three more ways to drop a parcel had no proof behind them:
+
+- One failed read, other than for want of files or memory, counted as damage. It must now last 30 s, and a start does not wait for it.
+- A folder that could not be listed passed for empty, so numbers could be used again. The start now fails.
+- On ZFS, allocating the reserve takes no room. It is now filled with noise if its blocks are not there. We tried that only with a stand-in for the allocation.
+
+Plain Beast that a node holds is still lost with its whole disk, or with both files. No other machine can take it, or it would be in the log.
 
 The test now loses 0 of 219,028. Its backlog fits in memory, so the path that resends is shown only by the smaller test.
 

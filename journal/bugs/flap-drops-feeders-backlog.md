@@ -1,6 +1,6 @@
 # A link that was cut twice lost what its feeders had sent
 
-Fixed for quiet feeders, and a limit of plain Beast for busy ones. Found by an independent test of [the farewell that waits for the path](sent-on-feeder-loses.md), which caused it. It was never released. A machine was unplugged for 18 s, plugged in for 3 s,
+Fixed for quiet feeders, and open for busy ones in a cluster without data centres. Found by an independent test of [the farewell that waits for the path](sent-on-feeder-loses.md), which caused it. It was never released. A machine was unplugged for 18 s, plugged in for 3 s,
 and unplugged for 41 s more. 516 of 3,521 receptions were lost, and none before that change.
 
 Between the cuts the node sent its feeders away, and they hung up. Their kernels' next two resends fell in the second cut, and Linux gives up on a closed connection after about 100 s.
@@ -34,4 +34,4 @@ limit than 1 kB/s. Only a feeder with a large buffer is worse off than in the la
 **The two worlds.** When the first cut heals, a busy feeder's kernel answers a probe and has yet to resend. In one world its buffer is small and no cut follows, so it loses frames unless it is sent away. In the other its buffer is large and
 a second cut follows, so it loses them if it is. Every packet until the choice is the same. We choose for the commoner, read all that then arrives, and count no gap as listening.
 
-Tests: `test_a_feeder_whose_buffer_will_not_fill_is_left_to_deliver` and the one before it, in tests/live/ingest/test_farewells.py.
+Tests: `test_a_busy_feeder_with_room_in_its_buffer_is_left_to_deliver`, which is expected to fail, and `test_a_feeder_whose_buffer_will_not_fill_is_left_to_deliver` and the one before it, in tests/live/ingest/test_farewells.py.

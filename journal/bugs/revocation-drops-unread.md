@@ -17,6 +17,8 @@ no engine judges. It gives no uptime and no callsign either. The revoked feeder 
 The same loss had three more routes. `skywatch feed` was closed unread because it sends again, which a revoked one cannot. A revoked hub's bytes were dropped. And a revoked receiver behind a
 live hub became a stranger at once, so it now keeps its row until the sockets have been emptied.
 
-**What is left.** A connection that was made during the pause has not named itself, and sends the same bytes as one made after the revocation. It is refused. So is a receiver that its hub's connection had never carried before.
+**Connections made during the pause** were still refused unread, since they send the same bytes as one made after the revocation. So was a receiver that its hub's connection had never carried.
+But recording without judging is safe in both worlds. The node now remembers whom each withdrawn UUID named, and when it learned of that. The kernel says how old a connection is, and an older one is read once and closed.
+It costs a pass over the receivers at each change to them. `skywatch feed` sends nothing before its welcome, so it needs none of this.
 
-Test: `test_what_a_paused_node_holds_of_a_revoked_feeder_is_recorded_and_not_judged` in tests/live/ingest/test_node.py.
+Tests: `test_what_a_paused_node_holds_of_a_revoked_feeder_is_recorded_and_not_judged` and the next in tests/live/ingest/test_node.py.

@@ -1,6 +1,6 @@
 # A feeder that a node sends on loses frames, with no crash
 
-Fixed where a server can, and otherwise a limit of plain Beast. Found by the project's own fault runs, which lost 1,711 and 181 receptions
+Open for a node that is cut off, or stays behind for minutes. Found by the project's own fault runs, which lost 1,711 and 181 receptions
 [on a choked link](../live-first.md#closing-a-port-on-a-full-link). Besides, a plain Beast feeder with one connection drops what it
 hears while it dials again. So a node now sends it away only if another may serve it better.
 
@@ -37,13 +37,15 @@ that one resend was lost, and five of five readsb feeders lost all of the first 
 
 **What is left.** After a longer cut or a pause, a feeder loses what overflows its buffer before its kernel resends. Only its own timer, or an ICMP message, which takes privileges to send, can bring that resend about.
 
-A node that is cut off, slow or overloaded while another is well still sends its feeders away, and so does one that stops. They lose what they hear
-until they have dialled another. There is no other in an upgrade's stop, or when two machines are silent. Beast cannot open a new connection before the old one ends, so the
-only way to lose nothing is to keep them. That would leave their frames on one sick disk, with no verdicts, for as long as the fault lasts, and break the promise above. Only a second
-connection or `skywatch feed` avoids both.
+A node that is slow or alone behind used to send every feeder away too. It now sends a plain connection on only if a node that is well has just said that the same receiver is sending to it.
+It keeps the rest for two minutes, or until it is full, and holds what they send. The cost is that what only they hear is late for that long, under `partial`.
+Keeping them for good would leave a node that has too many feeders behind for good.
+
+A node that is cut off, in a cluster without data centres, still sends all away at once, since that is promised. So does one that stops. They lose what they hear
+until they have dialled another. Beast cannot open a new connection before the old one ends, so only a second connection or `skywatch feed` avoids both the loss and the delay.
 
 Tests: tests/live/ingest/test_farewells.py, and `test_correcting_a_site_keeps_its_connection_and_loses_nothing`, `test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority` and `test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them` in tests/live/ingest/test_node.py.
-In tests/live/ingest/test_peers.py, those about an only plain connection.
+In tests/live/ingest/test_peers.py, those about an only plain connection. For what is left, `test_an_only_plain_connection_loses_nothing_to_a_cut` in tests/live/ingest/test_farewells.py is expected to fail.
 
 **The two worlds.** A feeder hears nothing between its two connections, or it hears a frame and drops it. The cluster gets the same bytes. The safe answer is to count that time as no listening, so its silence is no evidence: each
 connection starts a new uptime (tests/core/intake/test_uptimes.py).

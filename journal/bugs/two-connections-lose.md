@@ -40,7 +40,10 @@ so both connections were on that one, and `status` had its alarm. The test gave 
 Asking sooner gives more tries but no certainty, so the test was wrong to count them as feeding two machines. It now waits for the alarm to end, and fails if that takes 90 s. Two runs then lost nothing, and the first
 found [another bug](removal-slows-slices.md).
 
-**What is left.** `status` can pass while both connections are on one machine: for the first 10 s of a pair that comes there over 75 s after any change of nodes, and for a pair that will not part.
+**A new pair.** `status` passed, with no alarm, for the first 15 s of a pair that came to one machine over 75 s after any change of nodes. It now fails until they part or the alarm is raised.
+Both must be sending, or every redial that left a dead connection behind would fail it.
+
+**What is left.** `status` can pass while both connections are on one machine, for a pair that will not part.
 A server can only close a connection. The feeder chooses where it dials, so one that comes back every time feeds one machine, which is outside the promise. `status` passes with an alarm that counts them. Failing for as
 long as it lasts was rejected, since one volunteer who gives the same address twice would then fail `status` for good.
 

@@ -21,7 +21,7 @@ The greatest age of a copy that was in neither the log nor the disk, in the test
 | 0.4 s | 0.72 s | 1.11 s |
 | 0.6 s | 0.62 s | 0.77 s |
 
-A late connection's copy waits up to 0.8 s from its reading, which may be a tick after it arrived. That leaves no time to commit, though no run has shown such a loss.
+A late connection's copy waited up to 0.8 s from its reading, which may be a tick after it arrived. That left no time to commit, so the tick now counts towards its wait.
 A parcel with a copy that has waited over 0.5 s now goes to the disk at once. What those writes cost a large cluster is not measured.
 
 Test: tests/live/ingest/test_second_copies.py. It used to lose receptions that were 1.2 s old. It also cuts the node off.

@@ -1,24 +1,29 @@
 """Held files that the disk does not give back."""
 
 import asyncio
+import contextlib
 import errno
+import os
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from skywatch.core.intake.records import BACKLOG
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest import recorder as recording
-from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.holding import RESERVE_BYTES, Holding
 from skywatch.live.ingest.recorder import LostError
 from tests.feed.test_feeder import feeding
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_recorder import Log, batch_of
+from tests.support.damage import DAMAGES
 
 
 def test_no_flipped_bit_gives_other_receptions_or_an_error(tmp_path):
     holding, path = Holding(tmp_path), tmp_path / "0.parcel"
     holding.hold(0, batch := batch_of(range(0, 10**9, 10**7)))
+    (tmp_path / "0.spare").unlink()
     sound, refused = path.read_bytes(), 0
     for bit in range(8 * len(sound)):
         path.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
@@ -36,6 +41,8 @@ async def test_a_start_records_all_but_the_damaged_file_and_counts_it(
     log.entries.append((recording.Header(0.0, 1.0, 0, 0, [3, 0, 3], True), batch_of([])))
     for number in range(3):
         Holding(tmp_path).hold(number, batch_of([number]))
+    (tmp_path / "1.spare").unlink()
+    monkeypatch.setattr("skywatch.live.ingest.holding.LASTING_S", 0.0)
 
     def failing(path):
         if path == victim:
@@ -65,7 +72,9 @@ async def test_a_damaged_parcel_is_recorded_from_memory_or_never_counts_as_recor
         parcels = recorder.add(batch_of([5, 6, 7], BACKLOG, 100.0), 100.0, False)
         await until(lambda: len(Holding(tmp_path).numbers()) == 3)
         await asyncio.sleep(0.2)
-        (tmp_path / "1.parcel").write_bytes(b"")
+        await until((tmp_path / "2.spare").exists)
+        for path in tmp_path.glob("1.*"):
+            path.write_bytes(b"")
         log.working.set()
         while not recorder.is_empty:
             await log.tick(recorder, batch_of([], time=101.0), 101.0)
@@ -94,9 +103,70 @@ async def test_a_feeder_sends_again_what_the_disk_lost_and_an_alarm_tells(tmp_pa
             await decoder.hear(10)
         await until(lambda: len(list(rig.nodes[0].data_dir.glob("*.parcel"))) >= 3)
         await asyncio.sleep(1)
-        for path in rig.nodes[0].data_dir.glob("*.parcel"):
+        for path in rig.nodes[0].data_dir.glob("[0-9]*.*"):
             path.write_bytes(b"")
         let_through.set()
         await until(lambda: not spool.bytes)
         assert set(rig.serials(1)) == set(range(40))
         await until(lambda: "damaged or missing" in rig.nodes[0].alarms.get("held", ""))
+
+
+def log_that_lacks_three_parcels(folder):
+    log = Log()
+    log.entries.append((recording.Header(0.0, 1.0, 0, 0, [3, 0, 3], True), batch_of([])))
+    for number in range(3):
+        Holding(folder).hold(number, batch_of([number]))
+    log.working.set()
+    return log
+
+
+@pytest.mark.parametrize("damage", [*DAMAGES, Path.unlink])
+@pytest.mark.parametrize("name", ["1.parcel", "1.spare"])
+async def test_a_crash_and_damage_to_any_one_file_lose_nothing(tmp_path, damage, name):
+    log = log_that_lacks_three_parcels(tmp_path)
+    damage(tmp_path / name)
+    async with log.recorder(tmp_path) as recorder:
+        await log.tick(recorder, batch_of([]), 9.0)
+        assert (log.serials()[1:], recorder.lost) == ([[0, 1, 2]], 0)
+
+
+@pytest.mark.parametrize("number", [errno.EIO, errno.EACCES, errno.EMFILE])
+async def test_reads_that_fail_for_a_while_from_the_start_lose_nothing(tmp_path, number):
+    log = log_that_lacks_three_parcels(tmp_path)
+    with contextlib.ExitStack() as fault:
+        fault.enter_context(mock.patch.object(Path, "read_bytes", side_effect=OSError(number, "")))
+        async with log.recorder(tmp_path) as recorder:
+            await log.tick(recorder, batch_of([]), 9.0)
+            assert recorder.backlog and log.entries[-1][0].backlog
+            fault.close()
+            await log.tick(recorder, batch_of([]), 9.2)
+            assert (log.serials()[-1], recorder.lost) == ([0, 1, 2], 0)
+
+
+def test_a_folder_that_cannot_be_listed_is_not_taken_for_empty(tmp_path):
+    denied = PermissionError(errno.EACCES, "")
+    with (
+        mock.patch.object(os, "listdir", side_effect=denied),
+        mock.patch.object(os, "scandir", side_effect=denied),
+        pytest.raises(PermissionError),
+    ):
+        Holding(tmp_path).numbers()
+
+
+def test_the_reserve_takes_room_where_allocating_only_sets_a_length(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "posix_fallocate", lambda file, _, size: os.ftruncate(file, size))
+    assert Holding(tmp_path).reserve()
+    assert (tmp_path / "reserve").stat().st_blocks * 512 >= RESERVE_BYTES
+
+
+async def test_a_node_is_full_only_when_it_holds_more_than_its_disk_has_left(tmp_path, monkeypatch):
+    monkeypatch.setattr(recording, "MOST_WAITING", 5)
+    free = 20 * recording.HELD_BYTES
+    monkeypatch.setattr(Holding, "free_bytes", lambda _: free)
+    async with Log().recorder(tmp_path) as recorder:
+        for time in (1.0, 2.0):
+            recorder.add(batch_of(range(5)), time, False)
+        await until(lambda: not recorder.is_full, timeout_s=20)
+        free = 10 * recording.HELD_BYTES
+        recorder.add(batch_of([5]), 3.0, False)
+        await until(lambda: recorder.is_full, timeout_s=20)

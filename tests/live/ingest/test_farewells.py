@@ -1,5 +1,6 @@
 """Sending feeders away over a path that is cut, with real sockets."""
 
+import asyncio
 import contextlib
 import ctypes
 import select
@@ -12,6 +13,8 @@ import pytest
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.farewells import LONGEST_CUT_S, Farewells
 from skywatch.live.ingest.sweep import Feeders
+from tests.live.ingest.rig import Rig, until
+from tests.live.ingest.test_node import messages
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 
@@ -44,7 +47,7 @@ def after_a_cut(request):
         time.sleep(0.3)  # until that is acknowledged, or it would be sent again
         with cut(feeder):
             time.sleep(0.6)
-            farewells.owe_all(0.0)
+            farewells.owe(feeders, 0.0)
             farewells.send(0.2, refusing=True)
             assert not connection.sent_away
         yield feeder, connection, farewells
@@ -95,3 +98,28 @@ def test_after_a_long_cut_it_first_delivers_and_leaves_only_if_it_must(after_a_c
         refusing=refusing,
     )
     assert connection.sent_away == refusing
+
+
+@pytest.mark.xfail(reason="flap-drops-feeders-backlog", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("after_a_cut", [10_000], indirect=True)
+def test_a_busy_feeder_with_room_in_its_buffer_is_left_to_deliver(after_a_cut):
+    """Once it has hung up, a second cut makes its kernel drop all that it holds."""
+    _, connection, farewells = after_a_cut
+    send_until(lambda: connection.unheard_s < 0.3, farewells, 20.0, refusing=False)
+    farewells.send(20.0, refusing=False)
+    assert not connection.sent_away
+
+
+@pytest.mark.xfail(reason="sent-on-feeder-loses", strict=True, raises=AssertionError)
+async def test_an_only_plain_connection_loses_nothing_to_a_cut():
+    async with Rig() as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        writer.write(messages([0]))
+        await until(lambda: "cut off" in str(rig.nodes[0].problems()))
+        await asyncio.sleep(3)
+        if not reader.at_eof():  # otherwise it hears this while it dials
+            writer.write(messages([1]))
+        writer.close()
+        rig.world.cuts.clear()
+    assert rig.serials(0) == [0, 1]

@@ -202,6 +202,32 @@ async def test_what_a_paused_node_holds_of_a_revoked_feeder_is_recorded_and_not_
     assert (rig.serials(0), judged(rig, 0)) == ([1, 2, 3], [1])
 
 
+@pytest.mark.parametrize("route", ["beast", "new to a hub", "behind a new hub", "a whole hub"])
+async def test_a_feeder_that_came_to_a_paused_node_and_was_then_revoked_is_recorded(route):
+    async with Rig() as rig:
+        rig.registry.apply(edits.put_hub(rig.registry, "north", uuid_of("hub"), [uuid_of("r0")]))
+        address = "127.0.0.1", rig.specs[0].ports["feed"]
+        greeting = hello(uuid_of("r0" if route == "beast" else "hub"))
+        await until(lambda: "feeders" in rig.nodes[0].facts)
+        with socket.create_connection(address) as link:
+            link.sendall(greeting)
+            if route == "new to a hub":
+                await until(lambda: rig.nodes[0].facts.get("feeders"))
+            link.sendall(messages([1, 2]) if route == "beast" else behind("r0", [1, 2]))
+            time.sleep(3)
+            rig.registry.apply(
+                edits.revoke_hubs(rig.registry, ["north"])
+                if route == "a whole hub"
+                else edits.revoke_receivers(rig.registry, ["r0"])
+            )
+            await until(lambda: rig.serials(0), timeout_s=20)
+        await asyncio.sleep(2)
+        with socket.create_connection(address) as link:
+            link.sendall(greeting + behind("r0", [3]))
+        await asyncio.sleep(1)
+    assert (rig.serials(0), judged(rig, 0)) == ([1, 2], [])
+
+
 async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
     async with Rig() as rig:
         newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
@@ -546,6 +572,7 @@ async def test_a_stalled_node_tells_shards_and_stays_in_order_for_as_long_as_the
 async def test_a_node_that_sends_its_feeders_on_loses_nothing_that_they_sent(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
     monkeypatch.setattr(ingest, "Health", lambda *told: Health(*told)._replace(slow=True))
+    monkeypatch.setattr(peers.Peers, "_movable", lambda _, rows: (list(rows), []))
     monkeypatch.setattr(peers, "SETTLED_REPORTS", 1)
 
     async def feed(receiver):
@@ -723,6 +750,40 @@ async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(
         await until(lambda: len(rig.receptions()) == 10)
         for _, writer in links:
             writer.close()
+
+
+@pytest.mark.parametrize("reason", ["KEEP_S", "MOST_IN_MEMORY"])
+async def test_a_node_that_alone_is_behind_keeps_only_connections_while_it_can(monkeypatch, reason):
+    commit, recovered = ingest._Ingest._commit, asyncio.Event()
+
+    async def slowly(self, *arguments):
+        if not self._node.spec.index:
+            await recovered.wait()
+        await commit(self, *arguments)
+
+    async def feed_until(condition):
+        async with asyncio.timeout(60):
+            while not condition():
+                for _, writer in (only, spare, other):
+                    writer.write(messages([len(sent)]))
+                sent.append(len(sent))
+                await asyncio.sleep(0.05)
+
+    monkeypatch.setattr(ingest._Ingest, "_commit", slowly)
+    async with Rig(nodes=2) as rig:
+        sent, (only, spare) = [], [await rig.connect(name) for name in ("r0", "r1")]
+        other = await rig.connect("r1", 1)
+        await feed_until(spare[0].at_eof)
+        enough = len(sent) + 20
+        await feed_until(lambda: len(sent) > enough)
+        assert not only[0].at_eof()
+        with monkeypatch.context() as patch:
+            patch.setattr(ingest if reason == "KEEP_S" else recorder, reason, -1)
+            await closed(only[0])
+        recovered.set()
+        for _, writer in (only, spare, other):
+            writer.close()
+        await until(lambda: sorted(rig.serials(0)) == sent)
 
 
 async def test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them(monkeypatch):

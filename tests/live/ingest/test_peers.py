@@ -125,8 +125,8 @@ def test_nothing_moves_to_nodes_that_want_no_more_or_for_a_small_difference():
     assert Network([(row, 0) for row in range(6)]).run(20) == [6, 0, 0]
 
 
-def test_a_slow_machine_gives_up_its_feeders():
-    network = Network([(row, row % 3) for row in range(900)], spooling=())
+def test_a_slow_machine_gives_up_the_feeders_that_spool():
+    network = Network([(row, row % 3) for row in range(900)])
     assert network.run(20, full=(0,), slow=(0,))[0] <= 5
 
 
@@ -201,11 +201,30 @@ def test_an_only_plain_connection_is_never_closed_to_spread_load():
     assert Network([(row, 0) for row in range(9000)], spooling=()).run(30) == [9000, 0, 0]
 
 
-def test_an_only_plain_connection_leaves_a_sick_machine_once_and_no_well_one():
-    network = Network([(row, row % 3) for row in range(900)], spooling=())
-    assert network.run(30, full=(0,), slow=(0,))[0] <= SPARE_FEEDERS
+def test_a_slow_machine_sends_on_second_connections_once_and_no_only_plain_one():
+    places = [(row, row % 3) for row in range(900)] + [(row, 2) for row in range(0, 600, 3)]
+    network = Network(places, spooling=())
+    assert 100 <= network.run(30, full=(0,), slow=(0,))[0] <= 200 + SPARE_FEEDERS
     moved = Counter(row for rows in network.moves for row in rows)
-    assert set(moved.values()) == {1} and {row % 3 for row in moved} == {0}
+    assert set(moved.values()) == {1} and set(moved) <= set(range(0, 600, 3))
+
+
+@pytest.mark.parametrize("nodes", [(0, 0), (0, 2)])
+def test_a_new_pair_on_one_machine_is_waited_for_until_it_parts_or_raises_the_alarm(nodes):
+    network = Network([(1, 1)], stubborn=True, machines="aba")
+    network.run(100)
+    network.places += [[7, node] for node in nodes]
+    for _ in range(40):
+        network.run(1)
+        assert network._peers[0].is_parting != bool(network._peers[0].pairs.unparted)
+
+
+def test_a_dead_connection_beside_a_live_one_is_not_waited_for():
+    peers = Peers(0, "a")
+    for second in range(120):
+        peers.hear([Report(1, True, 0, as_bits(np.zeros(0, int)), None, None, domain="b")])
+        peers.to_send_on([(7, "dead"), (7, "live")][second < 100 :], np.array([7]), slow=False)
+        assert not peers.is_parting
 
 
 def test_two_connections_that_will_not_part_raise_an_alarm_for_as_long_as_that_lasts():

@@ -41,6 +41,9 @@ class Disk(holding.Holding):
     def reserve(self):
         return True
 
+    def free_bytes(self):
+        return 0
+
     def numbers(self):
         return sorted(self.files)
 
@@ -330,3 +333,16 @@ def test_which_copies_wait(hurried, through, passed):
     sieve = sieve_with_receipt(run[:2])
     assert not len(sieve.sift(Batch(run[:2], uptimes), 0.2, 0.2, NOBODY).receptions)
     assert len(sieve.sift(Batch(run[2:], uptimes), through, 0.2, hurried).receptions) == passed
+
+
+def test_a_late_connections_copy_that_the_other_lacks_leaves_time_to_hold_it():
+    run, sieve = np.zeros(3, RECEPTION), Sieve()
+    run["body"], run["flags"], run["server_time"], run["lag_s"] = (1, 2, 3), CLOCKED, 100.01, 1.5
+    receipts = receipts_for(run, np.ones(1, bool))
+    receipts["rank"] = FIRST
+    sieve.hear(receipts)
+    run["body"][1], arrived = 7, 100.01 - TICK_S
+    batch, through = empty_batch()._replace(receptions=run[:2]), 100.0
+    while not len(sieve.sift(batch, through, TICK_S, NOBODY).receptions):
+        batch, through = empty_batch(), through + TICK_S
+    assert through - arrived < 0.85

@@ -11,6 +11,7 @@ import numpy as np
 import prometheus_client
 
 from skywatch.base.jit import Array
+from skywatch.cluster.registry import source_digest
 from skywatch.core.intake.floods import LONG_STEP_S
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.lag import LIVE_S
@@ -51,6 +52,7 @@ class Cutter:
         self.introductions = Introductions(self.intake, self.feeds)
         self._unsure: list[int] = []  # the last cut's feeds whose relays doubt their ages
         self._parting: dict[tuple[Connection, int], int] = {}  # see `delist`; by hub and its id
+        self.delisted: dict[tuple[str, bytes], int] = {}  # the same, by name and `source_digest`
         self._row_behind, self._spool_limits = row_behind, SpoolLimits()
         self._time = self._frozen = self._thawed = -math.inf
         self._calm_sweeps = _CALM_SWEEPS
@@ -106,6 +108,7 @@ class Cutter:
                 self.feeds.close(hub, [receiver])
         if not self.is_thawing:  # so the sockets hold nothing more from before
             self._parting.clear()
+            self.delisted.clear()
         if not feeds:
             return batch
         for copies in (batch.receptions, batch.unplaced):
@@ -186,12 +189,17 @@ class Cutter:
                 feeds[index] = self._feed(hub, receiver, self._time)
                 hub.behind[source] = receiver
                 strangers.pop(source, None)
-            elif (receiver := self._parting.get((hub, source))) is not None:
+            elif (receiver := self._delisted_behind(hub, source)) is not None:
                 feeds[index] = self._feed(hub, receiver, self._time)
             elif source and (source in strangers or len(strangers) < MOST_STRANGERS):
                 strangers[source] += int(counts[index])
         UNKNOWN.labels(name).inc(int(counts[(feeds < 0) & (sources != 0)].sum()))
         frames["receiver"] = feeds[each]
+
+    def _delisted_behind(self, hub: Connection, source: int) -> int | None:
+        if self.delisted and (key := (str(hub.sender), source_digest(source))) in self.delisted:
+            self._parting.setdefault((hub, source), self.delisted[key])
+        return self._parting.get((hub, source))
 
     def _date(self, copies: Array) -> None:
         if self._unsure:

@@ -5,6 +5,7 @@ cut the feeder would go on filling its buffer for about as long again. Told at o
 and its kernel still delivers what it holds.
 """
 
+from collections.abc import Iterable
 from typing import Final
 
 from skywatch.live.ingest.connections import PROBE_S, Connection
@@ -27,12 +28,12 @@ class Farewells:
         self._feeders = feeders
         self._owed: dict[Connection, float] = {}  # and since when
 
-    def owe_all(self, now: float) -> None:
-        for each in self._feeders:
+    def owe(self, connections: Iterable[Connection], now: float) -> None:
+        for each in connections:
             if each.relay:
                 self._feeders.send_away([each])
-            elif not each.sent_away:
-                self._owed.setdefault(each, now)
+            elif not (each.sent_away or each in self._owed):
+                self._owed[each] = now
                 each.probe_every(_EAGER_PROBE_S)
 
     def send(self, now: float, *, refusing: bool) -> None:

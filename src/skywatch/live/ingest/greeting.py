@@ -6,10 +6,12 @@ import socket
 from collections.abc import Awaitable, Callable
 from typing import Final, TypeAlias
 
+from skywatch.cluster.clock import uptime
 from skywatch.cluster.registry import Registry
 from skywatch.core.intake.beast import find_uuid
 from skywatch.live.ingest.connections import Connection, age_of
 from skywatch.live.ingest.relays import Relay
+from skywatch.live.ingest.withdrawals import Withdrawals
 from skywatch_feed.wire import Hello, Welcome, encode, split
 
 UNKNOWN_UUID: Final = "unknown or revoked UUID"
@@ -25,7 +27,11 @@ class RefusedError(Exception):
 
 
 async def greet_beast(
-    registry: Registry, catch_up: Callable[[], Awaitable[None]], link: socket.socket, data: bytes
+    registry: Registry,
+    withdrawals: Withdrawals,
+    catch_up: Callable[[], Awaitable[None]],
+    link: socket.socket,
+    data: bytes,
 ) -> Connection | None:
     """A refusal loses what the feeder has sent, so the registry is first brought up to date."""
     if not (named := find_uuid(data)):
@@ -34,9 +40,12 @@ async def greet_beast(
     if not registry.hub_of(uuid) and registry.row_of(uuid) is None:
         await catch_up()
     sender = registry.hub_of(uuid) or registry.row_of(uuid)
+    waited_s = age_of(link)
+    if revoked := sender is None:
+        sender = withdrawals.sender_at(uuid, uptime() - waited_s)
     if sender is None:
         raise RefusedError(UNKNOWN_UUID)
-    return Connection(link, sender, unread=rest, uuid=uuid, waited_s=age_of(link))
+    return Connection(link, sender, unread=rest, uuid=uuid, waited_s=waited_s, revoked=revoked)
 
 
 async def greet_relay(

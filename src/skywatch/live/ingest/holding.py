@@ -2,12 +2,15 @@
 
 Unless storage is in trouble, the folder has only a file that keeps room for them, since the trouble
 may be a full disk. An old copy of it is harmless: the log's last entry says which parcels it lacks.
+Each is in two files while there is room, so one damaged file loses nothing.
 """
 
 import contextlib
 import errno
 import os
 import shutil
+import time
+from itertools import chain
 from pathlib import Path
 from typing import Final, NamedTuple, TypeVar
 
@@ -25,7 +28,11 @@ from skywatch.formats.receptions import Header, decode_batch, encode_entry
 FORMAT: Final = "held/2"
 RESERVE_BYTES: Final = 32 << 20
 """For the few seconds that a node reads before its feeders have left, were it to have them all."""
+LASTING_S: Final = 30.0
+"""A disk that fails to give a file for this long will never give it."""
 
+_SUFFIXES = (".parcel", ".spare")
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _SLACK_BYTES = 64 << 10  # for the file system's own records
 _PASSING_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # any other is the file's own fault
 _T = TypeVar("_T")
@@ -46,52 +53,76 @@ class Holding:
 
     def __init__(self, folder: Path) -> None:
         self._folder, self._reserve = folder, folder / "reserve"
+        self._failing_since: dict[Path, float] = {}
 
     def reserve(self) -> bool:
         """Set room aside. False if the disk has too little to spare."""
         try:
             self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            if shutil.disk_usage(self._folder).free > 2 * RESERVE_BYTES:
+            if self.free_bytes() > 2 * RESERVE_BYTES:
                 with self._reserve.open("ab") as file:
                     os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
+                if self._reserve.stat().st_blocks * 512 < RESERVE_BYTES:  # as on ZFS
+                    self._reserve.write_bytes(os.urandom(RESERVE_BYTES))
                 return True
         except OSError:
             with contextlib.suppress(OSError):
                 self._reserve.unlink()  # so that the next try has a sound file
         return False
 
+    def free_bytes(self) -> int:
+        """0 if it cannot tell."""
+        with contextlib.suppress(OSError):
+            return shutil.disk_usage(self._folder).free
+        return 0
+
     def hold(self, number: int, batch: Batch) -> None:
-        """Raises OSError if the disk refuses. The reserve is given up a little at a time, or other
-        writers would take the rest."""
+        """Raises OSError if the disk refuses. A spare copy is not synced, so it costs no wait."""
         entry = encode_entry(Header(0.0, 0.0, 0, 0), batch, 1)
         data = zstandard.ZstdCompressor(-1, write_checksum=True).compress(pack(FORMAT, entry))
+        path, spare = self._paths(number)
         while True:
             try:
-                return write_private(self._path(number), data)
+                write_private(path, data)
+                break
             except OSError as error:
-                left = self._reserve.stat().st_size if self._reserve.exists() else 0
-                if error.errno != errno.ENOSPC or not left:
+                if error.errno not in _NO_ROOM or not self._make_room(len(data) + _SLACK_BYTES):
                     raise
-                os.truncate(self._reserve, max(left - len(data) - _SLACK_BYTES, 0))
+        with contextlib.suppress(OSError):
+            if self.free_bytes() > 2 * RESERVE_BYTES:
+                spare.touch(0o600)
+                spare.write_bytes(data)
 
     def read(self, number: int) -> Batch | None:
-        """None if the file is damaged or gone. Raises OSError if it cannot be read just now."""
-        entry = _load(self._path(number), FORMAT, bytes)
-        return None if entry is None else decode_batch(entry)
+        """None if both files are damaged or gone. Raises OSError if one may yet be read."""
+        passing: OSError | None = None
+        for path in self._paths(number):
+            try:
+                if (entry := self._load(path, FORMAT, bytes)) is not None:
+                    return decode_batch(entry)
+            except OSError as error:
+                passing = error
+        if passing:
+            raise passing
+        return None
 
     def numbers(self) -> list[int]:
-        stems = (path.stem for path in self._folder.glob("*.parcel"))
-        return sorted(int(stem) for stem in stems if stem.isdecimal())
+        """Raises OSError if it cannot tell, since a number that is used again replaces a file."""
+        try:
+            paths = [path for path in self._folder.iterdir() if path.suffix in _SUFFIXES]
+        except FileNotFoundError:
+            return []
+        return sorted({int(path.stem) for path in paths if path.stem.isdecimal()})
 
     def release(self, numbers: list[int]) -> None:
-        for number in numbers:
+        for path in chain.from_iterable(map(self._paths, numbers)):
             with contextlib.suppress(OSError):
-                self._path(number).unlink()
+                path.unlink()
 
     def convert_first_format(self, through: float, number: int) -> None:
         """Make parcels, from this number on, of what `held/1` files hold beyond this time."""
         for path in sorted(self._folder.glob("*.held")):
-            for cut in _load(path, "held/1", list[_FirstCut]) or []:
+            for cut in self._load_waiting(path, "held/1", list[_FirstCut]) or []:
                 if cut.through > through:
                     old, uptimes = cut.batch
                     receptions = np.zeros(len(old), RECEPTION)
@@ -100,22 +131,48 @@ class Holding:
                     through, number = cut.through, number + 1
             path.unlink(missing_ok=True)
 
-    def _path(self, number: int) -> Path:
-        return self._folder / f"{number}.parcel"
+    def _paths(self, number: int) -> list[Path]:
+        return [self._folder / f"{number}{suffix}" for suffix in _SUFFIXES]
 
+    def _make_room(self, size: int) -> bool:
+        """From the reserve, and then from spares. A little at a time, or others would take it."""
+        if left := self._reserve.stat().st_size if self._reserve.exists() else 0:
+            os.truncate(self._reserve, max(left - size, 0))
+            return True
+        for spare in self._folder.glob("*.spare"):
+            if spare.with_suffix(".parcel").exists():
+                spare.unlink(missing_ok=True)
+                return True
+        return False
 
-def _load(path: Path, form: str, kind: type[_T]) -> _T | None:
-    """None if the file is damaged or gone. A damaged one is renamed, so it is not read again."""
-    try:
-        stream = zstandard.ZstdDecompressor().decompressobj()  # it believes no stated length
-        data = stream.decompress(path.read_bytes())
-        if not stream.eof:
-            raise FormatError("it ends before its checksum")
-        return unpack(form, data, kind)
-    except (OSError, zstandard.ZstdError, FormatError) as error:
-        if isinstance(error, OSError) and error.errno in _PASSING_ERRORS:
-            raise
-        _log.error("held receptions are damaged", file=path.name, error=str(error))
-        with contextlib.suppress(OSError):
-            path.replace(path.with_suffix(".damaged"))
-        return None
+    def _load(self, path: Path, form: str, kind: type[_T]) -> _T | None:
+        """None if the file is damaged or gone. A damaged one is renamed, and not read again."""
+        try:
+            stream = zstandard.ZstdDecompressor().decompressobj()  # it believes no stated length
+            data = stream.decompress(path.read_bytes())
+            self._failing_since.pop(path, None)
+            if not stream.eof:
+                raise FormatError("it ends before its checksum")
+            return unpack(form, data, kind)
+        except FileNotFoundError:
+            return None
+        except (OSError, zstandard.ZstdError, FormatError) as error:
+            if isinstance(error, OSError) and self._may_pass(path, error):
+                raise
+            _log.error("held receptions are damaged", file=path.name, error=str(error))
+            with contextlib.suppress(OSError):
+                path.replace(path.with_suffix(".damaged"))
+            return None
+
+    def _load_waiting(self, path: Path, form: str, kind: type[_T]) -> _T | None:
+        while True:
+            with contextlib.suppress(OSError):
+                return self._load(path, form, kind)
+            time.sleep(0.2)
+
+    def _may_pass(self, path: Path, error: OSError) -> bool:
+        now = time.monotonic()
+        return (
+            error.errno in _PASSING_ERRORS
+            or now - self._failing_since.setdefault(path, now) < LASTING_S
+        )

@@ -1,7 +1,7 @@
 """The ingest role: each tick it reads its feeders, and commits what they sent to its log.
 
 It takes feeders unless another node may serve them better. Then it closes its ports and ends its
-side of every connection, so that feeders try that one. It records whatever it has read when it can.
+side of connections, so that feeders try that one. It records whatever it has read when it can.
 """
 
 import asyncio
@@ -62,6 +62,8 @@ STALLED_TICKS: Final = 10
 HOPELESS_TICKS: Final = 25
 """How far behind a node on a healthy machine must be before it sends its feeders away. It is long,
 since moving a feeder can lose frames, and keeping it only makes them late."""
+KEEP_S: Final = 120.0
+"""A node that refuses feeders keeps only connections this long, unless it is cut off or full."""
 RESTING_TICKS: Final = 150
 """From when it refused feeders or its machine was slow, until it asks for its share of them.
 A slow machine often looks well as soon as its feeders have left."""
@@ -131,7 +133,7 @@ class _Ingest:
         self._lease = Lease(node, lambda: -math.inf)
         self._jobs, self._ending = Jobs(self._note_failure), asyncio.Event()
         self._failure: BaseException | None = None
-        self._stop_by = math.inf
+        self._stop_by = self._closed_at = math.inf
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, self._jobs)
         self._farewells = Farewells(self._feeders)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
@@ -329,7 +331,8 @@ class _Ingest:
                 self._node.log.error("refusing feeders", reason=self._problem())
                 self._rested = self._ticks + RESTING_TICKS
                 self._ports.close()
-                self._farewells.owe_all(uptime())
+                self._closed_at = uptime()
+            self._farewells.owe(self._to_send_on(), uptime())
         elif (
             self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
         ):
@@ -339,6 +342,23 @@ class _Ingest:
             self._ports.refuse_relays()
         elif self._is_prompt or not others_keep_up:
             self._ports.take_relays()
+
+    def _to_send_on(self) -> list[Connection]:
+        """Plain Beast drops what it hears while it dials, and may know no other address. So it
+        goes only if a node that is well has its other connection, or if staying is worse."""
+        must_go = self._cut_off or self._recorder.is_full or self._is_behind_its_log
+        if must_go or uptime() - self._closed_at > KEEP_S:
+            return list(self._feeders)
+        roll = self._feeders.roll
+        covered = self._gossip.peers.are_covered(roll.receivers)
+        return [
+            each for (_, each), ok in zip(roll.staying, covered, strict=True) if ok or each.relay
+        ]
+
+    @property
+    def _is_behind_its_log(self) -> bool:
+        """By its clock."""
+        return self._recorder.through - self._node.now() > 1.0
 
     @property
     def _is_prompt(self) -> bool:
@@ -354,11 +374,10 @@ class _Ingest:
         if self._node.domain != self._node.machine:
             self._joined = self._joined if bus.connected else self._ticks
             behind = min(behind, self._ticks - self._joined)
-        is_ahead = self._recorder.through - self._node.now() > 1.0
         return (
             (behind > SLOW_TICKS and self._cut_off)
             or (behind > STALLED_TICKS and bus.slow and self._gossip.peers.any_keeps_up)
-            or (others_keep_up and (behind > HOPELESS_TICKS or is_ahead))
+            or (others_keep_up and (behind > HOPELESS_TICKS or self._is_behind_its_log))
         )
 
     async def _notice_cuts(self) -> None:
@@ -420,8 +439,8 @@ class _Ingest:
             self._feeders.hurry()
         self._stopping, calm, deadline = True, 0, uptime() + longest_s
         self._ports.close()
-        self._feeders.send_away(self._feeders)
         while uptime() < deadline:
+            self._feeders.send_away(self._feeders)  # also those that dialled as the port closed
             await self._tick()
             calm = 0 if self._catching_up else calm + 1
             if not self._ports.may_admit and (calm > STOP_TICKS or not self._feeders):
@@ -473,6 +492,8 @@ class _Ingest:
         """A row changes only with its UUID. A receiver that has moved takes it to a new row."""
         senders = {*change.receivers, *(hub.id for hub in change.hubs if not hub.uuid_digest)}
         registry = self._node.registry
+        if change.receivers or change.hubs:
+            self._cutter.delisted |= self._ports.withdrawals.note_change(uptime())
         for hub in (each for each in self._feeders if each.is_hub):
             self._cutter.delist(hub)
         for each in (each for each in self._feeders if each.sender in senders):

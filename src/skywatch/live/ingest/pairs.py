@@ -36,10 +36,12 @@ class Pairs:
         self.unparted = 0  # receivers that keep two connections here, and none elsewhere
         self._pairs: Array = np.zeros(0, _PAIR)
 
-    def note(self, here: Array, elsewhere: Array, sending: Array, since_change: int) -> None:
+    def note(
+        self, here: Array, elsewhere: Array, sending: Array, doubled: Array, since_change: int
+    ) -> None:
         """By receiver: its connections to this machine, and how many nodes it feeds on others.
 
-        `sending` lists those that are sending to this node.
+        `sending` lists those that are sending to this node, and `doubled` twice to this machine.
         """
         size = max(len(here), len(elsewhere), len(self._pairs), int(sending.max(initial=0)) + 1)
         here, elsewhere = (np.pad(each, (0, size - len(each))) for each in (here, elsewhere))
@@ -57,6 +59,8 @@ class Pairs:
         can_part = together & (pairs["apart"] >= _TWICE_REPORTS)
         awaited = exposed & ((pairs["sending"] < PARTED_REPORTS) | can_part)
         awaited &= since_change < LONGEST_PARTING_REPORTS
+        is_new = (here > 1) & (elsewhere == 0) & (pairs["twice"] <= PARTED_REPORTS)
+        awaited |= is_new & np.isin(np.arange(size), doubled)  # until it parts, or raises the alarm
         self.exposed, self.parting = bool(exposed.any()), bool(awaited.any())
         self.unparted = int(np.sum(together & ~awaited & (pairs["twice"] > PARTED_REPORTS)))
 

@@ -115,6 +115,10 @@ class Peers:
                 nodes[bits[receivers] > 0] = report.ingest
         return nodes
 
+    def are_covered(self, receivers: Array) -> Array:
+        """Whether each is sending to a node on another machine, that has just said it is well."""
+        return np.isin(self.elsewhere(receivers, since=self._count), [*self._refuges])
+
     def to_send_on(
         self,
         connections: list[tuple[int, _C]],
@@ -131,7 +135,9 @@ class Peers:
         own = np.array([row for row, _ in connections], np.int64)
         here = np.bincount(np.append(own, self._attached(here=True)))
         elsewhere = np.bincount(self._attached(here=False))
-        self.pairs.note(here, elsewhere, sending, self._count - self._changed)
+        beside = [np.flatnonzero(np.unpackbits(r.connected)) for r in self._reports(here=True)]
+        doubled = np.flatnonzero(np.bincount(np.concatenate([sending, *beside])) > 1)
+        self.pairs.note(here, elsewhere, sending, doubled, self._count - self._changed)
         chosen = self._to_part(connections) if here.max(initial=0) > 1 else {}
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
             return list(chosen.values())
@@ -144,7 +150,7 @@ class Peers:
             crowded = len(connections) - len(chosen) > MOST_FEEDERS
             twice, once = self._movable(newest := dict(connections))
             rows = [row for row in twice if slow or crowded or row in spooling]
-            rows += [row for row in once if slow or row in spooling]
+            rows += [row for row in once if row in spooling]
             rows = [row for row in rows if row not in chosen]
             chosen |= {
                 row: newest[row] for row in rows[: min(excess, max(excess // 3, _FEWEST_MOVES))]

@@ -13,6 +13,7 @@ from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
 from skywatch.live.ingest.greeting import greet_beast, greet_relay
 from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.ingest.withdrawals import Withdrawals
 
 
 class Ports:
@@ -20,10 +21,11 @@ class Ports:
         self, node: Node, feeders: Feeders, catch_up: Callable[[], Awaitable[None]], jobs: Jobs
     ) -> None:
         self.are_open = False
+        self.withdrawals = Withdrawals(node.registry)
         self._node, self._feeders, self._jobs = node, feeders, jobs
         self._serving: dict[Port, asyncio.Task[None]] = {}
         name, tls = f"{node.layout.cluster_id}/{node.name}", node.config.public_tls
-        beast = functools.partial(greet_beast, node.registry, catch_up)
+        beast = functools.partial(greet_beast, node.registry, self.withdrawals, catch_up)
         relay = functools.partial(greet_relay, node.registry, name)
         self._doors: dict[Port, Door] = {
             "feed": Door(beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol),
@@ -75,7 +77,9 @@ class Ports:
     def _admit(self, connection: Connection) -> None:
         connection.probe_every(PROBE_S)
         self._feeders.add(connection)
-        if not self._is_served("relay" if connection.relay else "feed"):
+        if connection.revoked:
+            self._feeders.revoke(connection)
+        elif connection.relay and not self._is_served("relay"):
             self._feeders.send_away([connection])  # it dialled as the port closed
 
     def _listen(self, port: Port) -> socket.socket:

@@ -47,7 +47,9 @@ KEPT_IN_MEMORY: Final = 1_000_000
 MOST_IN_MEMORY: Final = 2_000_000
 """Receptions (96 MB) that are not held. It is reached only if the disk refuses them too."""
 MOST_WAITING: Final = 80_000_000
-"""Receptions (1 GB of disk)."""
+"""Receptions (2 GB of disk). More may wait while they take less of it than is left for storage."""
+HELD_BYTES: Final = 26
+"""For each reception, with its spare."""
 
 _PROMPT_TICKS = 2
 _EXCESS_SAVES = 0.95
@@ -73,7 +75,7 @@ class _Parcel:
 
     @classmethod
     def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
-        receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"]))
+        receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"])).astype(np.int32)
         count, excess = len(batch.receptions), np.count_nonzero(batch.receptions["flags"] & EXCESS)
         cost = count - int(excess * _EXCESS_SAVES)
         return cls(time, count + len(batch.unplaced), cost, receivers, batch, backlog)
@@ -120,7 +122,7 @@ class Recorder:
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._outlet, self._last, self._holding = outlet, last, holding
         self._more_to_come, self.every_s = False, every_s
-        self._holds_all = False
+        self._holds_all, self._free_bytes = False, 0
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
         self._next, named = next_parcel(last), unrecorded_parcels(last)
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
@@ -128,7 +130,13 @@ class Recorder:
         self._waiting: dict[int, _Parcel] = {}
         self._lost: dict[int, _Parcel] = {}
         for number in sorted({*named, *(each for each in self._on_disk if each >= self._next)}):
-            if batch := holding.read(number):
+            try:
+                batch = holding.read(number)
+            except OSError:  # it is tried again in its turn, and counts as one until then
+                unread = _Parcel.of(0.0, empty_batch(), backlog=True)
+                self._waiting[number] = replace(unread, count=1, batch=None, held=True)
+                continue
+            if batch:
                 time = float(batch.receptions["server_time"].max(initial=0.0))
                 parcel = _Parcel.of(time, batch, backlog=True)
                 self._waiting[number] = replace(parcel, batch=None, held=True)
@@ -198,7 +206,8 @@ class Recorder:
     def is_full(self) -> bool:
         parcels = self._waiting.values()
         in_memory = sum(parcel.count for parcel in parcels if not parcel.held)
-        return in_memory > MOST_IN_MEMORY or sum(parcel.count for parcel in parcels) > MOST_WAITING
+        most = max(MOST_WAITING, self._free_bytes // HELD_BYTES)
+        return in_memory > MOST_IN_MEMORY or sum(parcel.count for parcel in parcels) > most
 
     async def commit_each_tick(self) -> None:
         while await self._ticked.wait():
@@ -231,6 +240,8 @@ class Recorder:
             if recorded := [number for number in self._on_disk if number not in self._waiting]:
                 self._on_disk = [number for number in self._on_disk if number in self._waiting]
                 await asyncio.to_thread(self._holding.release, recorded)
+            if self._on_disk:
+                self._free_bytes = await asyncio.to_thread(self._holding.free_bytes)
             if not (reserved or refused or self._on_disk):
                 reserved = await asyncio.to_thread(self._holding.reserve)
 
@@ -356,7 +367,8 @@ class Recorder:
         uptimes = batch.uptimes
         newest = np.zeros(int(uptimes["receiver"].max(initial=0)) + 1)
         newest[uptimes["receiver"]] = self.sieve.dropped_until(uptimes)
-        for parcel in waiting:
+        earliest = uptimes["since"].min(initial=math.inf)
+        for parcel in (each for each in waiting if each.time > earliest):
             rows = parcel.receivers[parcel.receivers < len(newest)]
             newest[rows] = np.maximum(newest[rows], parcel.time)
         uptimes["since"] = np.maximum(uptimes["since"], newest[uptimes["receiver"]])

@@ -30,6 +30,8 @@ feeder only its last second."""
 WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies pass straight through."""
 
+_UNREAD_S = 0.2  # that a copy may have been in its socket
+
 DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
 
 _RECEIVER = np.dtype(
@@ -178,5 +180,5 @@ def _choose(
 
 @inner
 def _is_promised(copies: Array, matches: Matches, row: int, overdue: float) -> bool:
-    """A late connection's copy may wait for the rest of its run, since its twin is already in."""
-    return bool(matches.begun[row] and copies[row].server_time > overdue)
+    """A late connection's copy may wait for the rest of its run, since its twin is probably in."""
+    return bool(matches.begun[row] and copies[row].server_time - _UNREAD_S > overdue)
