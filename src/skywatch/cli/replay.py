@@ -55,8 +55,8 @@ async def _replay(
     config: Config, verdict_ids: tuple[str, ...], sample: int | None, old_pythons: Sequence[Path]
 ) -> list[str]:
     async with contextlib.AsyncExitStack() as stack:
-        config, store, _ = await stack.enter_async_context(reading(config))
-        history, counts = History(config, store), config.layout.shard_counts
+        config, store, registry = await stack.enter_async_context(reading(config))
+        history, counts = History(config, store, registry), config.layout.shard_counts
         history.archive.threads = THREADS
         if sample:
             used = await choosing.engines_used(history, counts)

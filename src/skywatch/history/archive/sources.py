@@ -11,8 +11,8 @@ from functools import partial
 from typing import Final, Self, TypeAlias, TypeVar
 
 from skywatch.base.errors import FormatError, SkywatchError
-from skywatch.cluster.access import StoredRegistry
-from skywatch.cluster.config import Config, NodeSpec, Role
+from skywatch.cluster.access import StoredRegistry, config_now
+from skywatch.cluster.config import Config, Layout, NodeSpec, Role
 from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Registry
@@ -66,11 +66,21 @@ class Sources:
 
     @classmethod
     def of_cluster(cls, config: Config, store: Store, registry: Registry | None = None) -> Self:
-        """With no registry, it is read whenever a segment is missed on the machines."""
-        archivers = config.layout.with_role(Role.ARCHIVER)
-        paths = (config.data_dir(node) for node in archivers if node in config.local_nodes)
-        folders = [Folder(path) for path in paths if path]
-        others = archivers if config.machine else []
+        """It follows the registry's layout, since copies move as machines come and go.
+
+        With no registry, the object store is looked up whenever a segment is missed.
+        """
+
+        def layout() -> Layout:
+            return (config_now(config, registry) if registry else config).layout
+
+        def others() -> list[NodeSpec]:
+            return layout().with_role(Role.ARCHIVER) if config.machine else []
+
+        local = (
+            n for n in layout().with_role(Role.ARCHIVER) if config.machine in (None, n.machine)
+        )
+        folders = [Folder(path) for path in map(config.data_dir, local) if path]
         own: StoredRegistry | None = None
 
         async def bucket() -> Bucket | None:
@@ -82,7 +92,7 @@ class Sources:
             place = current.settings.object_store
             return Bucket.at(place, config.layout.cluster_id) if place else None
 
-        return cls(store.bus, folders, lambda: others, lambda: config.layout.places, bucket=bucket)
+        return cls(store.bus, folders, others, lambda: layout().places, bucket=bucket)
 
     @classmethod
     def of_archiver(

@@ -52,7 +52,7 @@ async def _as_sent(
 ) -> dict[str, Any]:
     if verdict.get("verdict") == "clean":
         node = gateway.node
-        history = History(node.config, node.store)
+        history = History(node.config, node.store, node.registry)
         found = await find_all(history, node.newest_layout.shard_counts, [verdict_id])
         if not (stored := found[verdict_id]):
             raise web.HTTPServiceUnavailable(text="this gateway cannot find that verdict now")

@@ -92,7 +92,7 @@ class _Logged:
 
     def __init__(self, node: Node, look: Look) -> None:
         self._node, self._since = node, look.since
-        self._history = History(node.config, node.store)  # its caches end with the look
+        self._history = History(node.config, node.store, node.registry)  # caches end with the look
         self.entries: dict[int, tuple[int, int]] = {}  # by ingest node: the first and the last
 
     async def locate(self, owing: dict[Shard, Owed]) -> None:
