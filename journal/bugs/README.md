@@ -41,7 +41,9 @@ One file for each: how it showed, its cause, and what was tried.
 
 - [acked-but-unrecorded](acked-but-unrecorded.md): A damaged parcel was dropped, and then acknowledged
 - [acknowledged-jam-alarms](acknowledged-jam-alarms.md): An acknowledged jam kept alarming
+- [add-deletes-listed-key](add-deletes-listed-key.md): `machines add` deleted a key that the cluster had listed, and an interrupted `init` could not be run again
 - [add-without-uuid-revokes](add-without-uuid-revokes.md): `receivers add` with no `uuid` column revoked the receivers
+- [added-machines-hide-evidence](added-machines-hide-evidence.md): Older gateways could not read segments that had moved to added machines
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
 - [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
@@ -89,6 +91,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [copy-status-is-the-originals](copy-status-is-the-originals.md): `status` and `start` for a copied folder still reached the original
 - [crash-amid-new-log-locks-gate](crash-amid-new-log-locks-gate.md): A crash of all machines while a log was being created left the gate shut
 - [cut-off-behind-proxy-keeps-feeders](cut-off-behind-proxy-keeps-feeders.md): A machine that was cut off behind a TCP proxy kept its feeders
+- [cut-off-machine-removed-unasked](cut-off-machine-removed-unasked.md): `machines remove` and `replace` gave up, unasked, all that a cut-off machine held
 - [damaged-backup-passes](damaged-backup-passes.md): `backup` and `restore` passed a damaged backup
 - [damaged-group-never-mended](damaged-group-never-mended.md): A Raft group that had lost its name was never mended
 - [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
@@ -264,6 +267,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [relearned-clocks-convict](relearned-clocks-convict.md): Clocks learned afresh amid spoofing gave 15 false incidents
 - [removal-restarts-gateways](removal-restarts-gateways.md): A removal can take both of a client's gateways away for 3 s
 - [removal-slows-slices](removal-slows-slices.md): After a removal, one ingest node's receptions reached the scorer 2 s late, for good
+- [remove-closes-last-feed](remove-closes-last-feed.md): A removal and one dead machine left no address that took feeders
 - [remove-drops-backlog](remove-drops-backlog.md): `machines remove` threw away the backlog that the machine held
 - [remove-drops-unnamed-backlog](remove-drops-unnamed-backlog.md): `machines remove` dropped the backlog of a machine that was stopped last
 - [repeat-gains-a-counter](repeat-gains-a-counter.md): A repeat got no verdict if its receiver had had no counter the first time
@@ -303,6 +307,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
+- [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied
 - [since-skips-verdicts](since-skips-verdicts.md): `export verdicts --since` could leave out the period's first verdicts
 - [six-tabs-starve-console](six-tabs-starve-console.md): Six tabs of the console show no new incident once the other gateway dies
 - [skipped-shards-claim-old-engine](skipped-shards-claim-old-engine.md): After two quick reshards, `replay --sample` spoke of a release that never ran

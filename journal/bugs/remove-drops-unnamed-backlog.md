@@ -15,7 +15,4 @@ So `status` now shows which storage nodes were let in that way, and while any wa
 | Refuse every dead machine. | A crash leaves no "nothing held" entry, so the documented removal of a dead machine would always need the flag. |
 | Look for an outage after its log's last entry. | An idle node writes no entries, and the shards' ticks are trimmed after an hour. |
 
-**Left.** A machine that dies after its peers have passed the gate, and before its first entry names the backlog, still looks like one with none. So does one that was cut off with what it had read by then.
-Those receptions are on its disk alone, and were never recorded.
-
-**Test.** `test_a_removal_refuses_a_dead_machine_that_its_peers_started_without` in tests/live/ingest/test_draining.py.
+That left out a machine that was cut off. [The cure for that](cut-off-machine-removed-unasked.md) replaced this fix and its test, and took the first of these options.

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from skywatch.cluster.config import Role
-from skywatch.cluster.health import DRAINED, MachineStatus, NodeStatus
+from skywatch.cluster.health import DRAINED, SHARE_OF, MachineStatus, NodeStatus
 from skywatch.cluster.planning import changes, plan
 from skywatch.cluster.planning.healing import Sighting, next_layout
 from skywatch.testbed.simulator.saving import write_world
@@ -29,7 +29,7 @@ def sighting(layout, dead=(), unwell=()):
         nodes = [
             NodeStatus(
                 ["starting"] * (node.name in unwell),
-                {DRAINED: "yes"},
+                {DRAINED: "yes", SHARE_OF: layout.version},
                 name=node.name,
                 role=node.role,
                 machine=name,
@@ -67,7 +67,8 @@ def test_the_layout_stays_spread_as_machines_die_return_and_are_removed(seed):
         if rng.random() < 0.3:
             layout = changes.with_shards(layout, rng.randint(1, 20))
         layout = settled(layout, dead)
-        assert {*layout.lost} == {*dead} >= {*layout.leavers}
+        assert {*layout.lost} == {*dead} & {m.name for m in layout.known_machines}
+        assert {*layout.lost} >= {*layout.leavers}
         assert {node.machine for node in layout.nodes} == {*layout.places} - {*dead}
         assert_any_one_could_be_lost(layout)
         assert len({node.name for node in layout.nodes}) == len(layout.nodes)
@@ -109,10 +110,10 @@ def test_a_return_waits_rather_than_stop_the_only_scorer_that_is_ready():
 
 
 def test_a_lost_machine_is_forgotten_only_on_the_administrators_word():
-    layout = settled(plan.plan(machines("aabc"), 40), ["m1"])
+    layout = settled(plan.plan(machines("aabc"), 20_000), ["m1"])
     layout = settled(changes.with_leaver(layout, "m1"), ["m1"])
     assert "m1" in layout.lost
-    layout = changes.relieved(layout, "m1")
+    layout = settled(changes.relieved(layout, "m1"), ["m1"])
     assert not layout.lost and not layout.leavers
 
 

@@ -16,10 +16,18 @@ from skywatch.cluster.supervision.survey import unfinished
 from tests.cluster.test_plan import machines, without_machine
 from tests.live.ingest.rig import until
 
+
+def relieved_by_an_earlier_release(layout, name):
+    """It named no leaver, and took the archiver too."""
+    layout = changes.relieved(layout, name)
+    nodes = [n for n in layout.nodes if (n.role, n.machine) != (Role.ARCHIVER, name)]
+    return replace(layout, nodes=nodes, leaving=None)
+
+
 STAGES = {
     "draining": changes.with_leaver,
     "relieved": changes.relieved,
-    "relieved by an earlier release": lambda *both: replace(changes.relieved(*both), leaving=None),
+    "relieved by an earlier release": relieved_by_an_earlier_release,
 }
 
 

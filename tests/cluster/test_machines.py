@@ -111,7 +111,9 @@ def test_a_dead_machine_is_replaced_at_another_address(fleet):
     assert "m2: does not answer" in first.status()["problems"]
     mistaken = "machines", "replace", fleet.address("m3", 5), "--out", fleet.folder / "m2"
     assert "m3 is running" in first.run(*mistaken, check=False).stderr
-    first.run("machines", "replace", fleet.address("m2", 5), "--out", fleet.folder / "m2")
+    replacing = "machines", "replace", fleet.address("m2", 5), "--out", fleet.folder / "m2"
+    assert "m2 may hold receptions" in first.run(*replacing, check=False).stderr
+    first.run(*replacing, "--lose-backlog")
     fleet.serve("m2")
     url = next(url for url in first.wait_ready()["api"] if "127.0.0.5" in url)
     assert get(f"{url}/v1/alerts", operator_context(fleet), token) == 200

@@ -35,7 +35,7 @@ def remove_machine(n):
 
 def remove_dead_machine(n):
     n.destroy_machine(leaving := _add(n))
-    _remove(n, leaving)
+    _remove(n, leaving, "--lose-backlog")
 
 
 def _add(n):
@@ -47,8 +47,8 @@ def _add(n):
     return old
 
 
-def _remove(n, leaving):
-    with _begin(n, "machines", "remove", leaving) as removing:
+def _remove(n, leaving, *options):
+    with _begin(n, "machines", "remove", leaving, *options) as removing:
         assert removing.wait() == 0, removing.stderr.read()
     n.settle()
     n.publish_addresses()

@@ -43,17 +43,17 @@ def command(
     if model:
         Model.load(model)
     plan.check_machines(machines)
-    for machine in machines:
-        folders.require_empty(out / machine.name)
     layout = plan.plan(machines, len(receivers), shards)
     seed = replace(
         edits.from_files(Registry(), receivers, operators),
         layout=layout,
         settings=Settings(retention_days),
     )
-    for config in folders.spread_folders(out, layout, seed):
-        if model:
-            folders.copy_model(model, config.folder)
+    with folders.starting_afresh(out, machines):
+        for config in (configs := folders.spread_folders(out, layout, seed)):
+            if model:
+                folders.copy_model(model, config.folder)
+    for config in configs:
         click.echo(folders.next_step(config))
     click.echo(folders.keep_the_key(out), err=True)
     for warning in not_survived(layout):

@@ -1,12 +1,12 @@
 import asyncio
 import functools
 import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
 import click
-import msgspec
 
 from skywatch.base.errors import InputError
 from skywatch.base.private import write_private
@@ -16,18 +16,24 @@ from skywatch.cli._paths import FOLDER
 from skywatch.cluster import edits
 from skywatch.cluster.access import access_of, commit, config_now, connect, current_registry
 from skywatch.cluster.config import Config, Layout, Machine, Tls, tls_in
+from skywatch.cluster.health import ClusterStatus
 from skywatch.cluster.planning import changes, folders
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.datacenters import not_survived
 from skywatch.cluster.rotation import with_keys
 from skywatch.cluster.supervision.control import read_status
-from skywatch.live.ingest.draining import is_running, wait_until_drained
+from skywatch.live.ingest import draining
 
 SOONEST_HEAL_S: Final = 10
 _LOOK_S: Final = 1.0
 
 _machine_argument = click.argument("machine", type=MachineType(), metavar=MachineType.name)
 _out_option = click.option("--out", type=FOLDER, required=True, help="The new machine's folder.")
+_lose_option = click.option(
+    "--lose-backlog",
+    is_flag=True,
+    help="Give up any receptions that the machine has read and not yet recorded.",
+)
 
 
 @click.group()
@@ -50,39 +56,42 @@ def add(machine: Machine, config: Config, out: Path, authority: Path | None) -> 
 @config_option
 @_out_option
 @authority_option
-def replace(machine: Machine, config: Config, out: Path, authority: Path | None) -> None:
+@_lose_option
+def replace(
+    machine: Machine, config: Config, out: Path, authority: Path | None, lose_backlog: bool
+) -> None:
     """Hand a dead machine's name and nodes to a new one. The old one must never start again."""
+
     _require_another(config, machine.name)
-    if is_running(read_status(config), machine.name):
-        raise InputError(
-            f"{machine.name} is running, and `replace` is for a dead machine. To exchange a live "
-            "one, `add` the new one and then `remove` it"
-        )
-    _enrol(machine, config, out, authority, changes.with_replacement)
+    change = functools.partial(
+        draining.replacement, status=read_status(config), lose_backlog=lose_backlog
+    )
+    _enrol(machine, config, out, authority, change)
 
 
 @command.command()
 @click.argument("name")
 @config_option
-@click.option(
-    "--lose-backlog",
-    is_flag=True,
-    help="Do not wait for receptions that the machine has read and not yet recorded.",
-)
+@_lose_option
 def remove(name: str, config: Config, lose_backlog: bool) -> None:
     """Take a machine away for good, running or dead. Its nodes and replicas go to the others.
 
-    Once the machine has drained, the cluster carries on with this even if it is interrupted.
+    Once it has begun, the cluster carries on with this even if the command is interrupted.
     """
+
+    def begin() -> None:
+        status = read_status(config)
+        _want(config, lambda old: draining.removal(old, status, name, lose_backlog=lose_backlog))
+
     _require_another(config, name)
-    layout = _want(config, lambda old: changes.with_leaver(old, name))
-    if not lose_backlog:
-        asyncio.run(_drain(msgspec.structs.replace(config, layout=layout), name))
-    status = read_status(config)
-    dead = [each.name for each in layout.known_machines if not is_running(status, each.name)]
-    if lose_backlog or name in dead:  # the controller would wait for it to drain
-        _want(config, lambda old: changes.relieved(old, name, dead) if name in old.leavers else old)
-    _wait_until(config, lambda now: name not in now.leavers)
+    patience = draining.Patience()
+    while not patience.allows(begin):
+        time.sleep(_LOOK_S)
+
+    def watch(now: Layout, status: ClusterStatus) -> None:
+        patience.allows(lambda: draining.require_heard(now, status, name))
+
+    _wait_until(config, lambda now: name not in now.leavers, watch)
     click.echo(f"{name} is removed. `skywatch status` lists the addresses that are left.")
 
 
@@ -131,24 +140,25 @@ def _want(config: Config, change: Callable[[Layout], Layout]) -> Layout:
     return config_now(config, commit(config, lambda now: edits.rearrange(now, change))).layout
 
 
-def _wait_until(config: Config, is_done: Callable[[Layout], bool]) -> None:
+def _wait_until(
+    config: Config,
+    is_done: Callable[[Layout], bool],
+    check: Callable[[Layout, ClusterStatus], None] = lambda _layout, _status: None,
+) -> None:
     """Watch the controller at work."""
 
     async def watch() -> None:
         async with connect(config) as (store, registry):
             while not is_done((now := config_now(config, registry)).layout):
                 store.links.learn(access_of(now).servers)
-                for problem in (await asyncio.to_thread(read_status, config)).problems[:1]:
+                status = await asyncio.to_thread(read_status, config)
+                check(now.layout, status)
+                for problem in status.problems[:1]:
                     _say(f"Waiting: {problem}")
                 await asyncio.sleep(_LOOK_S)
                 await registry.confirm()
 
     asyncio.run(watch())
-
-
-async def _drain(config: Config, name: str) -> None:
-    async with connect(config) as (store, _registry):
-        await wait_until_drained(config, store, name, _say)
 
 
 @functools.lru_cache(1)  # so that a long wait is announced once
@@ -170,21 +180,36 @@ def _enrol(
     key: Path | None,
     change: Callable[[Layout, Machine], Layout],
 ) -> None:
+    """The key is written first, and kept from when the cluster may list it. So a rerun finishes."""
     tls, new = _require_another(config, machine.name), tls_in(out)
     authority = Authority.read(tls, authority_key(config, key))
-    folders.require_empty(out)
+    may_be_listed = is_rerun = folders.holds_only_credentials(out)
+
+    def enrolled(old: Layout) -> Layout:
+        nonlocal may_be_listed
+        owners = [each for each in old.known_machines if key_id in old.keys.get(each.name, ())]
+        if any(each.name != machine.name for each in owners):
+            raise InputError(f"{out} holds the key of {owners[0].name}")
+        begun = changes.staying(old) if is_rerun and not old.keys else owners
+        if (machine.name, machine.host, machine.port) in {(m.name, m.host, m.port) for m in begun}:
+            return old
+        layout = with_keys(change(old, machine), {machine.name: [key_id]} if old.keys else {})
+        may_be_listed = True
+        return layout
+
     try:  # all but the layout first, so that a folder that cannot be written changes nothing
-        keys = {machine.name: [authority.enrol(machine, new)]}
+        key_id = authority.enrol(machine, new, keep_key=is_rerun)
         for own, copy in (tls.ca, new.ca), (tls.passwords_file, new.passwords_file):
             if own.exists():
                 write_private(copy, own.read_bytes())
         if config.seed_model:
             folders.copy_model(config.seed_model, out)
-        layout = _want(
-            config, lambda old: with_keys(change(old, machine), keys if old.keys else {})
-        )
+        layout = _want(config, enrolled)
     except BaseException:
-        for written in out.glob("*"):
-            shutil.rmtree(written)
+        if may_be_listed:
+            click.echo(f"The change may have been made. Keep {out}, and run this again.", err=True)
+        else:
+            for written in out.glob("*"):
+                shutil.rmtree(written)
         raise
     click.echo(folders.next_step(folders.machine_folder(out, layout, machine, config.password)))

@@ -178,9 +178,29 @@ class Layout(msgspec.Struct, frozen=True):
         return [node for node in self.with_role(role) if node.index == index]
 
     def workers(self, machine: str) -> list[NodeSpec]:
-        """A machine's nodes other than storage and its keeper: those that could run elsewhere."""
-        fixed = Role.STORAGE, Role.KEEPER
-        return [node for node in self.nodes if node.machine == machine and node.role not in fixed]
+        """A machine's nodes that could run elsewhere."""
+        return [n for n in self.nodes if n.machine == machine and not self.must_stay(n)]
+
+    def must_stay(self, node: NodeSpec) -> bool:
+        """Until its machine is dropped, since others copy from it."""
+        is_emptying = node.role is Role.ARCHIVER and node.machine in self.leavers
+        return is_emptying or node.role in (Role.STORAGE, Role.KEEPER)
+
+    @property
+    def archivers(self) -> list[NodeSpec]:
+        """Those that have a share of the archive. A leaver's only serves what it holds."""
+        return [node for node in self.with_role(Role.ARCHIVER) if node.machine not in self.leavers]
+
+    @property
+    def archive_domains(self) -> dict[str, str]:
+        """As `domains`, among the machines that have a share."""
+        places = self.places
+        return failure_domains({node.machine: places[node.machine] for node in self.archivers})
+
+    def takes_feeders(self, machine: str) -> bool:
+        """If so, its disk may hold receptions that no log has. That goes for a lost one too."""
+        own = self.lost[machine].nodes if machine in self.lost else self.workers(machine)
+        return any("feed" in node.ports for node in own)
 
     def address(self, node: NodeSpec, port: Port) -> str:
         """The "host:port" that others connect to."""

@@ -13,10 +13,10 @@ from skywatch.cluster.config import Config, NodeSpec, Role
 
 DRAINED: Final = "drained"
 """A fact of an ingest node: its machine is being removed, and it has recorded all that it read."""
+SHARE_OF: Final = "share_of_layout"
+"""A fact of an archiver: the version of the layout under which it holds its whole share, or 0."""
 FROZEN: Final = "frozen"
 """The problem of a node whose process has been stopped by a signal."""
-TRUSTED: Final = "trusted"
-"""A fact of a storage node: it joined by `--trust-disk`, without hearing from every peer."""
 
 
 class NodeHealth(msgspec.Struct):

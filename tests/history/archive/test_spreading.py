@@ -10,6 +10,7 @@ from unittest.mock import Mock
 import pytest
 
 from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
+from skywatch.cluster.health import SHARE_OF
 from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.placement import COPIES, holders
@@ -79,6 +80,46 @@ def test_copies_move_as_machines_are_added_and_removed(run):
             await rig.assert_nothing_is_lost(rig.history("elsewhere"))
 
     run(story)
+
+
+def test_a_reader_that_started_before_machines_were_added_finds_what_moved_to_them(run):
+    async def story(rig):
+        history = rig.history("elsewhere")
+        await asyncio.sleep(280)
+        rig.pipeline.kill()
+        await asyncio.sleep(40)
+        for machines in ("abcdef", "cdef", "def"):
+            rig.set_machines(machines)
+            await asyncio.sleep(20)
+        await rig.assert_nothing_is_lost(history)
+
+    run(story)
+
+
+def test_leavers_keep_and_serve_their_copies_until_the_others_show_their_shares(run):
+    async def story(rig):
+        def shown():
+            return {rig.nodes[machine].facts[SHARE_OF] for machine in "def"}
+
+        await asyncio.sleep(400)
+        rig.pipeline.kill()
+        await asyncio.sleep(40)
+        before = {machine: rig.held(machine) for machine in "abc"}
+        assert set.intersection(*before.values())
+        for machine in "abc":
+            rig.archivers[machine].kill()
+        rig.change_layout(leaving=[*"abc"])
+        await asyncio.sleep(30)
+        assert shown() == {0}
+        for machine in "abc":
+            rig.archivers[machine].revive()
+        await asyncio.sleep(60)
+        assert shown() == {rig.layout.version}
+        assert {machine: rig.held(machine) for machine in "abc"} == before
+        rig.set_machines("def")
+        await rig.assert_nothing_is_lost(rig.history("elsewhere"))
+
+    run(story, machines="abcdef")
 
 
 def test_new_segments_have_three_copies_while_a_machine_is_dead(run):

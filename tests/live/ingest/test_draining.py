@@ -2,17 +2,15 @@
 
 import asyncio
 import errno
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from skywatch.base.errors import SkywatchError
-from skywatch.cluster.health import DRAINED, TRUSTED, MachineStatus, NodeHealth, node_status
+from skywatch.cluster.health import DRAINED
 from skywatch.cluster.registry import Change
 from skywatch.cluster.supervision.processes import INGEST_GRACE_S
-from skywatch.live.ingest import draining, recorder
 from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest import recorder
 from skywatch.live.ingest.holding import Holding
 from tests.core.intake.streams import beast
 from tests.live.ingest.rig import Rig, until
@@ -71,7 +69,6 @@ async def test_a_stop_waits_while_neither_the_log_nor_the_disk_has_what_was_read
 async def backlogged(monkeypatch):
     """Its node has read 8,000 receptions, and records a few of them in each tick."""
     monkeypatch.setattr(recorder, "OLD_RECEPTIONS", 100)
-    monkeypatch.setattr(draining, "_LOOK_S", 0.05)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         writer.write(messages(range(8000)))
@@ -80,51 +77,13 @@ async def backlogged(monkeypatch):
         yield rig
 
 
-def wait_until_drained(rig, monkeypatch, health, is_up=True, others=()):
-    def read_status(config):
-        machines = [MachineStatus(name=n, layout_version=n == "b" or is_up) for n in "ab"]
-        return SimpleNamespace(
-            machines=machines, nodes=[node_status(config, rig.specs[0], 1, health()), *others]
-        )
-
-    monkeypatch.setattr(draining, "read_status", read_status)
-    return draining.wait_until_drained(rig.config, rig.world.store(), "a", print)
-
-
-async def test_a_removal_waits_until_all_that_the_machine_read_is_recorded(backlogged, monkeypatch):
+async def test_a_leaver_is_drained_only_once_all_that_it_read_is_recorded(backlogged):
     rig, node = backlogged, backlogged.nodes[0]
     rig.registry.apply(Change(layout=replace(node.layout, version=2, leaving="a")))
-    await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([], dict(node.facts)))
+    await until(lambda: DRAINED in node.facts, 120)
     assert len(rig.serials(0)) == 8000
     await rig.stop()
     await rig.start(wait=False)
     await until(lambda: DRAINED in rig.nodes[0].facts)
     with pytest.raises(ConnectionRefusedError):
         await rig.connect("r0")
-
-
-@pytest.mark.parametrize("is_up", [True, False])
-async def test_a_removal_refuses_a_silent_node_that_has_a_backlog(backlogged, monkeypatch, is_up):
-    monkeypatch.setattr(draining, "SILENT_S", 0.1)
-    await backlogged.crash(0)
-    with pytest.raises(SkywatchError, match="--lose-backlog"):
-        await wait_until_drained(backlogged, monkeypatch, lambda: NodeHealth(["stopped"]), is_up)
-
-
-async def test_a_dead_machine_with_no_backlog_is_not_waited_for(monkeypatch):
-    monkeypatch.setattr(draining, "SILENT_S", 0.1)
-    async with Rig() as rig:
-        _, writer = await rig.connect("r0")
-        writer.write(messages([1]))
-        writer.close()
-        await rig.stop()
-        assert await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([]), False) is None
-
-
-async def test_a_removal_refuses_a_dead_machine_that_its_peers_started_without(monkeypatch):
-    monkeypatch.setattr(draining, "SILENT_S", 0.1)
-    storage = SimpleNamespace(name="storage-1", facts={TRUSTED: "yes"})
-    async with Rig() as rig:
-        await rig.stop()
-        with pytest.raises(SkywatchError, match="--lose-backlog"):
-            await wait_until_drained(rig, monkeypatch, lambda: NodeHealth([]), False, [storage])

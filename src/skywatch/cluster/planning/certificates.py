@@ -61,9 +61,9 @@ class Authority(NamedTuple):
     def save_key(self, path: Path) -> None:
         _write_key(path, self.key)
 
-    def enrol(self, machine: Machine, tls: Tls) -> str:
+    def enrol(self, machine: Machine, tls: Tls, *, keep_key: bool = False) -> str:
         """Write a new machine's files, and give the id of its key."""
-        public_key = new_key_in(tls.key)
+        public_key = _public_half(_read_key(tls.key)) if keep_key else new_key_in(tls.key)
         write_private(tls.cert, self.certify(machine, public_key))
         write_private(tls.ca, self.pem)
         return key_id_in(tls.cert.read_bytes())
@@ -99,6 +99,10 @@ def key_id_at(path: Path) -> str:
 def new_key_in(path: Path) -> bytes:
     """Gives its public half."""
     _write_key(path, key := _new_key())
+    return _public_half(key)
+
+
+def _public_half(key: ec.EllipticCurvePrivateKey) -> bytes:
     return key.public_key().public_bytes(_PEM, _KEY_INFO)
 
 

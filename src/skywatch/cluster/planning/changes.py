@@ -17,7 +17,7 @@ from skywatch.cluster.planning.plan import (
 
 
 def outgoing(layout: Layout) -> list[str]:
-    """The machines that are to hold nothing: leavers, and any that is left with only storage."""
+    """The machines that are to hold nothing: leavers, and any that is left with only copies."""
     names = (machine.name for machine in layout.machines)
     return [name for name in names if name in layout.leavers or not layout.workers(name)]
 
@@ -31,7 +31,8 @@ def with_machine(layout: Layout, machine: Machine) -> Layout:
     """Add a machine that stores, ingests, serves and archives. A reshard gives it scorers."""
     if machine in layout.known_machines:
         raise InputError(
-            f"{machine.name} has been added already: `machines replace` writes its folder again"
+            f"{machine.name} has been added already: `machines replace --lose-backlog` writes its "
+            "folder again"
         )
     check_machines([*layout.known_machines, machine])
     grown = replace(layout, machines=[*layout.machines, machine], balancing=True)
@@ -93,23 +94,39 @@ def with_shards(layout: Layout, shards: int) -> Layout:
     return _next(layout, shard_counts=[*layout.shard_counts, shards], nodes=placer.nodes)
 
 
-def with_leaver(layout: Layout, name: str) -> Layout:
-    """Begin a removal. The machine's ingest nodes drain, and it is given no more nodes."""
+def with_leaver(layout: Layout, name: str, dead: Collection[str] = ()) -> Layout:
+    """Begin a removal. The machine's ingest nodes drain, so other machines open their doors."""
     if layout.machine(name) in staying(layout) and len(staying(layout)) <= REPLICAS:
         raise InputError(f"a cluster needs at least {REPLICAS} machines: add one first")
-    return layout if name in layout.leavers else _next(layout, leaving=[*layout.leavers, name])
+    if name in layout.leavers:
+        return layout
+    layout = replace(layout, leaving=[*layout.leavers, name])
+    placer = _placer(layout, layout.nodes, outgoing(layout))
+    placer.add_archivers()
+    return with_doors(replace(layout, nodes=placer.nodes), dead)
+
+
+def with_doors(layout: Layout, dead: Collection[str]) -> Layout:
+    """Have machines that are alive, and stay, take feeders and operators."""
+    placer = _placer(layout, layout.nodes, {*dead, *outgoing(layout)})
+    placer.open_doors()
+    return _next(layout, nodes=placer.nodes)
 
 
 def relieved(layout: Layout, name: str, dead: Collection[str] = ()) -> Layout:
-    """Leave a leaver with only its storage. Any reception that it has not recorded is given up."""
-    layout = with_leaver(layout, name)
-    if name in layout.lost:
-        lost = {other: it for other, it in layout.lost.items() if other != name}
-        is_dropped = layout.machine(name) not in layout.machines
-        leaving = [other for other in layout.leavers if not (is_dropped and other == name)]
-        return _next(layout, lost=lost, leaving=leaving or None)
+    """Leave a leaver with only its copies. Any reception that it has not recorded is given up."""
+    layout = with_leaver(layout, name, dead)
+    if lost := layout.lost.get(name):
+        kept = Lost(lost.machine, [*filter(layout.must_stay, lost.nodes)])
+        return layout if kept == lost else _next(layout, lost=layout.lost | {name: kept})
     feeds = max(sum("feed" in node.ports for node in layout.workers(name)), 1)
     return _with_heirs(layout, name, dead, feeds) if layout.workers(name) else layout
+
+
+def forgotten(layout: Layout, name: str) -> Layout:
+    """For a lost leaver that has been dropped, once its disk holds nothing that is still wanted."""
+    lost = {other: it for other, it in layout.lost.items() if other != name}
+    return _next(layout, lost=lost, leaving=[n for n in layout.leavers if n != name] or None)
 
 
 def with_loss(layout: Layout, name: str, dead: Collection[str] = ()) -> Layout:
@@ -147,7 +164,9 @@ def without_machine(layout: Layout, name: str) -> Layout:
 def _with_heirs(layout: Layout, name: str, dead: Collection[str], most_feeds: int) -> Layout:
     leaving, borrowed = layout.workers(name), {node.name for node in _reserved(layout)}
     others = [node for node in layout.nodes if node not in leaving]
-    placer = _placer(layout, others, {name, *dead, *outgoing(layout)})
+    alive = {machine.name for machine in staying(layout)} - {name, *dead}
+    avoided = dead if len(alive) >= 2 else ()  # or a pair's heir would have nowhere to go
+    placer = _placer(layout, others, {name, *avoided, *outgoing(layout)})
     for node in leaving:
         placer.add_heir(node, layout.machine(name), 0 if node.name in borrowed else most_feeds)
     placer.open_doors()

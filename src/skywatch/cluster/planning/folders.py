@@ -1,7 +1,9 @@
 """Creates the folder that a cluster, or one machine of it, runs from."""
 
+import contextlib
 import secrets
-from collections.abc import Sequence
+import shutil
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -9,11 +11,12 @@ from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
 from skywatch.base.packing import pack, unpack
-from skywatch.base.private import write_private
+from skywatch.base.private import sync, write_private
 from skywatch.cluster.backups.restore import WAITING
 from skywatch.cluster.config import (
     AUTHORITY_KEY,
     CONFIG_FILE,
+    LOCK_FILE,
     LOOPBACK,
     SEED_MODEL,
     Config,
@@ -28,6 +31,7 @@ from skywatch.cluster.planning.ports import free_block
 from skywatch.cluster.registry import FORMAT, Change, Registry
 
 _SEED_FILE: Final = "first-registry.bin"
+_UNFINISHED_FILE: Final = "unfinished-init"
 
 
 def local_folder(
@@ -66,8 +70,7 @@ def whole_folder(folder: Path, layout: Layout) -> None:
 
 def spread_folders(parent: Path, layout: Layout, seed: Change | None) -> Sequence[Config]:
     """One folder for each machine of a new cluster, and beside them its authority's key."""
-    if (parent / AUTHORITY_KEY).exists():
-        raise InputError(f"{parent / AUTHORITY_KEY} is another cluster's: move it away first")
+    _require_no_key(parent)
     password, authority = new_password(), Authority.create(layout.cluster_id)
     authority.save_key(parent / AUTHORITY_KEY)
     keys = {m.name: [authority.enrol(m, tls_in(parent / m.name))] for m in layout.machines}
@@ -78,6 +81,32 @@ def spread_folders(parent: Path, layout: Layout, seed: Change | None) -> Sequenc
             write_private(folder / _SEED_FILE, pack(FORMAT, replace(seed, layout=layout)))
         configs.append(machine_folder(folder, layout, machine, password))
     return configs
+
+
+@contextlib.contextmanager
+def starting_afresh(parent: Path, machines: Sequence[Machine]) -> Iterator[None]:
+    """For writing a new cluster's folders. What an interrupted attempt left is deleted first."""
+    note = parent / _UNFINISHED_FILE
+    if note.exists():
+        left = [parent / name for name in note.read_text().splitlines()]
+        if served := [folder for folder in left if (folder / LOCK_FILE).exists()]:
+            raise InputError(f"{served[0]} has been served, so it is not written again")
+        for folder in filter(Path.exists, left):
+            shutil.rmtree(folder)
+        (parent / AUTHORITY_KEY).unlink(missing_ok=True)
+        note.unlink()
+    for machine in machines:
+        require_empty(parent / machine.name)
+    _require_no_key(parent)
+    write_private(note, "\n".join(machine.name for machine in machines).encode())
+    yield
+    note.unlink()
+    sync(parent)
+
+
+def _require_no_key(parent: Path) -> None:
+    if (parent / AUTHORITY_KEY).exists():
+        raise InputError(f"{parent / AUTHORITY_KEY} is another cluster's: move it away first")
 
 
 def machine_folder(folder: Path, layout: Layout, machine: Machine, password: str) -> Config:
@@ -117,6 +146,15 @@ def copy_model(model: Path, folder: Path) -> None:
 def require_empty(folder: Path) -> None:
     if folder.exists() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty")
+
+
+def holds_only_credentials(folder: Path) -> bool:
+    """As an interrupted `machines add` leaves it. Raises InputError if it holds anything else."""
+    key = tls_in(folder).key
+    parts = {key.parent, folder / SEED_MODEL.parent}
+    if not key.exists() or not parts.issuperset(folder.iterdir()):
+        require_empty(folder)
+    return key.exists()
 
 
 def new_password() -> str:

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from skywatch.cluster.config import Layout, NodeSpec, Role
-from skywatch.cluster.health import DRAINED, MachineStatus, NodeStatus
+from skywatch.cluster.health import DRAINED, SHARE_OF, MachineStatus, NodeStatus
 from skywatch.cluster.planning import changes
 from skywatch.cluster.planning.plan import REPLICAS
 
@@ -25,17 +25,23 @@ def next_layout(layout: Layout, seen: Sighting) -> Layout:
         is_back = name in seen.alive and not seen.alive[name].problems
         if is_back and _can_stop(lost.nodes, layout, nodes):
             return changes.with_return(layout, name)
+    if layout.leavers and _lacks_a_door(layout, seen.alive):
+        return changes.with_doors(layout, dead)
     for name in dead:
         if name in seen.overdue and can_be_replaced(layout, name, seen.alive):
             return changes.with_loss(layout, name, dead)
+    is_copied = _is_archive_copied(layout, seen.alive)
     for name in changes.outgoing(layout):
         workers = layout.workers(name)
         is_spare = can_be_replaced(layout, name, seen.alive) and _can_stop(workers, layout, nodes)
-        if is_spare and _is_drained(workers, nodes):
+        if workers and is_spare and _is_drained(workers, nodes):
             return changes.relieved(layout, name, dead)
         is_empty = not workers and seen.holding is not None and name not in seen.holding
-        if is_empty and (name in dead or _is_archive_copied(nodes.values())):
+        if is_empty and (is_copied or name in layout.lost):  # a lost one may still bring its copies
             return changes.without_machine(layout, name)
+    for name in layout.leavers:
+        if name not in layout.places and is_copied and not layout.takes_feeders(name):
+            return changes.forgotten(layout, name)
     is_even = seen.holding is not None and not dead and not changes.outgoing(layout)
     return changes.balanced(layout) if layout.balancing and is_even else layout
 
@@ -45,11 +51,16 @@ def can_be_replaced(layout: Layout, name: str, alive: Collection[str]) -> bool:
     heirs = [each for each in changes.staying(layout) if each.name in alive and each.name != name]
     datacenter = layout.machine(name).datacenter
     has_heir = name in layout.leavers or any(each.datacenter == datacenter for each in heirs)
-    return bool(layout.workers(name)) and len(heirs) >= REPLICAS and has_heir
+    return name not in layout.lost and len(heirs) >= REPLICAS and has_heir
+
+
+def _lacks_a_door(layout: Layout, alive: Collection[str]) -> bool:
+    able = [machine.name for machine in changes.staying(layout) if machine.name in alive]
+    return bool(able) and not any(map(layout.takes_feeders, able))
 
 
 def _is_drained(workers: Iterable[NodeSpec], nodes: Mapping[str, NodeStatus]) -> bool:
-    ingests = (nodes.get(spec.name) for spec in workers if spec.role is Role.INGEST)
+    ingests = (nodes.get(spec.name) for spec in workers if "feed" in spec.ports)
     return all(node and DRAINED in node.facts for node in ingests)
 
 
@@ -61,5 +72,16 @@ def _can_stop(moving: Iterable[NodeSpec], layout: Layout, nodes: Mapping[str, No
     return not any(len(group) > 1 and group & well == {spec.name} for spec, group in groups)
 
 
-def _is_archive_copied(nodes: Iterable[NodeStatus]) -> bool:
-    return not any(node.problems for node in nodes if node.role == Role.ARCHIVER)
+def _is_archive_copied(layout: Layout, alive: Mapping[str, MachineStatus]) -> bool:
+    """Whether every segment has been shown to have two copies on machines that stay.
+
+    Its three are in different domains, so the machines of one may be dead.
+    """
+    facts = {node.name: node.facts for status in alive.values() for node in status.nodes}
+    unproved = {
+        spec.machine
+        for spec in layout.archivers
+        if facts.get(spec.name, {}).get(SHARE_OF) != layout.version
+    }
+    domains = layout.archive_domains
+    return not (unproved & alive.keys()) and len({domains[name] for name in unproved}) <= 1

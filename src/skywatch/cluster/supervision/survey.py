@@ -13,7 +13,6 @@ from skywatch.cluster.clock import SKEW_ALARM_S, uptime
 from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
 from skywatch.cluster.health import (
     FROZEN,
-    TRUSTED,
     ClusterStatus,
     MachineStatus,
     NodeHealth,
@@ -31,7 +30,6 @@ from skywatch.cluster.supervision.peers import Supervisors, ask_node
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.timekeeper import Timekeeper
 from skywatch.storage.log import Store
-from skywatch.storage.log.server.gate import is_trusted
 
 SUMMARY_S: Final = 10.0
 
@@ -114,9 +112,7 @@ class Survey:
     async def _health(self, spec: NodeSpec) -> NodeHealth:
         config = self.supervisor.config
         if spec.role is Role.STORAGE:  # the store answers for these
-            child, disk = self.supervisor.children.get(spec.name), config.data_dir(spec)
-            trusted = child and child.pid and disk and is_trusted(disk, child.pid)
-            return NodeHealth([], {TRUSTED: "yes"} if trusted else {})
+            return NodeHealth([])
         version = self.registry.version if self.registry else 0
         body = await ask_node(config, spec, "health")
         if not body:

@@ -10,7 +10,7 @@ from typing import Final
 
 import msgspec
 
-from skywatch.cluster.config import NodeSpec, Role
+from skywatch.cluster.config import NodeSpec
 from skywatch.cluster.node import Node
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.folder import Folder
@@ -45,12 +45,12 @@ class Backlog:
         return self.own.archived
 
     def archivers(self) -> list[NodeSpec]:
-        return self._node.newest_layout.with_role(Role.ARCHIVER)
+        return self._node.newest_layout.archivers
 
     def holders(self, number: int) -> int:
         """Those that could fail together count as one."""
         names = {report.archiver for report in self._reports() if number in report.held}
-        domains = self._node.newest_layout.domains
+        domains = self._node.newest_layout.archive_domains
         return len({domains[each.machine] for each in self.archivers() if each.name in names})
 
     def refilling_here(self) -> int:

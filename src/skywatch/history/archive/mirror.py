@@ -193,7 +193,10 @@ class Mirror:
         """A copy goes only once three archivers that rank above this one have checked theirs.
 
         So the three highest that hold a segment never drop it, whichever layout each believes in.
+        A leaver drops none: others may not know yet that it has lost its rank.
         """
+        if self._node.machine in self._node.newest_layout.leavers:
+            return
         rightful = [
             *map(
                 self._for_old.remote,

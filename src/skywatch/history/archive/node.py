@@ -16,6 +16,7 @@ from typing import Final
 from msgspec.structs import replace
 from prometheus_client import Summary
 
+from skywatch.cluster.health import SHARE_OF
 from skywatch.cluster.node import Node
 from skywatch.history.archive import transfer
 from skywatch.history.archive.backlog import REPORT_S, Backlog
@@ -94,6 +95,8 @@ class Archiver:
             backlog.update(fit=not (self._disk_error or self._node.store.bus.slow))
             duty = "standby" if backlog.place() else "active"
             self._node.facts |= {"duty": duty, "segments": self._archived.number}
+            version = self._node.newest_layout.version
+            self._node.facts[SHARE_OF] = 0 if self._mirror.problem() else version
             await backlog.news()
 
     async def _plan(self) -> None:

@@ -1,71 +1,99 @@
-"""Waiting until a machine that is being removed holds no reception that its logs lack."""
+"""What an administrator's command makes sure of before a machine's ingest nodes are given up.
 
-import asyncio
-from collections.abc import Callable
+Only a node's own word shows that it holds nothing. Its log cannot: a node holds receptions just
+when it cannot write there, as while it is cut off.
+"""
+
+from collections.abc import Callable, Collection
 from typing import Final
 
-from skywatch.base.errors import SkywatchError
+from skywatch.base.errors import InputError, SkywatchError
 from skywatch.cluster.clock import uptime
-from skywatch.cluster.config import Config, NodeSpec, Role
-from skywatch.cluster.health import DRAINED, TRUSTED, ClusterStatus, NodeStatus, problems_of
-from skywatch.cluster.logs import reception_log
-from skywatch.cluster.supervision.control import read_status
-from skywatch.formats.receptions import decode_header, unrecorded_parcels
-from skywatch.storage.log import Store
+from skywatch.cluster.config import Layout, Machine, Role
+from skywatch.cluster.health import ClusterStatus, NodeStatus
+from skywatch.cluster.planning import changes
 
-SILENT_S: Final = 15.0
-"""A node that has not answered for this long is not just restarting, or busy."""
-
-_LOOK_S: Final = 1.0
+PATIENCE_S: Final = 15.0
+"""A node that has not answered for this long is not just starting, or busy."""
 
 
-async def wait_until_drained(
-    config: Config, store: Store, machine: str, say: Callable[[str], None]
-) -> None:
-    """Raises SkywatchError if the machine may hold some, and is in no state to record them."""
-    lost = config.layout.lost.get(machine)
-    own = lost.nodes if lost else config.layout.workers(machine)
-    specs = [node for node in own if node.role is Role.INGEST and node.ports]
-    names, heard = {spec.name for spec in specs}, uptime()
-    while True:
-        status = await asyncio.to_thread(read_status, config)
-        ingests = (n for n in status.nodes if n.name in names and n.machine == machine)
-        waiting = [node for node in ingests if DRAINED not in node.facts]
-        if lost and specs:
-            break
-        if not waiting:
-            return
-        if answering := [node for node in waiting if node.facts]:
-            heard = uptime()
-        elif uptime() - heard > SILENT_S:
-            break
-        say(f"Waiting for {_state_of(answering or waiting)}")
-        await asyncio.sleep(_LOOK_S)
-    is_up = is_running(status, machine) and not lost
-    # If its peers had to start without it, it may have run on while its log could name nothing.
-    may_have_outlasted = any(TRUSTED in node.facts for node in status.nodes)
-    if is_up or may_have_outlasted or any([await _has_backlog(store, spec) for spec in specs]):
-        raise SkywatchError(
-            f"{machine} may hold receptions that are not yet recorded, and "
-            f"{_state_of(waiting) if is_up else 'does not answer'}. Start it and run this again, "
-            "or give them up with --lose-backlog"
+class UnsafeError(SkywatchError):
+    """It may be safe a moment later."""
+
+
+class Patience:
+    def __init__(self) -> None:
+        self._unsafe_since: float | None = None
+
+    def allows(self, attempt: Callable[[], object]) -> bool:
+        """Whether it went through. Its UnsafeError is raised only once that has lasted."""
+        try:
+            attempt()
+        except UnsafeError:
+            self._unsafe_since = self._unsafe_since or uptime()
+            if uptime() - self._unsafe_since >= PATIENCE_S:
+                raise
+            return False
+        self._unsafe_since = None
+        return True
+
+
+def removal(layout: Layout, status: ClusterStatus, name: str, *, lose_backlog: bool) -> Layout:
+    """The layout in which it has begun. It cannot be cancelled, so every refusal comes first."""
+    begin = changes.relieved if lose_backlog else changes.with_leaver
+    after = begin(layout, name, _silent_machines(layout, status))
+    _require_another_door(layout, status, name)
+    if not lose_backlog:
+        require_heard(layout, status, name)
+    return after
+
+
+def replacement(
+    layout: Layout, machine: Machine, status: ClusterStatus, *, lose_backlog: bool
+) -> Layout:
+    after = changes.with_replacement(layout, machine)
+    if machine.name not in _silent_machines(layout, status):
+        raise InputError(
+            f"{machine.name} is running, and `replace` is for a dead machine. To exchange a live "
+            "one, `add` the new one and then `remove` it"
         )
-    say(f"{machine} does not answer, so it is taken for dead. Its logs name no backlog")
+    if not lose_backlog:
+        require_heard(layout, status, machine.name)
+    return after
 
 
-def is_running(status: ClusterStatus, machine: str) -> bool:
-    """Raises SkywatchError if the supervisor that was asked did not answer, and so cannot tell."""
+def require_heard(layout: Layout, status: ClusterStatus, machine: str) -> None:
+    """Raises UnsafeError if the machine may hold receptions, and is in no state to record them."""
+    nodes = _doors(layout, status, [machine])
+    is_silent = machine in layout.lost or not nodes or not all(node.facts for node in nodes)
+    if layout.takes_feeders(machine) and is_silent:
+        raise UnsafeError(
+            f"{machine} may hold receptions that are not yet recorded, and its ingest node does "
+            "not answer. Start it and run this again, or give them up with --lose-backlog"
+        )
+
+
+def _require_another_door(layout: Layout, status: ClusterStatus, machine: str) -> None:
+    """Raises UnsafeError if the machine's feeders would be sent away with nowhere to go."""
+    others = {each.name for each in changes.staying(layout)} - {machine}
+    is_open = machine not in layout.leavers and any(
+        n.facts for n in _doors(layout, status, [machine])
+    )
+    if is_open and not any(node.facts for node in _doors(layout, status, others)):
+        raise UnsafeError(
+            f"{machine} is the only machine that takes feeders now. First start, replace or "
+            "remove the others that should: see `skywatch status`"
+        )
+
+
+def _silent_machines(layout: Layout, status: ClusterStatus) -> list[str]:
+    """Raises UnsafeError if the supervisor that was asked did not answer, and so cannot tell."""
     answered = {each.name for each in status.machines if each.layout_version}
     if not answered:
-        raise SkywatchError(status.problems[0])
-    return machine in answered
+        raise UnsafeError(status.problems[0])
+    return [each.name for each in layout.known_machines if each.name not in answered]
 
 
-def _state_of(nodes: list[NodeStatus]) -> str:
-    return next(iter(problems_of(nodes)), nodes[0].name)
-
-
-async def _has_backlog(store: Store, ingest: NodeSpec) -> bool:
-    log = await store.log(reception_log(ingest.index))
-    last = await log.last()
-    return bool(last and unrecorded_parcels(decode_header((await log.get(last)).data)))
+def _doors(layout: Layout, status: ClusterStatus, machines: Collection[str]) -> list[NodeStatus]:
+    specs = {(n.name, n.machine) for n in layout.with_role(Role.INGEST) if n.ports}
+    return [n for n in status.nodes if n.machine in machines and (n.name, n.machine) in specs]
