@@ -97,6 +97,6 @@ def test_a_dead_machine_is_replaced_though_the_authoritys_key_is_lost(fleet):
     assert "newest authority" in first.run("credentials", "rotate", check=False).stderr
     (fleet.folder / "ca-key.pem").unlink()
     options = "--out", fleet.folder / "new", "--authority", key
-    first.run("machines", "replace", fleet.address("m3", 4), *options)
+    first.run("machines", "replace", fleet.address("m3", 4), "--lose-backlog", *options)
     fleet.serve("new")
     wait_until(lambda: first.status()["ready"], 240)
