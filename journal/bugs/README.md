@@ -10,6 +10,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
+- [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
 - [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
@@ -219,6 +220,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
 - [moved-receiver](moved-receiver.md): Correcting a receiver's site recorded some receptions twice
 - [moved-replica-lets-old-disk-in](moved-replica-lets-old-disk-in.md): A replica that had moved away let an old disk past the gate
+- [namesake-taken-for-segment](namesake-taken-for-segment.md): Another history's folder of the same name was taken for a segment
 - [nats-fixes-refused](nats-fixes-refused.md): nats-server had mended losses that Skywatch's version still had
 - [near-images-convict](near-images-convict.md): A list of sites that are all a few hundred kilometres out convicts honest aircraft
 - [near-swapped-sites-convict](near-swapped-sites-convict.md): Swapped sites that are only a few hundred kilometres out convict honest aircraft
@@ -252,6 +254,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [property-test-leaves-out](property-test-leaves-out.md): The engine's property test left out the faults that broke it
 - [proxy-404-ends-watch](proxy-404-ends-watch.md): A proxy's 404 ended `watch`
 - [proxy-404-stops-console-reload](proxy-404-stops-console-reload.md): A console that is reloaded behind a proxy's 404 never opens
+- [put-back-mixes-shards](put-back-mixes-shards.md): A backup's rescued verdicts were read as another shard's
 - [queued-crowd-misdated](queued-crowd-misdated.md): When every feed was 2 s late, one undated copy misdated its message
 - [quiet-archive-is-late](quiet-archive-is-late.md): Quiet traffic waited up to an hour for the archive
 - [quiet-sky-hides-gross-spoof](quiet-sky-hides-gross-spoof.md): In a nearly empty sky, an aircraft that entered 200 km out was not alerted
@@ -286,6 +289,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [restored-sample-differs](restored-sample-differs.md): After a restore, `replay --sample` drew verdicts whose input was thinned
 - [retention-breaks-new-replays](retention-breaks-new-replays.md): After a long stop, retention deleted the input of new verdicts
 - [retention-deletes-from-backup](retention-deletes-from-backup.md): Refreshing a backup let the retention delete what it held
+- [retention-drops-jammed-track](retention-drops-jammed-track.md): The retention deleted an open incident's track while the aircraft had no fix
 - [reused-name-holds-balance](reused-name-holds-balance.md): A machine added under a removed machine's name was no storage member for five minutes
 - [revocation-drops-unread](revocation-drops-unread.md): A revocation drops what a paused node has not yet read
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers
@@ -340,6 +344,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [store-drops-session-token](store-drops-session-token.md): A temporary key was refused as unknown
 - [store-move-strands-newest](store-move-strands-newest.md): `object-store` took a new address that lacked the newest segment
 - [store-needs-bulk-delete](store-needs-bulk-delete.md): A store with no bulk delete failed every backup but the first
+- [store-never-scrubbed](store-never-scrubbed.md): Nothing read a durable store's only copy again
 - [stray-timestamp-misdates-capture](stray-timestamp-misdates-capture.md): One wrong timestamp misdates minutes of a merged capture
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one

@@ -13,6 +13,6 @@ that backup may be the only copy of the abandoned history. A log that has since 
 The first version fetched each entry of the registry by itself. An independent test measured 12.9 s for 1,003 entries, against 1.8 s with none, so a long
 registry could have outlasted a trim in every round. It is now one read.
 
-**Limit.** Archive files that an interrupted backup left are in no log, so they are not compared.
+Archive files that an interrupted backup left are in no log, and are [compared with the catalogue](namesake-taken-for-segment.md).
 
 **Test.** `test_the_backup_of_an_abandoned_history_is_not_added_to` in tests/history/archive/test_backing_up.py.

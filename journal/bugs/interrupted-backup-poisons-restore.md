@@ -15,7 +15,7 @@ so a folder that an earlier release left half done restores too.
 
 **Not chosen.** Cleaning up in `backup` does not survive `kill -9`. A second list file would say what the
 catalogue and the manifests already do, and old backups would lack it. Having archivers check a manifest's
-ranges against the catalogue would also catch a folder copied in by hand; it was not built.
+ranges against the catalogue would also catch a folder copied in by hand; that [came later](namesake-taken-for-segment.md).
 
 **Test.** `test_segments_that_an_interrupted_run_left_are_not_restored` in
 tests/history/archive/test_backing_up.py.

@@ -214,6 +214,7 @@ class Registry:
         self.invitations: dict[bytes, Invitation] = {}
         self.newest_rows: dict[str, int] = {}  # by receiver's id
         self.settings = Settings()
+        self.retention_set = 0.0  # when an administrator last changed it
         self.layout: Layout | None = None
         self.listed: dict[str, bytes | None] = {}  # a digest of each item in the last files
         self.restored = False  # from a backup, and not yet said to replace the cluster it came from
@@ -291,7 +292,9 @@ class Registry:
         for receiver_id, owner in change.owners.items():
             self._set_owner(receiver_id, owner)
         self.invitations.update((each.digest, each) for each in change.invitations)
-        self.settings = change.settings or self.settings
+        days, self.settings = self.settings.retention_days, change.settings or self.settings
+        if change.author and not change.restored and days != self.settings.retention_days:
+            self.retention_set = change.author.time
         self.layout = change.layout or self.layout
         self.listed.update(change.listed)
         self.ever_enrolled.update(change.ever_enrolled)

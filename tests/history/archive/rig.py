@@ -76,6 +76,7 @@ class Rig:
         self.world, self.random = world, np.random.default_rng(world.random.getrandbits(32))
         self.suspect, self.dispatching, self.hearing, self.skipped_s = 0, True, True, 0.0
         self.tracked = 0  # points in each tick
+        self.jammed = 0  # an aircraft whose points name an incident, though no verdict does
         self.hearers = 2  # ingest nodes
         self.registry, self.nodes, self.archivers = Registry(), {}, {}
         rows = {row: Receiver(f"r{row}", 60, 25, 0, None) for row in range(RECEIVERS)}
@@ -223,7 +224,9 @@ class Rig:
                     outcome = random_outcome(self.random, now, own, self.suspect)
                     tracked = own["head"][: self.tracked] & 0xFFFFFF
                     points = [point(address, WEST, time=now) for address in tracked]
-                    outcome = msgspec.structs.replace(outcome, tracks=join(points, TRACK_POINT))
+                    tracks = join(points, TRACK_POINT)
+                    tracks["incident"] = tracked == self.jammed
+                    outcome = msgspec.structs.replace(outcome, tracks=tracks)
                     await shard.tick(outcome, consumed, version.number, int(sealed))
                 if self.dispatching:
                     position = Position(generation, [shard.writer.last for shard in shards])

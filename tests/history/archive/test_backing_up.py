@@ -149,7 +149,8 @@ def test_a_damaged_segment_is_not_replaced_by_a_thinned_one(run, backup):
 
 
 @pytest.mark.parametrize("suspect", [0, AIRCRAFT[0]])
-def test_a_refresh_keeps_what_the_retention_has_since_deleted(run, backup, suspect):
+@pytest.mark.parametrize("shards", [1, 2])
+def test_a_refresh_keeps_what_the_retention_has_since_deleted(run, backup, suspect, shards):
     async def story(rig):
         rig.suspect = suspect
         await asyncio.sleep(115)
@@ -176,7 +177,7 @@ def test_a_refresh_keeps_what_the_retention_has_since_deleted(run, backup, suspe
         made = rig.world.entries("calibration")[: ends["calibration"]]
         assert [entry.data async for entry in models] == made
 
-    run(story)
+    run(story, shards=shards)
 
 
 def test_a_sample_leaves_out_thinned_segments_between_whole_ones(run, backup, monkeypatch):
@@ -208,5 +209,43 @@ def test_a_read_only_backup_gives_a_copy_that_its_owner_can_change(run, backup, 
             path.chmod(0o500 if path.is_dir() else 0o400)
         take(Backup(backup), tmp_path / "new")
         assert all(path.stat().st_mode & 0o200 for path in (tmp_path / "new").rglob("*"))
+
+    run(story)
+
+
+def plant_a_namesake(rig, folder, number):
+    """Sound files of other entries, under the name that this segment has or will have."""
+    first = rig.folder("a") / "segments" / rig.segments()[1].name
+    target = folder / "segments" / first.parent.name / f"{number:08d}"
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(first, target)
+
+
+def test_a_namesake_that_an_interrupted_run_left_is_replaced(run, backup, tmp_path):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+        plant_a_namesake(rig, backup / ARCHIVE_FOLDER, number := len(rig.segments()) + 1)
+        await asyncio.sleep(150)
+        await back_up(rig, backup)
+        name = rig.segments()[number - 1].name
+        kept = Folder(backup / ARCHIVE_FOLDER).manifest(name)
+        assert kept == Folder(rig.folder("a")).manifest(name)
+        plant_a_namesake(rig, backup / ARCHIVE_FOLDER, number)
+        with pytest.raises(FormatError, match="missing or damaged"):
+            take(Backup(backup), tmp_path / "new")
+
+    run(story)
+
+
+@pytest.mark.parametrize("machines", ["a", "abc"])
+def test_no_archiver_takes_a_namesake_for_a_new_segment(run, machines):
+    async def story(rig):
+        await asyncio.sleep(100)
+        for machine in machines:
+            plant_a_namesake(rig, rig.folder(machine), len(rig.segments()) + 1)
+        await asyncio.sleep(200)
+        await rig.assert_nothing_is_lost(rig.history())
+        assert not rig.problems()
 
     run(story)

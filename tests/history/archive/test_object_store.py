@@ -273,3 +273,29 @@ def test_the_store_is_not_waited_for_while_a_machine_has_the_segment(run, store)
         assert await sources.fetch(segment, lambda part: part.files) and not asked
 
     run(story, machines="abcde")
+
+
+def test_what_a_durable_store_loses_later_is_found_and_what_another_loses_is_mended(run, store):
+    async def story(rig):
+        configure(rig, object_store=PLACE)
+        await asyncio.sleep(150)
+        store.rot("00000002")
+        await asyncio.sleep(300)
+        assert 2 in in_store(rig) and not alarms(rig)
+
+        configure(rig, object_store=DURABLE)
+        rig.pipeline.kill()
+        await asyncio.sleep(100)
+        (path,) = store.paths("00000002")[-1:]
+        sound = store.memory.get(path).bytes()
+        store.rot(path)
+        await asyncio.sleep(20 * len(rig.segments()) + 100)
+        rig.archivers["a"].kill()
+        rig.archivers["a"].revive()
+        await asyncio.sleep(10)
+        assert "lost or damaged 1 segments" in alarms(rig)[0] and "00000002" in alarms(rig)[0]
+        store.memory.put(path, bytes(sound))
+        await asyncio.sleep(30)
+        assert not alarms(rig)
+
+    run(story)

@@ -2,7 +2,9 @@
 
 import asyncio
 
-from skywatch.cluster.registry import Change, Settings
+import pytest
+
+from skywatch.cluster.registry import Author, Change, Settings
 from skywatch.formats.alerts import Alert, Delivery
 from skywatch.formats.receptions import decode_batch
 from skywatch.formats.steps import Step
@@ -93,5 +95,68 @@ def test_a_short_incident_keeps_its_aircraft_for_as_long_as_its_evidence_runs(ru
         log = await rig.history().log("shard-0-0")
         first, last = await log.first_issued(began + 200), await log.first_issued(began + 230)
         assert not any([len(table) async for table in log.verdicts(first, last)])
+
+    run(story)
+
+
+async def points_of(rig, aircraft, last):
+    tables = (await rig.history().log("shard-0-0")).tracks(1, last)
+    rows = [row async for table in tables for row in table.to_pylist()]
+    return [row for row in rows if row["aircraft"] == f"{aircraft:06x}"]
+
+
+@pytest.mark.parametrize("named_by", ["points", "its closing alert"])
+def test_an_incident_with_no_verdicts_keeps_its_track(run, monkeypatch, named_by):
+    async def story(rig):
+        rig.registry.apply(Change(settings=Settings(retention_days=1)))
+        rig.tracked, rig.jammed = 40, AIRCRAFT[0] * (named_by == "points")
+        if not rig.jammed:
+            now, aircraft = rig.now(), f"{AIRCRAFT[0]:06x}"
+            alert = Alert("jammed", "closed", aircraft, "", now, now, "", *[None] * 5, 60.0, 25.0)
+            unsent = [[Delivery(alert, {})]]
+
+            def step(now, position, none, *rest):
+                return Step(now, position, unsent.pop() if unsent else none, *rest)
+
+            monkeypatch.setattr("tests.history.archive.rig.Step", step)
+        await asyncio.sleep(400)
+        whole = await points_of(rig, AIRCRAFT[0], 35)
+        assert whole and await points_of(rig, AIRCRAFT[1], 35)
+        rig.skipped_s = 3 * DAY_S
+        await asyncio.sleep(200)
+        assert await points_of(rig, AIRCRAFT[0], 35) == whole
+        assert not await points_of(rig, AIRCRAFT[1], 35)
+
+    run(story)
+
+
+async def leap(rig, days):
+    rig.skipped_s += days * DAY_S
+    await asyncio.sleep(150)
+    return any(rig.thinned("a"))
+
+
+@pytest.mark.parametrize(
+    "days",
+    [365, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="fast-clock-thins-archive"))],
+)
+def test_clocks_that_are_far_ahead_thin_nothing(run, days):
+    async def story(rig):
+        rig.registry.apply(Change(settings=Settings(retention_days=2)))
+        await asyncio.sleep(220)
+        assert not await leap(rig, days)
+        assert not await leap(rig, 1.5)
+        assert await leap(rig, 1.5)  # as the days that followed count
+
+    run(story)
+
+
+def test_a_retention_that_is_set_after_a_long_stop_counts_it(run):
+    async def story(rig):
+        await asyncio.sleep(220)
+        await leap(rig, 365)
+        author = Author(rig.now(), "somebody")
+        rig.registry.apply(Change(settings=Settings(retention_days=30), author=author))
+        assert await leap(rig, 0)
 
     run(story)

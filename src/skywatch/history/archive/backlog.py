@@ -104,7 +104,7 @@ class Backlog:
 
     async def _follow(self) -> None:
         async for segment in self._catalogue.follow(self.archived + 1):
-            if await asyncio.to_thread(self._folder.sound_bytes, segment.name) is not None:
+            if await asyncio.to_thread(self._folder.has_sound, segment):
                 self.update(held=self.own.held | {segment.number})
             self.pending[segment.number] = segment
             self.newest = segment if segment.number > self.newest.number else self.newest

@@ -55,6 +55,13 @@ class Folder:
             return sum(file.size for file in manifest.files)
         return None
 
+    def has(self, segment: Segment) -> bool:
+        """This very one, by its manifest. Disks that are put back leave others of the same name."""
+        return bool((manifest := self.manifest(segment.name)) and manifest.fits(segment.ends))
+
+    def has_sound(self, segment: Segment) -> bool:
+        return self.has(segment) and self.sound_bytes(segment.name) is not None
+
     def has_finished(self, name: str) -> bool:
         return self._finished(name).exists()
 

@@ -1,6 +1,7 @@
 """A segment's list of files. They come in parts, whose files are written and read together."""
 
 import hashlib
+import operator
 from typing import Literal, Self, TypeAlias
 
 import msgspec
@@ -47,6 +48,15 @@ class Manifest(msgspec.Struct, frozen=True):
     @property
     def files(self) -> list[File]:
         return [file for part in self.parts for file in part.files.values()]
+
+    def fits(self, ends: dict[str, int]) -> bool:
+        """Whether it can be of the segment with these `ends`, and not another history's namesake.
+
+        Only the index is sure to reach them, and only if no earlier format or retention shaped it.
+        """
+        compare = operator.eq if self.format == "archive/3" and not self.thinned else operator.le
+        ranges = (each for p in self.parts if p.kind == "index" for each in p.ranges.items())
+        return all(compare(last, ends.get(log, 0)) for log, (_, last) in ranges)
 
 
 class _Sealed(msgspec.Struct):

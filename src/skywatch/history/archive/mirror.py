@@ -12,7 +12,7 @@ from skywatch.cluster.registry import Change
 from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.expiry import expired_by
-from skywatch.history.archive.folder import MANIFEST, Folder
+from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.placement import holders
 from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.shelf import put
@@ -79,7 +79,7 @@ class Mirror:
     async def copy(self, segment: Segment) -> None:
         """A new segment. Raises Unavailable or OSError."""
         async with self.lock(segment):
-            if await asyncio.to_thread(self._folder.sound_bytes, segment.name) is None:
+            if not await asyncio.to_thread(self._folder.has_sound, segment):
                 await self.for_new.copy(segment, self._folder)
             if segment.number <= self._surveyed and not self._belongs_here(segment.number):
                 self._surplus.add(segment.number)
@@ -128,7 +128,7 @@ class Mirror:
 
     async def _holds(self, segment: Segment) -> bool:
         """A new one is copied first, so that `status` does not fail for every segment."""
-        if await asyncio.to_thread(self._folder.manifest, segment.name):
+        if await asyncio.to_thread(self._folder.has, segment):
             await asyncio.to_thread(self._folder.discard_staged, segment.name)
             return True
         if segment.number > self._listed and segment.time > self._node.now() - _FRESH_S:
@@ -205,7 +205,7 @@ class Mirror:
         ]
         if not self._belongs_here(segment.number):
             for remote in rightful:  # this costs them little, unlike the check
-                if remote.failed_lately or not await remote.read(segment.name, MANIFEST):
+                if remote.failed_lately or not await remote.has(segment):
                     return
             checks = (remote.has_sound_copy(segment.name) for remote in rightful)
             if not all(await asyncio.gather(*checks)):

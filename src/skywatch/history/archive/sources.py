@@ -175,7 +175,8 @@ class Sources:
         async with contextlib.aclosing(self._readers(segment, failures)) as readers:
             async for read, is_store in readers:
                 with contextlib.suppress(FormatError, Unavailable):
-                    if (manifest := decode_manifest(await read(MANIFEST))) not in tried:
+                    manifest = decode_manifest(await read(MANIFEST))
+                    if manifest.fits(segment.ends) and manifest not in tried:
                         tried.append(manifest)
                         return await work(manifest, [read] * is_store)
         if failures:

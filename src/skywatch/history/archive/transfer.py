@@ -10,8 +10,11 @@ from typing import Final
 
 import msgspec
 
+from skywatch.base.errors import FormatError
 from skywatch.cluster.config import NodeSpec
-from skywatch.history.archive.folder import Folder
+from skywatch.history.archive.catalogue import Segment
+from skywatch.history.archive.folder import MANIFEST, Folder
+from skywatch.history.archive.manifest import decode_manifest
 from skywatch.storage.log import Bus, Inbox
 
 MOST_CHUNKS: Final = 8  # asked of one archiver at once
@@ -71,6 +74,13 @@ class Remote:
     @property
     def load(self) -> float:
         return self._files / self._window
+
+    async def has(self, segment: Segment) -> bool:
+        """By its manifest alone."""
+        try:
+            return decode_manifest(await self.read(segment.name, MANIFEST)).fits(segment.ends)
+        except FormatError:
+            return False
 
     async def has_sound_copy(self, segment: str) -> bool:
         """It reads the whole segment against its checksums before it answers."""

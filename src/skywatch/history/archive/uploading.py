@@ -6,6 +6,7 @@ waits for this: while the store fails, the machines just keep their copies.
 
 import asyncio
 import contextlib
+import itertools
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Final
@@ -28,8 +29,11 @@ from skywatch.history.archive.sources import Sources, Unavailable
 LATE_S: Final = 300.0
 """A segment that is not in the store by then raises an alarm."""
 _STAND_IN_S: Final = 30.0
+SCRUB_PAUSE_S: Final = 20.0
+"""After each segment that is read again. They are written no faster, so it reaches them all."""
 _LOOK_S: Final = 5.0
 _AT_ONCE: Final = 8
+_SCRUB: Final = -1  # its place among the troubles
 _ALARM: Final = "object store"
 
 
@@ -40,6 +44,8 @@ class _Progress(msgspec.Struct):
     stored: int = 0  # each segment up to this one has been read back from there
     listed: float = 0.0  # that one's time, which is another if the catalogue has been put back
     thinned: int = 0
+    scrubbed: int = 0  # the last that was read again
+    lost: set[int] = set()  # found damaged there, with no copy to mend them from
 
 
 class Uploader:
@@ -76,7 +82,7 @@ class Uploader:
         self._node.registry.on_change(self._on_change)
         while True:
             async with asyncio.TaskGroup() as group:
-                jobs = (self._send, self._thin, self._watch) if self.bucket else ()
+                jobs = (self._send, self._thin, self._scrub, self._watch) if self.bucket else ()
                 tasks = [group.create_task(job()) for job in jobs]
                 while self._place == self._node.registry.settings.object_store:
                     await self._changed.wait()
@@ -90,9 +96,7 @@ class Uploader:
         if not (bucket := self.bucket):
             return False
         try:
-            if await in_thread(bucket.sound_bytes, bucket.name_of(segment)) is None:
-                self._node.log.warning("mending the object store's copy", segment=segment.name)
-                await self._sources.copy(segment, bucket)
+            await self._check(segment, bucket)
         except (StoreError, Unavailable) as error:
             self._troubles[0] = str(error)
             return False
@@ -102,6 +106,38 @@ class Uploader:
     def is_released(self, number: int) -> bool:
         """Under the registry's setting at this moment."""
         return number <= self.released and self._place == self._node.registry.settings.object_store
+
+    async def _check(self, segment: Segment, bucket: Bucket) -> None:
+        for _ in range(2):  # a thinner version may replace it while it is read
+            if await in_thread(bucket.sound_bytes, bucket.name_of(segment)) is not None:
+                return
+        self._node.log.warning("mending the object store's copy", segment=segment.name)
+        await self._sources.copy(segment, bucket)
+
+    async def _scrub(self) -> None:
+        """The first archiver in line reads the store round and round. Losses are tried again."""
+        progress = self._progress
+        for turn in itertools.count():
+            await asyncio.sleep(SCRUB_PAUSE_S)
+            try:
+                if lost := sorted(progress.lost):
+                    await self._scrub_one(lost[turn % len(lost)])
+                if progress.stored and not self._backlog.place():
+                    await self._scrub_one(number := progress.scrubbed % progress.stored + 1)
+                    progress.scrubbed = number
+                self._troubles.pop(_SCRUB, None)
+            except StoreError as error:
+                self._troubles[_SCRUB] = str(error)
+
+    async def _scrub_one(self, number: int) -> None:
+        bucket = self.bucket
+        assert bucket
+        await self._node.way.give()
+        try:
+            await self._check(await self._catalogue.get(number), bucket)
+            self._progress.lost.discard(number)
+        except Unavailable:
+            self._progress.lost.add(number)
 
     async def _is_current(self, progress: _Progress) -> bool:
         if progress.stored > await self._catalogue.count():
@@ -195,6 +231,12 @@ class Uploader:
         )
 
     async def _alarm(self) -> str | None:
+        if lost := self._progress.lost:
+            first = (await self._catalogue.get(min(lost))).name
+            return (
+                f"the object store has lost or damaged {len(lost):,} segments that no machine "
+                f"within reach has, from {first}: put them back from a backup"
+            )
         waiting = self._backlog.archived - self._progress.stored
         lacks = f"the object store lacks {waiting:,} segments, which stay on the machines"
         if trouble := next(iter(self._troubles.values()), None):

@@ -105,10 +105,12 @@ async def _copy_segment(
     sources: Sources, archive: Shelf, listed: Listed, spans: dict[str, range], recheck: bool
 ) -> None:
     name = archive.name_of(listed.segment)
-    look = archive.sound_bytes if recheck else archive.manifest
-    if await asyncio.to_thread(look, name) is not None:
+    manifest = await asyncio.to_thread(archive.manifest, name)
+    is_stray = manifest and not manifest.fits(listed.segment.ends)  # from an interrupted run
+    is_there = manifest and not is_stray
+    if is_there and not (recheck and await asyncio.to_thread(archive.sound_bytes, name) is None):
         return
-    is_damaged = await asyncio.to_thread(archive.has_finished, name)
+    is_damaged = not is_stray and await asyncio.to_thread(archive.has_finished, name)
     try:
         await sources.copy(listed.segment, archive, whole=is_damaged)
     except Unavailable as error:
@@ -128,6 +130,8 @@ def _keep_what_was_held(
     """The earlier backup's entries are about to go, and a thinned segment does not replace them."""
     name, number = archive.name_of(listed.segment), listed.segment.number
     if not ((manifest := archive.manifest(name)) and manifest.thinned):
+        return
+    if not manifest.fits(listed.segment.ends):
         return
     rows = {
         log: [Row(log, n, saved.get(log, n)) for n in numbers if n in earlier.get(log, ())]

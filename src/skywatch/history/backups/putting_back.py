@@ -47,7 +47,10 @@ def _lacking(
 ) -> Iterator[tuple[Part, Contents]]:
     heard = [row for log in rows if logs.is_reception_log(log) for row in rows[log]]
     ticks = [row for log in rows if logs.is_shard_log(log) for row in rows[log]]
-    yield Part("traffic", ranges_of(ticks)), _without(contents.traffic(heard, ticks, 0, 1), kept)
+    # A part has one shard's ticks, since readers pick them by number. The first has the receptions.
+    for index, own in enumerate([rows[log] for log in rows if logs.is_shard_log(log)] or [[]]):
+        traffic = contents.traffic([] if index else heard, own, 0, 1)
+        yield Part("traffic", ranges_of(own)), _without(traffic, kept)
     if not any("uptimes" in part.files for part in manifest.parts):
         yield Part("index", ranges_of(heard)), Contents(others=contents.index(heard, []).others)
     whole = {log for part in manifest.parts if part.kind == "whole" for log in part.ranges}

@@ -36,7 +36,8 @@ def _manifests(saved: SavedLogs, source: Shelf) -> list[tuple[Segment, Manifest]
         if listed.can_be_left(spans):
             continue
         name = source.name_of(listed.segment)
-        if source.sound_bytes(name) is None or not (manifest := source.manifest(name)):
+        manifest = None if source.sound_bytes(name) is None else source.manifest(name)
+        if not (manifest and manifest.fits(listed.segment.ends)):
             raise FormatError(
                 f"segment {name} of the backup's archive is missing or damaged; "
                 "`skywatch backup` mends it while the cluster runs"

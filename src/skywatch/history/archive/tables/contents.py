@@ -33,10 +33,13 @@ class Contents(NamedTuple):
         return (min(known), max(known)) if known else None
 
     def suspects(self) -> set[int]:
-        if self.verdicts is None:
-            return set()
-        named = self.verdicts["aircraft"].filter(self.verdicts["incident"].is_valid())
-        return {int(address, 16) for address in named.unique().to_pylist()}
+        return set() if self.verdicts is None else aircraft_in_incidents(self.verdicts)
+
+
+def aircraft_in_incidents(table: pa.Table) -> set[int]:
+    """Of verdicts or track points."""
+    named = table["aircraft"].filter(table["incident"].is_valid())
+    return {int(address, 16) for address in named.unique().to_pylist()}
 
 
 def sent(receptions: Array) -> Array:
