@@ -127,6 +127,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [export-merges-sendings](export-merges-sendings.md): Export merged two sendings that a receiver with no counter heard at different levels
 - [export-waits-for-added-machine](export-waits-for-added-machine.md): With one of three disks full, `export` failed between `machines add` and the new machine's start
 - [failed-add-half-done](failed-add-half-done.md): A `machines add` that could not write its folder still added the machine
+- [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
@@ -277,6 +278,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [repeated-glitch-convicted](repeated-glitch-convicted.md): A bad fix of under a second opened an incident if it came every few seconds
 - [repeats-lost-on-paused-node](repeats-lost-on-paused-node.md): Repeats that only a paused node heard got no verdicts
 - [replace-stops-live-machine](replace-stops-live-machine.md): `machines replace` with a live machine's name ended the majority
+- [replace-takes-last-scorer](replace-takes-last-scorer.md): `machines replace` of a healed machine took running nodes to one that had not started
 - [replay-waits-on-frozen-gateway](replay-waits-on-frozen-gateway.md): The client waited 135 s for a replay from a frozen gateway
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again

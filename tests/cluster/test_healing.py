@@ -10,8 +10,8 @@ import time
 import pyarrow.parquet as pq
 import pytest
 
-from skywatch.cluster.config import Role
-from skywatch.cluster.health import DRAINED, SHARE_OF, MachineStatus, NodeStatus
+from skywatch.cluster.config import Machine, Role
+from skywatch.cluster.health import DRAINED, FAILED_DISK, SHARE_OF, MachineStatus, NodeStatus
 from skywatch.cluster.planning import changes, plan
 from skywatch.cluster.planning.healing import Sighting, next_layout
 from skywatch.testbed.simulator.saving import write_world
@@ -107,6 +107,31 @@ def test_a_return_waits_rather_than_stop_the_only_scorer_that_is_ready():
     layout = settled(plan.plan(machines("aabc"), 40), ["m0"])
     assert next_layout(layout, sighting(layout, unwell=["scorer-0b"])) == layout
     assert not next_layout(layout, sighting(layout, unwell=["scorer-0a", "scorer-0b"])).lost
+
+
+def test_a_machine_with_a_failed_disk_is_replaced_and_returns_only_once_it_works():
+    def step(layout, overdue):
+        seen = sighting(layout)._replace(overdue=overdue)
+        seen.alive["m1"].problems.append(FAILED_DISK)
+        return next_layout(layout, seen)
+
+    layout = plan.plan(machines("aabc"), 40)
+    assert step(layout, []) == layout
+    layout = step(step(layout, ["m1"]), [])
+    assert "m1" in layout.lost and "m1" not in layout.places
+    assert step(layout, []) == layout
+    assert not settled(layout).lost
+
+
+def test_the_replacement_of_a_lost_machine_takes_no_node_until_it_runs():
+    before, new = plan.plan(machines("aabc"), 40), Machine("m1", "10.9.9.9", 9000, "a")
+    healed = settled(before, ["m1"])
+    waiting = settled(changes.with_replacement(healed, new), ["m1"])
+    assert waiting.nodes == healed.nodes
+    after = settled(waiting)
+    assert new in after.machines and not after.lost
+    own = [node for node in changes.with_replacement(before, new).nodes if node.machine == "m1"]
+    assert all(node in after.nodes for node in own)
 
 
 def test_a_lost_machine_is_forgotten_only_on_the_administrators_word():

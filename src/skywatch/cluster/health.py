@@ -15,6 +15,8 @@ DRAINED: Final = "drained"
 """A fact of an ingest node: its machine is being removed, and it has recorded all that it read."""
 SHARE_OF: Final = "share_of_layout"
 """A fact of an archiver: the version of the layout under which it holds its whole share, or 0."""
+FAILED_DISK: Final = "its disk has failed"
+"""The problem of a machine whose storage cannot write, though not for lack of room."""
 FROZEN: Final = "frozen"
 """The problem of a node whose process has been stopped by a signal."""
 
@@ -49,6 +51,11 @@ class MachineStatus(msgspec.Struct, kw_only=True, omit_defaults=True):
     clock_skew_s: float | None = None  # its wall clock's lead over cluster time
     disk_free_bytes: int | None = None
     days_until_full: float | None = None  # None unless the disk is filling
+
+    @property
+    def is_fit(self) -> bool:
+        """One that is not is replaced as a dead one is."""
+        return FAILED_DISK not in self.problems
 
 
 class Clocks(msgspec.Struct):

@@ -109,7 +109,7 @@ def _of_layout(old: Layout | None, new: Layout) -> Iterator[_Deed]:
         yield _Deed("cluster.made", names)
         return
     deeds = [
-        _Deed("machine.set", [m.name for m in new.machines if m not in old.known_machines]),
+        _Deed("machine.set", [m.name for m in new.known_machines if m not in old.known_machines]),
         _Deed("machine.leaving", [name for name in new.leavers if name not in old.leavers]),
         _Deed("machine.dropped", [m.name for m in old.known_machines if m.name not in names]),
         _Deed("machine.lost", sorted(new.lost.keys() - old.lost.keys())),

@@ -59,19 +59,25 @@ def balanced(layout: Layout) -> Layout:
 
 
 def with_replacement(layout: Layout, machine: Machine) -> Layout:
-    """Give the nodes of the machine with the same name to this one, by default in its place."""
+    """Give the nodes of the machine with the same name to this one, by default in its place.
+
+    A lost one stays so until the new one runs, since its heirs are at work meanwhile.
+    """
     old = layout.machine(machine.name)
-    layout = with_return(layout, old.name) if old.name in layout.lost else layout
     machine = replace(machine, datacenter=machine.datacenter or old.datacenter)
     shift = machine.port - old.port
-    nodes = [
-        replace(node, ports={name: port + shift for name, port in node.ports.items()})
-        if node.machine == machine.name
-        else node
-        for node in layout.nodes
-    ]
+
+    def moved(nodes: Sequence[NodeSpec]) -> list[NodeSpec]:
+        return [
+            replace(node, ports={name: port + shift for name, port in node.ports.items()})
+            if node.machine == machine.name
+            else node
+            for node in nodes
+        ]
+
     machines = [machine if other.name == machine.name else other for other in layout.machines]
-    layout = replace(layout, machines=machines, nodes=nodes)
+    lost = {n: Lost(machine, moved(it.nodes)) for n, it in layout.lost.items() if n == old.name}
+    layout = replace(layout, machines=machines, nodes=moved(layout.nodes), lost=layout.lost | lost)
     check_machines(layout.known_machines)
     return _spread(layout)
 

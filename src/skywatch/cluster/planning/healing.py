@@ -11,7 +11,7 @@ from skywatch.cluster.planning.plan import REPLICAS
 
 class Sighting(NamedTuple):
     alive: Mapping[str, MachineStatus]  # by name, lost machines too
-    overdue: Collection[str] = ()  # dead, and `can_be_replaced`, for too long
+    overdue: Collection[str] = ()  # dead or unfit, and `can_be_replaced`, for too long
     holding: Collection[str] | None = None  # those with replicas, once none is left to move
 
 
@@ -19,21 +19,23 @@ def next_layout(layout: Layout, seen: Sighting) -> Layout:
     """The same layout, if nothing can be done now."""
     if any(status.layout_version < layout.version for status in seen.alive.values()):
         return layout
-    dead = [machine.name for machine in layout.machines if machine.name not in seen.alive]
+    fit = {name: status for name, status in seen.alive.items() if status.is_fit}
+    dead = [machine.name for machine in layout.machines if machine.name not in fit]
     nodes = {node.name: node for status in seen.alive.values() for node in status.nodes}
     for name, lost in layout.lost.items():
         is_back = name in seen.alive and not seen.alive[name].problems
         if is_back and _can_stop(lost.nodes, layout, nodes):
             return changes.with_return(layout, name)
-    if layout.leavers and _lacks_a_door(layout, seen.alive):
+    if layout.leavers and _lacks_a_door(layout, fit):
         return changes.with_doors(layout, dead)
     for name in dead:
-        if name in seen.overdue and can_be_replaced(layout, name, seen.alive):
+        is_due = name in seen.overdue and can_be_replaced(layout, name, fit)
+        if is_due and _can_stop(layout.workers(name), layout, nodes):
             return changes.with_loss(layout, name, dead)
-    is_copied = _is_archive_copied(layout, seen.alive)
+    is_copied = _is_archive_copied(layout, fit)
     for name in changes.outgoing(layout):
         workers = layout.workers(name)
-        is_spare = can_be_replaced(layout, name, seen.alive) and _can_stop(workers, layout, nodes)
+        is_spare = can_be_replaced(layout, name, fit) and _can_stop(workers, layout, nodes)
         if workers and is_spare and _is_drained(workers, nodes):
             return changes.relieved(layout, name, dead)
         is_empty = not workers and seen.holding is not None and name not in seen.holding

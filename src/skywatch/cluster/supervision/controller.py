@@ -17,6 +17,7 @@ from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.planning import changes, healing
 from skywatch.cluster.registry import Change
 from skywatch.cluster.right_of_way import RightOfWay
+from skywatch.cluster.supervision.disk import SAMPLE_EVERY_S
 from skywatch.cluster.supervision.survey import Survey
 from skywatch.storage.log import Store
 from skywatch.storage.log.server import moving
@@ -33,33 +34,46 @@ class Controller:
         self._way = RightOfWay.on_machine(survey.supervisor.config.folder)
         self._dead_since: dict[str, float] = {}
         self._holding: set[str] | None = None
+        self._unfit: set[str] = set()
 
     async def run(self, store: Store, registry: StoredRegistry) -> None:
         """For one version of the layout, until it is cancelled."""
-        layout, mover = self._survey.supervisor.config.layout, None
+        layout, jobs = self._survey.supervisor.config.layout, list[asyncio.Task[None]]()
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(LOOK_S)
                 await self._count_the_dead(store, layout)
                 if await self._is_in_charge(store, layout):
-                    if not mover:
+                    if not jobs:
                         self._holding = None
-                        mover = tasks.create_task(self._move_replicas(store, registry, layout))
+                        jobs = [
+                            tasks.create_task(self._move_replicas(store, registry, layout)),
+                            tasks.create_task(self._watch_disks(layout)),
+                        ]
                     await self._advance(registry, layout)
-                elif mover:
-                    mover.cancel()
-                    mover = None
+                else:
+                    while jobs:
+                        jobs.pop().cancel()
+                    self._unfit = set()
 
     async def _count_the_dead(self, store: Store, layout: Layout) -> None:
         """Time counts only while this side has a majority, and the machine could be replaced."""
         silent = [m for m in layout.machines if not store.links.all[m.name].linked]
         answering = await self._ask(silent)
-        alive = [m.name for m in layout.machines if m not in silent or m.name in answering]
+        alive = {m.name for m in layout.machines if m not in silent or m.name in answering}
+        alive -= self._unfit
         self._dead_since = {
             name: self._dead_since.get(name, uptime())
             for name in layout.places.keys() - alive
             if store.bus.connected and healing.can_be_replaced(layout, name, alive)
         }
+
+    async def _watch_disks(self, layout: Layout) -> None:
+        """A machine's `serve`, and even its storage, go on answering after its disk has failed."""
+        while self._survey.supervisor.config.machine:
+            answers = await self._ask(layout.machines)
+            self._unfit = {name for name, status in answers.items() if not status.is_fit}
+            await asyncio.sleep(SAMPLE_EVERY_S)
 
     async def _is_in_charge(self, store: Store, layout: Layout) -> bool:
         own = self._survey.supervisor.config.machine

@@ -93,6 +93,8 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:
                 supervisor.start_role(Role.STORAGE)
                 tasks.create_task(_watch(survey))
+                if config.machine:  # those of `up` share a disk, so none could stand in
+                    tasks.create_task(survey.disk.keep_trying(_storage_folder(config)))
                 tasks.create_task(timekeeper.keep())
                 tasks.create_task(follow_keys(survey))
                 await compile_roles(config.folder)
@@ -103,6 +105,13 @@ async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
         finally:
             _log.info("stopping")
             await supervisor.stop()
+
+
+def _storage_folder(config: Config) -> Path:
+    """A lost machine's too, since it is taken back only once that works."""
+    lost = config.layout.lost.get(config.own_machine.name)
+    nodes = lost.nodes if lost else config.local_nodes
+    return config.folder / config.data / next(n.name for n in nodes if n.role is Role.STORAGE)
 
 
 async def _announce(survey: Survey, way: RightOfWay) -> None:

@@ -12,6 +12,7 @@ from skywatch.cluster import upgrading
 from skywatch.cluster.clock import SKEW_ALARM_S, uptime
 from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
 from skywatch.cluster.health import (
+    FAILED_DISK,
     FROZEN,
     ClusterStatus,
     MachineStatus,
@@ -54,7 +55,8 @@ class Survey:
         alarms = [alarm for machine in machines for alarm in alarms_of(machine)]
         alarms += not_survived(config.layout)
         alarms += [
-            f"{name} stayed dead, so others do its work. Start it, or `machines remove {name}`"
+            f"{name} stayed dead, or its disk has failed, so others do its work. "
+            f"Start it on a sound disk, or `machines remove {name}`"
             for name in config.layout.lost
         ]
         alarms += upgrading.alarms(config.layout, machines)
@@ -92,7 +94,7 @@ class Survey:
         return MachineStatus(
             name=config.machine or "this machine",
             nodes=await asyncio.gather(*map(self.node, config.local_nodes)),
-            problems=self._own_problems(),
+            problems=self._own_problems() + [FAILED_DISK] * self.disk.has_failed,
             layout_version=self.supervisor.layout_version,
             release=upgrading.RELEASE,
             edition=edition.SUPPORTED[-1],

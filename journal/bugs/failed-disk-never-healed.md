@@ -1,0 +1,18 @@
+# A machine with a failed disk was never healed
+
+Found by an independent reading of the journal, which had left it as a limit.
+
+**How it showed.** While its `serve` answered, a machine counted as alive. So its logs stayed at two replicas until an administrator came.
+
+**Cause.** The controller looked only for silence.
+
+**Fix.** Each `serve` writes and syncs a few bytes in its storage's folder every 10 s. An error, or a write that hangs for a minute, is the problem `its disk has failed`. A full disk is not.
+The controller counts such a machine as dead, gives it no work, and takes it back once the folder works.
+
+Counting a silent storage server as dead was not built. One that waits at the gate has a sound disk, and nothing would say when to take it back.
+
+**Cost.** One small sync on each machine, and one survey by the controller, every 10 s.
+
+**Left.** No machine is dropped while any lane has no leader, since that lane may need its replica.
+
+**Test.** `test_a_machine_with_a_failed_disk_is_replaced_and_returns_only_once_it_works` in tests/cluster/test_healing.py, and tests/cluster/test_disk.py.
