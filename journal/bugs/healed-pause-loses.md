@@ -8,6 +8,8 @@ The orderly stop needs those jobs, so it was skipped. Any other error did the sa
 **Cure.** A job's failure now only begins the orderly stop, and the other jobs go on. The node sends its feeders away, reads them to the end, and holds it all on its disk, from where its next start records it.
 It does not end while its memory has the only copy, unless SIGTERM sets a limit. A failed reader is started once more. If it fails again the sockets are reset, as in a crash.
 
+The same test then lost nothing. We also listed [every place where the intake gives something up](../giving-up-in-the-intake.md).
+
 **Cost.** A restart after an error takes as long as a stop: about a second, or 4 s with a feeder that never reads.
 
 Tests: tests/live/ingest/test_failures.py.

@@ -16,7 +16,7 @@ The same mistake was in five more places:
 | The SQLite spool of earlier releases took every error for damage, and lost its write-ahead log when set aside. | It follows the same rule, and keeps the log. |
 | Two files that were set aside in one second took one name. | Each takes a free name. |
 
-We first meant to wait at the start for an unreadable open file. That would have lost what the decoder heard meanwhile.
+The same test then lost nothing. We first meant to wait at the start for an unreadable open file. That would have lost what the decoder heard meanwhile.
 
 **Cost.** Each file with a bad block holds the frames behind it up for 30 s. A file that the feeder may not read holds them up until that is mended, and the log says so.
 A disk that fails every read for minutes still has one file set aside every 30 s.

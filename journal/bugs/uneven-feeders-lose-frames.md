@@ -1,6 +1,6 @@
 # With uneven feeders, a few receptions went unrecorded as data centres failed
 
-Open, and not traced. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
+Open: feeders show both kinds of loss by themselves, but the first records are gone, so that is no proof. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
 
 | what | when |
 | --- | --- |
@@ -13,6 +13,16 @@ We read the rules that prevent that, and found no way round them. The records di
 
 A later [independent check](../fault-checks.md) traced like rows on small clusters. All its 122 lost receptions were dropped at the feeders, by a link that still lagged after a fault.
 Its two doubled ones were of repeated bytes: a live verdict had named one connection's copy, and a backlog's late verdict the other's.
+
+**Looking again.** Three freezes of a data centre, of 40 s each, with 300 uneven receivers (`datacenters --machines 3 --world medium --uneven --seed 4001`) lost none that was owed, of 2.7 million. We then staged each row alone:
+
+| staged | outcome |
+| --- | --- |
+| 300 single connections of 2 to 8 kB/s, to a node that was frozen for 31 s | 96 of 108,702 writes were not recorded. Each was the one write that its feeder's full socket had refused, and that it threw away on hanging up 5 s later. They fell within 4 s, as sockets of like feeders fill together. None that a kernel had taken was lost. |
+| A quarter of the peak, on two connections each, to a program that only reads | One receiver's sockets were full at the same moment, and 516 of 6.4 million frames went to neither for the next 4 s. No cluster took part. `bench peak` counts such frames as dropped. |
+
+The rig counts a refused write as written, and excuses it only if the socket filled before the fault's recorded end. A woken node may first wait 2 s for the registry, which fits the first row's times.
+The check is as strict as before, but now says of each lost reception whether it left its feeder, and which nodes had it.
 
 In the large runs, one export and two replays said that no archiver had a sound copy of a segment, and worked minutes later. A reader gives each holder 2 s for a first chunk. Untried: ask them all again, for longer, before giving up.
 

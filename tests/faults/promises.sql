@@ -6,7 +6,11 @@
 
 -- promise: recorded once
 -- Every reception that a feeder sent is in the export once, a crashed ingest node's last second aside.
-select written as time, case when recorded < owed then 'lost' else 'extra' end as what, sent, recorded
+select written as time, case
+    when recorded >= owed then 'extra'
+    when was_handed_over then printf('lost by nodes %b, of receiver %d', nodes, receiver)
+    else printf('never left receiver %d', receiver)
+end as what, sent, recorded
 from copies where recorded < owed or recorded > sent
 union all
 select c.written, 'echo', sent, recorded from copies c join messages using (bytes)

@@ -33,7 +33,8 @@ with stuck as (
     select *, exists (from faults where address in sick and stuck_since between began and ended) as harmed
     from connections
 )
-select part, number, bit, coalesce(least(any_value(stuck_since) filter (harmed), min(k.time) - 1), 'inf') as unsafe
+select part, number, bit, coalesce(any_value(stuck_since), 'inf') as stuck,
+    coalesce(least(any_value(stuck_since) filter (harmed), min(k.time) - 1), 'inf') as unsafe
 from stuck c join addresses using (address) left join crashes k
     on k.address = c.address and c.opened < k.repaired and coalesce(c.closed, 'inf') > k.time - 1
 group by all;

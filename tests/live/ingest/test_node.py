@@ -7,6 +7,7 @@ import socket
 import time
 from collections import Counter
 from itertools import pairwise
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -236,6 +237,21 @@ async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
         writer.write(messages([1]))
         await until(lambda: rig.serials(8) == [1], timeout_s=30)
         writer.close()
+
+
+async def test_with_no_majority_to_ask_an_unknown_uuid_is_sent_on_and_its_frames_are_kept():
+    async with Rig() as rig:
+        newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
+        rig.registry.unread.append(Change(receivers={8: newcomer}))
+        with mock.patch.object(rig.registry, "confirm", asyncio.Event().wait):
+            for name in ("r8", "stranger"):
+                reader, writer = await rig.connect(name)
+                writer.write(messages([1]))
+                await closed(reader)
+                writer.write(messages([2]))  # already on its way
+                writer.close()
+        await until(lambda: rig.serials(8) == [1, 2], timeout_s=20)
+    assert (rig.receptions()["flags"] & (BACKLOG | EXCESS) == BACKLOG).tolist() == [True, True]
 
 
 async def test_correcting_a_site_keeps_its_connection_and_loses_nothing():

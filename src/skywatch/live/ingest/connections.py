@@ -35,6 +35,7 @@ class Connection:
     sent_away: bool = False
     closed: bool = False
     revoked: bool = False  # so what it has left unread is recorded, and not judged
+    is_stale: bool = False  # what it has left unread is of unknown age
 
     @property
     def is_hub(self) -> bool:

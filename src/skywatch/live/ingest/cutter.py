@@ -50,7 +50,7 @@ class Cutter:
         self.dropped: list[Connection] = []  # the last cut's that broke their protocol or a limit
         self.quarantines = Quarantines(self.intake, self.feeds)
         self.introductions = Introductions(self.intake, self.feeds)
-        self._unsure: list[int] = []  # the last cut's feeds whose relays doubt their ages
+        self._unsure: list[int] = []  # the last cut's feeds whose frames' ages are in doubt
         self._parting: dict[tuple[Connection, int], int] = {}  # see `delist`; by hub and its id
         self.delisted: dict[tuple[str, bytes], int] = {}  # the same, by name and `source_digest`
         self._row_behind, self._spool_limits = row_behind, SpoolLimits()
@@ -73,6 +73,7 @@ class Cutter:
         changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
         frames = self._parse_pieces(pieces)
+        self._unsure += (feed for each in changed if each.is_stale for feed in each.feeds.values())
         self.quarantines.spread(self._time)
         batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)
         for copies in filter(len, (batch.receptions, batch.unplaced)):

@@ -65,8 +65,9 @@ class Door:
         self._quiet_until: dict[str, float] = {}
 
     @property
-    def is_greeting(self) -> bool:
-        return bool(self._handshakes)
+    def greeting(self) -> int:
+        """How many connections have yet to be admitted or refused."""
+        return len(self._handshakes)
 
     async def serve(self, listener: socket.socket) -> None:
         """Accept until cancelled, then close the listener, so that connections are refused."""

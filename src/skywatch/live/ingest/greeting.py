@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Final, TypeAlias
 
 from skywatch.cluster.clock import uptime
-from skywatch.cluster.registry import Registry
+from skywatch.cluster.registry import Registry, uuid_digest
 from skywatch.core.intake.beast import find_uuid
 from skywatch.live.ingest.connections import Connection, age_of
 from skywatch.live.ingest.relays import Relay
@@ -15,37 +15,60 @@ from skywatch.live.ingest.withdrawals import Withdrawals
 from skywatch_feed.wire import Hello, Welcome, encode, split
 
 UNKNOWN_UUID: Final = "unknown or revoked UUID"
+MOST_DOUBTS: Final = 512
+"""Further unknown UUIDs are refused with no proof, so that strangers cannot take every file."""
 
 _PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
 
 Greeter: TypeAlias = Callable[[socket.socket, bytes], Awaitable[Connection | None]]
-"""Given what a socket has sent so far. None if more is needed. It must limit its own waits."""
+"""Given what a socket has sent so far. None if more is needed. Nothing else limits its waits."""
 
 
 class RefusedError(Exception):
     """The message is a metric's label, so it is one of a few fixed phrases."""
 
 
-async def greet_beast(
-    registry: Registry,
-    withdrawals: Withdrawals,
-    catch_up: Callable[[], Awaitable[None]],
-    link: socket.socket,
-    data: bytes,
-) -> Connection | None:
-    """A refusal loses what the feeder has sent, so the registry is first brought up to date."""
-    if not (named := find_uuid(data)):
-        return None
-    uuid, rest = named
-    if not registry.hub_of(uuid) and registry.row_of(uuid) is None:
-        await catch_up()
-    sender = registry.hub_of(uuid) or registry.row_of(uuid)
-    waited_s = age_of(link)
-    if revoked := sender is None:
-        sender = withdrawals.sender_at(uuid, uptime() - waited_s)
-    if sender is None:
-        raise RefusedError(UNKNOWN_UUID)
-    return Connection(link, sender, unread=rest, uuid=uuid, waited_s=waited_s, revoked=revoked)
+class BeastGreeter:
+    """A refusal loses what the feeder has sent, so it needs proof that the registry is current."""
+
+    def __init__(self, registry: Registry, catch_up: Callable[[], Awaitable[bool]]) -> None:
+        """`catch_up` waits a moment for that proof, and says whether it came."""
+        self.withdrawals = Withdrawals(registry)
+        self.doubts = 0  # connections that wait for a majority to say whose they are
+        self._registry, self._catch_up = registry, catch_up
+
+    async def __call__(self, link: socket.socket, data: bytes) -> Connection | None:
+        if not (named := find_uuid(data)):
+            return None
+        (uuid, rest), opened, is_stale = named, uptime() - age_of(link), False
+        if self._sender_of(uuid) is None and not await self._catch_up():
+            is_stale = await self._outwait_doubt(link, uuid)
+        sender = self._sender_of(uuid)
+        if revoked := sender is None:
+            sender = self.withdrawals.sender_at(uuid, opened)
+        if sender is None:
+            raise RefusedError(UNKNOWN_UUID)
+        connection = Connection(link, sender, unread=rest, uuid=uuid, waited_s=age_of(link))
+        connection.revoked, connection.is_stale = revoked, is_stale
+        return connection
+
+    def _sender_of(self, uuid: str) -> int | str | None:
+        return self._registry.hub_of(uuid) or self._registry.row_of(uuid)
+
+    async def _outwait_doubt(self, link: socket.socket, uuid: str) -> bool:
+        """It may have enrolled while this node was cut off. It is sent on, and its socket keeps
+        what it had sent. Returns whether it was."""
+        if self.doubts >= MOST_DOUBTS or self._registry.is_withdrawn(uuid_digest(uuid)):
+            return False
+        with contextlib.suppress(OSError):
+            link.shutdown(socket.SHUT_WR)
+        self.doubts += 1
+        try:
+            while not await self._catch_up():
+                pass
+        finally:
+            self.doubts -= 1
+        return True
 
 
 async def greet_relay(

@@ -258,11 +258,13 @@ class _Ingest:
             return None
         return self._cutter.intake.steady(through)
 
-    async def _learn_who_may_feed(self) -> None:
+    async def _learn_who_may_feed(self) -> bool:
         """It does not wait for long, since feeders must be read with no majority too."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REGISTRY_WAIT_S):
                 await self._lease.renew()
+                return True
+        return False
 
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)

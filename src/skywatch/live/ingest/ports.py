@@ -10,22 +10,21 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.planning.ports import listener
 from skywatch.live.ingest.connections import PROBE_S, Connection
 from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
-from skywatch.live.ingest.greeting import greet_beast, greet_relay
+from skywatch.live.ingest.greeting import BeastGreeter, greet_relay
 from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.sweep import Feeders
-from skywatch.live.ingest.withdrawals import Withdrawals
 
 
 class Ports:
     def __init__(
-        self, node: Node, feeders: Feeders, catch_up: Callable[[], Awaitable[None]], jobs: Jobs
+        self, node: Node, feeders: Feeders, catch_up: Callable[[], Awaitable[bool]], jobs: Jobs
     ) -> None:
         self.are_open = False
-        self.withdrawals = Withdrawals(node.registry)
         self._node, self._feeders, self._jobs = node, feeders, jobs
         self._serving: dict[Port, asyncio.Task[None]] = {}
         name, tls = f"{node.layout.cluster_id}/{node.name}", node.config.public_tls
-        beast = functools.partial(greet_beast, node.registry, self.withdrawals, catch_up)
+        beast = self._beast = BeastGreeter(node.registry, catch_up)
+        self.withdrawals = beast.withdrawals
         relay = functools.partial(greet_relay, node.registry, name)
         self._doors: dict[Port, Door] = {
             "feed": Door(beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol),
@@ -39,8 +38,8 @@ class Ports:
 
     @property
     def may_admit(self) -> bool:
-        """Whether a Beast connection may yet be handed over."""
-        return not self.are_shut or self._doors["feed"].is_greeting
+        """Whether a Beast connection may yet be handed over, without waiting for a majority."""
+        return not self.are_shut or self._doors["feed"].greeting > self._beast.doubts
 
     def open(self) -> None:
         self.are_open = True
@@ -79,6 +78,8 @@ class Ports:
         self._feeders.add(connection)
         if connection.revoked:
             self._feeders.revoke(connection)
+        elif connection.is_stale:
+            self._feeders.close([connection])
         elif connection.relay and not self._is_served("relay"):
             self._feeders.send_away([connection])  # it dialled as the port closed
 
