@@ -156,6 +156,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [good-clocks-rejected](good-clocks-rejected.md): Intake took a queue for a bad counter, and a counter's step for lag
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
+- [height-misread](height-misread.md): A height of 1,200 was saved as 1.2 m
 - [history-half-told](history-half-told.md): A dated search gave other facts about one incident
 - [honest-airway-false-incidents](honest-airway-false-incidents.md): Traffic on one airway moved correct sites to their mirror image
 - [hopping-spoof-never-alerted](hopping-spoof-never-alerted.md): A claim that hopped every second was never alerted
@@ -269,6 +270,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
 - [relearned-clocks-convict](relearned-clocks-convict.md): Clocks learned afresh amid spoofing gave 15 false incidents
+- [reload-loses-receiver](reload-loses-receiver.md): A reload while joining lost the invitation and the receiver's secrets
 - [removal-restarts-gateways](removal-restarts-gateways.md): A removal can take both of a client's gateways away for 3 s
 - [removal-slows-slices](removal-slows-slices.md): After a removal, one ingest node's receptions reached the scorer 2 s late, for good
 - [remove-closes-last-feed](remove-closes-last-feed.md): A removal and one dead machine left no address that took feeders
@@ -292,6 +294,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [retention-breaks-new-replays](retention-breaks-new-replays.md): After a long stop, retention deleted the input of new verdicts
 - [retention-deletes-from-backup](retention-deletes-from-backup.md): Refreshing a backup let the retention delete what it held
 - [retention-drops-jammed-track](retention-drops-jammed-track.md): The retention deleted an open incident's track while the aircraft had no fix
+- [retry-keeps-old-site](retry-keeps-old-site.md): A corrected second try at joining kept the first site
 - [reused-name-holds-balance](reused-name-holds-balance.md): A machine added under a removed machine's name was no storage member for five minutes
 - [revocation-drops-unread](revocation-drops-unread.md): A revocation drops what a paused node has not yet read
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers

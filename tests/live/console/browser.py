@@ -30,7 +30,7 @@ async def opened(monkeypatch):
         addresses = tuple(str(gateway.make_url("/")) for gateway in rig.gateways)
         monkeypatch.setattr(Addresses, "urls", lambda _: addresses)
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
-        page = await browser.new_page(base_url=addresses[0])
+        page = await (await browser.new_context(base_url=addresses[0])).new_page()
         page.on("pageerror", lambda error: problems.append(error))
         page.on("request", lambda r: r.url.startswith(addresses) or problems.append(r.url))
         yield rig, page

@@ -44,27 +44,6 @@ async def test_a_volunteer_joins_mistypes_and_accepts_the_surveyed_site(opened, 
     assert rig.registry.row_of(uuid) == 1
 
 
-async def test_a_second_try_after_a_lost_answer_says_which_site_was_saved(opened):
-    async def lose_the_answer(route):
-        await route.fetch()
-        await route.abort()
-
-    rig, page = opened
-    await rig.edit(joining.invite("club", "", 1, time.time() + 3600))
-    await page.goto("/join#invitation=club")
-    await expect(page.locator("#terms")).to_contain_text("probation")
-    for label in "Latitude", "Longitude", "Metres above":
-        await page.get_by_label(label).fill("30")
-    await page.route("**/v1/join", lose_the_answer)
-    await page.get_by_role("button", name="Join").click()
-    await expect(page.locator("#outcome")).to_contain_text("No gateway is answering")
-    await page.unroute("**/v1/join")
-    await page.get_by_label("Latitude").fill("60")
-    await page.get_by_role("button", name="Join").click()
-    for words in "Its site is 30, 30, at 30 m.", "an earlier try":
-        await expect(page.locator("#setup")).to_contain_text(words)
-
-
 async def test_a_note_is_shown_as_text_and_a_reading_token_is_offered_no_change(opened):
     rig, page = opened
     await rig.registry.edit(lambda now: edits.add_token(now, "west", "wall", 0.0, "wall", ["read"]))

@@ -16,6 +16,9 @@ export class Refused extends Error {
   }
 }
 
+/** People paste a secret with the rest of its header, as the manual's commands have it. */
+export const secretIn = (text) => text.trim().replace(/^(Authorization:\s*)?Bearer\s+/i, "");
+
 export class Api {
   #token;
   #gateways = [new URL(".", location.href).href];
@@ -54,7 +57,9 @@ export class Api {
         for await (const piece of this.#pieces(gateway, path, timeoutMs, options)) text += piece;
         return parse(text);
       } catch (error) {
-        if ([...FINAL_STATUSES, ...final].includes(error.status)) throw error;
+        if ([...FINAL_STATUSES, ...final].includes(error.status)) {
+          throw Object.assign(error, { isFinal: true });
+        }
         if (error.status) failure = error;
         if (error.status !== 404) this.#demote(gateway); // a sound gateway can say that too
       }

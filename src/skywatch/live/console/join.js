@@ -1,56 +1,132 @@
 // The page on which a volunteer joins.
+//
+// The same `request` always gives the same receiver and secrets. So an application is stored
+// before it is sent, and is sent again at each load until it has been answered.
 
 import { Api } from "./api.js";
 import { byId, html, problem, render } from "./dom.js";
+import { issuedFor, keepIssued } from "./issued.js";
 import { copyable, setupLines } from "./setup.js";
 import { showOutcome, SitePicker } from "./site-picker.js";
 
-const PATIENCE_MS = 15_000;
+const POST = { method: "POST", timeoutMs: 15_000, final: [403, 429] };
 const form = byId("site");
 const picker = new SitePicker(form);
-// With it, a second try after a lost answer enrols no second receiver.
-const request = crypto.getRandomValues(new Uint32Array(8)).join("-");
-
-form.invitation.value = new URLSearchParams(location.hash.slice(1)).get("invitation") ?? "";
-history.replaceState(null, "", location.pathname);
-
 let gateways = [];
-fetch("gateways").then(async (answer) => (gateways = await answer.json()));
-new Api("").request("join").then(({ open, probation_hours: hours }) => {
+
+/** {request, invitation}; with its `site` once sent, and the owner's `key` once answered. */
+let application = JSON.parse(sessionStorage.application ?? localStorage.unanswered ?? "null");
+
+/** One that awaits its answer must outlive the tab. */
+function store(fields) {
+  application = { ...application, ...fields };
+  sessionStorage.application = JSON.stringify(application);
+  if (application.site && !application.key) localStorage.unanswered = sessionStorage.application;
+  else if (localStorage.unanswered?.includes(application.request)) delete localStorage.unanswered;
+}
+
+function begin(invitation) {
+  application = { request: crypto.getRandomValues(new Uint32Array(8)).join("-") };
+  store({ invitation });
+}
+
+async function showTerms() {
+  const { open, probation_hours: hours } = await new Api("", gateways).request("join");
   const end = hours == null ? "until the administrator approves it" : `for at least ${hours} hours`;
-  const who = open ? "Anybody may join." : "Joining needs an invitation from the administrator.";
+  const who = open
+    ? `Anybody may join${form.invitation.value && ": if the invitation is refused, empty its field"}.`
+    : "Joining needs an invitation from the administrator.";
   byId("terms").textContent = `${who} A new receiver is on probation ${end}.`;
   byId("invited").hidden = open && !form.invitation.value;
-});
+}
 
-form.onsubmit = async (event) => {
-  event.preventDefault();
+async function apply() {
+  byId("join").disabled = true;
   showOutcome("quiet", "Joining…");
   try {
-    const api = new Api(form.invitation.value.trim(), gateways);
-    const how = { method: "POST", timeoutMs: PATIENCE_MS, final: [403, 429] };
-    const typed = picker.site;
-    welcome(await api.request("join", { ...how, body: { ...typed, request } }), typed, api);
+    store({ site: picker.site, invitation: form.invitation.value.trim() });
+    const { site, request, invitation } = application;
+    const api = new Api(invitation, gateways);
+    const { key, ...issued } = await api.request("join", { ...POST, body: { ...site, request } });
+    keepIssued(key, issued);
+    store({ key, gateway: api.gateway });
+    await finish();
   } catch (error) {
+    if (error.isFinal) {
+      store({ site: null });
+      await showTerms().catch(() => {}); // they may have changed
+    }
     showOutcome("problem", error.message);
   }
-};
+  byId("join").disabled = false;
+}
 
-function welcome({ id, uuid, key, site, setup }, typed, api) {
-  const differs = Object.keys(typed).some((name) => typed[name] !== site[name]);
+/** An earlier try may have gone through, with a site that has been corrected since. */
+async function finish() {
+  const { key, site } = application;
   sessionStorage.receiverKey = key;
+  let warning;
+  if (site && Object.keys(site).some((name) => site[name] !== issuedFor(key).site[name])) {
+    const earlier = "That is from an earlier try, which went through.";
+    welcome(`${earlier} Correcting it…`);
+    try {
+      await new Api(key, gateways).request("receiver/site", { ...POST, body: site });
+      keepIssued(key, { site });
+    } catch (error) {
+      warning = `${earlier} ${error.message} Correct it on its page.`;
+    }
+  }
+  store({ site: null });
+  welcome(warning);
+}
+
+function welcome(warning) {
+  const { key, gateway, invitation } = application;
+  const { id, uuid, site, setup } = issuedFor(key);
+  const onclick = () => {
+    if (!confirm(`Have you saved the UUID and key of ${id}?`)) return;
+    begin(invitation);
+    location.reload();
+  };
   render(
     [
       html("h2", { class: "good" }, `Welcome. Your receiver is ${id}`),
       html("p", {}, `Its site is ${site.lat}, ${site.lon}, at ${site.alt_m} m.`),
-      differs && problem("That is from an earlier try, which went through. Correct it on its page."),
-      html("p", {}, "Save these two now. They are secret, and cannot be shown again."),
-      copyable("Its UUID, which it feeds with", "new-uuid", uuid),
+      problem(warning),
+      html("p", {}, "Save these two now. They are secret, and are gone once this tab is closed."),
+      uuid && copyable("Its UUID, which it feeds with", "new-uuid", uuid),
       copyable("Your key, which changes its site", "new-key", key),
-      setupLines(setup),
-      html("a", { href: `${api.gateway}receiver` }, "See whether it is working"),
+      uuid && setupLines(setup),
+      html("a", { href: `${gateway}receiver` }, "See whether it is working"),
+      html("button", { onclick }, "Add another receiver"),
     ],
     byId("setup"),
   );
   [form.hidden, byId("setup").hidden] = [true, false];
+}
+
+function takeInvitation() {
+  const invitation = new URLSearchParams(location.hash.slice(1)).get("invitation");
+  const isNew = invitation && invitation !== application?.invitation;
+  if (!application || (isNew && application.key)) begin(invitation ?? "");
+  else store(isNew ? { invitation } : {});
+  history.replaceState(null, "", location.pathname);
+  form.invitation.value = application.invitation;
+}
+
+takeInvitation();
+addEventListener("hashchange", () => location.reload());
+form.invitation.oninput = () => store({ invitation: form.invitation.value.trim() });
+form.onsubmit = (event) => {
+  event.preventDefault();
+  apply();
+};
+fetch("gateways")
+  .then(async (answer) => (gateways = await answer.json()))
+  .then(showTerms)
+  .catch(() => {}); // pressing Join will say what is wrong
+if (application.key) finish();
+else if (application.site) {
+  picker.show(application.site);
+  apply();
 }

@@ -1,6 +1,6 @@
 // Signing in and out. The tab keeps its token and the gateways' addresses through a reload.
 
-import { Api } from "./api.js";
+import { Api, secretIn } from "./api.js";
 import { App, pause } from "./app.js";
 import { byId } from "./dom.js";
 import { ATLAS } from "./map.js";
@@ -26,7 +26,7 @@ function signIn(refusal = "") {
   byId("refusal").textContent = refusal;
   dialog.onclose = () => sessionStorage.token || dialog.showModal();
   dialog.onsubmit = () => {
-    sessionStorage.token = byId("token").value.trim();
+    sessionStorage.token = secretIn(byId("token").value);
     location.reload();
   };
   dialog.showModal();

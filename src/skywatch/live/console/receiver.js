@@ -1,7 +1,8 @@
 // The volunteer's page. The UUID or key travels in a header, never in an address.
 
-import { Api } from "./api.js";
+import { Api, secretIn } from "./api.js";
 import { byId, facts, html, km, place, problem, quiet, render, utc } from "./dom.js";
+import { issuedFor, keepIssued } from "./issued.js";
 import { copyable, setupLines } from "./setup.js";
 import { showOutcome, SitePicker } from "./site-picker.js";
 
@@ -16,7 +17,7 @@ const USES = {
 let gateways = [];
 fetch("gateways").then(async (answer) => (gateways = await answer.json()));
 
-let secret, picker, shownSite, newUuid, refresh;
+let secret, picker, shownSite, refresh;
 const ask = (path, options) =>
   new Api(secret, gateways).request(path, { timeoutMs: PATIENCE_MS, final: [403, 429], ...options });
 
@@ -63,11 +64,13 @@ function showOwners({ site, surveyed, setup }) {
   shownSite = JSON.stringify(site);
   picker.showSurvey(surveyed);
   render(surveyed && offer(site, surveyed), byId("surveyed"));
+  const issued = issuedFor(secret);
+  if (issued.site) keepIssued(secret, { site });
   render(
     [
       html("h2", {}, "Feeding"),
-      newUuid && copyable("Its new UUID. Save it now", "new-uuid", newUuid.uuid),
-      setupLines(newUuid?.setup ?? setup),
+      issued.uuid && copyable("The UUID that this tab was given. Save it", "new-uuid", issued.uuid),
+      setupLines(issued.uuid ? issued.setup : setup),
       quiet("If the UUID is lost or known to others, replace it. The old one stops at once."),
       html("button", { onclick: replaceUuid }, "Replace the UUID"),
     ],
@@ -78,28 +81,43 @@ function showOwners({ site, surveyed, setup }) {
 function offer(site, { lat, lon, radius_m }) {
   const away = km(L.latLng(lat, lon).distanceTo([site.lat, site.lon]) / 1000);
   const words = `Arrival times put it ${away} from there, at ${place(lat, lon, radius_m / 1000)}. `;
-  const onclick = () => save(() => ({ ...site, lat, lon }));
+  const onclick = () => {
+    picker.show({ lat, lon });
+    save();
+  };
   const button = html("button", { type: "button", onclick }, "Accept the surveyed site");
   return html("p", { class: "caution" }, words, button);
 }
 
 async function change(work, done) {
+  const key = secret;
   showOutcome("quiet", "Saving…");
-  try {
-    await work();
-    showOutcome("good", done);
-  } catch (error) {
-    showOutcome("problem", error.message);
-  }
+  const outcome = await work(key).then(
+    () => ["good", done],
+    (error) => ["problem", error.message],
+  );
+  if (key !== secret) return;
+  showOutcome(...outcome);
   await show();
 }
 
-const save = (site) =>
-  change(() => ask("receiver/site", { method: "POST", body: site() }), "The site is saved.");
+const sendSite = async () => ask("receiver/site", { method: "POST", body: picker.site });
+
+const save = () => change(sendSite, "The site is saved.");
+
+async function issueUuid(key) {
+  try {
+    keepIssued(key, await ask("receiver/uuid", { method: "POST" }));
+  } catch (error) {
+    if (error.isFinal) throw error;
+    keepIssued(key, { uuid: null });
+    throw new Error(`${error.message} The old UUID may have stopped. Replace it again.`);
+  }
+}
 
 const replaceUuid = () =>
   confirm("The receiver stops feeding until you give it the new UUID. Replace it?") &&
-  change(async () => (newUuid = await ask("receiver/uuid", { method: "POST" })), "");
+  change(issueUuid, "The UUID is replaced.");
 
 async function show() {
   const asked = secret;
@@ -114,8 +132,10 @@ async function show() {
 }
 
 function check() {
-  [secret, shownSite, newUuid] = [byId("uuid").value.trim()];
-  render(null, byId("status"));
+  [secret, shownSite] = [secretIn(byId("uuid").value)];
+  render(quiet("Checking…"), byId("status"));
+  byId("status").hidden = false;
+  showOutcome("quiet", "");
   showOwners({});
   show();
 }
@@ -126,7 +146,7 @@ document.forms[0].onsubmit = (event) => {
 };
 byId("site").onsubmit = (event) => {
   event.preventDefault();
-  save(() => picker.site);
+  save();
 };
 if (sessionStorage.receiverKey) {
   byId("uuid").value = sessionStorage.receiverKey;

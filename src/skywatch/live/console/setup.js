@@ -2,7 +2,12 @@
 
 import { html, quiet } from "./dom.js";
 
-export const copyable = (title, id, text) => [html("h3", {}, title), html("pre", { id }, text)];
+const select = ({ target }) => getSelection().selectAllChildren(target);
+
+export const copyable = (title, id, text) => [
+  html("h3", {}, title),
+  html("pre", { id, tabIndex: 0, onfocus: select }, text),
+];
 
 export const setupLines = ({ skywatch_feed, readsb, ultrafeeder }) => [
   copyable("With skywatch-feed", "skywatch-feed", skywatch_feed),

@@ -3,6 +3,7 @@
 import { addLand, near } from "./map.js";
 import { byId, html, quiet, render } from "./dom.js";
 
+const FOOT_M = 0.3048;
 const LIMITS = {
   lat: ["latitude", -90, 90],
   lon: ["longitude", -180, 180],
@@ -25,13 +26,25 @@ const controls = () => [
 ];
 
 /** Takes a decimal comma, and the minus sign of a typeset page. NaN for anything else. */
-function numberIn(input) {
-  const text = input.value.trim().replace(",", ".").replace("−", "-");
+function numberIn(typed) {
+  const text = typed.trim().replace(",", ".").replace("−", "-");
   return /^[-+]?\d+(\.\d*)?$/.test(text) ? Number(text) : NaN;
 }
 
-export const showOutcome = (tone, words) =>
+/** A height may name its unit. */
+function metresIn(typed) {
+  const [, figure, feet] = typed.trim().match(/^(.*?)\s*(?:m|(ft|feet|'))?$/i);
+  if (/^[1-9][.,]\d{3}$/.test(figure)) {
+    const readings = `${figure.replace(/[.,]/, "")} or ${numberIn(figure).toFixed(1)}`;
+    throw new Error(`The height ${figure} can be read in two ways. Write ${readings}.`);
+  }
+  return feet ? +(numberIn(figure) * FOOT_M).toFixed(1) : numberIn(figure);
+}
+
+export function showOutcome(tone, words) {
   Object.assign(byId("outcome"), { className: tone, textContent: words });
+  if (words) byId("outcome").scrollIntoView({ block: "nearest" });
+}
 
 export class SitePicker {
   #form;
@@ -59,7 +72,7 @@ export class SitePicker {
   /** Throws, in words for the volunteer, unless all three fields make sense. */
   get site() {
     const read = ([name, [words, least, most]]) => {
-      const value = numberIn(this.#form[name]);
+      const value = (name === "alt_m" ? metresIn : numberIn)(this.#form[name].value);
       if (value >= least && value <= most) return [name, value];
       throw new Error(`The ${words} must be a decimal number from ${least} to ${most}.`);
     };
@@ -83,7 +96,7 @@ export class SitePicker {
   }
 
   #place(follow) {
-    const at = [this.#form.lat, this.#form.lon].map(numberIn);
+    const at = [this.#form.lat, this.#form.lon].map(({ value }) => numberIn(value));
     if (!(Math.abs(at[0]) <= 90 && Math.abs(at[1]) <= 180)) return;
     this.#pin.setLatLng(at).addTo(this.#map);
     if (follow) this.#map.setView(at, Math.max(this.#map.getZoom(), 5));

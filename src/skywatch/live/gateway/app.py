@@ -77,6 +77,7 @@ def make_app(gateway: Gateway) -> web.Application:
     for module in _ROUTED:
         app.add_routes(module.routes)
     app.add_routes([*(web.get(path, _page) for path in _PAGES), web.static("/console", _CONSOLE)])
+    app.router.add_get("/{page:join|receiver}/", _without_slash)
     app.router.add_get("/gateways", _gateways)
     app.on_response_prepare.append(_add_headers)
     return app
@@ -85,6 +86,10 @@ def make_app(gateway: Gateway) -> web.Application:
 async def _page(request: web.Request) -> web.FileResponse:
     page = _PAGES[request.path]
     return web.FileResponse(page, headers={"Content-Type": _KINDS[page.suffix]})
+
+
+async def _without_slash(request: web.Request) -> web.Response:
+    raise web.HTTPFound(f"../{request.match_info['page']}")  # relative, for a proxy's sake
 
 
 async def _gateways(request: web.Request) -> web.Response:
