@@ -8,6 +8,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
+- [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early
@@ -60,6 +61,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [bad-input-gives-500](bad-input-gives-500.md): Two kinds of bad request got 500
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file crashed a storage node for ever
 - [batched-feeds-hide-jumps](batched-feeds-hide-jumps.md): Without clocks, feeds that flush every 0.5 s hid one jump in seven
+- [bbox-drops-jammed-frames](bbox-drops-jammed-frames.md): A box round the whole sky kept an eighth of the jammed frames
 - [besieged-coast-loses-clocks](besieged-coast-loses-clocks.md): A thin coast loses its clocks while every aircraft is spoofed
 - [blurred-towns-false-incidents](blurred-towns-false-incidents.md): Where receivers stand in a few towns, sites listed 200 m out opened incidents on honest aircraft
 - [broken-ipv6-stops-feeder](broken-ipv6-stops-feeder.md): `skywatch feed` never connected if a name's first address was silent
@@ -84,6 +86,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [clocks-jump-together](clocks-jump-together.md): When most of an area's clocks jumped at once, every honest aircraft there got an incident
 - [clocks-slow-after-upgrade](clocks-slow-after-upgrade.md): After an upgrade amid jamming, clocks took 20 s to return, and short spoofs were missed
 - [closing-changes-largest-offset](closing-changes-largest-offset.md): Closing an incident changed its largest offset
+- [closing-cuts-incident-export](closing-cuts-incident-export.md): An incident's export shrank when it closed
 - [console-cannot-leave-public-gateway](console-cannot-leave-public-gateway.md): With public certificates, the console could not move to another gateway
 - [console-keeps-old-gateways](console-keeps-old-gateways.md): An open console never learns of new gateways
 - [console-misdates-last-suspect](console-misdates-last-suspect.md): After a break in its stream, the console misdated the last suspect verdict
@@ -117,6 +120,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [escaped-bytes-become-frames](escaped-bytes-become-frames.md): The escaped bytes of an unknown Beast frame became radio frames
 - [event-counts](event-counts.md): An event's count and offset were false
+- [event-export-omits-incidents](event-export-omits-incidents.md): An event's export left out the incidents of an older one that had merged into it
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
@@ -218,6 +222,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [marks-vanish](marks-vanish.md): Marks vanished when an incident closed
 - [merged-events-miscount](merged-events-miscount.md): After two area events merged, the counts of both were wrong
 - [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
+- [milliseconds-read-as-seconds](milliseconds-read-as-seconds.md): A time in milliseconds gave an empty answer
 - [misdated-backlog-convicts](misdated-backlog-convicts.md): An honest aircraft got an incident if every counter misdated its backlog alike
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
 - [moved-receiver](moved-receiver.md): Correcting a receiver's site recorded some receptions twice
@@ -250,6 +255,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
 - [passing-error-drops-spool](passing-error-drops-spool.md): A passing error made `skywatch feed` give up a sound spool
 - [paused-machine-keeps-old-time](paused-machine-keeps-old-time.md): A paused machine stayed behind cluster time
+- [period-drops-jammed-frames](period-drops-jammed-frames.md): A period left out the frames of jammed aircraft
 - [periods-export-twice](periods-export-twice.md): Exports of periods that meet had receptions twice
 - [portless-nodes-end-order](portless-nodes-end-order.md): Ingest nodes with no ports outvoted those with feeders
 - [pressure-altitude-false-incidents](pressure-altitude-false-incidents.md): Warm air over a city opened incidents on honest aircraft
@@ -317,6 +323,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied
+- [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
 - [since-skips-verdicts](since-skips-verdicts.md): `export verdicts --since` could leave out the period's first verdicts
 - [six-tabs-starve-console](six-tabs-starve-console.md): Six tabs of the console show no new incident once the other gateway dies
 - [skipped-shards-claim-old-engine](skipped-shards-claim-old-engine.md): After two quick reshards, `replay --sample` spoke of a release that never ran
@@ -384,6 +391,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [unreached-id-blocks-others](unreached-id-blocks-others.md): One operator's unreached id stopped others from resuming
 - [unreached-id-gives-silence](unreached-id-gives-silence.md): An unreached event id gave no verdicts, and said that all was on time
 - [unreached-seq-skips-alerts](unreached-seq-skips-alerts.md): An unreached `seq` was accepted during a storage fault
+- [until-drops-verdicts](until-drops-verdicts.md): `--until` at a segment's edge dropped a tick
 - [unwritable-log-ends-restarts](unwritable-log-ends-restarts.md): Once the supervisor could not write its log, dead nodes stayed dead
 - [up-starts-failed-restore](up-starts-failed-restore.md): `up` started the folder of a `restore` that did not finish
 - [upgrade-check-excuses](upgrade-check-excuses.md): The upgrade check excused silence, second verdicts and order

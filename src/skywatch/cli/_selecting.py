@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import click
 
+from skywatch.base.unix_time import LATEST
 from skywatch.history.archive import episodes
 from skywatch.history.archive.selection import ALWAYS, Box, Period, Selection, Spells
 from skywatch.storage.log import Store
@@ -76,9 +77,13 @@ def _list_option(
 def _unix_time(text: str | float) -> float:
     if re.fullmatch(r"\d{4}|\d{8}|\d{12}|\d{14}", str(text)):
         raise ValueError(f"{text} could be a date or Unix seconds: write a date as 2027-01-05")
+    seconds = math.nan
     with contextlib.suppress(ValueError):
-        if not math.isnan(seconds := float(text)):
-            return seconds
+        seconds = float(text)
+    if LATEST <= seconds < math.inf:
+        raise ValueError(f"{text} is too large for Unix seconds: is it in milliseconds?")
+    if not math.isnan(seconds):
+        return seconds
     when = datetime.fromisoformat(str(text))
     return when.replace(tzinfo=when.tzinfo or UTC).timestamp()
 

@@ -18,7 +18,7 @@ from skywatch.cli._selecting import Wanted, selecting
 from skywatch.cluster.access import majority_answers
 from skywatch.cluster.config import Config
 from skywatch.cluster.logs import ALERTS
-from skywatch.cluster.registry import Operator, Registry
+from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
 from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.formats.alerts import alert_table, event_table
@@ -118,8 +118,14 @@ def tracks(config: Config, out: Path, wanted: Wanted, operator: str | None) -> N
     """
 
     async def copy() -> int:
-        async with _stored(config, wanted, operator) as (history, extent, selection, _):
-            return await _copy(export.tracks(history, extent, selection), track_table().schema, out)
+        schema = track_table().schema
+        async with _stored(config, wanted, operator) as (history, extent, selection, registry):
+            if operator is None:
+                return await _copy(export.tracks(history, extent, selection), schema, out)
+            from skywatch.live.gateway import own_rows
+
+            tables = own_rows.tracks(history, extent, selection, operator, registry)
+            return await _copy(tables, schema, out)
 
     click.echo(f"Wrote {asyncio.run(copy()):,} track points to {out}")
 
@@ -167,17 +173,13 @@ async def _stored(config: Config, wanted: Wanted, operator: str | None) -> Async
         last = await _last_step(config, store) if wanted.episodes else 0
         selection, _ = await wanted.selection(store, last)
         if operator is not None:
-            from skywatch.live.gateway.own_rows import Region
-
-            region = Region(_operator(registry, operator))
-            selection = selection._replace(areas=(*selection.areas, region))
+            _require_operator(registry, operator)
         yield _Stored(History(config, store, registry), extent, selection, registry)
 
 
-def _operator(registry: Registry, name: str) -> Operator:
+def _require_operator(registry: Registry, name: str) -> None:
     if name not in registry.operators:
         raise InputError(f"there is no operator with the id {name!r}")
-    return registry.operators[name]
 
 
 async def _last_step(config: Config, store: Store) -> int:
@@ -226,7 +228,7 @@ async def _read_alerts(config: Config, wanted: Wanted, operator: str | None) -> 
     if operator is None:
         table = alert_table(deliveries, operators=True)
     else:
-        _operator(registry, operator)
+        _require_operator(registry, operator)
         own = {each.alert: each for each in deliveries if operator in each.seqs}.values()
         seqs = pa.array([each.seqs[operator] for each in own], pa.int64())
         table = alert_table(own).add_column(0, "seq", seqs)

@@ -5,12 +5,14 @@ import csv
 import math
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from skywatch.base.errors import InputError
+from skywatch.cli import _selecting
 from skywatch.core.intake.records import CLOCKED, FRAME, RECEPTION
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Jam, Notice
 from skywatch.formats.steps import Position, Step, encode_step
@@ -21,12 +23,15 @@ from skywatch.history.archive.opening import Archive, Query
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, Box, Period, Selection, Spells
 from skywatch.history.archive.sources import Unavailable
-from skywatch.history.archive.tables.contents import sent
+from skywatch.history.archive.tables.contents import Contents, sent
+from skywatch.history.archive.tables.frames import heads_of
+from skywatch.live.gateway.history import Window
 from skywatch.offline.files.recordings import read_frames
 from skywatch.offline.files.writer import recording_writer, table_writer
 from tests.core.intake.streams import START
 from tests.history.archive.rig import by_aircraft
 from tests.history.archive.test_archive import written
+from tests.live.delivery.outcomes import WEST
 from tests.live.ingest.made_up import AIRCRAFT, RECEIVERS
 from tests.storage.log.fake import simulate
 
@@ -183,6 +188,107 @@ def test_an_area_event_has_its_incidents_its_jammed_aircraft_and_what_merged_int
             await episodes.find(store, ["000009-1000"], writer.last)
 
     simulate(scenario, 0)
+
+
+def episode_in(news, name):
+    async def scenario(world):
+        writer = await (await world.store("a").log("alerts")).take_over()
+        for time, told in news.items():
+            step = replace(Step(time, Position(0, []), [], {}, None), **told)
+            await writer.append(encode_step(step))
+        found.append(await episodes.find(world.store("a"), [name], writer.last))
+
+    found = []
+    simulate(scenario, 0)
+    return found[0]
+
+
+def jam_of(name, aircraft, since):
+    place = {"issued": since, "since": since, "until": since, "lat": 0, "lon": 0, "radius_km": 1}
+    return {"jams": [Jam(area_event=name, aircraft=[aircraft], operators=[], **place)]}
+
+
+def end_of(name, until, heir=None):
+    circle = {"struck_lat": 0, "struck_lon": 0, "struck_radius_km": 1, "incident_count": 1}
+    times = {"issued": until, "spoofed_from": 0, "spoofed_until": until}
+    event = AreaEvent(area_event=name, state="ended", merged_into=heir, **circle, **times)
+    return {"notices": [Notice(event, {})]}
+
+
+def test_an_area_event_has_all_that_merged_into_it_however_old_and_by_however_many_steps():
+    spoof, first, second = "area-000001-1000", "area-000002-2000", "area-000003-3000"
+    news = {
+        1000: {"deliveries": [alert(1, "opened", 1000, spoof)]},
+        1100: {"deliveries": [alert(1, "closed", 1100, spoof)]},
+        2000: jam_of(first, "000002", 2000),
+        2100: end_of(spoof, 2100, first),
+        3000: jam_of(second, "000003", 3000),
+        3100: end_of(first, 3100, second),
+        4000: end_of(second, 4000),
+    }
+    spells = [(2, (1970, 4030)), (3, (2970, 4030)), (1, (970, 1130))]
+    assert episode_in(news, second) == ({"000001-1000"}, spells)
+    assert episode_in(news, first).spells == [spells[0], spells[2]]
+
+
+@pytest.mark.parametrize(("ending", "until"), [("cleared", 1130), ("unheard", 2930)])
+def test_an_incident_that_goes_without_positions_lasts_until_it_is_closed(ending, until):
+    closed = replace(alert(1, "closed", 1100).alert, issued=2900, ending=ending)
+    news = {1000: {"deliveries": [alert(1, "opened", 1000)]}}
+    news[2900] = {"deliveries": [Delivery(closed, {})]}
+    assert episode_in(news, "000001-1000").spells == [(1, (970, until))]
+
+
+def test_other_frames_count_in_a_parts_times_and_an_older_part_is_not_skipped_by_its_own():
+    unplaced = pa.table({"server_time": [52.0, 60.0], "lag_s": [2.0, 0.0]})
+    assert Contents(others={"unplaced": unplaced}).times() == (50, 60)
+    older = Part("traffic", {}, dict.fromkeys(["receptions", "unplaced"]), times=(30, 35))
+    query = Query("both", since=50, until=55, other_frames=True)
+    assert "unplaced" in query.tables_of(older)
+    assert not query.tables_of(replace(older, times_have_others=True))
+
+
+def test_a_period_ends_with_a_tick_that_was_issued_before_a_listing_and_saved_after(run):
+    async def story(rig):
+        await asyncio.sleep(140)
+        rig.pipeline.kill()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
+        made, read = by_aircraft([rig.written_verdicts("shard-0-0")]), Catalogue.read
+
+        async def listed_late(self, first, last):
+            async for segment in read(self, first, last):
+                yield replace(segment, through=segment.through + 10)
+
+        assert extent.archived.number > 1
+        period = Period(until=rig.segments()[0].through + 10)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Catalogue, "read", listed_late)
+            found = [each async for each in export.verdicts(history, extent, Selection(period))]
+        assert by_aircraft(found) == [row for row in made if period.has(row["issued"])]
+
+    run(story)
+
+
+def test_a_box_has_the_spells_of_aircraft_that_only_a_track_puts_there(run):
+    async def story(rig):
+        rig.tracked = 1
+        await asyncio.sleep(60)
+        rig.pipeline.kill()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
+        points = pa.concat_tables([each async for each in export.tracks(history, extent)])
+        lat, lon = WEST
+        selection = Selection(areas=(Box(lon - 1, lat - 1, lon + 1, lat + 1),))
+        spells = await export.spells_in(history, extent, selection)
+        assert len(points) and spells.has(heads_of(points), points["time"].to_numpy()).all()
+
+    run(story)
+
+
+def test_a_time_in_milliseconds_is_refused():
+    with pytest.raises(ValueError, match="milliseconds"):
+        _selecting._unix_time("1799150000000")
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.convert({"since": 1799150000000}, Window)
 
 
 def test_no_cell_of_a_csv_is_a_formula(tmp_path):

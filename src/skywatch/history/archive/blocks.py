@@ -11,12 +11,12 @@ from typing import Final
 
 from skywatch.base.errors import SkywatchError
 from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.manifest import OTHER_FRAMES
 from skywatch.history.archive.sources import Sources
 
 BLOCK: Final = 128
 _PATIENCE_S: Final = 2.0
 _AT_ONCE: Final = 32
-_UNTIMED: Final = frozenset({"squitters", "unplaced"})
 
 
 async def earliest_after(
@@ -28,8 +28,8 @@ async def earliest_after(
         async with asyncio.timeout(_PATIENCE_S):
             for number in range(before.archived + 1, archived + 1):
                 for part in (await sources.manifest(await catalogue.get(number))).parts:
-                    if part.times or part.files.keys() & _UNTIMED:
-                        times.append(part.times[0] if part.times else -math.inf)
+                    if part.times or part.files.keys() & OTHER_FRAMES:
+                        times.append(min(part.times_of_all or [-math.inf]))
     except (TimeoutError, SkywatchError):
         return -math.inf
     return min(times)

@@ -39,11 +39,7 @@ async def find(store: Store, names: Collection[str], last: int) -> Episodes:
     """Each name is an incident's or an area event's, and ends with the time that it began."""
     found = Episodes(set(), [])
     for name in names:
-        reader = _Reader(name)
-        async with aclosing(steps_from(store, _began(name), last)) as steps:
-            async for step in steps:
-                if reader.ends_with(step):
-                    break
+        reader = await _read(store, name, _began(name), last)
         if not (reader.incidents or reader.jams):
             kind = "area event" if AREA_EVENT.fullmatch(name) else "incident"
             raise InputError(f"there is no {kind} {name}")
@@ -52,10 +48,23 @@ async def find(store: Store, names: Collection[str], last: int) -> Episodes:
     return found
 
 
+async def _read(store: Store, name: str, since: int, last: int) -> "_Reader":
+    """An event that merged into this one may be any older, and then the reading begins again."""
+    reader = _Reader(name)
+    async with aclosing(steps_from(store, since, last)) as steps:
+        async for step in steps:
+            if reader.ends_with(step):
+                break
+    earliest = min(map(_began, reader.names))
+    return await _read(store, name, earliest, last) if earliest < since else reader
+
+
 class _Reader:
     def __init__(self, name: str) -> None:
-        self._names = {name}  # and those of the area events that turned out to be part of it
-        self._name, self._until = name, math.inf
+        self.names = {name}  # and those of the area events that turned out to be part of it
+        self._name = self._heir = name  # its jammed aircraft last as long as what it merged into
+        self._until = math.inf
+        self._mergers: dict[str, str] = {}
         self._alerts: dict[str, list[Alert]] = {}  # by incident
         self._jams: list[Jam] = []
 
@@ -64,12 +73,12 @@ class _Reader:
         return {
             name: alerts
             for name, alerts in self._alerts.items()
-            if name == self._name or any(alert.area_event in self._names for alert in alerts)
+            if name == self._name or any(alert.area_event in self.names for alert in alerts)
         }
 
     @property
     def jams(self) -> list[Jam]:
-        return [jam for jam in self._jams if jam.area_event in self._names]
+        return [jam for jam in self._jams if jam.area_event in self.names]
 
     def ends_with(self, step: Step[object]) -> bool:
         is_event = self._name.startswith("area-")
@@ -78,11 +87,15 @@ class _Reader:
                 self._alerts.setdefault(alert.incident, []).append(alert)
         self._jams += step.jams
         told: list[Jam | AreaEvent] = [*step.jams, *(notice.event for notice in step.notices)]
-        for news in told:
-            self._names |= {news.area_event} if news.merged_into in self._names else set()
+        self._mergers |= {news.area_event: news.merged_into for news in told if news.merged_into}
+        while more := {n for n, heir in self._mergers.items() if heir in self.names} - self.names:
+            self.names |= more
         for event in (notice.event for notice in step.notices):
-            if (event.area_event, event.state) == (self._name, "ended"):
-                self._until = event.spoofed_until
+            if (event.area_event, event.state) == (self._heir, "ended"):
+                if event.merged_into and self.jams:
+                    self._heir = event.merged_into
+                else:
+                    self._until = event.spoofed_until
         if self._until == math.inf if is_event else not self._alerts:
             return False
         return all(_closed(alerts) < math.inf for alerts in self.incidents.values())
@@ -96,8 +109,9 @@ class _Reader:
 
 
 def _closed(alerts: list[Alert]) -> float:
-    """When the message was sent that closed it, or the last that was heard."""
-    return next((alert.time for alert in alerts if alert.state == "closed"), math.inf)
+    """When the message was sent that cleared it. With no positions, it is tracked to the last."""
+    closings = (each for each in alerts if each.state == "closed")
+    return next((c.issued if c.ending == "unheard" else c.time for c in closings), math.inf)
 
 
 def _began(name: str) -> int:

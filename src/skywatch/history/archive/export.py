@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 from typing import Final, Literal, NamedTuple
 
@@ -117,22 +117,23 @@ async def gather(
 
 
 async def spells_in(history: History, extent: Extent, selection: Selection) -> Spells:
-    """When each aircraft's verdicts put it in the selection's areas."""
+    """When each aircraft's verdicts or track put it in the selection's areas."""
     issued = Period(selection.period.since - _GAP_S, selection.period.until + SAME_WITHIN_S)
-    sent, spells = selection.period.widened(_GAP_S), []
-    wanted = selection._replace(period=issued)
-    async for table in verdicts(history, extent, wanted, lists=False, sent=sent):
-        heads, times = heads_of(table), table["time"].to_numpy()
-        heads, times = (each[np.lexsort((times, heads))] for each in (heads, times))
-        starts = np.flatnonzero(
-            (np.diff(heads, prepend=-1) != 0) | (np.diff(times, prepend=0) > _GAP_S)
-        )
-        ends = np.append(starts, len(heads))[1:] - 1
-        for head, since, until in zip(
-            heads[starts].tolist(), times[starts], times[ends], strict=True
-        ):
-            spells.append((head, Period(since, until).widened(_GAP_S / 2)))
-    return Spells(spells)
+    wanted, sent = selection._replace(period=issued), selection.period.widened(_GAP_S)
+    judged = verdicts(history, extent, wanted, lists=False, sent=sent)
+    sources = judged, tracks(history, extent, wanted)
+    return Spells([spell for each in sources async for table in each for spell in _spells(table)])
+
+
+def _spells(table: pa.Table) -> Iterator[tuple[int, Period]]:
+    heads, times = heads_of(table), table["time"].to_numpy()
+    heads, times = (each[np.lexsort((times, heads))] for each in (heads, times))
+    starts = np.flatnonzero(
+        (np.diff(heads, prepend=-1) != 0) | (np.diff(times, prepend=0) > _GAP_S)
+    )
+    ends = np.append(starts, len(heads))[1:] - 1
+    for head, since, until in zip(heads[starts].tolist(), times[starts], times[ends], strict=True):
+        yield head, Period(since, until).widened(_GAP_S / 2)
 
 
 async def verdicts(
@@ -188,7 +189,7 @@ def _query(wanted: Literal["verdicts", "tracks"], selection: Selection, sent: Pe
     """A part's times cover both when its messages were sent and when they were judged."""
     periods = [selection.period, sent, *(spells.period for spells in selection.spells)]
     since, until = max(each.since for each in periods), min(each.until for each in periods)
-    return Query(wanted, "", selection.aircraft, since, until, issued_before=selection.period.until)
+    return Query(wanted, "", selection.aircraft, since, until)
 
 
 def _logged(extent: Extent, lasts: dict[str, int]) -> list[tuple[str, int, int]]:

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, TURN
-from skywatch.history.archive.opening import OTHER_FRAMES
+from skywatch.history.archive.manifest import OTHER_FRAMES
 from skywatch.history.archive.selection import ALWAYS, Period
 from skywatch.history.archive.sources import Fetched
 from skywatch.history.archive.tables import parts

@@ -2,11 +2,14 @@
 
 import hashlib
 import operator
-from typing import Literal, Self, TypeAlias
+from typing import Final, Literal, Self, TypeAlias
 
 import msgspec
 
 from skywatch.base.errors import FormatError
+
+OTHER_FRAMES: Final = ("squitters", "unplaced")
+"""The tables of the recorded frames that are no receptions."""
 
 Kind: TypeAlias = Literal[
     "index",  # what each reception entry and tick held, and the uptimes
@@ -37,6 +40,12 @@ class Part(msgspec.Struct, frozen=True):
     files: dict[str, File] = {}  # by table; an empty table has no file
     shard: tuple[int, int] = (0, 1)  # it has only the aircraft of this shard, of this many
     times: tuple[float, float] | None = None  # when its messages were sent and judged, if known
+    times_have_others: bool = False  # earlier releases left `OTHER_FRAMES` out of them
+
+    @property
+    def times_of_all(self) -> tuple[float, float] | None:
+        is_known = self.times_have_others or self.files.keys().isdisjoint(OTHER_FRAMES)
+        return self.times if is_known else None
 
 
 class Manifest(msgspec.Struct, frozen=True):

@@ -17,7 +17,7 @@ from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, SQUITTER, UPTIME, Batch
 from skywatch.history.archive.blocks import reaching_before
 from skywatch.history.archive.catalogue import Catalogue, Segment
-from skywatch.history.archive.manifest import Part
+from skywatch.history.archive.manifest import OTHER_FRAMES, Part
 from skywatch.history.archive.sources import Fetched, Sources
 from skywatch.history.archive.tables.contents import Contents
 from skywatch.history.archive.tables.entries import Row, span_of
@@ -27,9 +27,7 @@ from skywatch.history.archive.tables.records import records_of
 from skywatch.storage.log import Store, Trimmed
 from skywatch.storage.log.search import bisect_numbers
 
-OTHER_FRAMES: Final = ("squitters", "unplaced")
-"""The tables of the recorded frames that are no receptions."""
-
+_UNTIMED_S: Final = 600.0  # an earlier release's blocks do not count other frames in `earliest`
 _TRAFFIC: Final = ("entries", "receptions", "verdicts")
 _MIXED: Final = ("traffic", "receptions", "verdicts")  # the kinds of part that have either
 THREADS: Final = min(len(os.sched_getaffinity(0)), 6)  # each needs up to 0.4 GB
@@ -48,11 +46,11 @@ class Query(NamedTuple):
     since: float = -math.inf  # parts whose messages were all sent and judged outside are skipped
     until: float = math.inf
     other_frames: bool = False  # with "both"
-    issued_before: float = math.inf  # segments whose ticks were all issued later are not looked at
     lists: bool = True  # verdicts come with their `receptions`
 
     def tables_of(self, part: Part) -> Iterable[str]:
-        if part.times and (part.times[1] < self.since or part.times[0] >= self.until):
+        times = part.times_of_all if self.other_frames else part.times
+        if times and (times[1] < self.since or times[0] >= self.until):
             return []
         if self.wanted == "entries":
             return ["entries"] if self.log in part.ranges else []
@@ -127,11 +125,10 @@ class Archive:
             catalogue = await Catalogue.open(self._store)
             first = await catalogue.bisect(last, lambda segment: segment.time >= query.since)
             first = max(first - 1, 1)  # see `Segment.time`
-            for numbers in await reaching_before(catalogue, query.until, first, last):
+            until = query.until + _UNTIMED_S * query.other_frames
+            for numbers in await reaching_before(catalogue, until, first, last):
                 async for segment in catalogue.read(numbers.start, numbers.stop - 1):
                     yield self._sources.fetch(segment, query.tables_of)
-                    if segment.through >= query.issued_before:
-                        return
 
         async def parts() -> AsyncGenerator[Awaitable[_T], None]:
             async with aclosing(_ahead(segments(), _SEGMENTS_AHEAD)) as fetching:

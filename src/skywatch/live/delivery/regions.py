@@ -1,7 +1,7 @@
 """Which operators are sent each row of an outcome."""
 
 import hashlib
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Self
 
@@ -20,10 +20,19 @@ _PLACES = ("route_lat", "route_lon", "route_true_lat", "route_true_lon")
 _ROUTE = np.dtype([(name, "f4") for name in _PLACES])
 
 
+def digest_of(region: msgspec.Raw) -> bytes:
+    return hashlib.sha256(region).digest()
+
+
+def digest_of_all(digests: Mapping[str, bytes]) -> bytes:
+    """By operator. A tick's `Terms` has this."""
+    return hashlib.sha256(msgspec.msgpack.encode(sorted(digests.items()))).digest()[:8]
+
+
 class _Region:
     def __init__(self, packed: msgspec.Raw) -> None:
         self.packed, self.polygons = packed, region_polygons(packed)
-        self.digest = hashlib.sha256(packed).digest()
+        self.digest = digest_of(packed)
         self.bounds = shapely.bounds(self.polygons)
         shapely.prepare(self.polygons)
         for _ in range(2):  # GEOS builds its index at the second use, which would hold up a tick
@@ -45,8 +54,7 @@ class Regions:
         self._owners = np.arange(len(regions)).repeat([len(r.polygons) for r in regions])
         bounds = np.concatenate([np.zeros((0, 4)), *(r.bounds for r in regions)])
         self._bounds = bounds.astype("f4").T[:, :, None].copy()
-        digests = sorted((name, region.digest) for name, region in self._regions.items())
-        self.digest = hashlib.sha256(msgspec.msgpack.encode(digests)).digest()[:8]
+        self.digest = digest_of_all({name: each.digest for name, each in self._regions.items()})
 
     @classmethod
     def read(cls, path: Path) -> Self:

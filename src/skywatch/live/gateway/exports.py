@@ -14,6 +14,7 @@ import structlog
 from aiohttp import web
 
 from skywatch.base.children import dying_with_parent
+from skywatch.base.unix_time import UnixTime
 from skywatch.live.gateway.gateway import GATEWAY, read_query
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.queue import Queue
@@ -25,7 +26,6 @@ LONGEST_OF_ALL_VERDICTS_S: Final = 900.0
 _KINDS: Final = {"csv": "text/csv", "parquet": "application/vnd.apache.parquet"}
 _USAGE_ERROR: Final = 2
 _CHUNK_BYTES: Final = 1 << 20
-_Time = Annotated[float, msgspec.Meta(ge=0, lt=1e10)]
 
 routes = web.RouteTableDef()
 QUEUE, SENDING = web.AppKey("exports", Queue), web.AppKey("downloads", Queue)
@@ -37,8 +37,8 @@ def add_queues(app: web.Application) -> None:
 
 
 class _Wanted(msgspec.Struct, forbid_unknown_fields=True):
-    since: _Time | None = None
-    until: _Time | None = None
+    since: UnixTime | None = None
+    until: UnixTime | None = None
     aircraft: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-fA-F,]{6,700}\Z")] | None = None
     bbox: Annotated[str, msgspec.Meta(pattern=r"\A[0-9eE.,+ -]{7,100}\Z")] | None = None
     incident: str | None = None

@@ -9,6 +9,7 @@ from typing import Annotated, Any, Final, Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from skywatch.base.unix_time import UnixTime
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
 from skywatch.formats.reports import Account, Flight, Footprint
 from skywatch.formats.steps import decode_step
@@ -48,7 +49,6 @@ CREATE TABLE IF NOT EXISTS footprints (event PRIMARY KEY, footprint, crc);
 """
 _TABLES = "alerts", "incidents", "sent", "labels", "events", "noticed", "flights", "footprints"
 
-_Time = Annotated[float, msgspec.Meta(ge=0)]
 _encode = msgspec.msgpack.Encoder().encode
 _alert = msgspec.msgpack.Decoder(Alert).decode
 _event = msgspec.msgpack.Decoder(AreaEvent).decode
@@ -59,8 +59,8 @@ _footprint = msgspec.msgpack.Decoder(Footprint).decode
 class Window(msgspec.Struct, forbid_unknown_fields=True):
     """From `since` up to but not including `until`, by when things were saved."""
 
-    since: _Time | None = None
-    until: _Time = math.inf
+    since: UnixTime | None = None
+    until: UnixTime = math.inf
     order: Literal["oldest", "newest"] = "oldest"
     limit: Annotated[int, msgspec.Meta(ge=1, le=5000)] = 5000
 

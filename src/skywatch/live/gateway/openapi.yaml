@@ -383,8 +383,8 @@ paths:
       parameters:
         - { name: kind, in: path, required: true, schema: { enum: [verdicts, alerts, tracks] } }
         - { name: form, in: path, required: true, schema: { enum: [csv, parquet] } }
-        - { name: since, in: query, schema: { type: number } }
-        - { name: until, in: query, schema: { type: number } }
+        - { name: since, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
+        - { name: until, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
         - { name: aircraft, in: query, description: Addresses with commas, schema: { type: string } }
         - { name: bbox, in: query, description: "WEST,SOUTH,EAST,NORTH", schema: { type: string } }
         - { name: incident, in: query, schema: { type: string } }
@@ -479,8 +479,8 @@ components:
     bearer: { type: http, scheme: bearer }
   parameters:
     LastEventId: { name: Last-Event-ID, in: header, schema: { type: string } }
-    Since: { name: since, in: query, schema: { type: number, minimum: 0 } }
-    Until: { name: until, in: query, schema: { type: number, minimum: 0 } }
+    Since: { name: since, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
+    Until: { name: until, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
     Order: { name: order, in: query, schema: { enum: [oldest, newest], default: oldest } }
     Limit:
       name: limit

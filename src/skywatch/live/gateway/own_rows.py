@@ -1,4 +1,4 @@
-"""The stored verdicts and track points that an operator may have: those in its region today."""
+"""The stored verdicts and track points that an operator may have: those in its region then."""
 
 import math
 from collections.abc import AsyncIterator
@@ -8,41 +8,43 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from skywatch.base.jit import Array
-from skywatch.cluster.registry import Operator, Registry
+from skywatch.cluster.registry import Registry
 from skywatch.history.archive import export
 from skywatch.history.archive.past import History, Past
-from skywatch.history.archive.selection import Selection, places_in
+from skywatch.history.archive.selection import Selection
 from skywatch.history.archive.tables.verdicts import replaced
-from skywatch.live.delivery.regions import Regions
-
-_ROUTE = np.dtype([(f"route_{name}", "f4") for name in ("lat", "lon", "true_lat", "true_lon")])
-
-
-class Region:
-    def __init__(self, operator: Operator) -> None:
-        self._id, self._regions = operator.id, Regions([operator])
-
-    def has(self, table: pa.Table) -> Array:
-        routes, inside = np.full(len(table), np.nan, _ROUTE), np.zeros(len(table), bool)
-        columns = (column for place in places_in(table) for column in place)
-        for name, column in zip(_ROUTE.names or (), columns, strict=False):
-            routes[name] = column
-        inside[self._regions.recipients(routes).of(self._id)] = True
-        return inside
+from skywatch.live.gateway.past_regions import PastRegions
 
 
 async def verdicts(
     history: History, extent: export.Extent, selection: Selection, operator: str, registry: Registry
 ) -> AsyncIterator[pa.Table]:
     """Without `receptions`, and under the operator's limit of the time, as in `limits.py`."""
-    for name, last in extent.shards.items():
-        log = await history.log(name)
-        period = selection.period._replace(since=selection.sent_within.since)
-        span = await export.issued_in(log, 1, last, period)
+    regions = await PastRegions.read(history.store, operator, registry.version)
+    async for log, span in _spans(history, extent, selection):
         async for table in log.brief_verdicts(*span, selection.aircraft):
-            if table := table.filter(selection.has(table)):
+            if table := await regions.own(log, table.filter(selection.has(table))):
                 limits_km = await _limits_km(log, table["tick"].to_numpy(), operator, registry)
                 yield _limited(table, table["resolution_km"].to_numpy() > limits_km)
+
+
+async def tracks(
+    history: History, extent: export.Extent, selection: Selection, operator: str, registry: Registry
+) -> AsyncIterator[pa.Table]:
+    regions = await PastRegions.read(history.store, operator, registry.version)
+    async for log, span in _spans(history, extent, selection):
+        async for table in log.tracks(*span):
+            yield await regions.own(log, table.filter(selection.has(table)))
+
+
+async def _spans(
+    history: History, extent: export.Extent, selection: Selection
+) -> AsyncIterator[tuple[Past, tuple[int, int]]]:
+    """Each shard's log, and its first and last entries that may hold something selected."""
+    period = selection.period._replace(since=selection.sent_within.since)
+    for name, last in extent.shards.items():
+        log = await history.log(name)
+        yield log, await export.issued_in(log, 1, last, period)
         history.archive.forget()
 
 

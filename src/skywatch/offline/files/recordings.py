@@ -115,13 +115,15 @@ def _frames(
     _, offsets, data = raw.buffers()
     times = _frozen(rows.numbers("server_time", 0, _LAST_TIME))
     _refuse_single_precision(rows, times)
+    signals = rows.numbers("signal", 0, 255, empty=0)
+    rows.refuse(signals % 1 != 0, "signal", "is not whole, as the Beast signal byte is")
     usable = _fill(
         frames,
         first_id,
         receivers.rows_of(rows.columns["receiver"]),
         times,
         _frozen(rows.numbers("clock", 0, 2**48 - 1, empty=0)),
-        _frozen(rows.numbers("signal", 0, 255, empty=0)),
+        _frozen(signals),
         _frozen(np.frombuffer(offsets, np.int64)[raw.offset :]),
         _frozen(np.frombuffer(data or b"", np.uint8)),
         is_text(column),

@@ -12,11 +12,13 @@ from skywatch.formats.alerts import alert_table, event_table
 from skywatch.formats.receptions import decode_header, decode_shard, decode_uptimes
 from skywatch.formats.steps import decode_step
 from skywatch.formats.tick import decode_tick
+from skywatch.history.archive.manifest import OTHER_FRAMES
 from skywatch.history.archive.tables.entries import Row, span_row
-from skywatch.history.archive.tables.records import entry_table
+from skywatch.history.archive.tables.records import entry_table, records_of
 from skywatch.history.archive.tables.verdicts import points_table, ticks_table
 
 _TICKS_AT_ONCE: Final = 40
+_SENDING: Final = np.dtype([("server_time", "f8"), ("lag_s", RECEPTION["lag_s"])])
 
 
 class Contents(NamedTuple):
@@ -26,7 +28,8 @@ class Contents(NamedTuple):
     others: dict[str, pa.Table] = {}  # noqa: RUF012  # every other table, by name
 
     def times(self) -> tuple[float, float] | None:
-        times = [sent(self.receptions)]
+        others = filter(None, map(self.others.get, OTHER_FRAMES))
+        times = [sent(self.receptions), *(sent(records_of(each, _SENDING)) for each in others)]
         for table in filter(None, (self.verdicts, self.others.get("tracks"))):
             times += [table[name].to_numpy() for name in ("time", "issued")]
         known = [float(f(each)) for each in times if len(each) for f in (np.nanmin, np.nanmax)]

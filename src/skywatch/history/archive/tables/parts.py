@@ -71,7 +71,8 @@ def encode_part(
         add("verdicts", iter([verdicts]))
         del verdicts
         add("receptions", receptions)
-    return msgspec.structs.replace(part, files=files, times=contents.times()), data
+    times = contents.times()
+    return msgspec.structs.replace(part, files=files, times=times, times_have_others=True), data
 
 
 def decode_part(fetched: Fetched, aircraft: Aircraft = None) -> Contents:

@@ -1,0 +1,11 @@
+# An operator's export had verdicts that it was never sent
+
+Found by an independent reading of the documents, which stated it as a rule.
+
+**Cause.** Rows were filtered by the operator's region of today. A new operator, or one with a new region, got that region's whole past.
+
+**Cure.** Each tick names the regions that routed it by a digest, and the registry's log has every region. `live/gateway/past_regions.py` joins the two. It reads ticks' summaries only for rows that some of the operator's regions have and some do not.
+
+**What is left.** A restore begins a new registry log, so ticks from before the backup go by the region at the backup. Backups would have to carry that log. And the export still has less than the stream: no row without a place, and no track point that an incident sent beyond the region.
+
+**Tests.** `tests/live/gateway/test_past_regions.py`. The one of a restore is expected to fail.

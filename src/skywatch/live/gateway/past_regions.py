@@ -1,0 +1,71 @@
+"""Which stored rows were in an operator's region when they were issued."""
+
+from typing import Final, Self
+
+import numpy as np
+import pyarrow as pa
+
+from skywatch.base.jit import Array
+from skywatch.base.packing import unpack
+from skywatch.cluster.logs import REGISTRY
+from skywatch.cluster.registry import FORMAT, Change, Operator
+from skywatch.history.archive.past import Past
+from skywatch.history.archive.selection import places_in
+from skywatch.live.delivery.regions import Regions, digest_of, digest_of_all
+from skywatch.storage.log import Store
+
+_ROUTE: Final = np.dtype([(f"route_{n}", "f4") for n in ("lat", "lon", "true_lat", "true_lon")])
+_NOWHERE: Final = b""
+
+
+class PastRegions:
+    """A tick names the regions that routed it by a digest, and the registry's log has them all.
+
+    One from before that log, or from a release that named none, goes by the log's first regions.
+    """
+
+    def __init__(self, operator: str) -> None:
+        self._operator = operator
+        self._regions = {_NOWHERE: Regions([])}  # each that it has had, by that region's digest
+        self._digests: dict[str, bytes] = {}  # of every operator's region, after the last change
+        self._had: dict[bytes, bytes] = {}  # its region's digest, by that of all; oldest first
+
+    @classmethod
+    async def read(cls, store: Store, operator: str, version: int) -> Self:
+        past = cls(operator)
+        async for entry in (await store.ledger(REGISTRY)).read(1, version):
+            if operators := unpack(FORMAT, entry.data, Change).operators:
+                past.note(operators)
+        return past
+
+    def note(self, changed: list[Operator]) -> None:
+        for each in changed:
+            self._digests[each.id] = digest = digest_of(each.region)
+            if each.revoked:
+                del self._digests[each.id]
+            elif each.id == self._operator and digest not in self._regions:
+                self._regions[digest] = Regions([each])
+        self._had[digest_of_all(self._digests)] = self._digests.get(self._operator, _NOWHERE)
+
+    async def own(self, log: Past, table: pa.Table) -> pa.Table:
+        """Of verdicts or track points from that shard's log."""
+        inside = {region: self._has(region, table) for region in {*self._had.values()}}
+        always, ever = np.all([*inside.values()], 0), np.any([*inside.values()], 0)
+        if not (doubtful := np.flatnonzero(ever & ~always)).size:
+            return table.filter(always)
+        ticks = table["tick"].to_numpy()[doubtful]
+        first, oldest = int(ticks.min()), next(iter(self._had.values()))
+        terms = [each.progress.terms async for each in log.summaries(first, int(ticks.max()))]
+        had = [self._had.get(each.regions, oldest) if each else oldest for each in terms]
+        always[doubtful] = [
+            inside[had[tick - first]][row] for row, tick in zip(doubtful, ticks, strict=True)
+        ]
+        return table.filter(always)
+
+    def _has(self, region: bytes, table: pa.Table) -> Array:
+        routes, inside = np.full(len(table), np.nan, _ROUTE), np.zeros(len(table), bool)
+        columns = (column for place in places_in(table) for column in place)
+        for name, column in zip(_ROUTE.names or (), columns, strict=False):
+            routes[name] = column
+        inside[self._regions[region].recipients(routes).of(self._operator)] = True
+        return inside

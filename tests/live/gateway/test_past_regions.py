@@ -1,0 +1,51 @@
+"""An operator's export goes by the region that it had when each row was issued."""
+
+from types import SimpleNamespace
+
+import pyarrow as pa
+import pytest
+import shapely
+from msgspec.structs import replace
+
+from skywatch.cluster.registry import Operator, pack_region
+from skywatch.formats.tick import Terms
+from skywatch.live.delivery.regions import Regions
+from skywatch.live.gateway.past_regions import PastRegions
+
+
+def operator(name, west):
+    return Operator(name, pack_region(shapely.box(west, 0, west + 1, 1).__geo_interface__))
+
+
+OTHER, BEFORE, AFTER = operator("other", 0), operator("us", 0), operator("us", 5)
+
+
+async def exported(changes, routed_under):
+    """Each tick has a row at longitude 0.5, and one at 5.5."""
+    past, ticks = PastRegions("us"), range(1, len(routed_under) + 1)
+    for change in changes:
+        past.note(change)
+
+    async def summaries(first, last):
+        for operators in routed_under[first - 1 : last]:
+            terms = operators and Terms({}, 1, Regions(operators).digest)
+            yield SimpleNamespace(progress=SimpleNamespace(terms=terms))
+
+    rows = [{"tick": tick, "lat": 0.5, "lon": lon} for tick in ticks for lon in (0.5, 5.5)]
+    table = await past.own(SimpleNamespace(summaries=summaries), pa.Table.from_pylist(rows))
+    return [(row["tick"], row["lon"]) for row in table.to_pylist()]
+
+
+async def test_it_has_nothing_from_before_it_joined_or_while_it_was_removed():
+    changes = [[OTHER], [BEFORE], [AFTER], [replace(AFTER, revoked=True)], [BEFORE]]
+    routed = [None, [OTHER], [OTHER, BEFORE], [OTHER, AFTER], [OTHER], [OTHER, BEFORE]]
+    assert await exported(changes, routed) == [(3, 0.5), (4, 5.5), (6, 0.5)]
+
+
+async def test_ticks_that_name_no_regions_go_by_the_first():
+    assert await exported([[BEFORE], [AFTER]], [None, [AFTER]]) == [(1, 0.5), (2, 5.5)]
+
+
+@pytest.mark.xfail(strict=True, reason="export-by-todays-region")
+async def test_a_restore_remembers_the_regions_from_before_its_backup():
+    assert await exported([[AFTER]], [[BEFORE], [AFTER]]) == [(1, 0.5), (2, 5.5)]
