@@ -3,7 +3,8 @@ groups:
     interval: 5s
     rules:
       - alert: SkywatchVerdictsLate
-        expr: max(skywatch_scorer_lag_seconds) > 5
+        # A scorer that hangs reports nothing, so the gateways are asked too.
+        expr: max(skywatch_scorer_lag_seconds or skywatch_gateway_lag_seconds) > 5
         for: 20s
         labels: {severity: critical}
         annotations:
@@ -45,5 +46,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No machine can be scraped.
+      - alert: SkywatchUnmeasured
+        expr: >-
+          (absent(skywatch_scorer_lag_seconds) or absent(skywatch_gateway_lag_seconds))
+          unless absent(skywatch_ready)
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: No scorer or no gateway answers, so operators get no verdicts.
       - record: skywatch:receivers_connected
-        expr: sum(skywatch_receivers{state!="disconnected"}) or 0 * sum(skywatch_receivers)
+        expr: max(sum by (node) (skywatch_receivers{state!="disconnected"})) or 0 * sum(skywatch_receivers)

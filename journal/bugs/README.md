@@ -69,6 +69,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [catching-up-splits-event](catching-up-splits-event.md): A dispatcher that caught up on one shard first split an attack
 - [caught-up-feeds-silence-loop](caught-up-feeds-silence-loop.md): Feeds that had been behind, and caught up, got no verdicts for a looping claim
 - [cells-learn-one-offset](cells-learn-one-offset.md): Without clocks, one offset from the start was learned as the truth
+- [certificate-alarm-is-stale](certificate-alarm-is-stale.md): A certificate's alarm went by the one that a gateway started with
 - [checks-excuse-too-much](checks-excuse-too-much.md): Fault checks excused more than the promises do, or checked nothing
 - [choked-feed-adds-a-repeat](choked-feed-adds-a-repeat.md): A feed on a choked line gives repeated bytes a verdict too many
 - [ci-skips-real-programs](ci-skips-real-programs.md): CI skipped the tests that drive real programs
@@ -234,6 +235,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [new-engine-misses-jump](new-engine-misses-jump.md): A jump just as a shard changes engine is missed, if no clocks time it
 - [new-secret-stops-area-events](new-secret-stops-area-events.md): A new secret stopped a webhook's area events
 - [next-beat-repeat-unwitnessed](next-beat-repeat-unwitnessed.md): A position that was repeated on the very next beat lost its witnesses
+- [no-alert-when-shard-stops](no-alert-when-shard-stops.md): No critical alert fired when both scorers of a shard hung
 - [no-altitude-false-incident](no-altitude-false-incident.md): An honest aircraft that reported no altitude got an incident
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
@@ -269,6 +271,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [read-only-backup](read-only-backup.md): A cluster restored from a read-only backup never started
 - [rebooted-decoder-goes-unread](rebooted-decoder-goes-unread.md): `skywatch feed` ignores a decoder for 150 s after its power cut
 - [receipts-delay-live-copies](receipts-delay-live-copies.md): A healthy node dropped live copies for a log that had a backlog
+- [receivers-uncounted-without-first-gateway](receivers-uncounted-without-first-gateway.md): With the first gateway down, no receivers were counted
 - [reception-in-two-verdicts](reception-in-two-verdicts.md): With two connections and a paused node, one reception was named by two verdicts
 - [reconnect-ends-quarantine](reconnect-ends-quarantine.md): Reconnecting ended a quarantine
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances

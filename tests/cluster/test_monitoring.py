@@ -99,22 +99,40 @@ def test_the_rules_fire_for_lost_receivers_a_lost_data_centre_and_late_verdicts(
         fleet.running["m1"].stop(signal.SIGKILL)
         wait_until(lambda: firing() >= {"SkywatchReceiversLost", "SkywatchDatacenterLostdc1"}, 120)
         assert "SkywatchVerdictsLate" not in firing()
+        for metric in "skywatch_receivers", "skywatch_gateway_lag_seconds":
+            wait_until(lambda m=metric: query(f"count(count by (node) ({m})) == 2"), 120)
         fleet.running["m3"].stop(signal.SIGKILL)
         wait_until(lambda: "SkywatchVerdictsLate" in firing(), 120)
         assert "the storage servers have no leader" in fleet.running["m2"].status()["problems"]
 
 
-def test_the_rule_for_a_filling_disk_fires(tmp_path):
-    """A real estimate takes a quarter of an hour, so the series is made up."""
-    series = {"series": 'skywatch_disk_days_until_full{instance="m1"}', "values": "9 8 6 5"}
+SOUND = {
+    "skywatch_ready": "1 1 1 1",
+    'skywatch_scorer_lag_seconds{node="scorer-0a"}': "1 1 1 1",
+    'skywatch_gateway_lag_seconds{node="gateway-1"}': "1 1 1 1",
+    'skywatch_receivers{node="gateway-0",state="calibrated"}': "20 stale",
+    'skywatch_receivers{node="gateway-1",state="calibrated"}': "20 20 20 20",
+}
+
+
+@pytest.mark.parametrize(
+    ("alert", "series", "values"),
+    [
+        ("DiskFilling", 'disk_days_until_full{instance="m1"}', "9 8 6 5"),
+        ("VerdictsLate", 'gateway_lag_seconds{node="gateway-1"}', "1 1 30 90"),
+        ("Unmeasured", 'gateway_lag_seconds{node="gateway-1"}', "1 1 stale"),
+        ("Unmeasured", 'scorer_lag_seconds{node="scorer-0a"}', "1 1 stale"),
+        ("ReceiversLost", 'receivers{node="gateway-1",state="calibrated"}', "20 20 5 5"),
+    ],
+)
+def test_a_rule_fires_alone_on_made_up_series(tmp_path, alert, series, values):
+    made_up = SOUND | {f"skywatch_{series}": values}
+    fired = [{"labels": f'{{alertname="Skywatch{alert}"}}', "value": 1}]
     checks = [
-        {
-            "expr": 'count(ALERTS{alertname="SkywatchDiskFilling"})',
-            "eval_time": at,
-            "exp_samples": it,
-        }
-        for at, it in (("1m", []), ("3m", [{"labels": "{}", "value": 1}]))
+        {"expr": "count by (alertname) (ALERTS)", "eval_time": at, "exp_samples": samples}
+        for at, samples in (("110s", []), ("3m", fired))
     ]
-    case = {"interval": "1m", "input_series": [series], "promql_expr_test": checks}
+    inputs = [{"series": name, "values": each} for name, each in made_up.items()]
+    case = {"interval": "1m", "input_series": inputs, "promql_expr_test": checks}
     (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [RULES], "tests": [case]}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)

@@ -5,6 +5,8 @@ another, and a browser then accepts only that. So each gateway tells the others 
 """
 
 import asyncio
+import contextlib
+from pathlib import Path
 from typing import Final
 
 from cryptography import x509
@@ -49,25 +51,33 @@ class Addresses:
         machine = layout.machine(name)
         return replace(machine, host=self._hosts.get(next(gateways, ""), machine.host))
 
-    async def exchange(self, served: x509.Certificate) -> None:
-        """Also raises the alarms of the certificate that this gateway serves."""
-        node, bus = self._node, self._node.store.bus
+    async def exchange(self, certificate: Path) -> None:
+        """Goes by that file as it now is, as each handshake does."""
+        name, bus = self._node.name, self._node.store.bus
+        self.note(certificate)
+        async with bus.subscribe(_SUBJECT) as inbox:
+            while True:
+                for message in inbox.drain():
+                    self._hosts |= unpack(FORMAT, message.data, dict[str, str])
+                with contextlib.suppress(OSError, ValueError):  # it may just be being replaced
+                    self.note(certificate)
+                await bus.publish(_SUBJECT, pack(FORMAT, {name: self._hosts[name]}))
+                await asyncio.sleep(_EVERY_S)
+
+    def note(self, certificate: Path) -> None:
+        """Takes this gateway's host from it, and raises or ends its alarms."""
+        served, *_chain = x509.load_pem_x509_certificates(certificate.read_bytes())
+        node, end = self._node, served.not_valid_after_utc
         own = node.layout.machine(node.machine).host
+        for alarm in "certificate's name", "certificate's end":
+            node.alarms.pop(alarm, None)
         if not (host := public_host(served, own)):
             node.alarms["certificate's name"] = (
                 f"its certificate names neither {own} nor just one other host, so consoles "
                 "cannot move to it"
             )
         self._hosts[node.name] = host or own
-        end = served.not_valid_after_utc
-        async with bus.subscribe(_SUBJECT) as inbox:
-            while True:
-                await bus.publish(_SUBJECT, pack(FORMAT, {node.name: host or own}))
-                for message in inbox.drain():
-                    self._hosts |= unpack(FORMAT, message.data, dict[str, str])
-                if end.timestamp() - node.now() < EXPIRY_ALARM_S:
-                    node.alarms["certificate's end"] = (
-                        f"its certificate is valid only until {end:%F %R} UTC; renew it, and "
-                        "restart the machine"
-                    )
-                await asyncio.sleep(_EVERY_S)
+        if end.timestamp() - node.now() < EXPIRY_ALARM_S:
+            node.alarms["certificate's end"] = (
+                f"its certificate is valid only until {end:%F %R} UTC; renew it"
+            )

@@ -3,7 +3,7 @@
 import asyncio
 
 from aiohttp import web
-from cryptography import x509
+from prometheus_client import Gauge
 
 from skywatch.base.http_server import discreet_runner
 from skywatch.cluster.audit.ledger import AuditLedger
@@ -39,14 +39,15 @@ async def run(node: Node) -> None:
     async with asyncio.TaskGroup() as group:
         gateway = await open_gateway(node, group)
         group.create_task(count_receivers(node))
+        lag = Gauge("skywatch_gateway_lag_seconds", "How far behind the slowest shard is here")
+        lag.set_function(lambda: node.now() - gateway.feed.judged_through())
         runner = make_runner(gateway)
         await runner.setup()
         try:
             tls = node.config.public_tls
             port, context = node.spec.ports["api"], tls.server_context() if tls else None
             if tls:
-                served, *_chain = x509.load_pem_x509_certificates(tls.cert.read_bytes())
-                group.create_task(gateway.addresses.exchange(served))
+                group.create_task(gateway.addresses.exchange(tls.cert))
             await web.TCPSite(runner, node.config.listen, port, ssl_context=context).start()
             node.ready(
                 lambda: "a shard's verdicts are not arriving" if gateway.feed.stalled() else None,

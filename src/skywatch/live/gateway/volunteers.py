@@ -180,14 +180,11 @@ def _ingest_nodes(registry: Registry) -> int:
 
 
 async def count_receivers(node: Node) -> None:
-    """Keeps the metric fresh, whenever this is the first gateway."""
+    """Keeps the metric fresh. Every gateway does, since any may be the one that is left."""
     gauge = Gauge("skywatch_receivers", "Enrolled receivers", ("state", "used"))
     calibration = Calibration(node.store)
     while True:
         await asyncio.sleep(_COUNT_EVERY_S)
-        if node.spec not in node.newest_layout.with_role(Role.GATEWAY)[:1]:
-            gauge.clear()
-            continue
         with contextlib.suppress(Trimmed):
             described = await describe_all(node.registry, node.store.bus, calibration)
             counts = Counter((each["state"], each["used"]) for each in described.values())
