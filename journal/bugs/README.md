@@ -115,6 +115,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
 - [empty-operators-file-revokes](empty-operators-file-revokes.md): An operators' file that listed none revoked every token
+- [ended-gap-unmarkable](ended-gap-unmarkable.md): A gap that had ended could not be marked
 - [endpoint-with-path-refused](endpoint-with-path-refused.md): A store whose address has a path was refused with "give --endpoint"
 - [enrolled-receiver-lost-after-pause](enrolled-receiver-lost-after-pause.md): An ingest node that was paused dropped the frames of newly enrolled receivers
 - [erased-term-stops-all](erased-term-stops-all.md): One node's erased Raft term stopped the whole cluster
@@ -239,6 +240,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [no-altitude-false-incident](no-altitude-false-incident.md): An honest aircraft that reported no altitude got an incident
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
+- [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
 - [old-positions-false-incidents](old-positions-false-incidents.md): Honest positions 1.2 to 1.75 s old, on an airway off a coast, opened incidents
 - [old-spool-counts-as-full](old-spool-counts-as-full.md): An empty spool of 4e097ac counted as full
 - [one-bad-certificate-ends-watch](one-bad-certificate-ends-watch.md): One gateway's expired certificate ended `watch`
@@ -347,6 +349,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [spoofed-start-never-alerted](spoofed-start-never-alerted.md): If most aircraft had offsets of their own when clocks were learned, none was alerted
 - [spoofed-twice-silent](spoofed-twice-silent.md): An aircraft spoofed to one place a second time got no verdicts
 - [stale-folder-balance](stale-folder-balance.md): From a folder that was not served, `machines balance` moved nothing
+- [stale-mark-after-cut](stale-mark-after-cut.md): After a cut, a gateway showed a mark that had been replaced
 - [stale-now](stale-now.md): "Now" showed a minute-old offset beside `clean`
 - [stale-timing-false-clean](stale-timing-false-clean.md): A frozen claim stayed clean beyond its resolution when its timing was interrupted
 - [stall-drops-new-feeders](stall-drops-new-feeders.md): A node that stalled while feeders were naming themselves closed them unread

@@ -25,4 +25,4 @@ first grows, and once when its jamming begins to spoof. A member that is later s
 
 **Price.** We reversed the judgement above. An unrelated small spoof that joins an acknowledged jam of drag-offs is named on its card and has its own alerts, but does not alarm on the console.
 
-**Tests.** `test_an_acknowledged_jam_is_quiet_as_more_aircraft_join` in tests/live/console/test_truth.py, and `test_an_event_that_keeps_growing_says_so_once` in test_jamming.py beside it.
+**Tests.** `test_an_acknowledged_jam_is_quiet_as_more_aircraft_join` in tests/live/console/test_truth.py, and `test_an_event_that_keeps_growing_stays_acknowledged` in test_jamming.py beside it.

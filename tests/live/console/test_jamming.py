@@ -50,7 +50,7 @@ async def test_jamming_alone_can_be_marked_and_found_again_and_alarms_when_it_sp
     await expect(page.locator("#news a")).to_have_text(["Jamming and spoofing: 23 aircraft"])
 
 
-async def test_an_event_that_keeps_growing_says_so_once(opened):
+async def test_an_event_that_keeps_growing_stays_acknowledged(opened):
     rig, page = opened
 
     async def drag(degrees, **fields):
@@ -63,9 +63,6 @@ async def test_an_event_that_keeps_growing_says_so_once(opened):
     await page.get_by_role("button", name="Acknowledge").click()
     await expect(page).to_have_title("Skywatch")
     await drag(0.3, state="updated", renewed=time.time())
-    await expect(page.locator("#news a")).to_have_text(["Spoofing has grown: 12 aircraft"])
-    await page.get_by_role("button", name="Acknowledge").click()
-    await expect(page).to_have_title("Skywatch")
     await drag(0.9, state="updated", renewed=time.time())
     assert await page.title() == "Skywatch"
 
@@ -76,7 +73,6 @@ async def test_an_aircraft_that_is_sent_away_from_its_events_place_alarms_by_its
     first, second, *_ = ring(12, "updated")
     await say(rig, replace(first, renewed=time.time()))
     await page.goto("/#token=west")
-    await expect(page.locator("#news")).to_contain_text("has grown")
     await page.get_by_role("button", name="Acknowledge").click()
     await expect(page).to_have_title("Skywatch")
     await say(rig, replace(second, lat=EAST[0], lon=EAST[1], callsign="FIN7", renewed=time.time()))

@@ -233,10 +233,10 @@ def test_but_a_spoofers_first_victim_belongs_to_its_event():
     assert len(set(run.events())) == 1
 
 
-def test_an_event_is_renewed_by_its_first_growth_and_not_by_a_confirmation():
+def test_an_event_is_not_renewed_as_its_incidents_are():
     run, (first, second, third) = Run(), ring(3, "updated")
     run.at(0, *(replace(each, confidence="unconfirmed") for each in ring(3, "opened")))
     run.at(10, replace(first, confidence="confirmed", renewed=BEGAN + 10.0))
     run.at(20, replace(second, confidence="unconfirmed", renewed=BEGAN + 20.0))
     run.at(30, replace(third, confidence="unconfirmed", renewed=BEGAN + 30.0))
-    assert [event.renewed for event in run.state.areas.events.values()] == [BEGAN + 20]
+    assert [event.renewed for event in run.state.areas.events.values()] == [None]

@@ -93,6 +93,11 @@ async def test_a_gap_is_told_once_through_a_change_of_dispatcher(rig, monkeypatc
     assert (ended["seq"], ended["gap"], ended["ending"]) == (2, opened["gap"], "restored")
     stream = await Stream.open(other.gateway, "coverage/notices", 0)
     assert [(await stream.next("gap")).data for _ in range(2)] == [opened, ended]
+    marking = {"incidents": [ended["gap"]], "mark": "acknowledged"}
+    assert await other.ask("post", "/v1/marks", json=marking) == marking
+    assert await other.ask("post", "/v1/marks", "east", json=marking) == 404
+    (listed,) = (await api.ask("get", "/v1/coverage/gaps"))["ended"]
+    assert (listed["gap"], listed["mark"]) == (ended["gap"], "acknowledged")
 
 
 @pytest.mark.parametrize("place", [(50, 5), (60, 179.99), (60, -179.99), (-89.99, 30)])

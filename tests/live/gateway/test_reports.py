@@ -70,6 +70,8 @@ async def test_a_report_has_each_flights_ends_through_a_change_of_dispatcher(rig
     jamming.cancel()
     report = await report_when(lambda report: report["flights"][0]["last"]["time"] > late)
     assert (len(report["flights"]), report["highest_ft"]) == (20, 30_000)
+    event = await api.ask("get", "/v1/area-events/{area_event}", incident=name)
+    assert event["no_fix_aircraft"] == [flight["aircraft"] for flight in report["flights"]]
     for flight, row in zip(report["flights"], without_fix(20, 0, 0), strict=True):
         first, last = flight["first"], flight["last"]
         flown = 0.002 * (last["time"] - first["time"])

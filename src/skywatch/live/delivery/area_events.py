@@ -40,7 +40,6 @@ class Event(msgspec.Struct):
     jam: Jam | None = None  # the latest, without its lists; None in an event of spoofing
     jammed_at: float = 0.0  # when the first was issued
     no_fix: set[str] = set()
-    grown: float | None = None  # when the first of its incidents resumed or tripled
 
     @property
     def last_seen(self) -> float:
@@ -48,8 +47,8 @@ class Event(msgspec.Struct):
 
     @property
     def renewed(self) -> float | None:
-        """A person's mark lapses when jamming turns to spoofing, and when that first grows."""
-        return self.grown or (self.founder.issued if self.jam and self.founder else None)
+        """A person's mark lapses when jamming turns to spoofing, and at no other time."""
+        return self.founder.issued if self.jam and self.founder else None
 
     @property
     def settled(self) -> float:
@@ -157,9 +156,6 @@ class AreaEvents(msgspec.Struct):
                 left.merged_into = name
         if event := self.going_on(name):
             event.open[alert.incident] = alert.last_suspect
-            is_confirmed = alert.confidence != story.latest.confidence  # which also renews it
-            if name == before and alert.renewed != story.latest.renewed and not is_confirmed:
-                event.grown = event.grown or alert.renewed
             if alert.state == "closed":
                 del event.open[alert.incident]
                 event.closed_count += 1

@@ -25,6 +25,7 @@ FEWEST_CELLS: Final = 5
 """Or a quarter of those that its region had. The rim of coverage comes and goes with one feeder."""
 
 _APART_KM = 150.0  # lost cells that are further apart than this are in different gaps
+_LISTED_S = 600.0  # after its end
 _PROBES = 100
 _STILL_BLIND = 0.1  # of a gap's probes, when it counts as restored
 
@@ -32,6 +33,7 @@ _STILL_BLIND = 0.1  # of a gap's probes, when it counts as restored
 class Gaps(msgspec.Struct):
     open: dict[str, dict[str, Gap]] = {}  # by operator and name
     seqs: dict[str, int] = {}  # each operator's last notice
+    ended: dict[str, list[Gap]] = {}  # by operator
 
     def notify(self, operator: str, gap: Gap, floor: int) -> GapNotice:
         notice = GapNotice(gap, next_seqs(self.seqs, [operator], floor))
@@ -45,6 +47,10 @@ class Gaps(msgspec.Struct):
         self.open.setdefault(operator, {})[gap.gap] = gap
         if gap.state == "ended":
             del self.open[operator][gap.gap]
+            self.ended[operator] = [*self.lately_ended(operator, gap.issued), gap]
+
+    def lately_ended(self, operator: str, now: float) -> list[Gap]:
+        return [gap for gap in self.ended.get(operator, ()) if gap.issued > now - _LISTED_S]
 
     def of(self, operator: str) -> dict[str, Gap]:
         return self.open.get(operator, {})

@@ -30,7 +30,7 @@ REPORTS = web.AppKey("reports", Queue)
 @routes.get("/v1/area-events" + GEOJSON)
 async def area_events(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
-    operator, window = (await gateway.operator(request)).id, read_query(request, Window)
+    operator, window = await gateway.mark_reader(request), read_query(request, Window)
     head = dated(gateway) | {"seq": gateway.alerts.events.last(operator)}
     found = _current(gateway, operator)
     if request.query:
@@ -46,12 +46,16 @@ async def area_events(request: web.Request) -> web.Response:
 @routes.get(EVENT + GEOJSON)
 async def area_event(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
-    operator = (await gateway.operator(request)).id
+    operator = await gateway.mark_reader(request)
     event, stories, more = await _find(request, operator, request.match_info["area_event"])
     head: dict[str, Any] = dated(gateway) | {"next": more}
     incidents = [summary(gateway, operator, story) for story in stories]
     if request.match_info["geojson"]:
         return geojson.response(head, [_marked(gateway, operator, event), *incidents])
+    async with gateway.patience():
+        account = await request.app[INDEX].ask(lambda history: history.account(event.area_event))
+    own = {each.aircraft for each in account.flights if each.no_fix and operator in each.operators}
+    head["no_fix_aircraft"] = sorted(own)
     return json_response(head | _marked(gateway, operator, event) | {"incidents": incidents})
 
 

@@ -3,14 +3,14 @@
 import asyncio
 import functools
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from typing import Any, Final
 
 import numpy as np
 from aiohttp import web
 
 from skywatch.core.coverage.grades import FLOORS_FT, RESOLUTIONS_KM, Coverage, Grade
-from skywatch.formats.coverage import SUBJECT, decode_coverage
+from skywatch.formats.coverage import SUBJECT, Gap, decode_coverage
 from skywatch.live.gateway.gateway import GATEWAY, json_response
 from skywatch.live.gateway.incidents import GEOJSON, dated
 from skywatch.live.gateway.maps import MAPS
@@ -64,14 +64,17 @@ async def coverage(request: web.Request) -> web.Response:
 @routes.get("/v1/coverage/gaps")
 async def gaps(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
-    operator = (await gateway.operator(request)).id
-    found = [
-        gap.told() | gateway.marks.told(operator, name, gap.renewed)
-        for name, gap in gateway.alerts.state.gaps.of(operator).items()
-    ]
+    operator = await gateway.mark_reader(request)
+    known = gateway.alerts.state.gaps
+
+    def marked(gaps: Iterable[Gap]) -> list[dict[str, Any]]:
+        return [gap.told() | gateway.marks.told(operator, gap.gap, gap.renewed) for gap in gaps]
+
     head = dated(gateway)
     head["delayed"] |= request.app[NEWEST].came < head["time"] - STANDS_S
-    return json_response(head | {"seq": gateway.alerts.gaps.last(operator), "gaps": found})
+    head["seq"] = gateway.alerts.gaps.last(operator)
+    ended = marked(known.lately_ended(operator, head["time"]))
+    return json_response(head | {"gaps": marked(known.of(operator).values()), "ended": ended})
 
 
 def _describe(limit_km: float, grades: list[int]) -> dict[str, Any]:

@@ -99,6 +99,13 @@ class Gateway:
     async def operator(self, request: web.Request) -> Operator:
         return self.node.registry.all_operators[(await self.token(request)).operator]
 
+    async def mark_reader(self, request: web.Request) -> str:
+        """The operator's id, for an answer that shows marks. All that were saved are then here."""
+        operator = await self.operator(request)
+        async with self.patience():
+            await self.marks.catch_up()
+        return operator.id
+
     async def token(self, request: web.Request, role: TokenRole = "read") -> Token:
         secret = bearer(request)
         await self.confirm_registry()

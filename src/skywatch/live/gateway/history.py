@@ -1,6 +1,7 @@
 """The tables that find past alerts by incident, time, aircraft and area event."""
 
 import math
+import re
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterable, Sequence
@@ -16,7 +17,7 @@ from skywatch.formats.steps import decode_step
 from skywatch.live.delivery.stories import Story
 from skywatch.storage.log import Entry
 
-FILE: Final = "history-3.sqlite"
+FILE: Final = "history-4.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
 ANY_FILE: Final = "history-*.sqlite*"
 
@@ -46,8 +47,9 @@ CREATE TABLE IF NOT EXISTS noticed (
 -- A flight's key is its area event, a slash, and then what sets it apart.
 CREATE TABLE IF NOT EXISTS flights (key PRIMARY KEY, flight, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS footprints (event PRIMARY KEY, footprint, crc);
+CREATE TABLE IF NOT EXISTS gaps (operator, gap, crc, PRIMARY KEY (operator, gap)) WITHOUT ROWID;
 """
-_TABLES = "alerts", "incidents", "sent", "labels", "events", "noticed", "flights", "footprints"
+_TABLES = re.findall(r"CREATE TABLE IF NOT EXISTS (?!progress)(\w+)", _SCHEMA)
 
 _encode = msgspec.msgpack.Encoder().encode
 _alert = msgspec.msgpack.Decoder(Alert).decode
@@ -129,6 +131,8 @@ class AlertTables:
                     self._add_account(account)
                 for notice in step.notices:
                     self._add_notice(notice, step.time)
+                for told in step.gaps:
+                    self._insert("gaps", *told.seqs, told.gap.gap)
             row = 1, entries[-1].number, zlib.crc32(entries[-1].data), self._total
             self._write("REPLACE INTO progress", row)
 
@@ -182,6 +186,11 @@ class AlertTables:
     def noticed(self, operator: str, name: str) -> bool:
         """Whether the operator was sent a notice of this event."""
         query = "SELECT * FROM noticed WHERE operator = ? AND event = ?"
+        row = self._db.execute(query, (operator, name)).fetchone()
+        return bool(row and _sound(row))
+
+    def was_sent_gap(self, operator: str, name: str) -> bool:
+        query = "SELECT * FROM gaps WHERE operator = ? AND gap = ?"
         row = self._db.execute(query, (operator, name)).fetchone()
         return bool(row and _sound(row))
 

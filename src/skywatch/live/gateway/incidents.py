@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import AsyncIterator
-from functools import partial
 from typing import Any
 
 from aiohttp import web
@@ -35,7 +34,7 @@ EVIDENCE_QUEUE = web.AppKey("evidence", Queue)
 @routes.get("/v1/incidents" + GEOJSON)
 async def incidents(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
-    operator, search = (await gateway.operator(request)).id, read_query(request, Search)
+    operator, search = await gateway.mark_reader(request), read_query(request, Search)
     head = dated(gateway)
     stories: list[Story]
     if request.query:
@@ -73,19 +72,10 @@ async def marks(request: web.Request) -> web.Response:
     operator, marking = token.operator, await read_body(request, Marking)
     async with gateway.patience():
         await gateway.alerts.catch_up()
-        current = gateway.alerts.current(operator)
-        events = {*gateway.alerts.current_events(operator)}
-        gaps = dict(gateway.alerts.state.gaps.of(operator))
-        stories: list[Story] = [current[name] for name in marking.incidents if name in current]
-        if past := sorted(set(marking.incidents).difference(current, events, gaps)):
-            stories += await request.app[INDEX].ask(partial(_past_stories, operator, past))
-        areas = gateway.alerts.state.areas
-        marked = [areas.describe(name, [], 0.0) for name in events.intersection(marking.incidents)]
-        renewals = [story.latest.renewed for story in stories] + [each.renewed for each in marked]
-        renewals += [gaps[name].renewed for name in marking.incidents if name in gaps]
+        names = [*dict.fromkeys(marking.incidents)]
+        renewals = await _renewals(request, operator, names)
         covers = max(filter(None, renewals), default=0.0)
         covers = covers if marking.renewed is None else min(covers, marking.renewed)
-        names = [*dict.fromkeys(marking.incidents)]
         await gateway.record(token, f"mark.{marking.mark or 'removed'}", names, marking.note or "")
         by, now = token.name or token.id, gateway.node.now()
         await gateway.marks.put(operator, names, Made(marking.mark, covers, marking.note, by, now))
@@ -114,7 +104,7 @@ def summary(gateway: Gateway, operator: str, story: Story) -> dict[str, Any]:
 async def find(request: web.Request) -> tuple[Gateway, str, Story, list[Alert]]:
     """An incident, with the alerts that the asking operator was sent. Others' incidents are 404."""
     gateway, index = request.app[GATEWAY], request.app[INDEX]
-    operator, name = (await gateway.operator(request)).id, request.match_info["incident"]
+    operator, name = await gateway.mark_reader(request), request.match_info["incident"]
     async with gateway.patience():
         if not (found := await index.ask(lambda history: history.incident(operator, name))):
             await gateway.alerts.catch_up()
@@ -124,21 +114,32 @@ async def find(request: web.Request) -> tuple[Gateway, str, Story, list[Alert]]:
     return gateway, operator, *found
 
 
-def _past_stories(operator: str, names: list[str], history: AlertTables) -> list[Story]:
-    """Of these incidents. A name may also be an area event's."""
-    stories = []
-    for name in names:
-        if found := history.incident(operator, name):
-            stories.append(found[0])
-        elif not (
-            name.startswith("area-")
-            and (
-                history.noticed(operator, name)
-                or history.incidents(operator, Search(area_event=name, limit=1))[0]
-            )
-        ):
-            raise web.HTTPNotFound(text=f"this operator was not sent {name}")
-    return stories
+async def _renewals(request: web.Request, operator: str, names: list[str]) -> list[float | None]:
+    """When each of these incidents, area events and gaps was last renewed."""
+    alerts = request.app[GATEWAY].alerts
+    found = {name: each.latest.renewed for name, each in alerts.current(operator).items()}
+    found |= {name: gap.renewed for name, gap in alerts.state.gaps.of(operator).items()}
+    found |= {gap.gap: gap.renewed for gap in alerts.state.gaps.ended.get(operator, ())}
+    found |= dict.fromkeys(alerts.current_events(operator))
+    events = {name: (e.ended or e).renewed for name, e in alerts.state.areas.events.items()}
+    if past := [name for name in names if name not in found]:
+        found |= await request.app[INDEX].ask(
+            lambda history: {name: _past_renewal(history, operator, name) for name in past}
+        )
+    return [events.get(name, found[name]) for name in names]
+
+
+def _past_renewal(history: AlertTables, operator: str, name: str) -> float | None:
+    if found := history.incident(operator, name):
+        return found[0].latest.renewed
+    if history.was_sent_gap(operator, name):
+        return None  # it is no longer listed, so its mark is only for the audit log
+    if name.startswith("area-") and (
+        history.noticed(operator, name)
+        or history.incidents(operator, Search(area_event=name, limit=1))[0]
+    ):
+        return event.renewed if (event := history.event(name)) else None
+    raise web.HTTPNotFound(text=f"this operator was not sent {name}")
 
 
 def _began(incident: str) -> int:

@@ -5,6 +5,7 @@ import contextlib
 from typing import Annotated, Any, Final, Literal, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
 from skywatch.storage.log import Conflict, Entry, Ledger, Trimmed
@@ -33,6 +34,13 @@ class Made(msgspec.Struct, frozen=True, array_like=True):
     note: str | None = None
     by: str | None = None  # the token's name, or else its id
     time: float | None = None
+    noted_by: str | None = None  # if the note was kept from an earlier mark
+
+    def after(self, earlier: "Made") -> "Made":
+        """Only a new note replaces a note. An empty one erases it."""
+        if self.note is None and earlier.note:
+            return replace(self, note=earlier.note, noted_by=earlier.noted_by or earlier.by)
+        return self
 
 
 _UNMARKED: Final = Made(None, 0.0)
@@ -53,18 +61,27 @@ class Marks:
     def told(self, operator: str, incident: str, renewed: float | None = None) -> dict[str, Any]:
         """A mark covers what the person could have seen, and not a spoof renewed since."""
         made = self._marks.get(operator, {}).get(incident, _UNMARKED)
-        made = made if made.covers >= (renewed or 0.0) else _UNMARKED
-        return {"mark": made.mark, "note": made.note, "marked_by": made.by, "marked": made.time}
+        stands = made.covers >= (renewed or 0.0)
+        return {
+            "mark": made.mark if stands else None,
+            "lapsed_mark": None if stands else made.mark,
+            "marked_by": made.by,
+            "marked": made.time,
+            "note": made.note or None,
+            "noted_by": (made.noted_by or made.by) if made.note else None,
+        }
 
     async def put(self, operator: str, incidents: list[str], made: Made) -> None:
-        """Returns once it is saved, and `told` shows it."""
+        """Returns once it is saved, and `told` shows it on any gateway that has caught up."""
         async with self._putting:
-            await self._reach(await self._ledger.append(pack(FORMAT, (operator, incidents, made))))
+            number = await self._ledger.append(pack(FORMAT, (operator, incidents, made)))
+            await self._reach(await self._ledger.last_of_majority(number))
             if self._change_bytes > max(self._whole_bytes, LEAST_TO_COMPACT):
                 await self._compact()
 
-    async def loaded(self) -> None:
-        await self._reach(await self._ledger.last_hint())
+    async def catch_up(self) -> None:
+        """With every `put` that has returned, on any gateway. It needs no leader."""
+        await self._reach(await self._ledger.last_of_majority(self._number))
 
     async def follow(self) -> None:
         first = 1
@@ -83,7 +100,8 @@ class Marks:
             self._whole_bytes, self._change_bytes = len(entry.data), 0
         else:
             operator, incidents, made = _change(entry.data)
-            self._marks.setdefault(operator, {}).update(dict.fromkeys(incidents, made))
+            own = self._marks.setdefault(operator, {})
+            own |= {name: made.after(own.get(name, _UNMARKED)) for name in incidents}
             self._change_bytes += len(entry.data)
         self._number = entry.number
 

@@ -79,7 +79,6 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
         group.create_task(following)
     lease = Lease(node, lambda: max(feed.issued(), alerts.time))
     group.create_task(lease.keep())
-    await marks.loaded()
     acks, audit = await asyncio.gather(store.ledger(ACKS), store.ledger(AUDIT))
     return Gateway(
         node,

@@ -227,6 +227,7 @@ paths:
                 required: [incidents]
                 properties:
                   incidents: { type: array, items: { $ref: "#/components/schemas/Incident" } }
+                  no_fix_aircraft: { type: array, items: { type: string } }
                   next: { $ref: "#/components/schemas/Next" }
         default: { $ref: "#/components/responses/Error" }
   /v1/area-events/{area_event}.geojson:
@@ -344,7 +345,7 @@ paths:
       summary: The parts of the region that have gone blind
       responses:
         "200":
-          description: Those that are open.
+          description: Those that are open, and those that ended in the last 10 minutes.
           content:
             application/json:
               schema:
@@ -353,6 +354,7 @@ paths:
                 properties:
                   seq: { type: integer, description: The operator's last notice of a gap. }
                   gaps: { type: array, items: { $ref: "#/components/schemas/Gap" } }
+                  ended: { type: array, items: { $ref: "#/components/schemas/Gap" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/coverage/notices:
     get:
@@ -687,6 +689,8 @@ components:
         note: { type: [string, "null"] }
         marked_by: { type: [string, "null"], description: "The token's name, or else its id." }
         marked: { type: [number, "null"] }
+        lapsed_mark: { $ref: "#/components/schemas/Mark" }
+        noted_by: { type: [string, "null"] }
     Circle:
       type: object
       required: [lat, lon, radius_km]
@@ -739,6 +743,8 @@ components:
         note: { type: [string, "null"] }
         marked_by: { type: [string, "null"], description: "The token's name, or else its id." }
         marked: { type: [number, "null"] }
+        lapsed_mark: { $ref: "#/components/schemas/Mark" }
+        noted_by: { type: [string, "null"] }
     Mark: { enum: [acknowledged, dismissed, null] }
     Marking:
       type: object
@@ -746,7 +752,7 @@ components:
       properties:
         incidents: { type: array, items: { type: string } }
         mark: { $ref: "#/components/schemas/Mark" }
-        note: { type: [string, "null"], maxLength: 500 }
+        note: { type: [string, "null"], maxLength: 500, description: "Null keeps the saved one, and an empty one erases it." }
         renewed:
           type: [number, "null"]
           description: The newest `renewed` that the person was shown, or 0. The mark covers no later one.
@@ -765,6 +771,8 @@ components:
         note: { type: [string, "null"] }
         marked_by: { type: [string, "null"], description: "The token's name, or else its id." }
         marked: { type: [number, "null"] }
+        lapsed_mark: { $ref: "#/components/schemas/Mark" }
+        noted_by: { type: [string, "null"] }
     Sample:
       type: object
       required: [time, verdict, heard, unexpected, missing]

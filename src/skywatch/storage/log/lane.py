@@ -144,7 +144,8 @@ class Lane(ABC):
         tails: dict[str, Placed] = {}
 
         async def ask(replica: str) -> Placed | None:
-            for tail in await self.read(replica, None, 1) or ():
+            found = await self.read(replica, None, 1)
+            for tail in () if found is None else found or [START]:
                 if tail.record.end.number >= number:
                     tails[replica] = tail
             return max(tails.values()) if 2 * len(tails) > REPLICAS else None

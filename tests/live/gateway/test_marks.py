@@ -1,0 +1,69 @@
+"""A mark that was answered 200 shows, on every gateway."""
+
+import asyncio
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from skywatch.live.delivery import area_events, saved
+from skywatch.live.gateway.gateway import GATEWAY
+from skywatch.live.gateway.marks import Marks
+from tests.live.delivery.outcomes import WEST, change
+from tests.live.delivery.test_area_events import ring
+from tests.live.gateway.test_history import say
+from tests.live.gateway.test_queries import Api
+
+
+async def mark(api, name, mark, **fields):
+    body = {"incidents": [name], "mark": mark, **fields}
+    assert await api.ask("post", "/v1/marks", json=body) == body
+
+
+async def shown(api, *fields):
+    (incident,) = (await api.ask("get", "/v1/incidents"))["incidents"]
+    return tuple(incident[name] for name in fields)
+
+
+async def test_a_note_outlasts_later_marks_and_a_renewal_until_it_is_erased(rig):
+    api = await Api.of(await rig.gateway())
+    await say(rig, api, opened := change(1, "opened", WEST))
+    await mark(api, opened.incident, "acknowledged", note="Crew told.")
+    await mark(api, opened.incident, "dismissed")
+    assert await shown(api, "mark", "note") == ("dismissed", "Crew told.")
+    await say(rig, api, replace(opened, state="updated", renewed=time.time()))
+    assert await shown(api, "mark", "lapsed_mark", "note") == (None, "dismissed", "Crew told.")
+    await mark(api, opened.incident, "dismissed", note="")
+    assert await shown(api, "mark", "lapsed_mark", "note") == ("dismissed", None, None)
+
+
+async def test_a_gateway_that_is_behind_with_marks_shows_no_old_one(rig, monkeypatch):
+    api = await Api.of(await rig.gateway())
+    await say(rig, api, opened := change(1, "opened", WEST))
+    follow, mended = Marks.follow, asyncio.Event()
+
+    async def follow_late(marks):
+        await mended.wait()
+        await follow(marks)
+
+    monkeypatch.setattr(Marks, "follow", follow_late)
+    behind = await Api.of(await rig.gateway("b"))
+    await mark(api, opened.incident, "dismissed")
+    asyncio.get_running_loop().call_later(1, mended.set)
+    assert await shown(behind, "mark") == ("dismissed",)
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+async def test_an_event_that_was_renewed_can_be_marked_long_after(rig, monkeypatch, is_forgotten):
+    monkeypatch.setattr(area_events.Event, "renewed", time.time())
+    monkeypatch.setattr(saved, "REMEMBER_CLOSED_S", -60)
+    api = await Api.of(await rig.gateway())
+    alerts = api.gateway.app[GATEWAY].alerts
+    await say(rig, api, *ring(3, "opened"))
+    await say(rig, api, *ring(3, "closed"))
+    name = (await alerts.events.after("west", 1))[0].event.area_event
+    if is_forgotten:
+        alerts.state.areas.events.clear()
+    await mark(api, name, "acknowledged")
+    event = await api.ask("get", "/v1/area-events/{area_event}", incident=name)
+    assert event["renewed"] and event["mark"] == "acknowledged"
