@@ -35,7 +35,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
-- [track-on-wrong-side](track-on-wrong-side.md): A low aircraft with three hearers was tracked 30 km out, with a radius of 2 km
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 
@@ -106,6 +105,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [date-read-as-seconds](date-read-as-seconds.md): `export --until 20270108` was read as a time in 1970
 - [deaf-client-is-kept](deaf-client-is-kept.md): Alert streams that took nothing were never disconnected
 - [declared-error-convicted](declared-error-convicted.md): An error of 9.5 km with type code 18 was convicted near receivers
+- [departure-stays-grounded](departure-stays-grounded.md): A departure from a jammed airport was never tracked
 - [deposed-scorer-drops-input](deposed-scorer-drops-input.md): A deposed scorer dropped a tick's input
 - [detailed-region-kills-console](detailed-region-kills-console.md): The console never started for a detailed region
 - [doubted-for-ever](doubted-for-ever.md): Two honest receivers stayed doubted for good
@@ -182,6 +182,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [incident-stale-when-cut-off](incident-stale-when-cut-off.md): An out-of-date incident came with no `delayed`
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
+- [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
 - [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [jump-with-altitude-missed](jump-with-altitude-missed.md): Without clocks, a jump that also dropped its altitude was missed or misplaced
 - [lagging-shards-false-alerts](lagging-shards-false-alerts.md): Shards that fell behind starved the calibrator, and honest aircraft were alerted
@@ -226,6 +227,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
 - [milliseconds-read-as-seconds](milliseconds-read-as-seconds.md): A time in milliseconds gave an empty answer
 - [misdated-backlog-convicts](misdated-backlog-convicts.md): An honest aircraft got an incident if every counter misdated its backlog alike
+- [mlat-results-convict-jammed](mlat-results-convict-jammed.md): Looped-back MLAT results got honest jammed aircraft incidents
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
 - [moved-receiver](moved-receiver.md): Correcting a receiver's site recorded some receptions twice
 - [moved-replica-lets-old-disk-in](moved-replica-lets-old-disk-in.md): A replica that had moved away let an old disk past the gate
@@ -235,9 +237,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [near-swapped-sites-convict](near-swapped-sites-convict.md): Swapped sites that are only a few hundred kilometres out convict honest aircraft
 - [new-engine-misses-jump](new-engine-misses-jump.md): A jump just as a shard changes engine is missed, if no clocks time it
 - [new-secret-stops-area-events](new-secret-stops-area-events.md): A new secret stopped a webhook's area events
+- [newcomer-outvotes-proven](newcomer-outvotes-proven.md): A receiver on probation got proven receivers' messages outvoted
+- [newcomers-hide-frames](newcomers-hide-frames.md): Receivers on probation hid a callsign, and a jammed aircraft
 - [next-beat-repeat-unwitnessed](next-beat-repeat-unwitnessed.md): A position that was repeated on the very next beat lost its witnesses
 - [no-alert-when-shard-stops](no-alert-when-shard-stops.md): No critical alert fired when both scorers of a shard hung
 - [no-altitude-false-incident](no-altitude-false-incident.md): An honest aircraft that reported no altitude got an incident
+- [no-fix-keeps-old-callsign](no-fix-keeps-old-callsign.md): An aircraft with no fix kept its old callsign
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
 - [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
@@ -256,6 +261,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
+- [parked-aircraft-open-jamming](parked-aircraft-open-jamming.md): Parked aircraft were tracked, and opened a jamming event
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
 - [passing-error-drops-spool](passing-error-drops-spool.md): A passing error made `skywatch feed` give up a sound spool
 - [paused-machine-keeps-old-time](paused-machine-keeps-old-time.md): A paused machine stayed behind cluster time
@@ -326,6 +332,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
+- [short-gap-opens-jamming](short-gap-opens-jamming.md): A gap of 3 s in a region's feeds opened a jamming event
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied
 - [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
@@ -345,6 +352,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
 - [spoof-in-spools-unseen](spoof-in-spools-unseen.md): A spoof that came in one spool after another opened no incident
 - [spoof-unseats-sound-sites](spoof-unseats-sound-sites.md): A spoof gets sound sites near their mirror images set aside
+- [spoofed-neighbours-convict-honest](spoofed-neighbours-convict-honest.md): On a thin coast, spoofed aircraft got their honest neighbours incidents
 - [spoofed-start-hides-drag](spoofed-start-hides-drag.md): Spoofed aircraft at a start left good clocks ten times coarser for minutes
 - [spoofed-start-never-alerted](spoofed-start-never-alerted.md): If most aircraft had offsets of their own when clocks were learned, none was alerted
 - [spoofed-twice-silent](spoofed-twice-silent.md): An aircraft spoofed to one place a second time got no verdicts
@@ -364,6 +372,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [store-needs-bulk-delete](store-needs-bulk-delete.md): A store with no bulk delete failed every backup but the first
 - [store-never-scrubbed](store-never-scrubbed.md): Nothing read a durable store's only copy again
 - [stray-timestamp-misdates-capture](stray-timestamp-misdates-capture.md): One wrong timestamp misdates minutes of a merged capture
+- [stuck-altitude-misplaces-track](stuck-altitude-misplaces-track.md): A stuck altitude put a track 30 km out, with a radius of 0.4 km
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
@@ -373,6 +382,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [token-in-gateway-log](token-in-gateway-log.md): A token was written to the gateway's log
 - [torn-cache-crash-loop](torn-cache-crash-loop.md): An empty file in the compile cache crashed a node for ever
 - [town-clean-130-km-out](town-clean-130-km-out.md): Aircraft 130 km out were clean to 13 km, where all receivers stood in one town
+- [track-on-wrong-side](track-on-wrong-side.md): A low aircraft with three hearers was tracked 30 km out, with a radius of 2 km
 - [traffic-forgets-at-reshard](traffic-forgets-at-reshard.md): `/v1/traffic` left aircraft out after a reshard
 - [trim-forgets-acks](trim-forgets-acks.md): A stream that resumed by its acks could start again from alert 1
 - [trimmed-alert-renews](trimmed-alert-renews.md): An upgrade after a long stop could undo an acknowledgement

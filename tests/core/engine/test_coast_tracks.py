@@ -3,12 +3,10 @@
 from dataclasses import replace
 
 import numpy as np
-import pytest
 
 from benchmarks.tracks import CASES, simulated
 
 
-@pytest.mark.xfail(reason="track-on-wrong-side", strict=True, raises=AssertionError)
 def test_no_point_is_ten_radii_from_its_aircraft():
     _, points = simulated(replace(CASES["coast"], seed=73009, world_seed=73009))
     assert np.count_nonzero(points["error_m"] > 10 * points["radius_m"]) == 0

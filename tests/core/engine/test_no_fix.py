@@ -17,7 +17,7 @@ from skywatch.live.scoring.agreement import agree
 from skywatch.testbed.simulator.scenario import Jamming, Scenario
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.core.intake.streams import START, real_capture
-from tests.core.intake.test_fixes import ALL_CALL, BLANK, NAME, NO_FIX, PLACED, VELOCITY, feed
+from tests.core.intake.test_fixes import ALL_CALL, BLANK, NAME, NO_FIX, PLACED, VELOCITY, feed, long
 
 MODEL = Model.blank(make_sites(list("abcde"), [50.13, 50.2, 50.3, 50.1, 0], [8.37] * 4 + [0], 100))
 
@@ -50,6 +50,24 @@ def test_an_aircraft_is_listed_from_soon_after_its_last_position_until_its_next(
 
 def test_a_moment_without_a_fix_is_not_listed():
     assert not listings(feed(*by([0, 1, 2], (PLACED, 0, 5), (NO_FIX, 5, 7), (PLACED, 7, 12))))
+
+
+@pytest.mark.parametrize("gap_s", [2.8, 3.5, 4.2])
+def test_a_gap_in_all_its_hearers_feeds_is_no_loss_of_fix(gap_s):
+    back_s = 5 + gap_s
+    others = [(VELOCITY, back_s + 0.05 * each, 15) for each in range(5)]
+    assert not listings(feed(*by(range(4), *others, (PLACED, 0, 5), (PLACED, back_s + 0.6, 15))))
+
+
+def test_blank_positions_that_say_on_the_ground_are_not_listed():
+    assert not listings(feed(*by([0, 1, 2], (long(BLANK[4:11].hex(), "8c"), 0, 20))))
+
+
+@pytest.mark.parametrize(("voters", "name"), [([0, 1, 2], "KLM1024"), ([3], "KLM1023")])
+def test_a_crowd_renames_an_aircraft_that_has_no_fix(voters, name):
+    renamed = by(voters, (long("202cc371c32d20"), 10, 60))
+    told = listings(feed(*by([0, 1, 2], (NO_FIX, 0, 60), (NAME, 4, 5)), *renamed))
+    assert told[-1]["callsign"] == name
 
 
 def test_the_edge_of_coverage_is_not_listed_however_many_connections_bring_it():

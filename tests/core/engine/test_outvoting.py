@@ -117,3 +117,13 @@ def test_feeders_that_are_set_aside_cannot_hold_the_track_that_two_receivers_see
     stage.model.radios["state"][LIARS] = RadioState.UNCORROBORATED
     stage.fly(20, 40, SPOOF, by=[0, 1], clocked=False).fly(10.25, 40, by=LIARS, clocked=False).run()
     assert [change.issued - T0 < 25 for change in stage.incidents[:1]] == [True]
+
+
+def test_a_newcomer_that_fills_in_a_track_is_outvoted_and_outvotes_nobody():
+    stage = Stage()
+    stage.model.radios["state"][7] = RadioState.PROBATION
+    for beat in range(120):
+        stage.fly(beat / 2, beat / 2 + 0.1, by=[range(3), (0, 1), (1, 2)][beat % 3])
+    assert [v["frame"][8:22] for v in standing(stage.fly(5.25, 59, by=[7]).run())] == stage.frames[
+        :120
+    ]

@@ -10,6 +10,7 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.live.scoring.agreement import agree
 from skywatch.testbed.simulator.squitter import STATUS, unplaced_body
+from tests.core.engine.fingerprint.test_evidence import Taught
 from tests.core.engine.stage import EVERYONE, HEAD, HEIGHT_M, T0, Stage, cruise, first, near
 from tests.core.engine.test_true_position import turning
 
@@ -78,6 +79,30 @@ def test_a_low_aircraft_beyond_a_close_pair_of_its_three_hearers_is_not_put_besi
         errors_m(points, beyond)
 
 
+def test_an_altitude_that_is_stuck_does_not_move_the_track():
+    stage, stuck = Jammed(), unplaced_body(0, 0.0, 0)
+    points = stage.jam(0, 20, body=stuck).jam(45, 90, by=(0, 1, 2), body=stuck).points()
+    assert len(points) > 15
+    errors_m(points)
+
+
+def points_as_clocks_run_off(vouched, hearers):
+    stage, rates = Jammed().jam(0, 10), np.random.default_rng(2).normal(0, 30e-9, 8)
+    stage.model.clocks["vouched"] = vouched
+    for t in range(10, 130):
+        stage.clock_errors_s += rates
+        stage.jam(t, t + 0.5, by=range(hearers)).jam(t + 0.6, t + 0.9, by=range(3))
+    return stage.points()
+
+
+def test_clocks_that_nothing_vouches_for_leave_the_points_inside_their_radius():
+    errors_m(points_as_clocks_run_off(vouched=T0 + 10, hearers=4))
+
+
+def test_three_hearers_give_no_point_while_frames_with_more_fit_nowhere():
+    assert points_as_clocks_run_off(vouched=np.inf, hearers=8)[-1]["time"] < T0 + 70
+
+
 def test_velocity_is_measured_through_a_turn():
     for point in Jammed().jam(0, 60, turning).points()[10:]:
         off_deg = point["track_deg"] - 90 - np.degrees((point["time"] - T0) / 19)
@@ -128,6 +153,20 @@ def test_three_hearers_give_a_verdict_its_true_position_and_its_route():
     assert len(points) > 10 and last["true_radius_km"] < 0.5
     assert (last["true_lat"], last["true_lon"]) == pytest.approx(cruise(39.5), abs=2e-3)
     assert (last["route_true_lat"], last["route_true_lon"]) == (last["true_lat"], last["true_lon"])
+
+
+def test_positions_that_feeders_loop_back_for_a_tracked_aircraft_open_no_incident():
+    stage, taught = Jammed(), Taught()
+    stage.model, hearers = taught.model, taught.nearest(cruise(40), 12)
+    northern = [each for each in hearers if each in taught.nearest(cruise(40, 0, 300), 12)]
+    stage.trust_clocks()
+    stage.jam(0, 90, by=hearers[:8]).fly(10, 90, by=northern, clocked=False)
+    taught._rows, unplaced = stage._rows, dict(stage.batches())
+    stage.batches = lambda: (
+        (float(now), unplaced[now]._replace(uptimes=batch.uptimes))
+        for now, batch in taught.batches()
+    )
+    assert stage.points() and not stage.incidents
 
 
 def test_points_end_with_the_loss_of_fix():

@@ -82,6 +82,20 @@ def test_nothing_is_kept_of_what_is_no_airborne_ads_b(spells):
     assert not len(take_all(feed(*spells)).unplaced)
 
 
+def test_a_departure_is_aloft_once_its_ground_switch_says_so():
+    parked = long(NAME[4:11].hex(), "8c")
+    assert len(take_all(feed((parked, 0, 10, 0), (NAME, 10, 20, 0))).unplaced) == 20
+
+
+def test_newcomers_hide_neither_the_frames_nor_the_callsign_that_others_hear():
+    intake = Intake()
+    intake.set_probation(np.arange(6) < 3)
+    spells = [(PLACED, 0, 20, 0), (PLACED, 0, 20, 1), (VELOCITY, 0, 20, 3)]
+    batch = take_all(feed(*spells, *((NAME, 1, 1.5, each) for each in range(6))), intake)
+    assert np.count_nonzero(batch.unplaced["receiver"] == 3) > 30
+    assert {3, 4, 5} <= set(batch.squitters["receiver"])
+
+
 def test_one_feeds_positions_do_not_hide_what_the_others_hear():
     lying = [(PLACED, 0, 20, 0), (VELOCITY, 0, 20, 1)]
     assert len(take_all(feed(*lying)).unplaced) == 36

@@ -36,6 +36,8 @@ HEIGHTLESS: Final = 16
 """It sent no pressure altitude, so the height of its claim may be kilometres out."""
 FOR_LATE: Final = 32
 """It was taken only because a copy came late, so it is no fair sample of delays."""
+FOR_ZONES: Final = 64
+"""It was taken only because its track is in trouble, so it is no part of any receiver's `share`."""
 
 SLOW_S: Final = 0.6
 """A feed with more delay misses the prompt samples, so it gets its whole share of settled ones."""

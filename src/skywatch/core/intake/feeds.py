@@ -26,6 +26,7 @@ FEED = np.dtype(
         ("quarantine", QUARANTINE),
         ("connected", "f8"),  # 0 in a recording
         ("connections", "u2"),
+        ("on_probation", "?"),  # its receiver is
         ("last_body", "i8"),  # of its last position
         ("doubling", "f4"),  # see repeats.py
         ("positions", "u4"),

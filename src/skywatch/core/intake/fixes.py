@@ -27,7 +27,7 @@ REMEMBERED_S: Final = 1800.0
 """After this long without a frame, nothing is known of an aircraft."""
 
 _BUCKETS, _WAYS = 1 << 16, 4  # a newcomer takes the row in its bucket that is longest unheard
-_UNKNOWN, _ALOFT, _ON_GROUND = range(3)
+_UNKNOWN, _ALOFT, _ON_GROUND, _ON_WHEELS = range(4)  # by a frame's type; by the ground switch
 _SAYS_GROUND, _SAYS_AIRBORNE = 4, 5  # in the capability field; its other values say neither
 
 _FIX = np.dtype(
@@ -55,24 +55,24 @@ def warm(table: Array, frame: Record) -> None:
 
 
 @inner
-def note_position(table: Array, frame: Record) -> None:
+def note_position(table: Array, frame: Record, is_witness: bool) -> None:
     """Take in an airborne position message."""
     if is_marker(frame.clock):  # somebody's multilateration, which is no fix of the aircraft's
         return
-    fix, time = _row_for(table, frame), frame.server_time
-    fix.whereabouts = _ALOFT
+    fix, time = _row_for(table, frame, is_witness), frame.server_time
+    fix.whereabouts = _whereabouts(frame.data, True, fix.whereabouts)
     if time >= fix.placed and has_position(big_endian(frame.data, 6, 11)):
         fix.lead_s = time - fix.placed + (fix.lead_s if frame.receiver == fix.feed else 0.0)
         fix.placed, fix.feed = time, frame.receiver
 
 
 @inner
-def is_unplaced(table: Array, frame: Record) -> bool:
+def is_unplaced(table: Array, frame: Record, is_witness: bool) -> bool:
     """Take in any other frame, and say whether it is to be kept."""
     is_long = frame.length == 14 and is_squitter(frame.data)
     if not (is_long or (frame.length == 7 and is_all_call(frame.data))) or is_marker(frame.clock):
         return False
-    fix = _row_for(table, frame)
+    fix = _row_for(table, frame, is_witness)
     fix.whereabouts = _whereabouts(frame.data, is_long, fix.whereabouts)
     if fix.whereabouts != _ALOFT:
         return False
@@ -82,21 +82,28 @@ def is_unplaced(table: Array, frame: Record) -> bool:
 
 
 @inner
+def says_ground(first_byte: int) -> bool:
+    """By its capability. Then the frame is no sign of flight, whatever its type."""
+    return first_byte & 7 == _SAYS_GROUND
+
+
+@inner
 def _whereabouts(data: Array, is_long: bool, before: int) -> int:
     """Only ADS-B puts an aircraft aloft, so one with nothing but Mode S never is."""
     capability, type_code, subtype = data[0] & 7, data[4] >> 3, data[4] & 7
-    if capability == _SAYS_GROUND:
-        return _ON_GROUND
+    if says_ground(data[0]):
+        return _ON_WHEELS
     if not is_long:
         return before
     if 5 <= type_code <= 8 or (type_code == 31 and subtype == 1):  # surface position and status
         return _ON_GROUND
-    if type_code in (19, 29):  # velocity and target state are sent only in flight
+    if 9 <= type_code <= 22 or type_code == 29:  # airborne position, velocity and target state
         return _ALOFT
-    if type_code == 0 and big_endian(data, 5, 7) >> 4:  # and so is an altitude
+    if type_code == 0 and big_endian(data, 5, 7) >> 4:  # an altitude is sent only in flight
         return _ALOFT
     is_a_flight = type_code <= 4 and capability == _SAYS_AIRBORNE  # a bare status shows too little
-    return _ALOFT if before == _UNKNOWN and is_a_flight else before
+    # One that sends surface frames and still says "airborne" has no switch that works.
+    return _ALOFT if is_a_flight and before != _ON_GROUND else before
 
 
 @inner
@@ -105,8 +112,9 @@ def _bucket_of(address: int) -> int:
 
 
 @inner
-def _row_for(table: Array, frame: Record) -> Record:
-    address, time = big_endian(frame.data, 1, 4), frame.server_time
+def _row_for(table: Array, frame: Record, is_witness: bool) -> Record:
+    """Feeds that are no witnesses have rows of their own, so they hide nobody's frames."""
+    address, time = big_endian(frame.data, 1, 4) | (not is_witness) << 24, frame.server_time
     bucket = table[_bucket_of(address)]
     fix = bucket[0]
     for way in range(_WAYS):

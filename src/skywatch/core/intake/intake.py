@@ -50,7 +50,9 @@ class Intake:
 
     def _pick(self, frames: Array, now: float) -> Batch:
         notes = np.empty(len(frames), passes.NOTE)
-        feeds, positions, identifications, others = passes.classify(frames, notes, self._fixes)
+        feeds, positions, identifications, others = passes.classify(
+            frames, notes, self._fixes, self._feeds
+        )
         self._make_room(feeds)
         receptions, squitters = np.zeros(positions, RECEPTION), np.zeros(identifications, SQUITTER)
         unplaced = np.zeros(others, RECEPTION)
@@ -74,6 +76,11 @@ class Intake:
         self._make_room(feed + 1)
         self._feeds["pace"]["since"][feed], self._feeds["connected"][feed] = 0.0, now
         self._feeds["connections"][feed : feed + 1] += 1
+
+    def set_probation(self, on_probation: Array) -> None:
+        """For every feed. What such a one sends changes nothing of what is kept from the others."""
+        self._make_room(len(on_probation))
+        self._feeds["on_probation"][: len(on_probation)] = on_probation
 
     def floors(self, feeds: Array) -> Array:
         """A FLOOR for each of these feeds."""

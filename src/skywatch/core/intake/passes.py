@@ -54,18 +54,19 @@ NOTE = np.dtype(
 
 
 @kernel
-def classify(frames: Array, notes: Array, known: Array) -> tuple[int, int, int, int]:
+def classify(frames: Array, notes: Array, known: Array, fed: Array) -> tuple[int, int, int, int]:
     """Returns how many feeds, positions, identifications and unplaced frames there are."""
     feeds = positions = identifications = unplaced = 0
     for row, frame in enumerate(frames):
         fixes.warm(known, frames[min(row + _AHEAD, len(frames) - 1)])
         note, feeds = notes[row], max(feeds, frame.receiver + 1)
         note.epoch, note.kind, note.flags, note.unplaced = lag.NO_EPOCH, _OTHER, 0, False
+        is_witness = frame.receiver >= len(fed) or _is_witness(fed[frame.receiver], frame)
         if frame.length == 14 and is_position_message(frame.data):
             note.kind, positions = _POSITION, positions + 1
-            fixes.note_position(known, frame)
+            fixes.note_position(known, frame, is_witness)
             continue
-        note.unplaced = fixes.is_unplaced(known, frame)
+        note.unplaced = fixes.is_unplaced(known, frame, is_witness)
         unplaced += note.unplaced
         if frame.length == 14 and is_identification(frame.data):
             note.kind, identifications = _IDENTIFICATION, identifications + 1
@@ -74,6 +75,11 @@ def classify(frames: Array, notes: Array, known: Array) -> tuple[int, int, int, 
             inside = _is_same_flush(frame, before) & _is_same_flush(frame, after)
             note.kind = _PASSING if inside else _OTHER
     return feeds, positions, identifications, unplaced
+
+
+@inner
+def _is_witness(feed: Record, frame: Record) -> bool:
+    return bool(not feed.on_probation and frame.server_time >= feed.quarantine.until)
 
 
 @inner
@@ -237,7 +243,7 @@ def pick(
             _copy(frame, lag_s, flags | young, receptions[picked])
             picked += 1
         elif note.kind == _IDENTIFICATION and not flags & HEARSAY:
-            named += _identify(frame, told, squitters[named])
+            named += _identify(frame, feed, told, squitters[named])
     return named, kept
 
 
@@ -277,10 +283,10 @@ def _copy(frame: Record, lag_s: float, flags: int, reception: Record) -> None:
 
 
 @inner
-def _identify(frame: Record, told: Array, squitter: Record) -> bool:
+def _identify(frame: Record, feed: Record, told: Array, squitter: Record) -> bool:
     """Fill in the squitter, unless enough equal ones were passed on lately."""
     head, body = big_endian(frame.data, 0, 4), big_endian(frame.data, 4, 11)
-    key = hash_of(head, body)
+    key = hash_of(head, body) + (feed.on_probation << 40)  # newcomers take the next row
     last = told[key >> 40 & len(told) - 1]
     if last.key != key or frame.server_time - last.time >= _SQUITTER_EVERY_S:
         last.key, last.time, last.count = key, frame.server_time, 0

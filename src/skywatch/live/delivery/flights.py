@@ -55,7 +55,7 @@ class Flights:
         for listing in listings[listings["corroborated"]]:
             heard = float(listing["route_true_lat"]), float(listing["route_true_lon"])
             flight = self._add(_listed(listing), heard).flight
-            if listing["callsign"] and not flight.callsign:
+            if listing["callsign"]:
                 flight.callsign = callsign_of(int(listing["callsign"]))
         for operator, row in routes.no_fix.pairs(listings["corroborated"]) if routes else ():
             followed[int(listings["aircraft"][row])].flight.operators |= {operator}

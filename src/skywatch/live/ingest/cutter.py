@@ -51,6 +51,7 @@ class Cutter:
         self.quarantines = Quarantines(self.intake, self.feeds)
         self.introductions = Introductions(self.intake, self.feeds)
         self._unsure: list[int] = []  # the last cut's feeds whose frames' ages are in doubt
+        self.on_probation: Array = np.zeros(0, np.int64)  # receivers
         self._parting: dict[tuple[Connection, int], int] = {}  # see `delist`; by hub and its id
         self.delisted: dict[tuple[str, bytes], int] = {}  # the same, by name and `source_digest`
         self._row_behind, self._spool_limits = row_behind, SpoolLimits()
@@ -75,6 +76,7 @@ class Cutter:
         frames = self._parse_pieces(pieces)
         self._unsure += (feed for each in changed if each.is_stale for feed in each.feeds.values())
         self.quarantines.spread(self._time)
+        self.intake.set_probation(np.isin(self.feeds.table["receiver"], self.on_probation))
         batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)
         for copies in filter(len, (batch.receptions, batch.unplaced)):
             self._date(copies)

@@ -146,6 +146,8 @@ class _Ingest:
         self._passed_from = -_STEADY_TICKS  # its last stall was passed, if others kept up since
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
+        node.registry.on_change(lambda _: self._note_probations())
+        self._note_probations()
         FEEDERS.set_function(lambda: len(self._feeders))
 
     async def run(self, reports: Inbox) -> None:
@@ -489,6 +491,11 @@ class _Ingest:
                         self._unacknowledged.add(each)
                 except (OSError, LostError):  # it will send again all that is unacknowledged
                     self._feeders.close([each])
+
+    def _note_probations(self) -> None:
+        registry = self._node.registry
+        waiting = filter(registry.is_on_probation, registry.owners)
+        self._cutter.on_probation = np.array([registry.newest_rows[n] for n in waiting], np.int64)
 
     def _close_revoked(self, change: Change) -> None:
         """A row changes only with its UUID. A receiver that has moved takes it to a new row."""

@@ -110,7 +110,7 @@ def _answer(
     attribution.vet(aircraft, message, sky, tick)
     lat, lon, known = claim.lat, claim.lon, True
     if message.role == Role.CONTESTED.value and message.fit != NONE:
-        outvoting.count_message(sky.tracks[slot, message.fit].crowd, claim.time)
+        outvoting.count_message(sky.tracks[slot, message.fit].crowd, message)
     else:
         lat, lon, known = readings.read(sky.messages, line, place, tick.sites)
     # A guess is not published, but still says best which operator wants the verdict.

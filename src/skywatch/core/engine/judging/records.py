@@ -139,6 +139,14 @@ class Arrears(Row):
     owed_until: Float64
 
 
+class Sighted(Row):
+    """The last point of its track, which no claim has moved."""
+
+    time: Float64  # 0 if it has had none
+    lat: Float32
+    lon: Float32
+
+
 class Aircraft(sequencing.Aircraft):
     """With its incident, and the evidence that belongs to neither of its tracks."""
 
@@ -147,6 +155,7 @@ class Aircraft(sequencing.Aircraft):
     still: Still
     strays: Strays
     arrears: Seldom[Arrears]
+    sighted: Seldom[Sighted]
 
 
 AIRCRAFT = dtype_of(Aircraft, padded_to=LINE)

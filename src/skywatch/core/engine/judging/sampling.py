@@ -13,6 +13,7 @@ from skywatch.core.engine.judging.timing.truth import radius_at
 from skywatch.core.engine.samples import (
     DOUBTED,
     FOR_LATE,
+    FOR_ZONES,
     HEIGHTLESS,
     JUMPED,
     SLOW_S,
@@ -41,10 +42,12 @@ def send_prompt(sky: Sky, slot: int, message: Message, which: int, tick: Tick, o
         return
     warned = sky.aircraft[slot].incident.began != 0
     troubled = message.corroborated and not track.clean_since and (warned or track.jumped)
-    if message.share > _draw(message) or (troubled and message.seq % 2 == 0):
+    drawn = message.share > _draw(message)
+    if drawn or (troubled and message.seq % 2 == 0):
         sample = out.prompt[counts.prompt]
         sample.first = counts.prompt_copies
         _fill(sample, out.prompt_copies, sky, slot, message, which, tick.feeds)
+        sample.standing += FOR_ZONES * (not drawn)
         counts.prompt, counts.prompt_copies = counts.prompt + 1, sample.first + sample.count
 
 

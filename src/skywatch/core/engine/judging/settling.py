@@ -2,18 +2,19 @@
 
 import math
 
-from skywatch.base.geo import to_point
+from skywatch.base.geo import distance_m, to_point
 from skywatch.base.jit import inner
 from skywatch.core.engine.judging import examining, sampling, standing
 from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.fingerprint import evidence as fingerprint
 from skywatch.core.engine.judging.issuing import issue
 from skywatch.core.engine.judging.reasons import Reason
-from skywatch.core.engine.judging.records import Sky, Track
+from skywatch.core.engine.judging.records import Aircraft, Sighted, Sky, Track
 from skywatch.core.engine.judging.timing import ranges, steady
 from skywatch.core.engine.sequencing import grouping
 from skywatch.core.engine.sequencing.position import tracks as tracking
 from skywatch.core.engine.sequencing.records import NONE, UNKNOWN_AGE_S, Message
+from skywatch.core.physics import FASTEST_M_S
 
 _VERIFIED_KM = 10.0
 _FAR_M, _EVERY_SECOND_S = 30e3, 0.75
@@ -41,7 +42,7 @@ def settle(sky: Sky, slot: int, index: int, tick: Tick, work: Work, out: Output)
             found = steady.weigh(track, claim, message.body, work.ranges, timed, grounds, shared)
             if found and not examining.is_excused(found, aircraft, claim.time):
                 standing.convict(track, found, claim.time, track.misfit.since or claim.time)
-        _weigh_fingerprint(track, tracks[1 - which], message, count, warned, tick, work, out)
+        _weigh_fingerprint(aircraft, track, tracks[1 - which], message, count, tick, work, out)
     if message.count > message.count_judged:
         issue(aircraft, tracks, message, sky.copies, tick, out)
     sampling.send_settled(sky, slot, message, which, tick, out)
@@ -57,11 +58,11 @@ def _is_to_be_timed(track: Track, warned: bool, time: float) -> bool:
 
 @inner
 def _weigh_fingerprint(
+    aircraft: Aircraft,
     track: Track,
     other: Track,
     message: Message,
     count: int,
-    warned: bool,
     tick: Tick,
     work: Work,
     out: Output,
@@ -86,9 +87,10 @@ def _weigh_fingerprint(
             and by_timing_km == math.inf
             and not echo
             and not _is_backed(track, message, tick)
+            and not _was_tracked_there(aircraft.sighted, track, message)
         ):
             standing.convict(track, Reason.FINGERPRINT.value, time, track.fingerprint.tally.start)
-        elif not warned and not track.fingerprint.heightless:
+        elif not aircraft.incident.began and not track.fingerprint.heightless:
             sampling.send_tally(message, track, out)
     if verified:
         fingerprint.note_verified(track.fingerprint)
@@ -100,3 +102,13 @@ def _is_backed(track: Track, message: Message, tick: Tick) -> bool:
     finding, claim = track.fingerprint.finding, message.claim
     rival = to_point(finding.true_lat, finding.true_lon, claim.alt_m)
     return steady.rules_out(track, claim, rival, tick.clocks)
+
+
+@inner
+def _was_tracked_there(sighted: Sighted, track: Track, message: Message) -> bool:
+    """Whether its last point is in reach of the claim, but not of the preferred place."""
+    finding, claim = track.fingerprint.finding, message.claim
+    point = to_point(float(sighted.lat), float(sighted.lon), 0.0)
+    reach_m = 1e3 * _VERIFIED_KM + FASTEST_M_S * abs(claim.time - sighted.time)
+    claim_m = distance_m(point, to_point(claim.lat, claim.lon, 0.0))
+    return claim_m < reach_m < distance_m(point, to_point(finding.true_lat, finding.true_lon, 0.0))

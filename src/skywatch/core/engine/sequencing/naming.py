@@ -22,17 +22,27 @@ def vote(
     fleet: Rows[Aircraft], squitters: Array, slots: Array, feeds: Rows[Feed], now: float
 ) -> None:
     for row, squitter in enumerate(squitters):
-        callsign = int(np.int64(squitter.body)) & _CHARACTERS
         trusted = squitter.receiver < len(feeds) and not feeds[squitter.receiver].set_aside
-        if slots[row] == NONE or not trusted or callsign in (0, _SPACES):
-            continue
-        aircraft, time = fleet[slots[row]], squitter.server_time
-        _cast(aircraft.votes, squitter.receiver, callsign, time)
-        needed = _count(aircraft.votes, aircraft.callsign, time) + 1
-        if aircraft.callsign and has_authority(aircraft, now):
-            needed = max(needed, CROWD)
-        if now - time < _VOTE_LASTS_S and _count(aircraft.votes, callsign, time) >= needed:
-            aircraft.callsign = callsign
+        body, time = int(np.int64(squitter.body)), squitter.server_time
+        if slots[row] != NONE and trusted and now - time < _VOTE_LASTS_S:
+            aircraft = fleet[slots[row]]
+            crowded = has_authority(aircraft, now)
+            aircraft.callsign = elect(
+                aircraft.votes, aircraft.callsign, crowded, squitter.receiver, body, time
+            )
+
+
+@inner
+def elect(
+    votes: Rows[Vote], standing: int, crowded: bool, receiver: int, body: int, time: float
+) -> int:
+    """Count one receiver's copy of an identification. Returns the callsign that then stands."""
+    callsign = body & _CHARACTERS
+    if callsign in (0, _SPACES):
+        return standing
+    _cast(votes, receiver, callsign, time)
+    needed = max(_count(votes, standing, time) + 1, CROWD if standing and crowded else 0)
+    return callsign if _count(votes, callsign, time) >= needed else standing
 
 
 @inner

@@ -118,12 +118,16 @@ def note_numbered(aircraft: Aircraft, tracks: Rows[Track], message: Message, now
         track = tracks[message.track]
         if track.messages == 1:
             note_hearers(track.crowd, message)
-        count_message(track.crowd, message.claim.time)
+        count_message(track.crowd, message)
 
 
 @inner
-def count_message(crowd: Hearers, time: float) -> None:
-    crowd.busy_until = min(max(crowd.busy_until, time - _BURST_S) + _INTERVAL_S, time + _BURST_S)
+def count_message(crowd: Hearers, message: Message) -> None:
+    """Against what a transponder can send. One with no witness takes no room from the others."""
+    if message.witness != NONE:
+        time = message.claim.time
+        busy_until = max(crowd.busy_until, time - _BURST_S) + _INTERVAL_S
+        crowd.busy_until = min(busy_until, time + _BURST_S)
 
 
 @inner
@@ -212,6 +216,7 @@ def _is_superseded(aircraft: Aircraft, tracks: Rows[Track], message: Message) ->
 def _is_one_too_many(track: Track, messages: Rows[Message], line: Array, place: int) -> bool:
     message = messages[line[place]]
     crowded_out = track.crowd.busy_until > message.claim.time + 0.5 * _BURST_S
+    crowded_out |= message.witness == NONE  # it takes no room, so it is given none
     for index in line[max(place - 2, 0) : place + 3]:
         crowded_out |= collides(message, messages[index])
     return bool(crowded_out)

@@ -13,7 +13,7 @@ from skywatch.base.geo import Point, distance_m, east_north_up, moved
 from skywatch.base.jit import inner
 from skywatch.core.engine.judging.timing import mirror
 from skywatch.core.engine.judging.timing import ranges as rg
-from skywatch.core.engine.tracking import finding
+from skywatch.core.engine.tracking import altitude, finding, second_place
 from skywatch.core.engine.tracking import flight as flights
 from skywatch.core.engine.tracking.flight import Flight
 from skywatch.core.engine.tracking.kalman import EAST, NORTH, SPEED, UP
@@ -31,11 +31,10 @@ _WINNING_LEAD, _LEAD_KEPT = 3.0, 0.97  # in frames; from each to the next
 _PROBATION = 10  # checks
 _LEAST_CHECKS = 2
 _IMAGE_RADII = 4.0  # a nearer image is not told from the flight
-
-_WEATHER_M, _WEATHER_SHARE = 100.0, 0.03  # one sigma between pressure altitude and height
-_WEATHER_M2_S = 20.0
-_CLIMB_M_S, _STEEPEST_M_S, _CLIMB_LASTS_S = 6.0, 100.0, 60.0
-_ANY_HEIGHT_M, _ANY_HEIGHT_SIGMA_M = 7000.0, 4000.0
+_CROSSING_RADII = 2.0  # nor a nearer second place
+_MOST_DISCORD, _DISCORD_KEPT, _DISCORD_FADES_S = 2.0, 0.8, 30.0
+_RATE_STEP_M_S, _VOUCHED_EVERY_S = 30.0, 3.0
+"""A jammer that takes the aircraft's fixes also unlocks GPS clocks, and then nothing vouches."""
 
 
 @inner
@@ -43,24 +42,18 @@ def take(belief: Belief, frame: Frame, tick: Tick) -> None:
     count = _load(frame, tick)
     if count < 2:
         return
-    _note_altitude(belief, frame)
+    altitude.note(belief, frame)
     first, second = belief.flights[0], belief.flights[1]
     if frame.time > first.time + _COASTS_S:
         first.time = second.time = 0.0
+    if first.time and not second.time:
+        altitude.weigh(belief, flights.place(first), tick.ranges, count, frame.time)
     if first.time:
         _follow(belief, count, frame.time, tick)
     is_due = count > belief.searched_with or frame.time > belief.searched + _SEARCH_EVERY_S
     if not first.time and count >= 3 and is_due:
         belief.searched, belief.searched_with = frame.time, count
         _begin(belief, count, frame.time, tick)
-
-
-@inner
-def doubt_altitude(belief: Belief) -> None:
-    """Its altitude has been proved false, so it is found afresh without that."""
-    if not belief.has_false_altitude:
-        belief.has_false_altitude = True
-        belief.altitude_time = belief.flights[0].time = belief.flights[1].time = 0.0
 
 
 @inner
@@ -77,7 +70,7 @@ def keep_near(belief: Belief, known: Point, radius_m: float, time: float) -> Non
         if is_first == _is_near(second, known, radius_m, time):
             return
         belief.flights[0] = belief.flights[0 if is_first else 1]
-        second.time = 0.0
+        second.time = belief.second_m = 0.0
     if belief.image_m > _IMAGE_RADII * radius_m and _is_near(first, known, radius_m, time):
         belief.knows_side = True
 
@@ -93,9 +86,10 @@ def place_at(belief: Belief, time: float) -> tuple[Point, float]:
     """Where it is at a time near that of its last frame, and a 95% radius, which may be endless."""
     flight, rival = belief.flights[0], belief.flights[1]
     place, step_s = flights.place(flight), time - flight.time
-    if not flight.time or belief.checks < _LEAST_CHECKS:
+    if not flight.time or belief.checks < _LEAST_CHECKS or belief.discord > _MOST_DISCORD:
         return place, math.inf
-    radius_m = _radius_m(flight, abs(step_s)) + belief.image_m * (not belief.knows_side)
+    elsewhere_m = max(belief.image_m * (not belief.knows_side), belief.second_m)
+    radius_m = _radius_m(flight, abs(step_s)) + elsewhere_m
     if rival.time:
         apart_m = distance_m(place, flights.place(rival))
         radius_m = max(radius_m, apart_m + _radius_m(rival, abs(step_s)))
@@ -108,9 +102,8 @@ def place_at(belief: Belief, time: float) -> tuple[Point, float]:
 def _radius_m(flight: Flight, age_s: float) -> float:
     sigma_m = flights.sigma(flight, EAST) + age_s * flights.sigma(flight, SPEED)
     turned_m = 0.5 * HARDEST_TURN_M_S2 * age_s * age_s
-    return (
-        _SIGMAS * sigma_m * math.sqrt(max(flight.misfit, 1.0) + _LASTING_S * flight.pace) + turned_m
-    )
+    scatter = max(flight.misfit, 1.0) * (1.0 + _LASTING_S * flight.pace)
+    return _SIGMAS * sigma_m * math.sqrt(scatter) + turned_m
 
 
 @inner
@@ -120,39 +113,30 @@ def _load(frame: Frame, tick: Tick) -> int:
     for index in range(frame.count):
         copy = tick.copies[index]
         copy.receiver, copy.reading_s = frame.receivers[index], frame.readings_s[index]
-    return rg.load(tick.ranges, tick.copies, frame.count, tick.clocks, frame.time, tick.issued)
-
-
-@inner
-def _note_altitude(belief: Belief, frame: Frame) -> None:
-    """Height follows the altitude's changes, unless no aircraft could make them."""
-    if math.isnan(frame.altitude_m) or belief.has_false_altitude:
-        return
-    climbed_m, step_s = frame.altitude_m - belief.altitude_m, frame.time - belief.altitude_time
-    belief.altitude_m, belief.altitude_time = frame.altitude_m, frame.time
-    for flight in belief.flights:
-        if step_s > _CLIMB_LASTS_S:
-            flight.time = 0.0  # it will be found again, at this height
-        elif abs(climbed_m) < _STEEPEST_M_S * (1.0 + abs(step_s)):
-            flight.height_m += climbed_m
+    count = rg.load(tick.ranges, tick.copies, frame.count, tick.clocks, frame.time, tick.issued)
+    for entry in tick.ranges[:count]:
+        run_m = _RATE_STEP_M_S * max(frame.time - entry.clock.vouched - _VOUCHED_EVERY_S, 0.0)
+        entry.variance_m2 += run_m * run_m
+    return count
 
 
 @inner
 def _begin(belief: Belief, count: int, time: float, tick: Tick) -> None:
     """If nowhere fits, one copy may be mistimed, or the altitude false."""
     height_m, ranges = float(belief.altitude_m), tick.ranges
-    sigma_m = _WEATHER_M + _WEATHER_SHARE * height_m + _CLIMB_M_S * abs(time - belief.altitude_time)
+    sigma_m = altitude.sigma_m(belief, time)
     found = (
-        sigma_m < _ANY_HEIGHT_SIGMA_M
+        sigma_m < altitude.ANY_SIGMA_M
         and finding.find(belief, ranges, count, height_m, sigma_m, time) > 0
     )
-    if not found and (count > 3 or not sigma_m < _ANY_HEIGHT_SIGMA_M):
-        found = finding.find(belief, ranges, count, _ANY_HEIGHT_M, _ANY_HEIGHT_SIGMA_M, time) > 0
-    if not found and count > 4 and sigma_m < _ANY_HEIGHT_SIGMA_M:
+    if not found and (count > 3 or not sigma_m < altitude.ANY_SIGMA_M):
+        found = finding.find(belief, ranges, count, altitude.ANY_M, altitude.ANY_SIGMA_M, time) > 0
+    if not found and count > 4 and sigma_m < altitude.ANY_SIGMA_M:
         rg.swap(ranges, int(1e3 * time) % count, count - 1)  # another each time
         count -= 1
         finding.find(belief, ranges, count, height_m, sigma_m, time)
     belief.checks, belief.refusals, belief.lead, belief.knows_side = 0, 0.0, 0.0, False
+    belief.second_m = 0.0
     if belief.flights[0].time:
         _follow(belief, count, time, tick)
 
@@ -160,8 +144,8 @@ def _begin(belief: Belief, count: int, time: float, tick: Tick) -> None:
 @inner
 def _follow(belief: Belief, count: int, time: float, tick: Tick) -> None:
     first, second = belief.flights[0], belief.flights[1]
-    unreported_s = min(abs(time - belief.altitude_time), _CLIMB_LASTS_S)
-    climb_m2_s = _WEATHER_M2_S + 2.0 * _CLIMB_M_S * _CLIMB_M_S * unreported_s
+    climb_m2_s = altitude.climb_m2_s(belief, time)
+    reach_m = _radius_m(first, abs(time - first.time))
     chi2 = _offer(belief, 0, count, time, climb_m2_s, tick)
     if second.time:
         rival_chi2 = _offer(belief, 1, count, time, climb_m2_s, tick)
@@ -170,11 +154,46 @@ def _follow(belief: Belief, count: int, time: float, tick: Tick) -> None:
     if chi2 < _most_chi2(count):
         if count >= 3 and (belief.checks < _PROBATION or belief.image_m):
             _check(belief, count, tick)
+        if count >= 3:
+            _watch_second_place(belief, count, reach_m, tick)
         belief.refusals *= 1.0 - _FORGIVEN * min(count - 2, 2)
     else:
         belief.refusals += 1.0
+    _note_discord(belief, count, chi2 < _most_chi2(count), time)
     if belief.refusals > _MOST_REFUSALS or not _SIGMAS * flights.sigma(first, EAST) < LOST_M:
         first.time = second.time = 0.0
+
+
+@inner
+def _note_discord(belief: Belief, count: int, fits: bool, time: float) -> None:
+    """Three ranges fit somewhere whatever is wrong, so they make up for no frame of four."""
+    belief.discord /= 1.0 + max(time - belief.discord_time, 0.0) / _DISCORD_FADES_S
+    belief.discord_time = time
+    if count > 3:
+        belief.discord = _DISCORD_KEPT * belief.discord + (not fits)
+        if not fits and belief.discord > _MOST_DISCORD:
+            belief.refusals = math.inf
+
+
+@inner
+def _watch_second_place(belief: Belief, count: int, reach_m: float, tick: Tick) -> None:
+    """Once that has come within reach, the aircraft may be at either, until a frame tells which.
+
+    Filters cannot be trusted to keep the two apart, so the rival is put back whenever it strays.
+    """
+    flight, rival, ranges = belief.flights[0], belief.flights[1], tick.ranges
+    place, height_m2 = flights.place(flight), flights.covariance(flight, UP, UP)
+    rg.aim(ranges, count, place, 0.0)
+    other, apart_m = second_place.other_than(place, ranges[:count])
+    radius_m, highest_m = _radius_m(flight, 0.0), flight.height_m + 2.0 * math.sqrt(height_m2)
+    is_close = apart_m < max(_CROSSING_RADII * radius_m, reach_m)
+    is_open, belief.second_m = is_close or belief.second_m > 0.0 or rival.time > 0.0, 0.0
+    if is_open and apart_m < math.inf and finding.is_in_earshot(ranges[:count], other, highest_m):
+        belief.second_m = apart_m
+        is_followed = rival.time and distance_m(flights.place(rival), place) > 0.5 * apart_m
+        if not (is_close or is_followed):
+            flights.start(rival, other, radius_m, height_m2, flight.time)
+            belief.lead = 0.0
 
 
 @inner
@@ -185,7 +204,9 @@ def _choose(belief: Belief, chi2: float, rival_chi2: float, count: int) -> None:
         belief.lead += math.copysign(_WINNING_LEAD if count > 3 else 1.0, rival_chi2 - chi2)
     if belief.lead <= -_WINNING_LEAD:
         belief.flights[0] = belief.flights[1]
-    if abs(belief.lead) >= _WINNING_LEAD or _have_met(belief.flights[0], belief.flights[1]):
+    if abs(belief.lead) >= _WINNING_LEAD:
+        belief.flights[1].time = belief.second_m = 0.0
+    elif _have_met(belief.flights[0], belief.flights[1]):
         belief.flights[1].time = 0.0
 
 
@@ -211,7 +232,7 @@ def _offer(
     trials[0] = flight
     ahead = trials[0]
     height_m2 = flights.covariance(flight, UP, UP)
-    room_m2 = max(_ANY_HEIGHT_SIGMA_M * _ANY_HEIGHT_SIGMA_M - height_m2, 0.0)
+    room_m2 = max(altitude.ANY_SIGMA_M * altitude.ANY_SIGMA_M - height_m2, 0.0)
     flights.fly_on(ahead, time, min(climb_m2_s * abs(time - flight.time), room_m2))
     chi2 = _try(count, tick)
     if not chi2 < _most_chi2(count) and count > 4:

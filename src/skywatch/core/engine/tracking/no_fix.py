@@ -11,9 +11,11 @@ from typing import Final
 from skywatch.base.geo import distance_m, to_lat_lon
 from skywatch.base.jit import Array, inner
 from skywatch.core.engine.outcome import NoFix
+from skywatch.core.engine.sequencing.naming import elect
 from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.tracking.records import Followed, Hearer
+from skywatch.core.intake.fixes import says_ground
 
 AFTER_S: Final = 3.0
 """An aircraft is listed once it has been heard for this long with no position."""
@@ -26,9 +28,9 @@ _OUTRIGHT, _SQUITTER, _ALL_CALL = 10.0, 1.0, 0.25  # a short frame carries furth
 _LAPSES_S = 30.0  # evidence does, if no frame adds to it
 _AT_ONCE_S = 2.0  # as much as feeds' delays differ
 _UNBROKEN_S = 5.0  # with evidence this soon after its last position, the fix was lost right then
+_HEARD_FOR_S = 1.0  # the most of a silence that the frame after it accounts for
 _FRESH_FIX_S = 60.0
 _ONE_SKY_M = 900e3  # two receivers that are further apart cannot hear one aircraft
-_CALLSIGN = (1 << 48) - 1
 
 
 def blurred(degrees: Array) -> Array:
@@ -59,7 +61,7 @@ def take_other(
     aircraft: Followed, head: int, body: int, receiver: int, connection: int, time: float
 ) -> bool:
     """Take a frame that gives no position. Returns whether the aircraft is now to be listed."""
-    if time < aircraft.placed - _AT_ONCE_S:
+    if time < aircraft.placed - _AT_ONCE_S or says_ground(head >> 24):
         return False
     if not aircraft.evidence or time > aircraft.heard + _LAPSES_S:
         _begin(aircraft, time)
@@ -68,9 +70,10 @@ def take_other(
     if is_seated and hearer.connection != connection:
         return False
     hearer.receiver, hearer.connection, hearer.time = receiver, connection, max(hearer.time, time)
+    aircraft.heard_s += min(max(time - aircraft.heard, 0.0), _HEARD_FOR_S)
     aircraft.heard = max(aircraft.heard, time)
-    aircraft.evidence = min(aircraft.evidence + _read(aircraft, head, body), _ENOUGH)
-    if aircraft.evidence < _ENOUGH or time < max(aircraft.since + AFTER_S, aircraft.told + EVERY_S):
+    aircraft.evidence = min(aircraft.evidence + _read(aircraft, head, body, receiver), _ENOUGH)
+    if aircraft.evidence < _ENOUGH or aircraft.heard_s < AFTER_S or time < aircraft.told + EVERY_S:
         return False
     aircraft.listed, aircraft.told = True, time
     return True
@@ -99,6 +102,7 @@ def describe(aircraft: Followed, sites: Array, listing: NoFix) -> None:
 def _begin(aircraft: Followed, time: float) -> None:
     if not aircraft.listed:
         aircraft.since = aircraft.placed if time < aircraft.placed + _UNBROKEN_S else time
+        aircraft.heard_s = min(time - aircraft.since, _HEARD_FOR_S)
     aircraft.evidence, aircraft.heard, aircraft.altitude_m = 0.0, time, math.nan
     for hearer in aircraft.hearers:
         hearer.time = 0.0
@@ -117,7 +121,7 @@ def _seat(aircraft: Followed, receiver: int) -> Hearer:
 
 
 @inner
-def _read(aircraft: Followed, head: int, body: int) -> float:
+def _read(aircraft: Followed, head: int, body: int, receiver: int) -> float:
     """Note any altitude or callsign. Returns the frame's weight as evidence."""
     if head >> 27 == 11:
         return _ALL_CALL
@@ -125,8 +129,13 @@ def _read(aircraft: Followed, head: int, body: int) -> float:
     if type_code == 0 or (9 <= type_code <= 22 and type_code != 19):
         aircraft.altitude_m = cpr.altitude_m(body)
         return _OUTRIGHT
-    if 1 <= type_code <= 4 and not aircraft.callsign:
-        aircraft.callsign = body & _CALLSIGN
+    if 1 <= type_code <= 4:
+        hearers, time = 0, aircraft.heard
+        for hearer in aircraft.hearers:
+            hearers += hearer.time > time - STANDS_S
+        aircraft.callsign = elect(
+            aircraft.votes, aircraft.callsign, hearers >= CROWD, receiver, body, time
+        )
     return _SQUITTER
 
 

@@ -98,6 +98,9 @@ def _make_points(
         aircraft: Followed = given.followed[find(given.followed, key)]
         point.aircraft, point.callsign, point.no_fix = key - 1, aircraft.callsign, aircraft.listed
         point.incident = 0 if slot == NONE else sky.aircraft[slot].incident.began
-        if point.no_fix or point.incident:
-            count += pursuing.make_point(pursuit, point, tick)
+        if (point.no_fix or point.incident) and pursuing.make_point(pursuit, point, tick):
+            count += 1
+            if slot != NONE:
+                sighted = sky.aircraft[slot].sighted
+                sighted.time, sighted.lat, sighted.lon = point.time, point.lat, point.lon
     return count

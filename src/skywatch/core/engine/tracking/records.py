@@ -8,6 +8,7 @@ from skywatch.base.rows import Float32, Float64, Int16, Int32, Int64, Row, Rows,
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging.timing.mirror import Layout
 from skywatch.core.engine.judging.timing.ranges import Range
+from skywatch.core.engine.sequencing.records import Vote
 from skywatch.core.engine.tracking.flight import Flight
 
 MOST_HEARERS: Final = 8
@@ -53,8 +54,10 @@ class Followed(Row):
     since: Float64  # when it began to give no position
     heard: Float64  # when it sent the last frame that was evidence
     told: Float64  # and the last that it was listed for
+    heard_s: Float32  # for how long it has been heard since, with no position
     altitude_m: Float32
     hearers: Annotated[Rows[Hearer], MOST_HEARERS]
+    votes: Annotated[Rows[Vote], 6]
 
 
 FOLLOWED = dtype_of(Followed, padded_to=LINE)
@@ -89,14 +92,20 @@ class Frame(Row):
 class Belief(Row):
     altitude_time: Float64  # of the last pressure altitude that it gave; 0 if it has given none
     altitude_m: Float64
+    altitude_misfit: Float32  # a running mean of how much better another height fits
+    first_altitude_m: Float32  # if it `has_given_altitude` that was too low to be used at once
+    has_given_altitude: bool
     has_false_altitude: bool
     knows_side: bool  # other evidence has ruled out its mirror image
     refusals: Float64  # a fading count of the frames that did not fit
+    discord: Float64  # the same of those with a range to spare, which outlasts its flights
+    discord_time: Float64
     lead: Float64  # of the first flight, in frames that fitted only one of the two
     searched: Float64  # the time of the last frame that places were sought for
     searched_with: Int32  # and its ranges
     checks: Int32  # frames of three ranges or more that have fitted
     image_m: Float64  # to its mirror image, while its hearers have all stood in one line
+    second_m: Float64  # to its second place, until that is ruled out; then 0
     layout: Layout
     flights: Annotated[Rows[Flight], 2]  # the second is a rival that fits as well
 

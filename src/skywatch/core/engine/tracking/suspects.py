@@ -8,7 +8,7 @@ from skywatch.core.engine.judging.reasons import Reason
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.outcome import VerdictRow
 from skywatch.core.engine.sequencing.records import NONE
-from skywatch.core.engine.tracking import belief, gathering, pursuing
+from skywatch.core.engine.tracking import altitude, belief, gathering, pursuing
 from skywatch.core.engine.tracking.records import LOST_M, Pursuit, Tick
 from skywatch.core.intake.records import BACKLOG, HEARSAY
 
@@ -23,7 +23,7 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, aircraft: Aircraft, sky: Sky, 
         pursuit.has_open_messages = True
         _gather_open_messages(pursuit, aircraft, sky, tick)
     if aircraft.incident.reason == Reason.HEIGHT.value:
-        belief.doubt_altitude(pursuit.belief)
+        altitude.doubt(pursuit.belief)
     believed = pursuing.belief_at(pursuit, verdict.time + _MISDATED_S, tick)
     judged, judged_m = (0.0, 0.0, 0.0), 1e3 * verdict.true_radius_km
     if not math.isnan(judged_m):

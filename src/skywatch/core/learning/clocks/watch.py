@@ -72,7 +72,7 @@ def watch(
         while island and message.basis != Basis.FALSE.value:
             present = witnesses[: gather(window, tracks, message, island, -1, witnesses)]
             island = _next_island(window, tracks, message, island)
-            if len(present) < 2:
+            if len(present) < _fewest_to_teach(message):
                 continue
             fit = agree(message, present, message.basis == Basis.BELIEVED.value)
             if fit.agreeing:
@@ -86,6 +86,12 @@ def watch(
             elif _fit_no_place(tracks, message, present, scratch.ranges):
                 _accuse_all(tracks, message, present)
     return count
+
+
+@inner
+def _fewest_to_teach(message: Record) -> int:
+    """With no claim to believe, three clocks place the aircraft and have nothing left to learn."""
+    return 2 if message.basis == Basis.BELIEVED.value else FIXING + 1
 
 
 @inner

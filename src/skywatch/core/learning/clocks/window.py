@@ -8,7 +8,7 @@ import numpy as np
 from skywatch.base.cache import LINE, offset_of, prefetch
 from skywatch.base.geo import Point, dot, east_north_up
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.engine.samples import DOUBTED, HEIGHTLESS, SLOW_S, SUSPECT
+from skywatch.core.engine.samples import DOUBTED, FOR_ZONES, HEIGHTLESS, SLOW_S, SUSPECT
 from skywatch.core.intake.records import HEARSAY
 from skywatch.core.learning.ahead import soon_after
 from skywatch.core.learning.clocks.tracks import TRACK
@@ -133,7 +133,7 @@ def store(
                 new = prompt or copy.late_ms > 1000.0 * SLOW_S
                 if copy.receiver < len(tracks):
                     track = tracks[copy.receiver]
-                    track.prompted += new
+                    track.prompted += new and not sample.standing & FOR_ZONES
                     step = 0.02 if track.company else 1.0
                     track.company += (sample.hearers - track.company) * step
                 if _is_timed(copy, tracks):

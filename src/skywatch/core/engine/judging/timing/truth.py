@@ -57,7 +57,10 @@ def locate(
     found, radius_m, agreeing = fix.locate(ranges, count, guess, claim.alt_m, height_m)
     east_m, north_m, window_radius_m = window.offset(track.window)
     small = max(math.sqrt(east_m * east_m + north_m * north_m), least_m) < LINEAR_M
-    if small and window_radius_m < min(radius_m, LINEAR_M):
+    backers, others = window.sides(track.window)
+    # A claim that leapt far may pass near the second place that fits three hearers.
+    may_be_second = track.leap_m > LINEAR_M and backers + others <= 3
+    if small and window_radius_m < min(radius_m, LINEAR_M) and not may_be_second:
         east, north, _ = east_north_up(place)
         found, radius_m = moved(moved(place, east, east_m), north, north_m), window_radius_m
     offer(track, claim, found, radius_m + doubt_m(track, place, found))

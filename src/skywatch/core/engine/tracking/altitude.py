@@ -1,0 +1,95 @@
+"""A tracked aircraft's pressure altitude, which is only a claim: an encoder can stick.
+
+| it is not used | until |
+| --- | --- |
+| while it is low, has never changed, and follows no fix | it changes |
+| once it leaps, or arrival times keep fitting another height far better | the track ends |
+"""
+
+import math
+from typing import Final
+
+from skywatch.base.geo import Point, east_north_up, moved
+from skywatch.base.jit import inner
+from skywatch.base.rows import Rows
+from skywatch.core.engine.judging.timing import ranges as rg
+from skywatch.core.engine.judging.timing.honest import FREE_M2
+from skywatch.core.engine.judging.timing.ranges import Range
+from skywatch.core.engine.tracking.records import Belief, Frame
+
+ANY_M: Final = 7000.0
+ANY_SIGMA_M: Final = 4000.0
+
+_WEATHER_M, _WEATHER_SHARE = 100.0, 0.03  # one sigma between pressure altitude and height
+_WEATHER_M2_S = 20.0
+_CLIMB_M_S, _STEEPEST_M_S, _CLIMB_LASTS_S = 6.0, 100.0, 60.0
+_HIGH_AIRFIELD_M = 2000.0  # an encoder that is stuck from the start gives no more
+_MOST_MISFIT, _LOUDEST_CHI2, _MISFIT_GAIN = 4.0, 20.0, 0.1
+
+
+@inner
+def note(belief: Belief, frame: Frame) -> None:
+    """Height follows the altitude's changes."""
+    if math.isnan(frame.altitude_m) or belief.has_false_altitude or _may_be_stuck(belief, frame):
+        return
+    climbed_m, step_s = frame.altitude_m - belief.altitude_m, frame.time - belief.altitude_time
+    belief.altitude_m, belief.altitude_time = frame.altitude_m, frame.time
+    if step_s > _CLIMB_LASTS_S:
+        belief.flights[0].time = belief.flights[1].time = 0.0  # it will be found at this height
+    elif abs(climbed_m) > _STEEPEST_M_S * (1.0 + abs(step_s)):
+        belief.has_false_altitude, belief.altitude_time = True, 0.0
+    else:
+        for flight in belief.flights:
+            flight.height_m += climbed_m
+
+
+@inner
+def weigh(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: float) -> None:
+    """Try it against a frame from near this place. That takes a range to spare."""
+    if count > 3 and sigma_m(belief, time) < ANY_SIGMA_M:
+        told_chi2 = _chi2_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))
+        free_chi2 = _chi2_at(ranges, count, place, ANY_M, ANY_SIGMA_M)
+        against = min(told_chi2 - free_chi2, _LOUDEST_CHI2) * (free_chi2 < 0.5 * told_chi2)
+        belief.altitude_misfit += _MISFIT_GAIN * (against - belief.altitude_misfit)
+        if belief.altitude_misfit > _MOST_MISFIT:
+            doubt(belief)
+
+
+@inner
+def doubt(belief: Belief) -> None:
+    """It has been proved false, so the aircraft is found afresh without it."""
+    if not belief.has_false_altitude:
+        belief.has_false_altitude = True
+        belief.altitude_time = belief.flights[0].time = belief.flights[1].time = 0.0
+
+
+@inner
+def sigma_m(belief: Belief, time: float) -> float:
+    """Of its height at this time, going by the last altitude that was used."""
+    unreported_s = abs(time - belief.altitude_time)
+    return float(_WEATHER_M + _WEATHER_SHARE * belief.altitude_m + _CLIMB_M_S * unreported_s)
+
+
+@inner
+def climb_m2_s(belief: Belief, time: float) -> float:
+    """How fast the variance of its height grows."""
+    unreported_s = min(abs(time - belief.altitude_time), _CLIMB_LASTS_S)
+    return float(_WEATHER_M2_S + 2.0 * _CLIMB_M_S * _CLIMB_M_S * unreported_s)
+
+
+@inner
+def _may_be_stuck(belief: Belief, frame: Frame) -> bool:
+    if belief.altitude_time or frame.altitude_m > _HIGH_AIRFIELD_M:
+        return False
+    if not belief.has_given_altitude:
+        belief.has_given_altitude, belief.first_altitude_m = True, frame.altitude_m
+    return bool(frame.altitude_m == belief.first_altitude_m)
+
+
+@inner
+def _chi2_at(
+    ranges: Rows[Range], count: int, place: Point, height_m: float, unsure_m: float
+) -> float:
+    lifted = moved(place, east_north_up(place)[2], height_m - rg.altitude_m(place))
+    rg.aim(ranges, count, lifted, unsure_m)
+    return rg.solve(rg.total(ranges, count)[0], FREE_M2)[2]
