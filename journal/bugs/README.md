@@ -183,6 +183,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
+- [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse
 - [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [jump-with-altitude-missed](jump-with-altitude-missed.md): Without clocks, a jump that also dropped its altitude was missed or misplaced
 - [lagging-shards-false-alerts](lagging-shards-false-alerts.md): Shards that fell behind starved the calibrator, and honest aircraft were alerted
@@ -247,6 +248,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
 - [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
 - [old-positions-false-incidents](old-positions-false-incidents.md): Honest positions 1.2 to 1.75 s old, on an airway off a coast, opened incidents
+- [old-scrape-token-when-cut-off](old-scrape-token-when-cut-off.md): `tokens scrape` passed while a cut-off machine took the old token
 - [old-spool-counts-as-full](old-spool-counts-as-full.md): An empty spool of 4e097ac counted as full
 - [one-bad-certificate-ends-watch](one-bad-certificate-ends-watch.md): One gateway's expired certificate ended `watch`
 - [one-cpr-zone-shift](one-cpr-zone-shift.md): A claim that jumped by one CPR zone was decoded to the true place

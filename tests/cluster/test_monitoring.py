@@ -49,19 +49,20 @@ def test_probes_are_open_and_the_newest_token_can_only_scrape(fleet):
 
     assert allowed("") == "live ready"
     old, new = (fleet.running["m1"].run("tokens", "scrape").stdout.strip() for _ in range(2))
-    wait_until(lambda: allowed(new) == "live ready health metrics")
+    assert allowed(new) == "live ready health metrics"
     assert allowed(old) == allowed(fleet.running["m1"].token()) == "live ready"
 
 
 @contextlib.contextmanager
 def prometheus(fleet, folder):
     """Gives a function that runs a query."""
+    (folder / "token").write_text(fleet.running["m1"].run("tokens", "scrape").stdout)
     job = {
         "job_name": "skywatch",
         "scrape_interval": "5s",
         "scheme": "https",
         "tls_config": {"ca_file": str(fleet.folder / "m1/tls/ca.pem")},
-        "bearer_token": fleet.running["m1"].run("tokens", "scrape").stdout.strip(),
+        "bearer_token_file": "token",
         "static_configs": [{"targets": [f"127.0.0.{n}:{fleet.port}" for n in (1, 2, 3)]}],
     }
     settings = {"rule_files": [RULES], "scrape_configs": [job]}
@@ -101,6 +102,9 @@ def test_the_rules_fire_for_lost_receivers_a_lost_data_centre_and_late_verdicts(
         assert "SkywatchVerdictsLate" not in firing()
         for metric in "skywatch_receivers", "skywatch_gateway_lag_seconds":
             wait_until(lambda m=metric: query(f"count(count by (node) ({m})) == 2"), 120)
+        unsure = fleet.running["m2"].run("tokens", "scrape", check=False)
+        assert unsure.returncode and "the old one may work on m1 " in unsure.stderr
+        (tmp_path / "token").write_text(unsure.stdout)
         fleet.running["m3"].stop(signal.SIGKILL)
         wait_until(lambda: "SkywatchVerdictsLate" in firing(), 120)
         assert "the storage servers have no leader" in fleet.running["m2"].status()["problems"]

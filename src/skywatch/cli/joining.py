@@ -89,4 +89,8 @@ def _show(config: Config, registry: Registry) -> None:
 
 
 def _page(config: Config, registry: Registry) -> str:
-    return f"{config_now(config, registry).api_urls[0]}/join"
+    """A browser accepts only a host that the public certificate names, if there is one."""
+    from skywatch.live.gateway.addresses import own_url
+
+    config = config_now(config, registry)
+    return f"{own_url(config) or config.api_urls[0]}/join"

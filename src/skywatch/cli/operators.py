@@ -38,7 +38,11 @@ def list_(config: Config) -> None:
 
 
 def _shown(hook: Webhook) -> str:
-    notes = {"with area events": hook.area_events, "answered 410; add it again": hook.gone}
+    notes = {
+        "with area events": hook.area_events,
+        "with coverage": hook.coverage,
+        "answered 410; add it again": hook.gone,
+    }
     return " ".join([hook.url, *(f"({note})" for note, holds in notes.items() if holds)])
 
 

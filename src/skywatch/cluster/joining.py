@@ -48,7 +48,9 @@ def join(
     registry: Registry, site: Site, uuid: str, key: str, invitation: str | None, now: float
 ) -> Change:
     """A second try with the same key changes nothing."""
-    if registry.row_owned_by(key) is not None:
+    if (row := registry.row_owned_by(key)) is not None:
+        if registry.receivers[row].uuid_digest != uuid_digest(uuid):
+            raise NotAllowed("this request has joined already, and its UUID has been replaced")
         return Change()
     name = f"v-{token_digest(key).hex()[-10:]}"
     if name in registry.newest_rows or uuid_digest(uuid) in registry.ever_enrolled:

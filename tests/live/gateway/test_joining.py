@@ -60,6 +60,17 @@ async def test_asking_twice_enrols_once_and_a_bad_site_not_at_all(rig, api):
     assert len(rig.registry.receivers) == 1
 
 
+async def test_asking_again_does_not_give_a_uuid_that_has_been_replaced(rig, api):
+    await open_to(rig, 100)
+    new = await join(api, request="r" * 32)
+    await api.ask("post", "/v1/receiver/uuid", new["key"])
+    assert await join(api, request="r" * 32) == 403
+
+
+async def test_a_page_with_a_name_too_long_for_a_file_is_not_found(api):
+    assert await api.ask("get", f"/console/{'a' * 300}") == 404
+
+
 async def test_only_the_key_shows_or_changes_the_site_and_each_change_is_audited(rig, api):
     await open_to(rig, 1)
     new, moved = await join(api), SITE | {"lat": 60.125}

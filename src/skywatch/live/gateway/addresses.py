@@ -13,7 +13,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
-from skywatch.cluster.config import Machine, NodeSpec, Port, Role
+from skywatch.cluster.config import Config, Machine, NodeSpec, Port, Role
 from skywatch.cluster.node import Node
 
 FORMAT: Final = "address/1"
@@ -30,6 +30,20 @@ def public_host(certificate: x509.Certificate, host: str) -> str | None:
     if names & {host, f"*.{host.partition('.')[2]}"}:
         return host
     return only if len(names) == 1 and "*" not in (only := names.pop()) else None
+
+
+def own_url(config: Config) -> str | None:
+    """Of this machine's gateway, by the host that its certificate names."""
+    own = [each for each in config.layout.with_role(Role.GATEWAY) if each.machine == config.machine]
+    if not (own and config.public_tls):
+        return None
+    machine = config.layout.machine(own[0].machine)
+    host = public_host(_first_in(config.public_tls.cert), machine.host)
+    return host and f"https://{replace(machine, host=host).address(own[0].ports['api'])}"
+
+
+def _first_in(chain: Path) -> x509.Certificate:
+    return x509.load_pem_x509_certificates(chain.read_bytes())[0]
 
 
 class Addresses:
@@ -66,7 +80,7 @@ class Addresses:
 
     def note(self, certificate: Path) -> None:
         """Takes this gateway's host from it, and raises or ends its alarms."""
-        served, *_chain = x509.load_pem_x509_certificates(certificate.read_bytes())
+        served = _first_in(certificate)
         node, end = self._node, served.not_valid_after_utc
         own = node.layout.machine(node.machine).host
         for alarm in "certificate's name", "certificate's end":

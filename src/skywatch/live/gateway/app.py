@@ -41,6 +41,7 @@ _ROUTED = (
 )
 _CONSOLE = Path(__file__).parents[1] / "console"
 _PAGES = {
+    **{f"/console/{file.relative_to(_CONSOLE)}": file for file in _CONSOLE.rglob("*.*")},
     "/": _CONSOLE / "index.html",
     "/receiver": _CONSOLE / "receiver.html",
     "/join": _CONSOLE / "join.html",
@@ -76,7 +77,7 @@ def make_app(gateway: Gateway) -> web.Application:
     app.cleanup_ctx.extend([index.keep, coverage.keep])
     for module in _ROUTED:
         app.add_routes(module.routes)
-    app.add_routes([*(web.get(path, _page) for path in _PAGES), web.static("/console", _CONSOLE)])
+    app.add_routes(web.get(path, _page) for path in _PAGES)
     app.router.add_get("/{page:join|receiver}/", _without_slash)
     app.router.add_get("/gateways", _gateways)
     app.on_response_prepare.append(_add_headers)
@@ -85,7 +86,8 @@ def make_app(gateway: Gateway) -> web.Application:
 
 async def _page(request: web.Request) -> web.FileResponse:
     page = _PAGES[request.path]
-    return web.FileResponse(page, headers={"Content-Type": _KINDS[page.suffix]})
+    kind = _KINDS.get(page.suffix)
+    return web.FileResponse(page, headers={"Content-Type": kind} if kind else None)
 
 
 async def _without_slash(request: web.Request) -> web.Response:
