@@ -8,4 +8,4 @@ Found by an independent reading of the documents, which stated it as a rule.
 
 **What is left.** A restore begins a new registry log, so ticks from before the backup go by the region at the backup. Backups would have to carry that log. And the export still has less than the stream: no row without a place, and no track point that an incident sent beyond the region.
 
-**Tests.** `tests/live/gateway/test_past_regions.py`. The one of a restore is expected to fail.
+**Tests.** `tests/live/gateway/test_past_regions.py`. The one of a restore is expected to fail. The old test in `tests/cluster/test_own_exports.py` asserted the bug: it added an operator, and expected its region's past. It now expects nothing, and its comparison of rows is made on a cluster whose region changes between two feeds.

@@ -2,15 +2,33 @@
 
 import csv
 import json
+import statistics
+import time
 
 import pyarrow.parquet as pq
 import pytest
 
 from skywatch.client import Client, RefusedError
+from tests.cluster.released.make import simulation
 from tests.cluster.released.samples import unpack
 from tests.support.cluster import WORLD, Cluster, skywatch
 
 pytestmark = pytest.mark.cluster
+
+
+def write_regions(folder, west, east):
+    half = [[[west, -90], [east, -90], [east, 90], [west, 90], [west, -90]]]
+    features = [
+        {
+            "type": "Feature",
+            "properties": {"id": name},
+            "geometry": {"type": "Polygon", "coordinates": ring},
+        }
+        for name, ring in (("world", WORLD), ("half", half))
+    ]
+    operators = folder / "operators.geojson"
+    operators.write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    return operators
 
 
 @pytest.fixture(scope="module")
@@ -21,17 +39,7 @@ def cluster(tmp_path_factory):
     received = json.loads((folder / "received.json").read_text())
     lons = sorted(each["lon"] for each in received["verdicts"] if each["lon"] is not None)
     border = round(lons[len(lons) // 2], 2) + 0.005
-    east = [[[border, -90], [180, -90], [180, 90], [border, 90], [border, -90]]]
-    features = [
-        {
-            "type": "Feature",
-            "properties": {"id": name},
-            "geometry": {"type": "Polygon", "coordinates": ring},
-        }
-        for name, ring in (("world", WORLD), ("half", east))
-    ]
-    operators = folder / "operators.geojson"
-    operators.write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    operators = write_regions(folder, border, 180)
     with Cluster.up(folder / "restored", folder / "receivers.csv", operators) as it:
         it.border, it.alerts, it.verdicts = border, received["alerts"], received["verdicts"]
         it.span = {"since": it.verdicts[0]["issued"], "until": it.verdicts[-1]["issued"]}
@@ -47,17 +55,38 @@ def is_east(row, border):
     return any(row[lon] is not None and row[lon] >= border for lon in ("lon", "true_lon"))
 
 
-async def test_an_operator_gets_its_own_region_and_no_more(cluster, tmp_path):
-    client, out = Client(cluster.status()["api"], cluster.token("half")), tmp_path / "own.parquet"
-    await client.export("verdicts", out, **cluster.span)
-    every = exported(
-        cluster, tmp_path, "verdicts", *(f"--{k}={v}" for k, v in cluster.span.items())
-    )
-    own = {row["id"]: row for row in every if is_east(row, cluster.border)}
-    rows = pq.read_table(out).to_pylist()
-    assert 0 < len(rows) == len(own) < len(every) and "receptions" not in rows[0]
+async def test_an_operator_gets_the_region_that_it_had_at_the_time_and_no_more(tmp_path):
+    world = *simulation(duration_s=8, aircraft=20), "--out", tmp_path
+    skywatch(*world, "--world-only")
+    inputs = tmp_path / "receivers.csv", write_regions(tmp_path, -180, 180)
+    with Cluster.up(tmp_path / "cluster", *inputs) as it:
+        since, every, own = time.time(), {}, {}
+
+        def judged(seed):
+            feeds = (f"--feed={address}" for address in it.status()["feed"])
+            skywatch(*world, f"--seed={seed}", *feeds)
+            return {r["id"]: r for r in exported(it, tmp_path, "verdicts") if r["id"] not in every}
+
+        own |= (new := judged(1))
+        every |= new
+        border = round(statistics.median(r["lon"] for r in new.values() if r["lon"]), 2) + 0.005
+        it.run("operators", "add", write_regions(tmp_path, border, 180))
+        changed = time.time()
+        every |= (new := {name: r for name, r in judged(2).items() if r["issued"] > changed + 5})
+        own |= {name: row for name, row in new.items() if is_east(row, border)}
+        client, out = Client(it.status()["api"], it.token("half")), tmp_path / "own.parquet"
+        await client.export("verdicts", out, since=since, until=time.time())
+    own = {name: row for name, row in own.items() if is_east(row, -180)}
+    rows = [row for row in pq.read_table(out).to_pylist() if row["id"] in every]
+    assert 0 < len(own.keys() & new) < len(new)
+    assert len(rows) == len(own) and "receptions" not in rows[0]
     assert all(row.items() <= own[row["id"]].items() for row in rows)
 
+
+async def test_a_new_operator_gets_nothing_of_its_regions_past(cluster, tmp_path):
+    client, out = Client(cluster.status()["api"], cluster.token("half")), tmp_path / "own.parquet"
+    await client.export("verdicts", out, **cluster.span)
+    assert not pq.read_table(out)
     await client.export("alerts", out, **cluster.span)
     assert not pq.read_table(out)
     incident = cluster.alerts[0]["incident"]
