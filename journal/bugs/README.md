@@ -108,7 +108,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [departure-stays-grounded](departure-stays-grounded.md): A departure from a jammed airport was never tracked
 - [deposed-scorer-drops-input](deposed-scorer-drops-input.md): A deposed scorer dropped a tick's input
 - [detailed-region-kills-console](detailed-region-kills-console.md): The console never started for a detailed region
+- [dismiss-erases-note](dismiss-erases-note.md): Dismissing an incident erased its note
 - [doubted-for-ever](doubted-for-ever.md): Two honest receivers stayed doubted for good
+- [draft-note-changes-aircraft](draft-note-changes-aircraft.md): A typed note moved to the next aircraft's page
 - [drag-off-stays-clean](drag-off-stays-clean.md): Without clocks, a drag-off stayed clean beyond its resolution
 - [dropped-minus-sign](dropped-minus-sign.md): Three neighbouring sites without their minus sign convicted every aircraft that they heard
 - [duct-with-clocks](duct-with-clocks.md): Six clocks convicted an honest aircraft that they heard through a duct
@@ -116,6 +118,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
 - [empty-operators-file-revokes](empty-operators-file-revokes.md): An operators' file that listed none revoked every token
 - [ended-gap-unmarkable](ended-gap-unmarkable.md): A gap that had ended could not be marked
+- [ended-jam-looks-live](ended-jam-looks-live.md): A jam that had stopped looked like one that goes on
 - [endpoint-with-path-refused](endpoint-with-path-refused.md): A store whose address has a path was refused with "give --endpoint"
 - [enrolled-receiver-lost-after-pause](enrolled-receiver-lost-after-pause.md): An ingest node that was paused dropped the frames of newly enrolled receivers
 - [erased-term-stops-all](erased-term-stops-all.md): One node's erased Raft term stopped the whole cluster
@@ -123,6 +126,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [escaped-bytes-become-frames](escaped-bytes-become-frames.md): The escaped bytes of an unknown Beast frame became radio frames
 - [event-counts](event-counts.md): An event's count and offset were false
 - [event-export-omits-incidents](event-export-omits-incidents.md): An event's export left out the incidents of an older one that had merged into it
+- [event-lists-strangers](event-lists-strangers.md): An event's page listed every aircraft with no fix
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
@@ -156,6 +160,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [full-disk-reshard-stops-verdicts](full-disk-reshard-stops-verdicts.md): With one machine's disk full, `reshard` stopped every verdict
 - [full-disk-stops-feeder](full-disk-stops-feeder.md): A full disk put `skywatch feed` in a crash loop
 - [full-ingest-stops-reading](full-ingest-stops-reading.md): A cut-off ingest node stopped reading after six minutes, with room on its disk
+- [gap-card-overstates](gap-card-overstates.md): A gap's card overstated it, and its alarm vanished unseen
 - [gate-votes-away-writes](gate-votes-away-writes.md): An old disk could win the gate's tie-break
 - [geojson-after-close](geojson-after-close.md): A closed event's GeoJSON had honest positions as its claims
 - [gliders-make-a-spot](gliders-make-a-spot.md): Three honest gliders in one thermal made a spot
@@ -290,6 +295,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
 - [relearned-clocks-convict](relearned-clocks-convict.md): Clocks learned afresh amid spoofing gave 15 false incidents
 - [reload-loses-receiver](reload-loses-receiver.md): A reload while joining lost the invitation and the receiver's secrets
+- [reload-moves-jammed-aircraft](reload-moves-jammed-aircraft.md): A reload moved jammed aircraft, and lost their trails
 - [removal-restarts-gateways](removal-restarts-gateways.md): A removal can take both of a client's gateways away for 3 s
 - [removal-slows-slices](removal-slows-slices.md): After a removal, one ingest node's receptions reached the scorer 2 s late, for good
 - [remove-closes-last-feed](remove-closes-last-feed.md): A removal and one dead machine left no address that took feeders
@@ -368,6 +374,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
 - [stepped-clock-cuts-machine-off](stepped-clock-cuts-machine-off.md): A clock stepped back to before `init` cut its machine off
 - [stop-kills-draining-ingest](stop-kills-draining-ingest.md): An orderly stop killed an ingest node that was still reading
+- [stopped-track-looks-current](stopped-track-looks-current.md): A jammed aircraft's last tracked place was drawn as current
 - [store-backup-never-mends](store-backup-never-mends.md): One flipped bit in a store's backup failed every later `backup`
 - [store-drops-session-token](store-drops-session-token.md): A temporary key was refused as unknown
 - [store-move-strands-newest](store-move-strands-newest.md): `object-store` took a new address that lacked the newest segment

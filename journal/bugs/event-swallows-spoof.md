@@ -20,7 +20,7 @@ kept all.
 now has no true position.
 
 **Limit.** A small spoof just after a jam of drag-offs still joins it, as does one with no clocks after a jam
-by one offset. It is named in the strip and on the card.
+by one offset. It is named on the card, and alarms under a marked event only if it [strays](acknowledged-jam-alarms.md).
 
 **Test.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in
 tests/live/console/test_truth.py. The rule is in tests/live/delivery/test_area_events.py.

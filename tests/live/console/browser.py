@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import shutil
 import time
 
@@ -41,6 +42,16 @@ async def opened(monkeypatch):
 async def say(rig, *changes):
     now = time.time()
     await rig.shards[0].say(changes=[replace(each, issued=now, time=now) for each in changes])
+
+
+async def stream(page, **events):
+    """Answers the verdict stream with these events, each a list of its data."""
+    body = "".join(
+        f"event: {kind}\nid: 1\ndata: {json.dumps(data)}\n\n"
+        for kind, each in events.items()
+        for data in each
+    )
+    await page.route("**/v1/verdicts", lambda route: route.fulfill(body=body))
 
 
 def lone(address=0xABCDEF, state="opened", **fields):

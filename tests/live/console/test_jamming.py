@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from tests.live.console.browser import fly, lone, say
-from tests.live.delivery.outcomes import EAST, WEST, lost, verdict
+from tests.live.delivery.outcomes import EAST, WEST, change, lost, verdict
 from tests.live.delivery.test_area_events import ring
 from tests.live.gateway.test_no_fix import jam
 
@@ -19,7 +19,7 @@ async def test_an_aircraft_with_no_fix_is_listed_and_is_no_part_of_an_all_clear(
     await expect(page.locator(".empty")).to_contain_text("2 of 3 cannot be checked")
     await rig.shards[1].say(gone=[lost(0x100, WEST)])
     await page.locator("#no-fix").get_by_role("link", name="000100").click()
-    await expect(page.locator("#aircraft h3")).to_have_text("no fix")
+    await expect(page.locator("#aircraft h3")).to_contain_text("place unknown, last fix")
     await expect(page.locator("#count-no_fix")).to_have_text("2")
 
 
@@ -34,6 +34,7 @@ async def test_jamming_with_spoofing_is_one_alarm_beside_a_lone_spoof(opened):
     )
     await expect(page).to_have_title("(2) Skywatch")
     card = page.locator("article", has_text="20 lost their fix, 12 spoofed")
+    await expect(card.locator("h3 a")).to_have_text("Jamming and spoofing")
     await card.get_by_role("button", name="Acknowledge").click()
     await expect(page.locator("#news a")).to_have_text(["FIN7"])
 
@@ -47,7 +48,8 @@ async def test_jamming_alone_can_be_marked_and_found_again_and_alarms_when_it_sp
     await page.get_by_role("button", name="Acknowledge").click()
     await expect(page).to_have_title("Skywatch")
     await say(rig, *ring(3, "opened"))
-    await expect(page.locator("#news a")).to_have_text(["Jamming and spoofing: 23 aircraft"])
+    await expect(page.locator("#news a")).to_have_text(["Jamming has begun to spoof: 23 aircraft"])
+    await expect(page.locator("#event")).to_contain_text("Was acknowledged, then began to spoof.")
 
 
 async def test_an_event_that_keeps_growing_stays_acknowledged(opened):
@@ -77,3 +79,30 @@ async def test_an_aircraft_that_is_sent_away_from_its_events_place_alarms_by_its
     await expect(page).to_have_title("Skywatch")
     await say(rig, replace(second, lat=EAST[0], lon=EAST[1], callsign="FIN7", renewed=time.time()))
     await expect(page.locator("#news a")).to_have_text(["FIN7"])
+
+
+async def test_a_spoof_off_an_acknowledged_drags_bearing_alarms_by_itself(opened):
+    def dragged(changes):
+        return [replace(each, true_radius_km=0.3) for each in changes]
+
+    rig, page = opened
+    await say(rig, *dragged(ring(12, "opened", at=lambda at: (at[0] + 0.02, at[1]))))
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page).to_have_title("Skywatch")
+    alike = change(98, "opened", WEST, at=(WEST[0] + 0.01, WEST[1]))
+    stray = change(99, "opened", WEST, at=(WEST[0], WEST[1] + 0.03))
+    await say(rig, *dragged([alike, replace(stray, callsign="FIN7")]))
+    await expect(page.locator("article")).to_contain_text("2 more since")
+    await expect(page.locator("#news a")).to_have_text(["FIN7"])
+
+
+async def test_an_events_page_lists_only_its_own_aircraft(opened):
+    rig, page = opened
+    jam(rig)
+    jam(rig, 1, centre=(41.0, 1.0), first=0x900)
+    await page.goto("/#token=west")
+    await expect(page.locator("#no-fix li")).to_have_count(21)
+    await page.locator("#news a").click()
+    await expect(page.locator("#event #no-fix li")).to_have_count(20)
+    await expect(page.locator("#event")).not_to_contain_text("000900")

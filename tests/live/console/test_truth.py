@@ -9,10 +9,11 @@ import shapely
 from msgspec.structs import replace
 from playwright.async_api import expect
 
+from skywatch.cluster import edits
 from skywatch.cluster.registry import pack_region
 from skywatch.live.delivery import saved
 from skywatch.live.gateway.gateway import GATEWAY
-from tests.live.console.browser import NOW, fly, lone, say
+from tests.live.console.browser import NOW, fly, lone, say, stream
 from tests.live.delivery.outcomes import EAST, WEST, change, verdict
 from tests.live.delivery.test_area_events import AIRPORT, ring
 from tests.live.gateway.rig import until
@@ -31,16 +32,6 @@ def clean_in(incident_began, *arguments, **fields):
     row = verdict(*arguments, **fields)
     row["incident"] = incident_began
     return row
-
-
-async def stream(page, **events):
-    """Answers the verdict stream with these events, each a list of its data."""
-    body = "".join(
-        f"event: {kind}\nid: 1\ndata: {json.dumps(data)}\n\n"
-        for kind, each in events.items()
-        for data in each
-    )
-    await page.route("**/v1/verdicts", lambda route: route.fulfill(body=body))
 
 
 async def test_a_dismissed_aircraft_alarms_again_when_its_spoof_is_renewed(opened):
@@ -279,7 +270,10 @@ async def test_an_acknowledged_jam_is_quiet_as_more_aircraft_join(opened, sent):
     await say(rig, joined := change(99, "opened", WEST, at=sent(WEST)))
     await expect(page.locator("article")).to_contain_text("1 more since")
     assert await page.title() == "Skywatch"
-    await say(rig, replace(joined, state="updated", renewed=time.time()))
+    await say(rig, joined := replace(joined, state="updated", callsign="FIN7", renewed=time.time()))
+    await expect(page.locator("article")).to_contain_text("FIN7")
+    assert await page.title() == "Skywatch"
+    await say(rig, replace(joined, lat=EAST[0], lon=EAST[1], renewed=time.time()))
     await expect(page).to_have_title("(1) Skywatch")
 
 
@@ -293,3 +287,30 @@ async def test_a_region_of_many_vertices_opens_on_a_slow_line(opened):
     await tools.send("Network.emulateNetworkConditions", line)
     await page.goto("/#token=west")
     await expect(page.locator("#operator")).to_have_text("west", timeout=90_000)
+
+
+async def test_a_link_that_is_punctuated_or_cut_short_is_understood_or_explained(opened):
+    rig, page = opened
+    await say(rig, lone(callsign="FIN7"))
+    for address, words in {
+        "history&aircraft=FIN7.": "Out by",
+        "incident=66e14": 'names no incident: "66e14"',
+        "history&since=1000.": "Out by",
+        "report=nonsense": "names no report",
+        "history&since=soon": "not a date",
+        "interference=9999-12-31": "No flight was counted",
+    }.items():
+        await page.goto(f"/#token=west&{address}")
+        await expect(page.locator("#panel")).to_contain_text(words)
+
+
+async def test_a_token_signs_in_with_its_prefix_and_is_signed_out_when_revoked(opened):
+    rig, page = opened
+    await page.goto("/")
+    await page.locator("#token").fill("Bearer west")
+    await page.keyboard.press("Enter")
+    await expect(page.locator("#operator")).to_have_text("west")
+    await rig.registry.edit(lambda registry: edits.revoke_token(registry, "west"))
+    await expect(page.locator("#sign-in")).to_be_visible()
+    await page.wait_for_timeout(3000)  # longer than it takes to doubt a connection
+    await expect(page.locator("#banner")).to_contain_text("Signed out")

@@ -27,6 +27,8 @@ const PAGES = {
   gap: GapPage,
   report: ReportPage,
 };
+const EVENT_ID = /^area-[0-9a-f]{6}-\d{1,10}$/;
+const IDS = { incident: /^[0-9a-f]{6}-\d{1,10}$/, event: EVENT_ID, report: EVENT_ID };
 const NEWS_NAMED = 6;
 const PARTIAL =
   "One of the network's machines is out of reach or behind. What only it heard may come late.";
@@ -38,21 +40,24 @@ export class App {
   counts = this.traffic.sweep(0);
   incidents = new Map();
   events = new Map();
+  gaps = [];
   items = [];
+  drafts = new Map(); // notes that are typed and not saved, by the ID of what they are about
   #status = null;
   #started = performance.now();
   #heard = { status: this.#started, incidents: this.#started };
   #polls = { sent: 0, shown: 0 };
   #wanted = ""; // the text in the search box
   #told = []; // the incidents, as their alerts left them
-  #gaps = [];
   #failure = null;
   #unsaved = null; // a mark that failed
+  #hasStopped = false;
   #page = null;
   #framed = false; // whether the map has been moved to the page's subject
 
   constructor(api, operator) {
     this.api = api;
+    this.traffic.trails.keepIn(sessionStorage, `trails ${operator.id}`);
     this.coverage = new Coverage(api);
     const onPick = (view) => view && (location.hash = new URLSearchParams(view));
     const view = () => ({ ...this, selected: this.#page?.selected?.() ?? {}, now: this.now() });
@@ -67,10 +72,16 @@ export class App {
   async run() {
     addEventListener("hashchange", () => this.#route());
     this.#route();
-    setInterval(() => this.#frame(), FRAME_MS);
+    const frames = setInterval(() => this.#frame(), FRAME_MS);
     setInterval(() => this.scope.showTraffic(), SETTLE_MS);
     this.#poll();
-    await this.api.followVerdicts((kind, data) => this.#take(kind, data));
+    try {
+      await this.api.followVerdicts((kind, data) => this.#take(kind, data));
+    } finally {
+      this.#hasStopped = true;
+      clearInterval(frames);
+      Object.assign(byId("link"), { textContent: "Not live", className: "" });
+    }
   }
 
   /** The cluster's time, which runs on through a silence. This computer's clock may be wrong. */
@@ -87,12 +98,13 @@ export class App {
     return byId("panel").matches(":hover");
   }
 
-  async mark(incidents, mark, name, renewed, note) {
-    const body = { incidents, mark, renewed, note };
-    const save = () => this.api.request("marks", { method: "POST", body });
+  /** `send(post)` makes the requests that put this mark on those IDs. */
+  async mark(ids, mark, name, send) {
+    const post = (body) => this.api.request("marks", { method: "POST", body: { ...body, mark } });
+    const save = () => send(post).then(() => true);
     const words = `The mark on ${name} (${mark ?? "restored"}) was not saved at ${timeOfDay(this.now())}. `;
     if (await this.attempt(save, words)) await this.#load().catch(() => {});
-    else this.#unsaved = { ids: incidents, mark };
+    else this.#unsaved = { ids, mark };
   }
 
   /** Whether the last attempt to mark this incident or area event failed. */
@@ -127,30 +139,33 @@ export class App {
   }
 
   async #poll() {
-    for (;;) await Promise.all([this.#load().catch(() => {}), pause(POLL_MS)]);
+    while (!this.#hasStopped) await Promise.all([this.#load().catch(() => {}), pause(POLL_MS)]);
   }
 
   async #load() {
     const [poll, asked] = [++this.#polls.sent, performance.now()];
-    const [{ incidents, delayed, gateways }, { area_events }, { gaps }] = await Promise.all(
+    const [{ incidents, delayed, gateways }, { area_events }, { gaps, ended = [] }] = await Promise.all(
       POLLED.map((path) => this.api.request(path, { timeoutMs: DOUBT_MS })),
     );
     if (poll < this.#polls.shown) return; // it may be from before a mark
     this.#polls.shown = poll;
     if (!delayed) this.#heard.incidents = Math.min(performance.now(), asked + DOUBT_MS);
     if (gateways) this.api.learnGateways(gateways);
-    [this.#told, this.#gaps] = [incidents, gaps];
+    [this.#told, this.gaps] = [incidents, [...gaps, ...ended]];
     this.events = new Map(area_events.map((each) => [each.area_event, each]));
     this.#frame(); // a hidden tab's timers are slowed, but its title must not be
   }
 
   #route() {
-    const address = new URLSearchParams(location.hash.slice(1));
+    const address = addressIn(location.hash);
     const kind = Object.keys(PAGES).find((name) => address.get(name));
+    const id = kind && address.get(kind).toLowerCase();
+    const isBroken = IDS[kind]?.test(id) === false;
     if (address.has("history")) this.#page = new HistoryPage(this, address);
     else if (address.has("interference")) this.#page = new InterferencePage(this, address);
-    else this.#page = kind ? new PAGES[kind](this, idIn(address.get(kind))) : new ListPage(this);
-    [this.#wanted, this.#failure, this.#framed] = ["", null, false];
+    else this.#page = kind && !isBroken ? new PAGES[kind](this, id) : new ListPage(this);
+    const failure = isBroken && `This link names no ${kind}: "${id}". Was it cut short?`;
+    [this.#wanted, this.#failure, this.#framed] = ["", failure, false];
     document.body.classList.toggle("document", Boolean(this.#page.isDocument));
     document.body.classList.toggle("past", Boolean(this.#page.isOfThePast));
     this.scope.showsTraffic = !this.#page.isOfThePast;
@@ -188,13 +203,15 @@ export class App {
     const incidents = this.#told.map((each) => this.traffic.updated(each));
     this.incidents = new Map(incidents.map((each) => [each.incident, each]));
     this.traffic.keepOnly(this.incidents);
-    this.items = itemsOf(incidents, this.events, this.#gaps);
+    this.items = itemsOf(incidents, this.events, this.gaps);
     const { ids, mark } = this.#unsaved ?? {};
-    const isThere = (id) => (this.incidents.get(id) ?? this.events.get(id))?.mark === mark;
+    const isThere = (id) =>
+      (this.incidents.get(id) ?? this.events.get(id))?.mark === mark && !this.drafts.get(id);
     if (ids?.every(isThere)) this.#failure = this.#unsaved = null; // it was saved after all
   }
 
   #frame() {
+    if (this.#hasStopped) return;
     this.#update();
     const [trouble, live, news] = [this.#trouble(), this.isLive(), alarming(this.items)];
     show("banner", trouble);
@@ -206,10 +223,14 @@ export class App {
     document.title = news.length ? `(${news.length}) Skywatch` : "Skywatch";
     if (document.hidden) return;
     const heading = html("span", { class: "badge new" }, "new");
-    render(news.length ? [heading, named(news, NEWS_NAMED, alarmLink)] : null, byId("news"));
+    const alarms = named(news, NEWS_NAMED, (item) => alarmLink(item, this.now()));
+    render(news.length ? [heading, alarms] : null, byId("news"));
     this.#page.refresh?.();
+    const focused = document.activeElement;
     render(this.#panel(), byId("panel"));
-    const { places } = this.#page.selected?.() ?? {};
+    if (document.activeElement !== focused) focused.focus({ preventScroll: true }); // it has moved
+    const { places, gap } = this.#page.selected?.() ?? {};
+    this.coverage.follow(gap ?? news.find((item) => item.gap && !item.gap.ending)?.gap);
     if (places && !this.#framed) {
       this.#framed = true;
       this.scope.show(places);
@@ -256,7 +277,10 @@ export class App {
 }
 
 /** A link that is pasted from a message can bring the sentence's punctuation with it. */
-const idIn = (text) => text.toLowerCase().replace(/[^0-9a-z]+$/, "");
+function addressIn(hash) {
+  const parts = [...new URLSearchParams(hash.slice(1))];
+  return new URLSearchParams(parts.map((part) => part.map((it) => it.replace(/[^0-9a-z]+$/i, ""))));
+}
 
 /** Text is set only when it changes, or a screen reader would say it again. */
 function show(id, words) {

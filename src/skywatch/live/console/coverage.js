@@ -16,9 +16,16 @@ const UNCOVERED = {
 
 export class Coverage {
   #made = {};
+  #isLevelChosen = false; // by the person
 
   constructor(api) {
     this.map = new Resource(() => api.request("coverage"), EVERY_MS);
+    byId("level").onchange = () => (this.#isLevelChosen = true);
+  }
+
+  /** Until a person chooses a level, it is one at which this gap shows. */
+  follow(gap) {
+    if (gap && !this.#isLevelChosen) showLevelOf(gap);
   }
 
   /** For a `CellLayer`. Null while coverage is unknown. */
@@ -47,16 +54,25 @@ function gathered(areas, floor) {
   return [...alike.values()];
 }
 
-export const gapLink = ({ gap, area_km2 }) =>
-  link({ gap }, `Gone blind: ${area_km2.toLocaleString("en")} km²`, { key: gap });
+/** The highest at which the map shows it. */
+export function showLevelOf({ below_ft }) {
+  const floors = [...byId("level").options].map(({ value }) => value);
+  const floor = floors.find((each) => each < (below_ft ?? Infinity));
+  if (byId("level").value !== floor) byId("level").value = floor;
+}
+
+const extent = ({ area_km2 }) => `${area_km2.toLocaleString("en")} km²`;
+
+export const gapLink = (gap, suffix) =>
+  link({ gap: gap.gap }, `Gone blind: ${extent(gap)}${suffix}`, { key: gap.gap });
 
 export const gapLines = (gap) => [
   link({ gap: gap.gap }, "Gone blind"),
   html(
     "b",
     {},
-    "No alerts",
-    gap.below_ft ? ` below ${feet(gap.below_ft)}.` : ", in parts at every level.",
+    `${extent(gap)}${gap.ending === "restored" ? " were" : ""} lost`,
+    gap.below_ft ? ` at some levels below ${feet(gap.below_ft)}.` : ", in parts at every level.",
   ),
-  `Within ${km(gap.radius_km)} of ${place(gap.lat, gap.lon)}.`,
+  `In parts within ${km(gap.radius_km)} of ${place(gap.lat, gap.lon)}.`,
 ];

@@ -34,6 +34,12 @@ export const timeOfDay = (seconds) => `${iso(seconds).slice(11, 19)}Z`;
 
 export const utc = (seconds) => `${iso(seconds).slice(0, 10)} ${timeOfDay(seconds)}`;
 
+export function span(seconds) {
+  const units = { days: 86_400, hours: 3600, minutes: 60 };
+  const [unit, size] = Object.entries(units).find(([, each]) => seconds >= 2 * each) ?? ["s", 1];
+  return `${Math.floor(seconds / size)} ${unit}`;
+}
+
 export const km = (value) => `${value < 10 ? value.toFixed(1) : Math.round(value)} km`;
 
 /** What is ruled out must not be rounded down. */

@@ -1,24 +1,27 @@
 // One area event's page: where it strikes, where it sends aircraft, and which they are.
 
 import { facts, html, km, link, place, problem, quiet, utc } from "./dom.js";
-import { alone, titleOf } from "./items.js";
+import { alone, isSeen, phaseOf, titleOf } from "./items.js";
 import {
   aircraftIn,
   badge,
   incidentLink,
   kindsIn,
   lastSeen,
-  markButtons,
-  markNote,
   newcomers,
   outcome,
   target,
 } from "./list.js";
 import { spanOf } from "./map.js";
+import { markButtons, markNote } from "./marking.js";
 import { withoutFix } from "./no-fix.js";
 import { Resource } from "./resource.js";
 
-const SEEN_S = 15; // jamming that goes on is confirmed every 5 s
+const UNSEEN = {
+  quiet: "is not seen just now, and is not yet known to be over",
+  unheard: "may go on: its area is no longer heard",
+  ended: "is over",
+};
 
 export class EventPage {
   constructor(app, id) {
@@ -53,19 +56,21 @@ export class EventPage {
     const everywhere = event.aircraft_count && `, of ${event.aircraft_count} in all regions`;
     const listed = [`${aircraftIn(incidents)} listed here`, everywhere];
     const jams = event.kind === "jamming";
-    const isSeen = event.state === "opened" && app.now() - event.spoofed_until < SEEN_S;
+    const now = app.now();
+    const jamming = isSeen(event, now) ? "is going on" : UNSEEN[phaseOf(item, now) ?? "quiet"];
+    const jammed = new Set(this.page.value?.no_fix_aircraft);
     const save = () => app.save(`${this.path}.geojson`, `${id}.geojson`);
     const struck = `within ${km(event.struck_radius_km)} of ${place(event.struck_lat, event.struck_lon)}`;
     return html(
       "section",
       { class: "page", id: "event" },
-      html("h2", {}, titleOf(event), badge(item)),
+      html("h2", {}, titleOf(event), badge(item, now)),
       markButtons(item, app),
       markNote(item, app),
-      html("p", { class: "line" }, newcomers(item)),
+      html("p", { class: "line" }, newcomers(item, now)),
       facts([
-        ["Jamming", jams && (isSeen ? "is going on" : "is no longer seen")],
-        ["Spoofing", incidents.length > 0 && outcome(item, app.now())],
+        ["Jamming", jams && !event.merged_into && jamming],
+        ["Spoofing", incidents.length > 0 && outcome(item, now)],
         ["Began", utc(event.spoofed_from)],
         [jams ? "Last seen" : "Last suspect", lastSeen(incidents, event.spoofed_until)],
         ["Aircraft", jams ? `${kindsIn(event)}, in all regions` : listed],
@@ -83,7 +88,7 @@ export class EventPage {
       incidents.length > 0 && html("h4", {}, "Spoofed aircraft"),
       html("ul", { class: "rows" }, incidents.map(row)),
       this.page.value?.next && link({ history: "", since: 0, area_event: id }, "Earlier aircraft"),
-      jams && event.state === "opened" && withoutFix(app),
+      jams && event.state === "opened" && withoutFix(app, ({ aircraft }) => jammed.has(aircraft)),
     );
   }
 }

@@ -1,8 +1,11 @@
 // The page of one gap in coverage.
 
-import { byId, html, quiet } from "./dom.js";
+import { showLevelOf } from "./coverage.js";
+import { html, quiet, utc } from "./dom.js";
 import { card } from "./list.js";
 import { spanOf } from "./map.js";
+
+const ENDINGS = { restored: "It was heard again", lapsed: "It was still blind when it was given up" };
 
 export class GapPage {
   constructor(app, id) {
@@ -13,17 +16,15 @@ export class GapPage {
     return this.app.items.find(({ key }) => key === this.id);
   }
 
-  /** Once, choose the highest level at which the map shows it. */
   refresh() {
     if (this.hasChosen || !this.item) return;
-    const floors = [...byId("level").options].map(({ value }) => value);
-    byId("level").value = floors.find((floor) => floor < (this.item.gap.below_ft ?? Infinity));
+    showLevelOf(this.item.gap);
     this.hasChosen = true;
   }
 
   selected() {
     const { gap } = this.item ?? {};
-    return gap ? { places: spanOf(gap.lat, gap.lon, gap.radius_km) } : {};
+    return gap ? { gap, places: spanOf(gap.lat, gap.lon, gap.radius_km) } : {};
   }
 
   view() {
@@ -32,6 +33,8 @@ export class GapPage {
       "Receivers there have stopped listening. The map nets it in red, at the level chosen below. ",
       "Tell the network's administrator, and rely on other surveillance meanwhile.",
     );
-    return html("section", { class: "page" }, card(this.item, this.app), advice);
+    const { ending, issued } = this.item.gap;
+    const outcome = ending && quiet(`${ENDINGS[ending]} at ${utc(issued)}.`);
+    return html("section", { class: "page" }, card(this.item, this.app), outcome ?? advice);
   }
 }

@@ -35,6 +35,7 @@ export class HistoryPage {
   async #load() {
     const { aircraft, area_event, ...dates } = this.search;
     const since = this.#lastDay ? this.app.now() - DAY_S : (dates.since ?? 0);
+    if (!Object.values(dates).every((time) => time >= 0)) throw new Error("That is not a date.");
     if (Number(since) >= Number(dates.until)) throw new Error("From must be before To.");
     const query = new URLSearchParams({ since, order: "newest", ...this.search });
     const found = await this.app.api.request(`incidents?${query}`);
@@ -78,7 +79,10 @@ export class HistoryPage {
     const { app } = this;
     const present = (each) => app.incidents.get(each.incident) ?? each;
     const byId = events.map((each) => [each.area_event, app.events.get(each.area_event) ?? each]);
-    const items = itemsOf(incidents.map(present), new Map(byId));
+    const { aircraft, area_event, until = Infinity } = this.search;
+    const isWithin = (gap) => gap.since < until && (!gap.ending || gap.issued >= since);
+    const gaps = aircraft || area_event ? undefined : app.gaps.filter(isWithin);
+    const items = itemsOf(incidents.map(present), new Map(byId), gaps);
     const newest = (item) => item.incidents[0]?.began ?? began(item);
     const span = this.#lastDay ? "in the last 24 hours" : "found";
     return [
@@ -87,6 +91,7 @@ export class HistoryPage {
       !items.length && this.search.aircraft && quiet("Only a whole callsign or address matches."),
       delayed && problem("Alerts are delayed, so the newest may be missing here."),
       next && link({ history: "", ...this.search, since, until: next }, "Earlier incidents"),
+      gaps && quiet("A gap in coverage is listed only until 10 minutes after it ends."),
     ];
   }
 

@@ -3,7 +3,8 @@
 import { chart } from "./chart.js";
 import { facts, feet, html, km, link, nameOf, offset, place, problem, quiet, utc } from "./dom.js";
 import { alone, goesOn, isOpen, lastSuspect, placesOf } from "./items.js";
-import { badge, ending, markButtons, markNote } from "./list.js";
+import { badge, ending } from "./list.js";
+import { markButtons, markNote } from "./marking.js";
 import { Resource } from "./resource.js";
 import { describe } from "./traffic.js";
 import { trackFacts } from "./trails.js";

@@ -21,7 +21,7 @@ export class InterferencePage {
   constructor(app, address) {
     const asked = Date.parse(`${address.get("interference")}T00:00Z`) / 1000;
     this.app = app;
-    this.day = utc(asked >= 0 ? asked : app.now()).slice(0, 10);
+    this.day = utc(asked >= 0 ? Math.min(asked, app.now() + 24 * HOUR_S) : app.now()).slice(0, 10);
     this.hour = HOURS.includes(address.get("hour")) ? address.get("hour") : "";
     this.since = Date.parse(`${this.day}T${this.hour || "00"}:00Z`) / 1000;
     this.length = HOUR_S * (this.hour ? 1 : 24);

@@ -1,9 +1,10 @@
 // What the list is made of: an area event is one item, however many aircraft it holds.
 
+import { straysFrom } from "./strays.js";
 import { STANDS_S } from "./traffic.js";
 
 const QUIET_S = 90; // a suspect aircraft has an alert each minute
-const SPOT_KM = 20;
+const SEEN_S = 15; // jamming that goes on is confirmed every 5 s
 const URGENCY = ["closed", "ended", "dismissed", "acknowledged", "new"];
 
 export const isOpen = ({ state }) => state !== "closed";
@@ -48,9 +49,24 @@ export const alone = (incident) => ({ key: incident.incident, incidents: [incide
 
 /** An event has a mark of its own, so new members do not make it new again. */
 export function standing({ event, gap, incidents: [first] }) {
-  if (gap) return gap.mark ?? "new";
+  if (gap) return gap.state === "ended" ? "ended" : (gap.mark ?? "new");
   if (event) return event.state === "ended" ? "ended" : (event.mark ?? "new");
   return isOpen(first) ? (first.mark ?? "new") : "closed";
+}
+
+/** What holds an item's own mark. */
+export const subjectOf = ({ event, gap, incidents }) => event ?? gap ?? incidents[0];
+
+export const isSeen = (event, now) => event.state === "opened" && now - event.spoofed_until < SEEN_S;
+
+/** A word for an item that is not known to be going on, or else null. */
+export function phaseOf({ event, gap, incidents }, now) {
+  if (gap) return gap.ending === "lapsed" ? "still blind" : gap.ending;
+  if (!event) return isOpen(incidents[0]) ? null : "closed";
+  if (event.state === "ended") return event.ending === "unheard" ? "unheard" : "ended";
+  if (isSeen(event, now) || incidents.some((each) => each.exact && goesOn(each, now))) return null;
+  if (event.unheard) return "unheard";
+  return incidents.some((each) => goesOn(each, now)) ? null : "quiet";
 }
 
 export const began = ({ event, gap, incidents }) =>
@@ -68,18 +84,11 @@ export function alarming(items) {
   const alarms = items.flatMap((item) => {
     const [{ event, gap }, fresh] = [item, unseen([item])];
     if (gap) return gap.mark ? [] : [item];
-    if (event?.mark) return fresh.filter((each) => hasLeft(event, each)).map(alone);
+    if (event?.mark) return fresh.filter(straysFrom(item)).map(alone);
     return fresh.length || isJamming(event) ? [item] : [];
   });
   return alarms.sort((a, b) => !a.event - !b.event || !a.gap - !b.gap || began(b) - began(a));
 }
-
-/** An event sends its aircraft to one place, and this one has since been sent elsewhere. */
-const hasLeft = ({ sent_to_lat, sent_to_lon }, { lat, lon, renewed, state }) =>
-  renewed &&
-  state !== "closed" &&
-  ![lat, sent_to_lat].includes(null) &&
-  L.latLng(lat, lon).distanceTo([sent_to_lat, sent_to_lon]) > SPOT_KM * 1000;
 
 /** Both the claims and where the aircraft are heard. */
 export const placesOf = (incidents) =>

@@ -1,15 +1,27 @@
 // Cards for incidents and area events. A card keeps its height, and its buttons their places.
 
 import { gapLines, gapLink } from "./coverage.js";
-import { html, km, link, nameOf, offset, place, timeOfDay, utc } from "./dom.js";
-import { began, goesOn, isOpen, lastSuspect, standing, titleOf, unseen } from "./items.js";
+import { html, km, link, nameOf, offset, place, utc } from "./dom.js";
+import {
+  began,
+  goesOn,
+  isOpen,
+  lastSuspect,
+  phaseOf,
+  standing,
+  subjectOf,
+  titleOf,
+  unseen,
+} from "./items.js";
+import { lapse, markButtons } from "./marking.js";
 import { withoutFix } from "./no-fix.js";
 
 const NAMED = 3;
 
 /** What is over also says whether anybody saw it. */
-export function badge(item) {
-  const words = isOver(item) ? [standing(item), markOf(item) ?? "unseen"] : [standing(item)];
+export function badge(item, now) {
+  const mark = subjectOf(item).mark ?? (isOver(item) ? "unseen" : "new");
+  const words = [phaseOf(item, now), mark].filter(Boolean);
   if (isUnconfirmed(item)) words.push("unconfirmed");
   return words.map((word) => html("span", { class: `badge ${word}` }, word));
 }
@@ -18,8 +30,6 @@ const isOver = (item) => ["closed", "ended"].includes(standing(item));
 
 const isUnconfirmed = ({ incidents }) =>
   incidents.length > 0 && incidents.every(({ confidence }) => confidence === "unconfirmed");
-
-const markOf = ({ event, gap, incidents }) => (event ?? gap ?? incidents[0]).mark;
 
 export const incidentLink = (incident) =>
   link({ incident: incident.incident }, nameOf(incident), {
@@ -34,68 +44,15 @@ export function named(things, most = NAMED, linkTo = incidentLink) {
   return [...links, rest > 0 && `and ${rest} more`];
 }
 
-export function alarmLink({ key, event, gap, incidents }) {
-  if (gap) return gapLink(gap);
+export function alarmLink(item, now) {
+  const [{ key, event, gap, incidents }, phase] = [item, phaseOf(item, now)];
+  const suffix = phase ? ` (${phase})` : "";
+  if (gap) return gapLink(gap, suffix);
   if (!event) return incidentLink(incidents[0]);
-  const grown = event.renewed && event.kind !== "jamming" ? " has grown" : "";
   const count = event.aircraft_count ?? aircraftIn(incidents);
-  const kind = event.kind === "jamming" ? titleOf(event) : "Spoofing";
-  return link({ event: key }, `${kind}${grown}: ${count} aircraft`, { key });
-}
-
-function subjectOf({ event, gap, incidents }) {
-  return {
-    own: event?.area_event ?? gap?.gap,
-    name: event ? "the area event" : gap ? "the gap" : nameOf(incidents[0]),
-    seen: Math.max(...[event, gap, ...incidents].map((each) => each?.renewed ?? 0)),
-  };
-}
-
-/** Who marked it and what they noted. Saving a note acknowledges what had no mark. */
-export function markNote(item, app) {
-  const { mark, note, marked, marked_by } = item.event ?? item.gap ?? item.incidents[0];
-  const { own, name, seen } = subjectOf(item);
-  const onsubmit = async (event) => {
-    event.preventDefault();
-    const [form, id] = [event.target, own ?? item.incidents[0].incident];
-    await app.mark([id], mark ?? "acknowledged", name, seen, form.note.value);
-    if (!app.isUnsaved(id)) form.reset();
-  };
-  const field = { name: "note", maxLength: 500, required: true, autocomplete: "off" };
-  const told = marked && `Marked ${mark ?? "as new"} by ${marked_by} at ${timeOfDay(marked)}`;
-  return html(
-    "div",
-    { class: "note" },
-    told && html("p", { class: "quiet" }, told, note ? [": ", html("q", {}, note)] : "."),
-    app.mayMark &&
-      html(
-        "form",
-        { onsubmit },
-        html("input", { ...field, "aria-label": "Note", placeholder: "A note for your colleagues" }),
-        html("button", {}, "Save note"),
-      ),
-  );
-}
-
-export function markButtons(item, app) {
-  if (!app.mayMark) return null;
-  const [mark, all, fresh] = [markOf(item), item.incidents, unseen([item])];
-  const { own, name, seen } = subjectOf(item);
-  const button = (words, next, incidents, idle) => {
-    const ids = [own, ...incidents.map(({ incident }) => incident)];
-    // The second click of a double click is not meant for whatever is under it by then.
-    const onclick = ({ detail }) =>
-      idle || detail > 1 || app.mark(ids.filter(Boolean), next, name, seen);
-    return html("button", { onclick, "aria-disabled": String(Boolean(idle)) }, words);
-  };
-  return html(
-    "div",
-    { class: "actions" },
-    button("Acknowledge", "acknowledged", fresh, mark && !fresh.length),
-    mark === "dismissed" ? button("Restore", null, all) : button("Dismiss", "dismissed", all),
-    app.isUnsaved(own ?? all[0].incident) &&
-      html("b", { class: "unsaved" }, "Not saved"),
-  );
+  const jamming = event.lapsed_mark ? "Jamming has begun to spoof" : titleOf(event);
+  const kind = event.kind === "jamming" ? jamming : "Spoofing";
+  return link({ event: key }, `${kind}: ${count} aircraft${suffix}`, { key });
 }
 
 export function ending(incident, now) {
@@ -133,11 +90,11 @@ export function target({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }) {
 }
 
 /** Who has joined an event since a person marked it, or else its newest aircraft. */
-export function newcomers(item) {
-  const { event } = item;
-  if (!item.incidents.length) return `Last seen ${utc(event.spoofed_until)}.`;
-  if (event.state === "ended")
-    return `Last suspect ${lastSeen(item.incidents, event.spoofed_until)}.`;
+export function newcomers(item, now) {
+  const [{ event, incidents }, phase] = [item, phaseOf(item, now)];
+  const last = `Last seen ${lastSeen(incidents, event.spoofed_until)}.`;
+  if (phase === "unheard") return `It may go on. ${last}`;
+  if (phase || !incidents.length) return last;
   const fresh = unseen([item]);
   if (!fresh.length) return "No more since.";
   const words = event.mark ? `${fresh.length} more since: ` : "Newest: ";
@@ -145,11 +102,13 @@ export function newcomers(item) {
 }
 
 export function card(item, app) {
-  const [title, ...lines] = linesOf(item, app);
+  const [title, what, more] = linesOf(item, app);
+  const phase = phaseOf(item, app.now());
+  const lines = [what, (!phase && lapse(item)) || more];
   return html(
     "article",
-    { key: item.key, class: standing(item) },
-    html("h3", {}, title, badge(item), html("time", {}, utc(began(item)))),
+    { key: item.key, class: phase === "quiet" ? "" : standing(item) },
+    html("h3", {}, title, badge(item, app.now()), html("time", {}, utc(began(item)))),
     lines.map((line) => html("p", { class: "line" }, line)),
     markButtons(item, app),
   );
@@ -157,21 +116,21 @@ export function card(item, app) {
 
 function linesOf(item, app) {
   if (item.gap) return gapLines(item.gap);
-  return item.event ? eventLines(item) : incidentLines(item.incidents[0], app);
+  return item.event ? eventLines(item, app) : incidentLines(item.incidents[0], app);
 }
 
-function eventLines(item) {
+function eventLines(item, app) {
   const { event, incidents } = item;
   const where = target(event)
     ? `sent ${event.shift_km ? "" : "to "}${target(event)}`
     : "in one area";
   return [
-    link({ event: event.area_event }, event.kind === "jamming" ? "Jamming" : "Area event"),
+    link({ event: event.area_event }, titleOf(event)),
     [
       html("b", {}, `${event.aircraft_count ?? aircraftIn(incidents)} aircraft`),
       event.kind === "jamming" ? `: ${kindsIn(event)}` : `, ${where}`,
     ],
-    newcomers(item),
+    newcomers(item, app.now()),
   ];
 }
 

@@ -72,7 +72,10 @@ async function main() {
     keepCopy().catch(() => {}); // browsers allow it only over HTTPS and on loopback
     await new App(api, operator).run();
   } catch (error) {
-    if (error.status === 401) return signIn(error.message);
+    if (error.status === 401) {
+      warn("Signed out. The picture is out of date.");
+      return signIn(error.message);
+    }
     warn(`The console has failed, and is not live: ${error.message}`);
     throw error;
   }

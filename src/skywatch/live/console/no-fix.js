@@ -1,31 +1,40 @@
 // Aircraft that are heard, and give no position.
 
-import { feet, html, link, nameOf, place, quiet, utc } from "./dom.js";
+import { feet, html, link, nameOf, place, quiet, span, utc } from "./dom.js";
 
 const MOST_LISTED = 500;
 
-/** The region's, or nothing if it has none. */
-export function withoutFix(app) {
-  const listings = app.traffic.withoutFix(app.now());
+/** One that is not tracked may have left the region, so it is listed apart. */
+export function withoutFix(app, isWanted = () => true) {
+  const listings = app.traffic.withoutFix(app.now()).filter(isWanted);
   if (!listings.length) return null;
-  const rest = listings.length - MOST_LISTED;
+  const part = (title, own, when) =>
+    own.length > 0 && [
+      html("h4", {}, `No fix, ${title}: ${own.length} aircraft`),
+      html("ul", { class: "rows" }, ...own.slice(0, MOST_LISTED).map((it) => row(it, when(it)))),
+      own.length > MOST_LISTED && quiet(`And ${own.length - MOST_LISTED} more.`),
+    ];
+  const tracked = listings.filter((each) => each.tracked);
+  const others = listings.filter((each) => !each.tracked);
   return html(
     "section",
     { class: "page", id: "no-fix" },
-    html("h4", {}, `No fix in this region now: ${listings.length} aircraft`),
-    html("ul", { class: "rows" }, listings.slice(0, MOST_LISTED).map(row)),
-    rest > 0 && quiet(`And ${rest} more.`),
+    part("tracked in this region now", tracked, ({ since }) => `since ${utc(since)}`),
+    part("place unknown", others, (listing) => lastFix(listing, app.now())),
   );
 }
 
-const row = (listing) =>
+const row = (listing, when) =>
   html(
     "li",
     { key: listing.aircraft },
     link({ aircraft: listing.aircraft }, nameOf(listing), { class: "address" }),
     html("span", {}, feet(listing.altitude_ft)),
-    html("time", {}, `since ${utc(listing.since)}`),
+    html("time", {}, when),
   );
+
+export const lastFix = ({ last_time }, now) =>
+  last_time ? `last fix ${span(Math.max(now - last_time, 0))} ago` : "never placed";
 
 export const listingFacts = (listing) => [
   ["No fix since", utc(listing.since)],

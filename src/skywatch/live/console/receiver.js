@@ -1,7 +1,7 @@
 // The volunteer's page. The UUID or key travels in a header, never in an address.
 
 import { Api, secretIn } from "./api.js";
-import { byId, facts, html, km, place, problem, quiet, render, utc } from "./dom.js";
+import { byId, facts, html, km, place, problem, quiet, render, span, utc } from "./dom.js";
 import { issuedFor, keepIssued } from "./issued.js";
 import { copyable, setupLines } from "./setup.js";
 import { showOutcome, SitePicker } from "./site-picker.js";
@@ -20,12 +20,6 @@ fetch("gateways").then(async (answer) => (gateways = await answer.json()));
 let secret, picker, shownSite, refresh;
 const ask = (path, options) =>
   new Api(secret, gateways).request(path, { timeoutMs: PATIENCE_MS, final: [403, 429], ...options });
-
-function span(seconds) {
-  const units = { days: 86_400, hours: 3600, minutes: 60 };
-  const [unit, size] = Object.entries(units).find(([, each]) => seconds >= 2 * each) ?? ["s", 1];
-  return `${Math.floor(seconds / size)} ${unit}`;
-}
 
 function figuresOf(figures) {
   const told = (name, words) => figures[name] != null && words(figures[name]);

@@ -57,7 +57,7 @@ export class ReportPage {
       facts(summary(report)),
       html("h4", {}, "Draft NOTAM"),
       html("pre", {}, report.notam),
-      html("h4", {}, `Flights in this region: ${flights.length}`),
+      html("h4", {}, `Flights that this region was told of: ${flights.length}`),
       quiet(
         "A position with ± is where the receivers heard the aircraft, with its 95% radius. ",
         "One without is where it was last placed before it lost its fix.",
@@ -79,13 +79,20 @@ const likely = (source) =>
 
 const levels = ({ lowest_ft, highest_ft }) => [...new Set([lowest_ft, highest_ft].map(feet))];
 
+function outcome({ state, unheard }) {
+  if (unheard) return "It may go on: its area is no longer heard.";
+  return state === "ended" ? "It is over." : "It has not ended.";
+}
+
 function summary(report) {
   const { event, source } = report;
+  const { struck_lat, struck_lon, struck_radius_km } = event;
   const counted = event.kind === "jamming" ? `: ${kindsIn(event)}` : "";
   return [
     ["Began", utc(report.since)],
-    ["Last seen", `${utc(report.until)}${event.state === "ended" ? "" : ". It has not ended."}`],
-    ["Area", within(report.area)],
+    ["Last seen", `${utc(report.until)}. ${outcome(event)}`],
+    ["Struck", within({ lat: struck_lat, lon: struck_lon, radius_km: struck_radius_km })],
+    ["Area", `${within(report.area)}, where flights were while affected`],
     ["Levels", levels(report).filter(Boolean).join(" to ")],
     ["Aircraft", `${event.aircraft_count ?? event.incident_count} in all regions${counted}`],
     ["Sent to", target(event)],

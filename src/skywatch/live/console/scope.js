@@ -1,8 +1,8 @@
 // Everything that moves, drawn on one canvas above the map: an element for each aircraft is too slow.
 
 import { CellLayer } from "./cells.js";
-import { nameOf, offset } from "./dom.js";
-import { isJamming, stands, titleOf } from "./items.js";
+import { feet, nameOf, offset, timeOfDay } from "./dom.js";
+import { isJamming, phaseOf, stands, titleOf } from "./items.js";
 import { makeMap, near, spanOf } from "./map.js";
 import { colour, drawSymbol, freshPen, stroke } from "./symbols.js";
 import { describe, look, placeOf } from "./traffic.js";
@@ -74,15 +74,16 @@ export class Scope {
     if (!this.showsTraffic) return;
     for (const points of traffic.trails.all()) this.#drawTrack(points);
     for (const verdict of traffic.aircraft.values()) this.#drawAircraft(verdict, now);
-    const shown = items.map(({ event, incidents }) => ({
-      event,
-      open: incidents.filter((each) => stands(each, now)),
+    const shown = items.map((item) => ({
+      event: item.event,
+      phase: phaseOf(item, now),
+      open: item.incidents.filter((each) => stands(each, now)),
     }));
     for (const { open } of shown) {
       for (const incident of open) this.#drawOffset(incident, open.length > 5 ? 0.16 : 0.8);
     }
-    for (const { event, open } of shown) {
-      if (isJamming(event) && event.state === "opened") this.#drawJamming(event);
+    for (const { event, phase, open } of shown) {
+      if (isJamming(event) && event.state === "opened") this.#drawJamming(event, phase);
       else if (event && open.length > 1) this.#drawArea(open);
       else if (open.length) this.#tag(open[0]);
     }
@@ -94,7 +95,8 @@ export class Scope {
     }
     if (selected.verdict) {
       const [lat, lon] = placeOf(selected.verdict);
-      this.#label(this.#point(lat, lon), nameOf(selected.verdict), colour.text);
+      const words = `${nameOf(selected.verdict)}  ${describe(selected.verdict, now)}`;
+      this.#label(this.#point(lat, lon), words, colour.text);
     }
     const pointed = this.#pointer && this.#target(this.#pointer);
     if (pointed) this.#label(pointed.point, pointed.words(), colour.text);
@@ -152,11 +154,12 @@ export class Scope {
     this.pen.lineTo(to.x, to.y);
   }
 
-  #drawGap({ lat, lon, radius_km, mark }) {
-    if (mark === "dismissed") return;
+  #drawGap({ lat, lon, radius_km, below_ft, mark, ending }) {
+    if (mark === "dismissed" || ending === "restored") return;
+    const words = `Parts gone blind${below_ft ? ` below ${feet(below_ft)}` : ""}`;
     this.#circle(lat, lon, radius_km);
     stroke(this.pen, colour.unknown, 1.6, [2, 5]);
-    this.#label(this.#point(...spanOf(lat, lon, radius_km)[0]), "Gone blind", colour.unknown);
+    this.#label(this.#point(...spanOf(lat, lon, radius_km)[0]), words, colour.unknown);
   }
 
   #drawAircraft(verdict, now) {
@@ -207,15 +210,17 @@ export class Scope {
     this.#label(top, `Area event · ${incidents.length} aircraft`, colour.suspect);
   }
 
-  #drawJamming(event) {
+  #drawJamming(event, phase) {
     if (event.mark === "dismissed") return;
     const { struck_lat, struck_lon, struck_radius_km, aircraft_count } = event;
     this.#circle(struck_lat, struck_lon, struck_radius_km);
     this.pen.fillStyle = `${colour.jammed}14`;
-    this.pen.fill();
-    stroke(this.pen, colour.jammed, 1.6, [7, 5]);
+    if (!phase) this.pen.fill();
+    const style = phase ? colour.unknown : colour.jammed;
+    stroke(this.pen, style, 1.6, [7, 5]);
     const top = this.#point(struck_lat + struck_radius_km / 111.2, struck_lon);
-    this.#label(top, `${titleOf(event)} · ${aircraft_count} aircraft`, colour.jammed);
+    const last = `${phase}, last seen ${timeOfDay(event.spoofed_until)}`;
+    this.#label(top, `${titleOf(event)} · ${phase ? last : `${aircraft_count} aircraft`}`, style);
   }
 
   #drawEvent({ struck_lat, struck_lon, struck_radius_km, sent_to_lat, sent_to_lon }) {

@@ -1,6 +1,7 @@
 // Each aircraft's newest verdict, or its listing as having no fix.
 
 import { kmAtMost } from "./dom.js";
+import { lastFix } from "./no-fix.js";
 import { Trails } from "./trails.js";
 
 const FRESH_S = 5;
@@ -35,7 +36,7 @@ export class Traffic {
     const { last_lat, last_lon, heard_lat, heard_lon } = listing;
     const at = last_lat === null ? [heard_lat, heard_lon] : [last_lat, last_lon];
     const lost = listing.state === "regained"; // until its next verdict
-    const { tracked } = this.aircraft.get(listing.aircraft) ?? {};
+    const tracked = this.trails.newest(listing.aircraft);
     const own = { verdict: "no_fix", lat: null, at, lost, tracked };
     this.aircraft.set(listing.aircraft, { ...listing, ...own });
   }
@@ -93,7 +94,7 @@ export class Traffic {
     const counts = { clean: 0, suspect: 0, insufficient_coverage: 0, no_fix: 0, stale: 0 };
     this.trails.sweep(now);
     for (const [address, verdict] of this.aircraft) {
-      if (verdict.at) verdict.tracked = this.trails.newest(address) ?? verdict.tracked;
+      if (verdict.at) verdict.tracked = this.trails.newest(address);
       if (now - verdict.time > FORGET_S) this.aircraft.delete(address);
       else counts[look(verdict, now).symbol] += 1;
     }
@@ -101,17 +102,19 @@ export class Traffic {
   }
 }
 
-/** A verdict fades as it ages, and then loses its symbol, so that none stays clean unrenewed. */
+/** A verdict fades as its place ages, and loses its symbol, so that none stays clean unrenewed. */
 export function look(verdict, now) {
   const age = now - verdict.time;
   if (verdict.lost || age > STANDS_S) return { symbol: "stale", opacity: 0.7 };
-  const faded = Math.max(age - FRESH_S, 0) / (STANDS_S - FRESH_S);
+  const placed = verdict.at ? (verdict.tracked?.time ?? verdict.last_time ?? 0) : verdict.time;
+  const faded = Math.min(Math.max(now - placed - FRESH_S, 0) / (STANDS_S - FRESH_S), 1);
   return { symbol: verdict.verdict, opacity: 1 - 0.7 * faded };
 }
 
 export function describe(verdict, now) {
   const { symbol } = look(verdict, now);
   if (symbol === "clean") return `clean to ${kmAtMost(verdict.resolution_km)}`;
+  if (symbol === "no_fix" && !verdict.tracked) return `place unknown, ${lastFix(verdict, now)}`;
   return {
     suspect: "suspect",
     insufficient_coverage: "cannot tell",

@@ -5,6 +5,7 @@ import { place } from "./dom.js";
 const STANDS_S = 10;
 const TRAIL_S = 120;
 const STEP_S = 5; // between the points that a trail keeps
+const MOST_KEPT = 2_000_000; // characters, which any browser has room for
 
 export class Trails {
   #points = new Map(); // by aircraft, oldest first
@@ -12,6 +13,7 @@ export class Trails {
   add(point) {
     const points = this.#points.get(point.aircraft) ?? [];
     if (point.time <= points.at(-1)?.time) return;
+    if (point.time - points.at(-1)?.time > STANDS_S) points.length = 0;
     if (points.at(-1)?.time - points.at(-2)?.time < STEP_S) points.pop();
     const recent = points.filter(({ time }) => time > point.time - TRAIL_S);
     this.#points.set(point.aircraft, [...recent, point]);
@@ -22,6 +24,16 @@ export class Trails {
     for (const [aircraft, points] of this.#points) {
       if (now - points.at(-1).time > STANDS_S) this.#points.delete(aircraft);
     }
+  }
+
+  /** The stream has only the present, so the tab keeps its trails through a reload. */
+  keepIn(storage, name) {
+    for (const point of JSON.parse(storage[name] ?? "[]")) this.add(point);
+    delete storage[name];
+    addEventListener("pagehide", () => {
+      const text = JSON.stringify([...this.all()].flat());
+      if (storage.token && text.length < MOST_KEPT) storage[name] = text;
+    });
   }
 
   newest(aircraft) {
