@@ -6,6 +6,8 @@ Found by an independent reading of the documents, which stated it as a rule.
 
 **Cure.** Each tick names the regions that routed it by a digest, and the registry's log has every region. `live/gateway/past_regions.py` joins the two. It reads ticks' summaries only for rows that some of the operator's regions have and some do not.
 
-**What is left.** A restore begins a new registry log, so ticks from before the backup go by the region at the backup. Backups would have to carry that log. And the export still has less than the stream: no row without a place, and no track point that an incident sent beyond the region.
+The first cure let a new operator with a revoked one's id export 483 verdicts of its predecessor's region, as an independent test of clients found. A revocation now ends the past.
+
+**What is left.** A restore begins a new registry log, so ticks from before the backup go by the region at the backup. Backups would have to carry that log. And the export still has less than the stream: no row without a place, and no track point that an incident sent beyond the region. In that test it lacked 512 of 1,478 streamed track points and one revision, and had one verdict more. Those were not traced.
 
 **Tests.** `tests/live/gateway/test_past_regions.py`. The one of a restore is expected to fail. The old test in `tests/cluster/test_own_exports.py` asserted the bug: it added an operator, and expected its region's past. It now expects nothing, and its comparison of rows is made on a cluster whose region changes between two feeds.

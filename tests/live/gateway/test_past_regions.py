@@ -36,10 +36,15 @@ async def exported(changes, routed_under):
     return [(row["tick"], row["lon"]) for row in table.to_pylist()]
 
 
-async def test_it_has_nothing_from_before_it_joined_or_while_it_was_removed():
-    changes = [[OTHER], [BEFORE], [AFTER], [replace(AFTER, revoked=True)], [BEFORE]]
-    routed = [None, [OTHER], [OTHER, BEFORE], [OTHER, AFTER], [OTHER], [OTHER, BEFORE]]
-    assert await exported(changes, routed) == [(3, 0.5), (4, 5.5), (6, 0.5)]
+async def test_it_has_nothing_from_before_it_joined():
+    routed = [None, [OTHER], [OTHER, BEFORE], [OTHER, AFTER], [OTHER, BEFORE]]
+    changes = [[OTHER], [BEFORE], [AFTER], [BEFORE]]
+    assert await exported(changes, routed) == [(3, 0.5), (4, 5.5), (5, 0.5)]
+
+
+async def test_a_reused_id_has_nothing_from_its_predecessors_region():
+    changes = [[BEFORE], [replace(BEFORE, revoked=True)], [AFTER]]
+    assert await exported(changes, [[BEFORE], [AFTER]]) == [(2, 5.5)]
 
 
 async def test_ticks_that_name_no_regions_go_by_the_first():

@@ -43,6 +43,8 @@ class PastRegions:
             self._digests[each.id] = digest = digest_of(each.region)
             if each.revoked:
                 del self._digests[each.id]
+                if each.id == self._operator:  # whoever gets the id next may be somebody else
+                    self._had = dict.fromkeys(self._had, _NOWHERE)
             elif each.id == self._operator and digest not in self._regions:
                 self._regions[digest] = Regions([each])
         self._had[digest_of_all(self._digests)] = self._digests.get(self._operator, _NOWHERE)
