@@ -14,6 +14,7 @@ So we listed every such place in `skywatch_feed` and `live/ingest`, with the pro
 | It gives a held parcel up. | [Both files](bugs/acked-but-unrecorded.md) are missing, fail their checksums, or cannot be read for 30 s. A relay then gets no Ack. |
 | It stops reading. | [Its disk is half taken](bugs/full-ingest-stops-reading.md), or refuses. |
 | It refuses a UUID. | [A majority](bugs/unknown-uuid-refused-unproved.md) does not know it, and [the connection is newer](bugs/revocation-drops-unread.md) than its withdrawal. |
+| It drops a hub's strangers. | It [is in touch with a majority](bugs/unknown-uuid-refused-unproved.md). |
 | It closes a connection with no name. | It has read all that came, however late it was itself. |
 | It closes a port. | No handshake is under way, and [the kernel's queue is empty](bugs/stop-kills-draining-ingest.md), or 10 s have passed. |
 | It sends a plain connection on while it is behind. | [A node that is well hears the same receiver](bugs/sent-on-feeder-loses.md). |
@@ -24,5 +25,5 @@ So we listed every such place in `skywatch_feed` and `live/ingest`, with the pro
 These still have none:
 
 - A node that is cut off without data centres, or has refused feeders for two minutes, [sends only connections on](bugs/sent-on-feeder-loses.md).
-- A hub's strangers are dropped by the registry as the node last knew it.
+- What waits for a majority to say whose it is [is lost in a stop](bugs/unknown-uuid-refused-unproved.md).
 - A full spool drops new frames, and unplaced frames beyond the limits on floods are dropped. Both are documented.

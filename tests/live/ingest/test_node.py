@@ -254,6 +254,21 @@ async def test_with_no_majority_to_ask_an_unknown_uuid_is_sent_on_and_its_frames
     assert (rig.receptions()["flags"] & (BACKLOG | EXCESS) == BACKLOG).tolist() == [True, True]
 
 
+@pytest.mark.xfail(reason="unknown-uuid-refused-unproved", raises=AssertionError, strict=True)
+async def test_an_unknown_uuids_frames_outlive_a_stop_with_no_majority():
+    async with Rig() as rig:
+        newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
+        with mock.patch.object(rig.registry, "confirm", asyncio.Event().wait):
+            reader, writer = await rig.connect("r8")
+            writer.write(messages([1]))
+            await closed(reader)
+            writer.close()
+            await rig.stop()
+        rig.registry.apply(Change(receivers={8: newcomer}))
+        await rig.start()
+    assert rig.serials(8) == [1]
+
+
 async def test_correcting_a_site_keeps_its_connection_and_loses_nothing():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -910,6 +925,28 @@ async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted(
     assert (rig.serials(1), rig.serials(2)) == ([1, 2, 3], [1])
     assert node.hubs == {"north": HubState(2, {uuid_of("r3")[:8]: 1})}
     assert set(node.receivers) == {1, 2} and set(shortened.receivers) == {1}
+
+
+async def test_a_receiver_that_joins_a_hub_during_a_cut_loses_nothing():
+    async with Rig(datacenters="xyz") as rig:
+        uuids = [uuid_of("r1"), uuid_of("r2")]
+        rig.registry.apply(edits.put_hub(rig.registry, "north", uuid_of("hub"), uuids[:1]))
+        _, writer = await rig.connect("hub")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        rig.world.stopped |= {"b", "c"}
+        writer.write(behind("r1", [0]))
+        await until(rig.nodes[0].problems)
+        rig.registry.unread.append(edits.put_hub(rig.registry, "north", uuid_of("hub"), uuids))
+        for serial in (1, 2):
+            writer.write(b"".join(behind(name, [serial]) for name in ("r1", "r2", "r3")))
+            await asyncio.sleep(0.5)
+        rig.world.stopped.clear()
+        await until(lambda: rig.serials(2) == [1, 2], timeout_s=20)
+        writer.write(behind("r2", [3]))
+        await until(lambda: 3 in rig.serials(2))
+        writer.close()
+    assert [sorted(rig.serials(row)) for row in (1, 2, 3)] == [[0, 1, 2], [1, 2, 3], []]
+    assert all(rig.receptions()["flags"][rig.receptions()["receiver"] == 2][:2] & BACKLOG)
 
 
 async def test_a_quarantine_follows_its_receiver_to_another_node():

@@ -11,6 +11,7 @@ import numpy as np
 import prometheus_client
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.cluster.registry import source_digest
 from skywatch.core.intake.floods import LONG_STEP_S
 from skywatch.core.intake.intake import Intake
@@ -19,6 +20,7 @@ from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, GPS_CLOCK, Ba
 from skywatch.core.intake.spans import STEPS_PER_S
 from skywatch.core.intake.stamps import stamp
 from skywatch.live.ingest.connections import Connection, Sweep
+from skywatch.live.ingest.doubted import Doubted
 from skywatch.live.ingest.feeds import Feeds
 from skywatch.live.ingest.introductions import Introductions
 from skywatch.live.ingest.parser import Parser, Piece
@@ -48,6 +50,7 @@ class Cutter:
         self.intake, self.feeds = Intake(), Feeds(ingest)
         self.strangers: defaultdict[str, Counter[int]] = defaultdict(Counter)  # frames, by hub
         self.dropped: list[Connection] = []  # the last cut's that broke their protocol or a limit
+        self.doubted = Doubted()
         self.quarantines = Quarantines(self.intake, self.feeds)
         self.introductions = Introductions(self.intake, self.feeds)
         self._unsure: list[int] = []  # the last cut's feeds whose frames' ages are in doubt
@@ -74,6 +77,9 @@ class Cutter:
         changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
         frames = self._parse_pieces(pieces)
+        if released := self.doubted.release():
+            frames = join([*(self._listed(*each) for each in released.items()), frames])
+            changed += released
         self._unsure += (feed for each in changed if each.is_stale for feed in each.feeds.values())
         self.quarantines.spread(self._time)
         self.intake.set_probation(np.isin(self.feeds.table["receiver"], self.on_probation))
@@ -90,7 +96,7 @@ class Cutter:
         batch.squitters["server_time"] = self._time
         for records in batch:
             records["receiver"] = self.feeds.table["receiver"][records["receiver"]]
-        for connection in filter(_IS_CLOSED, sweep.changed):
+        for connection in filter(_IS_CLOSED, changed):
             self.feeds.close(connection, connection.feeds)
         return batch
 
@@ -198,6 +204,15 @@ class Cutter:
                 strangers[source] += int(counts[index])
         UNKNOWN.labels(name).inc(int(counts[(feeds < 0) & (sources != 0)].sum()))
         frames["receiver"] = feeds[each]
+        self.doubted.keep(hub, frames)
+
+    def _listed(self, hub: Connection, frames: Array) -> Array:
+        """Those of the frames that passed for strangers' whose receivers have proved listed."""
+        sources, each = np.unique(frames["id"], return_inverse=True)
+        rows = (self._row_behind(str(hub.sender), s) for s in sources.view(np.uint64).tolist())
+        feeds = np.array([-1 if row is None else self._feed(hub, row, self._time) for row in rows])
+        frames["receiver"], frames["server_time"] = feeds[each], self._time
+        return frames.compress(frames["receiver"] >= 0)
 
     def _delisted_behind(self, hub: Connection, source: int) -> int | None:
         if self.delisted and (key := (str(hub.sender), source_digest(source))) in self.delisted:

@@ -162,6 +162,7 @@ class _Ingest:
                 self._cutter.introductions.exchange(self._node.store.bus),
                 self._drain_if_removed(),
                 self._notice_cuts(),
+                self._doubt_registry_while_cut_off(),
                 answer_enquiries(self._node, self._feeders, self._cutter),
             ):
                 jobs.start(job)
@@ -262,11 +263,21 @@ class _Ingest:
 
     async def _learn_who_may_feed(self) -> bool:
         """It does not wait for long, since feeders must be read with no majority too."""
+        is_current = False
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REGISTRY_WAIT_S):
                 await self._lease.renew()
-                return True
-        return False
+                is_current = True
+        self._cutter.doubted.registry_is_current = is_current
+        return is_current
+
+    async def _doubt_registry_while_cut_off(self) -> None:
+        doubted = self._cutter.doubted
+        while True:
+            await self._tick()
+            doubted.registry_is_current &= self._node.store.bus.connected
+            if self._node.store.bus.connected and not doubted.registry_is_current:
+                await self._learn_who_may_feed()
 
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)
