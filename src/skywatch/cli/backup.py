@@ -47,7 +47,7 @@ def command(
 
 
 def _about_key(backup: Backup) -> str | None:
-    with SavedLogs.reading(backup.folder) as saved:
+    with SavedLogs.reading(backup.home) as saved:
         sealed_to, file = saved.public_key(), backup.key_file
     if not (sealed_to and file and (backup.named_key or file.exists())):
         return None

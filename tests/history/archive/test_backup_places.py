@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import shutil
+import sqlite3
 import threading
 
 import pytest
@@ -12,6 +13,7 @@ from skywatch.base.errors import FormatError, InputError, SkywatchError
 from skywatch.base.packing import pack
 from skywatch.cluster.backups import sealing
 from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
+from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.registry import FORMAT, Change, Settings
 from skywatch.history.archive.s3 import StoreError
 from skywatch.history.backups import places
@@ -114,6 +116,52 @@ def test_a_folder_is_mended_whichever_page_is_lost_or_says_what_to_do(tmp_path):
         else:
             assert restored(folder, tmp_path) == 60
     assert refused == [True, True]  # the schema, and the cluster's id
+
+
+def test_a_run_that_fails_leaves_a_damaged_folder_as_it_was(tmp_path):
+    def no_majority():
+        raise SkywatchError("no majority")
+
+    back_up(folder := tmp_path / "backup", tmp_path)
+    whole = (folder / LOGS_FILE).read_bytes()
+    for start in range(0, len(whole), 4096):
+        damaged = whole[:start] + bytes(4096) + whole[start + 4096 :]
+        (folder / LOGS_FILE).write_bytes(damaged)
+        with pytest.raises(SkywatchError):
+            back_up(folder, tmp_path, no_majority)
+        assert [path.read_bytes() for path in folder.iterdir()] == [damaged]
+
+
+def lose_first_page(folder, name):
+    with contextlib.closing(sqlite3.connect(folder / LOGS_FILE)) as database:
+        query = "SELECT rootpage FROM sqlite_master WHERE name = ?"
+        (page,) = database.execute(query, (name,)).fetchone()
+    with (folder / LOGS_FILE).open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(4096), (page - 1) * 4096)
+
+
+def test_a_lost_index_costs_no_entry(tmp_path):
+    back_up(folder := tmp_path / "backup", tmp_path)
+    lose_first_page(folder, "sqlite_autoindex_entries_1")
+    back_up(folder, tmp_path, lambda: 0)
+    assert restored(folder, tmp_path) == 60
+
+
+def test_a_backup_that_lost_the_record_of_its_key_takes_no_other(tmp_path):
+    folder, key, other = tmp_path / "backup", tmp_path / "key", tmp_path / "other"
+
+    def seal(number, key):
+        with updating(folder, tmp_path) as backup:
+            with SavedLogs.writing(backup.folder, "cluster") as saved:
+                saved.add(REGISTRY, number, sealed := sealing.sealing(saved, key)(SECRET))
+            backup.save()
+        return sealed
+
+    seal(1, key)
+    lose_first_page(folder, "sealed_to")
+    with pytest.raises(InputError, match="key is damaged"):
+        seal(2, other)
+    assert sealing.opening(key)(seal(2, key)) == SECRET and not other.exists()
 
 
 def test_mending_does_not_let_another_cluster_in(store, tmp_path):

@@ -89,11 +89,8 @@ class SavedLogs:
                 keys = [*old._readable("CAST(public_key AS BLOB)", "sealed_to")]
                 new._database.executemany("INSERT INTO sealed_to VALUES (?)", keys)
                 ledgers = dict(old._readable("name, is_ledger", "logs"))
-                for log, number in old._readable("log, number", "entries"):
-                    data = None
-                    with contextlib.suppress(sqlite3.DatabaseError):
-                        data = old.sound(log, number)  # by the index, so the two must agree
-                    if data is not None:
+                for row, log, number in old._readable("rowid, log, number", "entries"):
+                    if (data := old._remains_of(row, log, number)) is not None:
                         new.add_log(log, bool(ledgers.get(log)))
                         new.add(log, number, data)
         return True
@@ -126,9 +123,7 @@ class SavedLogs:
         return data
 
     def sound(self, log: str, number: int) -> bytes | None:
-        query = "SELECT crc, CAST(data AS BLOB) FROM entries WHERE log = ? AND number = ?"
-        row = self._database.execute(query, (log, number)).fetchone()
-        return bytes(row[1]) if row and row[0] == zlib.crc32(row[1] or b"") else None
+        return self._sound_where("log = ? AND number = ?", log, number)
 
     def first_unsound(self, log: str, first: int) -> int:
         """The first entry from there on that is missing or damaged."""
@@ -181,6 +176,19 @@ class SavedLogs:
     def add(self, log: str, number: int, data: bytes) -> None:
         row = log, number, zlib.crc32(data), data
         self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", row)
+
+    def _sound_where(self, condition: str, *values: object) -> bytes | None:
+        query = f"SELECT crc, CAST(data AS BLOB) FROM entries WHERE {condition}"
+        row = self._database.execute(query, values).fetchone()
+        return bytes(row[1]) if row and row[0] == zlib.crc32(row[1] or b"") else None
+
+    def _remains_of(self, row: int, log: str, number: int) -> bytes | None:
+        """The index must agree on its name, unless the index is what cannot be read."""
+        with contextlib.suppress(sqlite3.DatabaseError):
+            return self.sound(log, number)
+        with contextlib.suppress(sqlite3.DatabaseError):
+            return self._sound_where("rowid = ?", row)
+        return None
 
     def _readable(self, columns: str, table: str) -> Iterator[Any]:
         """The rows from each end, as far as the damage."""

@@ -20,6 +20,7 @@ from skywatch.base.locks import locked
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
 from skywatch.cluster.backups.folder import SavedLogs
+from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.registry import FORMAT, Change, Operator, Webhook
 
 Rewrite: TypeAlias = Callable[[bytes], bytes]
@@ -34,7 +35,9 @@ def sealing(saved: SavedLogs, key_file: Path | None) -> Rewrite:
 
     @functools.cache
     def public_key() -> X25519PublicKey:
-        keys = saved.public_keys() or {_first_key(key_file)}
+        keys = saved.public_keys()
+        if not keys and _opens_all(key_file, saved):
+            keys = {_first_key(key_file)}
         if len(keys) > 1 and key_file:
             keys = {key for key in keys if is_key(key_file, key)}
         if len(keys) != 1:
@@ -109,6 +112,16 @@ def _with_each_secret(change_text: Callable[[str], str], entry: bytes) -> bytes:
         store = replace(store, secret=change_text(store.secret))
         new = replace(new, settings=replace(old.settings, object_store=store))
     return entry if new == old else pack(FORMAT, new)
+
+
+def _opens_all(key_file: Path | None, saved: SavedLogs) -> bool:
+    try:
+        for number in saved.span(REGISTRY):
+            if entry := saved.sound(REGISTRY, number):
+                opening(key_file)(entry)
+    except InputError:
+        return False
+    return True
 
 
 def _first_key(path: Path | None) -> bytes:

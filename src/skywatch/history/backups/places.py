@@ -17,6 +17,7 @@ from typing import Final, NamedTuple
 
 from skywatch.base.errors import FormatError, InputError, SkywatchError
 from skywatch.base.locks import locked
+from skywatch.base.private import sync
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, LOGS_FILE, SavedLogs
 from skywatch.cluster.registry import ObjectStore
 from skywatch.history.archive.bucket import Bucket, Upload
@@ -34,22 +35,25 @@ class Backup(NamedTuple):
     bucket: Bucket | None = None
     recheck: bool = True  # the segments that it already has are read again
     named_key: Path | None = None
-    save: Callable[[], None] = lambda: None  # sends the logs to the store
+    save: Callable[[], None] = lambda: None  # puts the logs in their place, if they are a copy
+    original: Path | None = None  # the backup's own folder, while a copy of its logs is mended
+
+    @property
+    def home(self) -> Path:
+        return self.original or self.folder
 
     @property
     def key_file(self) -> Path | None:
         """Of the key that opens its secrets. No copy of the backup has it."""
-        beside = None if self.bucket else Path(f"{self.folder.resolve()}.key")
-        if self.named_key and self.named_key.resolve().is_relative_to(self.folder.resolve()):
+        beside = None if self.bucket else Path(f"{self.home.resolve()}.key")
+        if self.named_key and self.named_key.resolve().is_relative_to(self.home.resolve()):
             raise InputError(
                 f"{self.named_key} is inside the backup, where it would protect nothing"
             )
         return self.named_key or beside
 
     def archive(self, cluster_id: str) -> Shelf:
-        return (
-            self.bucket.within(cluster_id) if self.bucket else Folder(self.folder / ARCHIVE_FOLDER)
-        )
+        return self.bucket.within(cluster_id) if self.bucket else Folder(self.home / ARCHIVE_FOLDER)
 
 
 @contextlib.contextmanager
@@ -75,15 +79,18 @@ def updating(place: Path | ObjectStore, scratch: Path, recheck: bool = True) -> 
         place.mkdir(mode=0o700, parents=True, exist_ok=True)
         with locked(place, wait=False) as is_alone:  # else SQLite's lock refuses it
             if is_alone and SavedLogs.is_malformed(place):
-                _salvage(place, str(place / LOGS_FILE))
-            yield Backup(place)
+                with _salvaged(place, str(place / LOGS_FILE)) as mended:
+                    yield Backup(mended, save=partial(_move_logs, mended, place), original=place)
+            else:
+                yield Backup(place)
         return
     bucket = Bucket.at(place, _ROOT)
     with _temporary(scratch) as folder, contextlib.ExitStack() as stack:
         earlier, is_sound = _fetch_logs(bucket, folder / LOGS_FILE)
         if not is_sound:
             _fetch_remains(bucket, earlier[0], folder / LOGS_FILE)
-            _salvage(folder, f"{place.url}/{_ROOT}/segments/{_LOGS}/")
+            with _salvaged(folder, f"{place.url}/{_ROOT}/segments/{_LOGS}/") as mended:
+                _move_logs(mended, folder)
         stack.callback((draft := bucket.draft(_LOGS)).abandon)
         draft.stage({"claim": b"begun"})
         save = partial(_send_logs, bucket, draft, earlier, folder / LOGS_FILE)
@@ -131,14 +138,21 @@ def _fetch_remains(bucket: Bucket, version: str, path: Path) -> None:
             logs.write(bucket.get(version, name)[:_PIECE_BYTES])
 
 
-def _salvage(folder: Path, where: str) -> None:
+@contextlib.contextmanager
+def _salvaged(folder: Path, where: str) -> Iterator[Path]:
+    """A copy of what is sound. It looks whole, so it may replace a backup only once it is."""
     with _temporary(folder) as mended:
         if not SavedLogs.salvage(folder, mended):
             raise FormatError(
                 f"{where} is too damaged to show whose backup it is. If it is this cluster's, "
                 "delete it and back up again: the archive beside it is kept"
             )
-        (mended / LOGS_FILE).replace(folder / LOGS_FILE)
+        yield mended
+
+
+def _move_logs(source: Path, target: Path) -> None:
+    (source / LOGS_FILE).replace(target / LOGS_FILE)
+    sync(target)
 
 
 @contextlib.contextmanager
