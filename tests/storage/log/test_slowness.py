@@ -1,11 +1,14 @@
 import asyncio
+import random
 from itertools import groupby
+from types import SimpleNamespace
 
 import pytest
 
 from skywatch.storage.log import Store
 from skywatch.storage.log.server import slowness
 from skywatch.storage.log.server.slowness import SLOW_LOOKS, WELL_LOOKS, Delays, Judge
+from skywatch.testbed.storage.waiting import background
 from tests.storage.log.fake import now, simulate
 
 QUICK, SLOW = Delays(0.001, 0.002, 0.004), Delays(disk=0.4)
@@ -48,6 +51,30 @@ def test_a_look_takes_little_longer_on_a_machine_that_wakes_late(monkeypatch):
             assert now() - began < slowness.LOOK_S + 0.35
 
     simulate(scenario, 0)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_an_idle_machine_is_cleared_if_all_are_woken_late_alike(tmp_path, monkeypatch, seed):
+    sleep, draw = asyncio.sleep, random.Random(seed)
+
+    def watcher(world, machine):
+        links = SimpleNamespace(slow=frozenset(), all={}, domains={m: m for m in "abc"})
+        store = SimpleNamespace(bus=world.store(machine).bus, links=links)
+        return slowness.Slowness(store, machine, tmp_path, lambda: False)
+
+    async def scenario(world):
+        watchers = [watcher(world, machine) for machine in "abc"]
+        for _ in range(SLOW_LOOKS):
+            watchers[0].judge.look(SLOW, (QUICK, QUICK))
+        async with background(*(each.watch() for each in watchers)), asyncio.timeout(120):
+            while watchers[0].judge.cause:
+                await sleep(1)
+
+    monkeypatch.setattr(asyncio, "sleep", lambda s: sleep(s + draw.gammavariate(0.4, 0.05)))
+    monkeypatch.setattr(slowness, "random", draw)
+    monkeypatch.setattr(slowness.time, "process_time", lambda: 0.0)
+    monkeypatch.setattr(slowness.Slowness, "_disk_s", lambda *_: 0.0)
+    simulate(scenario, seed)
 
 
 @pytest.mark.parametrize("others", [(), (SLOW, SLOW)])

@@ -101,7 +101,8 @@ class Slowness:
         bus, clock = self._store.bus, asyncio.get_running_loop().time
         async with bus.subscribe(_SUBJECT) as inbox:
             while True:
-                closely = self._busy() or bool(self.judge.cause)
+                # All do while any is slow, since the mean of several naps exceeds a typical one.
+                closely = self._busy() or bool(self._store.links.slow)
                 woken_late_s = await _woken_late_s(_NAPS if closely else 1)
                 delays = Delays(woken_late_s, self._queueing_s(), self._disk_s(clock(), closely))
                 for message in inbox.drain():
